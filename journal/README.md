@@ -123,3 +123,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [With six owners, the default quorums did not overlap](bug-six-owners-read-stale.md) (fixed): `init` now chooses R + W > N.
 - [A handoff left fewer than W copies](bug-handoff-below-w.md): stand-ins keep rows while the owners are too few.
 - [A replaced node started again with a retired secret](bug-retired-secret.md): each run of a node begins with the secrets that were read last.
+- [Failing reads made a node erase a healthy disk](bug-failing-reads.md): a failed read is no longer damage, and a sector is given up only if the other owners are sound.
+- [A restart hid the holes that a salvage had left](bug-salvage-mark.md): a flush with no commit cleared the flag of a salvage.
+- [A salvage kept deleted objects for good](bug-values-without-rows.md): values whose rows were lost are now deleted.
+- [A log with no readable record passed as whole](bug-blank-log.md): each file now keeps a record that no commit writes over.

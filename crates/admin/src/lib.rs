@@ -5,6 +5,7 @@
 
 pub mod api;
 mod backup;
+mod bad_sectors;
 mod dashboard;
 mod forecast;
 mod health;
@@ -19,7 +20,7 @@ mod roll_call;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use cartwheel_api::Meters;
 use cartwheel_api::http::Problem;
@@ -37,6 +38,9 @@ pub struct Options {
     /// Where `cartwheel backup` puts this node's copies [default: backups, in the data directory]
     #[arg(long, value_name = "DIR")]
     pub backup_dir: Option<PathBuf>,
+    /// For how long a few sectors must fail to be read before the node does without them, if the other owners are up
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    pub bad_sector_after: u64,
     /// Let the admin API delay, drop and cut what this node sends to its peers. For tests only
     #[arg(long)]
     pub allow_faults: bool,
@@ -89,6 +93,8 @@ pub fn start(
     });
     tokio::spawn(admin.clone().hear_asides());
     tokio::spawn(admin.clone().keep_history());
+    let patience = Duration::from_secs(options.bad_sector_after);
+    tokio::spawn(admin.clone().mind_bad_sectors(patience));
     OpenApiRouter::new()
         .routes(routes!(metrics::metrics))
         .routes(routes!(members::status))

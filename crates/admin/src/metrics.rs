@@ -338,6 +338,11 @@ impl Page {
             self.gauge(&format!("cartwheel_disk_{name}"), help)
                 .is(value);
         }
+        self.gauge(
+            "cartwheel_disk_kept_originals",
+            "Folders that were salvaged around bad sectors, and are not erased until the node has caught up",
+        )
+        .is(admin.handle.storage().kept_originals().len() as u64);
         self.counter(
             "cartwheel_disk_committed_bytes_total",
             "Bytes written to the log, in whole pages",

@@ -59,13 +59,16 @@ pub enum Edit {
     },
 }
 
-/// Why a disk cannot be used. After either error, nothing more is asked of the disk until it has been opened again.
+/// Why a disk cannot be used. After any error, nothing more is asked of the disk until it has been opened again.
 #[derive(Debug, Clone, thiserror::Error)]
 pub enum DiskError {
     /// A checksum failed, or a file is short or missing.
     #[error("the disk is damaged: {0}")]
     Damaged(String),
-    /// The disk is full, or a read, write or fsync failed.
+    /// The device failed a read of the file that this names. It may be away for a while, so nothing is known to be lost.
+    #[error("the disk cannot be read: {0}")]
+    Unreadable(String),
+    /// The disk is full, or a write, an fsync or anything else failed.
     #[error("the disk failed: {0}")]
     Failed(String),
 }

@@ -18,6 +18,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::buffer::{Buffer, Change, Scanned};
 use crate::files::{build_folder, failed};
 use crate::log::{Contents, Log};
+use crate::sectors::BadSectors;
 use crate::tables::{MARK_KEY, Mark, Tables, give_way};
 
 /// A quiet node flushes a buffer this old, once it has this much log, and so stays small.
@@ -143,7 +144,7 @@ impl Engine {
     /// An unreadable end of the log passes for a torn write, unless commits up to `confirmed` are in it.
     pub fn open(folder: &Path, options: &Options, confirmed: u64) -> Result<Self, DiskError> {
         let mut mark = Tables::peek(folder, options)?;
-        let contents = Contents::read(folder).map_err(failed)?;
+        let contents = Contents::read(folder, &BadSectors::default()).map_err(failed)?;
         let records = contents
             .unbroken_after(mark.last_commit)
             .map_err(DiskError::Damaged)?;
@@ -233,7 +234,8 @@ impl Engine {
         writer.flushed = writer.latest_flush.wait().clone()?;
         let mark = Mark {
             last_commit: writer.log.last_commit(),
-            salvaged: false,
+            // Erasing flushes even if nothing has been committed since a salvage.
+            salvaged: self.is_salvaged(),
         };
         if mark.last_commit == writer.flushed && old_log == OldLog::Keep {
             return Ok(());

@@ -9,6 +9,7 @@
 //!
 //! Everything on disk is checksummed. Damage is found at a start, by a read or by the `scrub`, and
 //! is never served. Opening the disk again then runs a `salvage`, which keeps whatever is readable.
+//! A read that fails is not damage: the disk stays closed until it works again, or its `sectors` are given up.
 
 mod buffer;
 mod directory;
@@ -18,6 +19,7 @@ mod key_order;
 mod log;
 mod salvage;
 mod scrub;
+mod sectors;
 mod storage;
 mod table_file;
 mod tables;

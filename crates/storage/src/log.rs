@@ -1,11 +1,12 @@
 //! The log, which makes a commit durable with one write and one sync.
 //!
-//! It is two files that take turns, one for each buffer. A file is written over from its start once
+//! It is two files that take turns, one for each buffer. A file is written over once
 //! its buffer is in the tables, and grows in steps, ahead of need. So a sync has no file size or
 //! block map to record, which makes it four times cheaper than after an append.
 //!
 //! Commits are numbered, and each is one record. A record starts on a page of its own, so that a
 //! torn write cannot hurt an earlier one, and a reader can find every record after a damaged one.
+//! The first page of a file is kept for an empty record, which no commit writes over. So a file with no record is damaged.
 //!
 //! ```text
 //! checksum   u64   of the rest, seeded with the random salt in the file's name, so that a stored
@@ -31,6 +32,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::buffer::Change;
 use crate::files::{self, PAGE};
+use crate::sectors::BadSectors;
 
 const HEADER_BYTES: usize = 40;
 /// A file doubles as it grows, in steps of at most this, which is what one commit may wait for.
@@ -78,7 +80,7 @@ impl Log {
         let mut log = Self {
             current: current?,
             other: other?,
-            position: 0,
+            position: PAGE,
             last_commit,
             scratch: Vec::new(),
         };
@@ -112,7 +114,7 @@ impl Log {
     /// Starts over in the other file, whose commits must all be in the tables.
     pub fn switch_files(&mut self) {
         mem::swap(&mut self.current, &mut self.other);
-        self.position = 0;
+        self.position = PAGE;
     }
 
     /// The file that is not being written to.
@@ -146,7 +148,7 @@ impl Log {
     }
 
     pub fn bytes_since_switch(&self) -> usize {
-        self.position
+        self.position - PAGE
     }
 
     /// A file that was deleted or cut short while we held it open. Writes to it still succeed.
@@ -267,6 +269,10 @@ fn zeroed_pages(scratch: &mut Vec<u8>, bytes: usize) -> &mut [u8] {
     &mut scratch[start..start + bytes]
 }
 
+pub fn is_log(name: &str) -> bool {
+    salt_in(name).is_some()
+}
+
 fn salt_in(name: &str) -> Option<u64> {
     u64::from_str_radix(name.strip_prefix("commits-")?.strip_suffix(".log")?, 16).ok()
 }
@@ -280,9 +286,12 @@ fn salt_of(path: &Path) -> u64 {
 /// Every record that can be read in a folder, those left from earlier turns included.
 pub struct Contents {
     files: Vec<PathBuf>,
-    /// In order of number.
+    /// Those of commits, in order of number.
     records: Vec<Record>,
+    /// The last commit that any record says was in the tables.
+    known_flushed: u64,
     cut_short: bool,
+    has_unreadable_file: bool,
 }
 
 pub struct Record {
@@ -294,11 +303,11 @@ pub struct Record {
 }
 
 impl Contents {
-    pub fn read(folder: &Path) -> io::Result<Self> {
-        let files = files::list(folder, |name| salt_in(name).is_some())?;
+    pub fn read(folder: &Path, bad: &BadSectors) -> io::Result<Self> {
+        let files = files::list(folder, is_log)?;
         let (mut records, mut cut_short) = (Vec::new(), false);
         for (file, path) in files.iter().enumerate() {
-            let (bytes, salt) = (Bytes::from(files::read(path)?), salt_of(path));
+            let (bytes, salt) = (Bytes::from(bad.read(path)?), salt_of(path));
             cut_short |= bytes.len() < 2 * PAGE;
             for start in (0..bytes.len()).step_by(PAGE) {
                 if let Some(record) = Record::parse(bytes.slice(start..), salt, file) {
@@ -307,11 +316,18 @@ impl Contents {
                 }
             }
         }
+        let has_unreadable_file =
+            (0..files.len()).any(|file| records.iter().all(|record| record.file != file));
+        let known_flushed = records.iter().map(|it| it.flushed).max().unwrap_or(0);
+        // The empty record on a file's first page must not pass for the commit whose number it has.
+        records.retain(|record| record.number > record.flushed);
         records.sort_by_key(|record| record.number);
         Ok(Self {
             files,
             records,
+            known_flushed,
             cut_short,
+            has_unreadable_file,
         })
     }
 
@@ -320,10 +336,13 @@ impl Contents {
         if self.files.len() != 2 || self.cut_short {
             return Err("a file of the log is missing or cut short".into());
         }
-        if self.known_flushed() > flushed {
+        if self.has_unreadable_file {
+            return Err("a file of the log has no readable record".into());
+        }
+        if self.known_flushed > flushed {
             return Err(format!(
                 "the tables end at commit {flushed}, but once held {}",
-                self.known_flushed()
+                self.known_flushed
             ));
         }
         let records = &self.records[self.first_after(flushed)..];
@@ -342,20 +361,12 @@ impl Contents {
     /// Commits that are in the tables already can make up for damage there, but only back to the
     /// first gap: a record before it might undo what the missing one wrote.
     pub fn worth_salvaging(&self, flushed: u64) -> &[Record] {
-        let mut wanted = flushed.max(self.known_flushed());
+        let mut wanted = flushed.max(self.known_flushed);
         let mut start = self.first_after(wanted);
         while start > 0 && wanted > 0 && self.records[start - 1].number == wanted {
             (start, wanted) = (start - 1, wanted - 1);
         }
         &self.records[start..]
-    }
-
-    fn known_flushed(&self) -> u64 {
-        self.records
-            .iter()
-            .map(|record| record.flushed)
-            .max()
-            .unwrap_or(0)
     }
 
     fn first_after(&self, number: u64) -> usize {

@@ -10,8 +10,12 @@
 //!
 //! The damaged folder is set aside, and only read, until the new one is whole. After a crash the
 //! salvage starts over. So it needs room for a second copy.
+//!
+//! A read that fails stops the salvage, unless it was told of that [bad sector](BadSectors). If it was told of any,
+//! the damaged folder is not deleted afterwards, but kept as an *original*.
 
 use std::cmp::Reverse;
+use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -22,21 +26,30 @@ use itertools::Itertools;
 use crate::buffer::{Buffer, Change};
 use crate::engine::{Engine, Options, Unflushed};
 use crate::files::{self, failed};
-use crate::log::Contents;
+use crate::log::{Contents, is_log};
+use crate::sectors::BadSectors;
 use crate::table_file::{Block, Entry};
 use crate::tables::{MARK_KEY, Mark, Tables};
 
 /// How much of each table is in memory during the merge.
 const RUN_BYTES: usize = 32 << 10;
 
+/// A file in a damaged folder, which says that some of it was not read. It also ends the name of an original.
+const UNREAD: &str = "unread";
+
 /// Opens the engine in `folder`, which is created if there is none and salvaged if it is damaged.
-pub fn open(folder: &Path, options: &Options, unflushed: &Unflushed) -> Result<Engine, DiskError> {
+pub fn open(
+    folder: &Path,
+    options: &Options,
+    unflushed: &Unflushed,
+    bad: &BadSectors,
+) -> Result<Engine, DiskError> {
     let exists = |path: &Path| path.try_exists().map_err(failed);
     let damaged = aside(folder);
     if exists(folder)? {
         // Whoever gave the folder its name may have died before syncing that.
         files::sync_name(folder)
-            .and_then(|()| files::remove_folder(&damaged))
+            .and_then(|()| put_away(folder))
             .map_err(failed)?;
         match Engine::open(folder, options, unflushed.last_commit) {
             Err(DiskError::Damaged(how)) => set_aside(folder, &how)?,
@@ -46,8 +59,14 @@ pub fn open(folder: &Path, options: &Options, unflushed: &Unflushed) -> Result<E
         set_aside(folder, "the engine's folder is gone")?;
     }
     if exists(&damaged)? {
-        rebuild(&damaged, folder, options, unflushed)?;
-        files::remove_folder(&damaged).map_err(failed)?;
+        if bad.len() > 0 {
+            let note = damaged.join(UNREAD);
+            File::create(&note)
+                .and_then(|_| files::sync_name(&note))
+                .map_err(failed)?;
+        }
+        rebuild(&damaged, folder, options, unflushed, bad)?;
+        put_away(folder).map_err(failed)?;
     } else {
         Engine::create(folder, options, |_| Ok(Mark::default()))?;
     }
@@ -68,18 +87,70 @@ fn aside(folder: &Path) -> PathBuf {
     folder.with_added_extension("damaged")
 }
 
+/// Deletes the damaged folder that `folder` has replaced, if there is one and all of it was read.
+fn put_away(folder: &Path) -> io::Result<()> {
+    let damaged = aside(folder);
+    if !damaged.join(UNREAD).try_exists()? {
+        return files::remove_folder(&damaged);
+    }
+    let kept = folder.with_added_extension(format!("{UNREAD}-{:016x}", rand::random::<u64>()));
+    tracing::warn!(
+        folder = %kept.display(),
+        "the files with bad sectors are kept until the node has caught up"
+    );
+    files::rename(&damaged, &kept)
+}
+
+/// The folders that were salvaged around bad sectors.
+pub fn originals(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let ending = format!(".{UNREAD}-");
+    files::list(files::parent_of(folder), |name| name.contains(&ending))
+}
+
+/// Fails if the file that a [`DiskError::Unreadable`] named still cannot be read from end to end. Opening the engine
+/// would not show that, since it reads little.
+pub fn read_again(folder: &Path, complaint: &str) -> Result<(), DiskError> {
+    present_files(folder, |name| complaint.contains(name))
+        .and_then(|paths| {
+            (paths.iter()).try_for_each(|path| BadSectors::default().read(path).map(drop))
+        })
+        .map_err(failed)
+}
+
+/// Among the files that hold entries.
+pub fn find_bad_sectors(folder: &Path) -> Result<Option<BadSectors>, DiskError> {
+    present_files(folder, |name| is_table(name) || is_log(name))
+        .and_then(|paths| BadSectors::find(&paths))
+        .map_err(failed)
+}
+
+/// The engine's files, whether or not they have been set aside.
+fn present_files(folder: &Path, wanted: impl Fn(&str) -> bool) -> io::Result<Vec<PathBuf>> {
+    for folder in [folder, &aside(folder)] {
+        if folder.try_exists()? {
+            return files::list(folder, wanted);
+        }
+    }
+    Ok(Vec::new())
+}
+
+fn is_table(name: &str) -> bool {
+    name.ends_with(".sst")
+}
+
 fn rebuild(
     damaged: &Path,
     folder: &Path,
     options: &Options,
     unflushed: &Unflushed,
+    bad: &BadSectors,
 ) -> Result<(), DiskError> {
     Engine::create(folder, options, |tables| {
-        let paths = files::list(damaged, |name| name.ends_with(".sst")).map_err(failed)?;
+        let paths = files::list(damaged, is_table).map_err(failed)?;
         check_room(damaged, &paths)?;
-        let flushed = copy_tables(&paths, tables, options)?;
+        let flushed = copy_tables(&paths, tables, options, bad)?;
 
-        let log = Contents::read(damaged).map_err(failed)?;
+        let log = Contents::read(damaged, bad).map_err(failed)?;
         let records = log.worth_salvaging(flushed);
         let mut buffer = Buffer::default();
         let changes = records
@@ -92,6 +163,7 @@ fn rebuild(
         tracing::warn!(
             tables = paths.len(),
             commits = records.len(),
+            bad_sectors = bad.len(),
             "salvaged the disk"
         );
         Ok(Mark {
@@ -119,10 +191,15 @@ fn check_room(folder: &Path, tables: &[PathBuf]) -> Result<(), DiskError> {
 }
 
 /// Copies the newest readable version of each key, and returns the last commit they say they hold.
-fn copy_tables(paths: &[PathBuf], tables: &Tables, options: &Options) -> Result<u64, DiskError> {
+fn copy_tables(
+    paths: &[PathBuf],
+    tables: &Tables,
+    options: &Options,
+    bad: &BadSectors,
+) -> Result<u64, DiskError> {
     let sources: Vec<_> = paths
         .iter()
-        .map(|path| readable_entries(path))
+        .map(|path| readable_entries(path, bad))
         .try_collect()
         .map_err(failed)?;
     let merged = sources.into_iter().kmerge_by(|a, b| match (a, b) {
@@ -158,8 +235,11 @@ fn copy_tables(paths: &[PathBuf], tables: &Tables, options: &Options) -> Result<
 }
 
 /// Finds a table's sound blocks now, and reads them again, a run at a time, as the merge asks.
-fn readable_entries(path: &Path) -> io::Result<impl Iterator<Item = io::Result<Entry>>> {
-    let bytes = files::read(path)?;
+fn readable_entries(
+    path: &Path,
+    bad: &BadSectors,
+) -> io::Result<impl Iterator<Item = io::Result<Entry>>> {
+    let bytes = bad.read(path)?;
     let join = |run: Range<usize>, next: Range<usize>| {
         if next.end - run.start <= RUN_BYTES {
             Ok(run.start..next.end)
@@ -172,7 +252,7 @@ fn readable_entries(path: &Path) -> io::Result<impl Iterator<Item = io::Result<E
         .coalesce(join)
         .collect();
     let read = move |run| {
-        let bytes = files::read_range(path, run)?;
+        let bytes = bad.read_range(path, run)?;
         Ok(Block::all_in(&bytes)
             .flat_map(|(_, block)| block.entries())
             .collect_vec())

@@ -9,7 +9,8 @@ use std::path::PathBuf;
 
 use cartwheel_disk::DiskError;
 
-use crate::files::{self, PAGE, failed};
+use crate::files::{PAGE, failed};
+use crate::sectors;
 use crate::table_file::{Block, data_end};
 use crate::tables::Tables;
 
@@ -92,7 +93,7 @@ impl Unchecked {
         let (start, mut window) = (self.from, budget_bytes.max(2 * PAGE));
         while self.from == start && start < end {
             let until = end.min(start.saturating_add(window));
-            let bytes = files::read_range(&self.path, start..until)?;
+            let bytes = sectors::read_range(&self.path, start..until)?;
             while let Some(block) = Block::at(&bytes[self.from - start..]) {
                 self.from += block.bytes;
             }

@@ -3,6 +3,7 @@
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cartwheel_disk::{Batch, Disk, DiskError, FinishedRead, Read, Target, TryError, Visitor};
@@ -10,9 +11,10 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::directory::{Directory, Identity, OpenError};
 use crate::engine::{Engine, Options, Stats, Unflushed};
-use crate::files::{build_folder, failed};
+use crate::files::{build_folder, failed, remove_folder};
 use crate::salvage;
 use crate::scrub::{Scrub, Scrubbed};
+use crate::sectors::BadSectors;
 
 /// A node's disk. Clones share it, and the last to be dropped closes it and frees the directory.
 ///
@@ -25,6 +27,8 @@ struct Shared {
     /// `None` while it is being opened again, or if that failed.
     open: RwLock<Option<Open>>,
     closed: Mutex<Closed>,
+    /// Never held while waiting for the device.
+    trouble: Mutex<Trouble>,
     options: Options,
     /// Last, so that its lock outlives the engine.
     directory: Directory,
@@ -40,7 +44,18 @@ struct Open {
 #[derive(Default)]
 struct Closed {
     damage: Option<String>,
+    /// What was said of the last read that failed, until its file has been read.
+    failed_read: Option<String>,
     unflushed: Unflushed,
+}
+
+/// What has come of reads that failed.
+#[derive(Default)]
+struct Trouble {
+    unreadable_since: Option<Instant>,
+    /// For the next attempt to open the disk only.
+    may_give_up: bool,
+    originals: Vec<PathBuf>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -53,6 +68,8 @@ pub enum BackupError {
 
 impl Storage {
     /// Opens `dir`, which is created if it is missing and salvaged if it is damaged.
+    ///
+    /// If its reads fail it is left closed, as if they had failed a moment later. What to do then depends on other nodes.
     pub fn open(
         dir: impl AsRef<Path>,
         identity: Identity,
@@ -62,14 +79,17 @@ impl Storage {
         let storage = Self(Arc::new(Shared {
             open: RwLock::default(),
             closed: Mutex::default(),
+            trouble: Mutex::default(),
             options,
             directory,
         }));
-        storage.reopen().map_err(|source| OpenError::Disk {
-            dir: dir.as_ref().into(),
-            source,
-        })?;
-        Ok(storage)
+        match storage.reopen() {
+            Ok(()) | Err(DiskError::Unreadable(_)) => Ok(storage),
+            Err(source) => Err(OpenError::Disk {
+                dir: dir.as_ref().into(),
+                source,
+            }),
+        }
     }
 
     /// Writes a batch, atomically, and returns once it is synced. Keys must not be empty.
@@ -108,26 +128,88 @@ impl Storage {
     /// Closes the disk and opens it again, for every clone, salvaging it if it is damaged.
     /// Meanwhile other calls fail at once. If this fails too, try again later.
     pub fn reopen(&self) -> Result<(), DiskError> {
-        let folder = self.0.directory.engine();
         let mut closed = self.0.closed.lock();
         let closing = self.0.open.write().take();
         if let Some(Open { engine, error, .. }) = closing {
             closed.unflushed = engine.close();
-            if let Some(DiskError::Damaged(how)) = error.into_inner() {
-                closed.damage = Some(how);
+            match error.into_inner() {
+                Some(DiskError::Damaged(how)) => closed.damage = Some(how),
+                Some(DiskError::Unreadable(how)) => closed.failed_read = Some(how),
+                Some(DiskError::Failed(_)) | None => {}
+            }
+        }
+        let may_give_up = std::mem::take(&mut self.0.trouble.lock().may_give_up);
+        let opened = self.open_engine(&mut closed, may_give_up);
+        if let Err(DiskError::Unreadable(how)) = &opened {
+            closed.failed_read = Some(how.clone());
+            let mut trouble = self.0.trouble.lock();
+            trouble.unreadable_since.get_or_insert_with(Instant::now);
+        }
+        let engine = opened?;
+        let originals = salvage::originals(&self.0.directory.engine()).map_err(failed)?;
+        *closed = Closed::default();
+        *self.0.trouble.lock() = Trouble {
+            originals,
+            ..Trouble::default()
+        };
+        *self.0.open.write() = Some(Open {
+            engine,
+            scrub: Mutex::default(),
+            error: OnceLock::new(),
+        });
+        Ok(())
+    }
+
+    fn open_engine(&self, closed: &mut Closed, may_give_up: bool) -> Result<Engine, DiskError> {
+        let (folder, mut bad) = (self.0.directory.engine(), BadSectors::default());
+        if let Some(complaint) = &closed.failed_read {
+            match salvage::read_again(&folder, complaint) {
+                Ok(()) => {
+                    closed.failed_read = None;
+                    self.0.trouble.lock().unreadable_since = None;
+                }
+                Err(DiskError::Unreadable(how)) if may_give_up => {
+                    bad = salvage::find_bad_sectors(&folder)?.ok_or_else(|| {
+                        DiskError::Unreadable(format!(
+                            "{how}, and too much else does for bad sectors to be the cause: mend the device, or replace it"
+                        ))
+                    })?;
+                    closed.damage = Some(how);
+                }
+                Err(error) => return Err(error),
             }
         }
         if let Some(how) = &closed.damage {
             salvage::set_aside(&folder, how)?;
             closed.damage = None;
         }
-        let engine = salvage::open(&folder, &self.0.options, &closed.unflushed)?;
-        *closed = Closed::default();
-        *self.0.open.write() = Some(Open {
-            engine,
-            scrub: Mutex::default(),
-            error: OnceLock::new(),
-        });
+        salvage::open(&folder, &self.0.options, &closed.unflushed, &bad)
+    }
+
+    /// For how long every attempt to open the disk has found that a file cannot be read.
+    pub fn unreadable_for(&self) -> Option<Duration> {
+        Some(self.0.trouble.lock().unreadable_since?.elapsed())
+    }
+
+    /// Lets the next [`Self::reopen`] salvage the disk without the sectors that still fail, if they are few. The caller
+    /// answers for other nodes having what was in them.
+    pub fn give_up_bad_sectors(&self) {
+        let mut trouble = self.0.trouble.lock();
+        trouble.may_give_up = trouble.unreadable_since.is_some();
+    }
+
+    /// The folders that were salvaged without their bad sectors. They stay until [`Self::delete_originals`], whatever
+    /// [`Options::erase_within`] says.
+    pub fn kept_originals(&self) -> Vec<PathBuf> {
+        self.0.trouble.lock().originals.clone()
+    }
+
+    /// Deletes some of the [`Self::kept_originals`].
+    pub fn delete_originals(&self, originals: &[PathBuf]) -> Result<(), DiskError> {
+        for original in originals {
+            remove_folder(original).map_err(failed)?;
+            (self.0.trouble.lock().originals).retain(|kept| kept != original);
+        }
         Ok(())
     }
 

@@ -20,7 +20,7 @@ use std::{io, iter};
 use bytes::Buf;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::files;
+use crate::sectors;
 
 /// The last version whose checksums can be verified without the footer.
 pub const FORMAT_VERSION: i32 = 5;
@@ -118,7 +118,7 @@ pub fn data_end(path: &Path, size: usize) -> io::Result<Option<usize>> {
         else {
             return Ok(None);
         };
-        let block = files::read_range(path, place.clone())?;
+        let block = sectors::read_range(path, place.clone())?;
         let mut found = None;
         walk(
             verified(&block, place.len() - TRAILER_BYTES, PLAIN).unwrap_or_default(),
@@ -131,7 +131,7 @@ pub fn data_end(path: &Path, size: usize) -> io::Result<Option<usize>> {
         );
         Ok(found)
     };
-    let footer = files::read_range(path, size.saturating_sub(FOOTER_BYTES)..size)?;
+    let footer = sectors::read_range(path, size.saturating_sub(FOOTER_BYTES)..size)?;
     let meta_index = footer
         .strip_prefix(&[XXH3])
         .filter(|_| footer.len() == FOOTER_BYTES);

@@ -344,15 +344,17 @@ fn classify_try(error: rocksdb::Error) -> TryError {
 
 fn classify(error: rocksdb::Error) -> DiskError {
     let says = |words| error.as_ref().contains(words);
+    // RocksDB reports some of these as corruption.
+    if says("Input/output error") && (says("While pread") || says("While reading file")) {
+        return DiskError::Unreadable(error.into_string());
+    }
     let damaged = match error.kind() {
         // The last three are what RocksDB makes of a missing CURRENT or a garbled footer.
         ErrorKind::Corruption
         | ErrorKind::NotFound
         | ErrorKind::InvalidArgument
         | ErrorKind::NotSupported => true,
-        ErrorKind::IOError => {
-            says("No such file") || says("While pread") && says("Input/output error")
-        }
+        ErrorKind::IOError => says("No such file"),
         _ => false,
     };
     if damaged {

@@ -1,7 +1,7 @@
 //! Disks that are wiped, old, damaged or full.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -156,22 +156,23 @@ impl Cluster {
         self.node(name).process()?.limit_file_size(Some(0))
     }
 
-    /// Allows [`Self::hang_reads`] from a node's next start.
+    /// Allows [`Self::hang_reads`] and [`Self::fail_reads`] from a node's next start.
     pub fn rig_reads(&mut self, name: &str) -> Result<()> {
         let (source, library) = (
-            self.dir().join("hanging_reads.c"),
-            self.dir().join("hanging_reads.so"),
+            self.dir().join("rigged_reads.c"),
+            self.dir().join("rigged_reads.so"),
         );
-        fs::write(&source, include_str!("hanging_reads.c"))?;
+        fs::write(&source, include_str!("rigged_reads.c"))?;
         let built = Command::new("cc")
             .args(["-shared", "-fPIC", "-o"])
             .args([&library, &source])
             .status()?;
         ensure!(built.success(), "cc failed");
-        let switch = self.hang_switch(name);
+        let (switch, failing) = (self.hang_switch(name), self.fail_switch(name));
         self.launcher.node_mut(name).environment.extend([
             format!("LD_PRELOAD={}", library.display()),
             format!("HANG_READS={}", switch.display()),
+            format!("FAIL_READS={}", failing.display()),
         ]);
         Ok(())
     }
@@ -182,15 +183,34 @@ impl Cluster {
         Ok(fs::write(self.hang_switch(name), "")?)
     }
 
+    /// A rigged node's reads of its engine's files fail until its disk is mended: all, or those of one byte of one file.
+    pub fn fail_reads(&mut self, name: &str, only: Option<(&Path, u64)>) -> Result<()> {
+        self.begin(FaultKind::DiskFailing(name.into()));
+        let mut order = String::new();
+        if let Some((file, offset)) = only {
+            // No new file may get its inode.
+            fs::hard_link(file, self.dir().join(format!("{name}.bad")))?;
+            order = format!("{} {offset}", file.metadata()?.ino());
+        }
+        let draft = self.dir().join(format!("{name}.draft"));
+        fs::write(&draft, order)?;
+        Ok(fs::rename(draft, self.fail_switch(name))?)
+    }
+
+    fn fail_switch(&self, name: &str) -> PathBuf {
+        self.dir().join(format!("{name}.fail"))
+    }
+
     fn hang_switch(&self, name: &str) -> PathBuf {
         self.dir().join(format!("{name}.hang"))
     }
 
-    /// Undoes `fill_disk`, `fail_disk` and `hang_reads`.
+    /// Undoes `fill_disk`, `fail_disk`, `hang_reads` and `fail_reads`.
     pub fn mend_disk(&mut self, name: &str) -> Result<()> {
         for file in [
             self.node(name).data_dir.join(FILLER),
             self.hang_switch(name),
+            self.fail_switch(name),
         ] {
             if file.exists() {
                 fs::remove_file(file)?;

@@ -5,6 +5,7 @@ mod catching_up;
 mod disks;
 mod durability;
 mod erasure;
+mod failing_reads;
 mod identity;
 mod membership;
 mod objects;

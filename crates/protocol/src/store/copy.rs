@@ -55,10 +55,9 @@ pub(super) fn with_values<E>(
     key: &Key,
     scan: impl FnOnce(&[u8], &[u8], &mut Visitor<'_>) -> Result<(), E>,
 ) -> Result<Row, E> {
-    let [from, until] =
-        [0, u8::MAX].map(|byte| layout::value(cluster, key, Dot::from_bytes([byte; 16])));
+    let values = layout::values_of(cluster, key);
     let mut present = Row::default();
-    scan(&from, &until, &mut |entry, _| {
+    scan(&values.start, &values.end, &mut |entry, _| {
         if let Some(Dot { lane, counter }) = entry.last_chunk().map(|dot| Dot::from_bytes(*dot))
             && counter < Span::LIMIT
         {

@@ -127,6 +127,12 @@ pub fn value(cluster: &Layout, key: &Key, dot: Dot) -> Bytes {
     )
 }
 
+/// Holds every value of one object.
+pub fn values_of(cluster: &Layout, key: &Key) -> Range<Bytes> {
+    let [from, until] = [0, u8::MAX].map(|byte| value(cluster, key, Dot::from_bytes([byte; 16])));
+    from..until
+}
+
 pub fn deadline(cluster: &Layout, due: Timestamp, key: &Key) -> Bytes {
     join(
         DEADLINES,

@@ -1,9 +1,10 @@
 //! Opening a disk, and making sense of a salvaged one.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cartwheel_causal::Row;
+use cartwheel_causal::{Dot, Row, Span};
 use cartwheel_disk::Disk;
 use cartwheel_ring::{Key, Layout, Member, Members, Partition, Space};
 
@@ -133,7 +134,7 @@ impl Store {
     }
 
     /// Grows the trees again from the rows that survived, and has each object forget the versions
-    /// whose values did not.
+    /// whose values did not. Values whose versions did not survive are deleted.
     /// Forgetting is safe: an unseen dot is fetched again, never taken for dead.
     /// Returns how many rows had to be changed.
     fn audit(&mut self) -> Result<u64, StoreUnavailable> {
@@ -169,9 +170,17 @@ impl Store {
         for entry in unreadable {
             self.staging.set(entry, None);
         }
+        // Values lie in the order of their rows.
+        let mut checked = Bytes::from_static(&[layout::VALUES]);
         for key in objects {
             changed += u64::from(self.forget_missing_versions(&key)?);
+            let live: Vec<_> = self.row(&key)?.live_spans().collect();
+            let values = layout::values_of(&self.layout, &key);
+            self.delete_values(&checked, &values.start, &[])?;
+            self.delete_values(&values.start, &values.end, &live)?;
+            checked = values.end;
         }
+        self.delete_values(&checked, &[layout::VALUES + 1], &[])?;
         self.unstored_trees = self.layout.partitions;
         self.store_more_trees();
         Ok(changed)
@@ -192,6 +201,33 @@ impl Store {
             Bytes::from_static(layout::AUDITING),
             (left > 0).then(|| Bytes::from_static(&[1])),
         );
+    }
+
+    /// Deletes the values in a range, but for those of the `live` dots. A value is otherwise deleted only when its row
+    /// sees its version end, so one that its row does not know of would never be erased.
+    fn delete_values(
+        &mut self,
+        from: &[u8],
+        until: &[u8],
+        live: &[Span],
+    ) -> Result<(), StoreUnavailable> {
+        let is_live = |dot: Dot| {
+            let at = live.partition_point(|span| span.bound() <= dot);
+            live.get(at).is_some_and(|span| span.first() <= dot)
+        };
+        let mut strays = Vec::new();
+        if from < until {
+            self.staging.scan(from, until, &mut |entry, _| {
+                if !(entry.last_chunk()).is_some_and(|dot| is_live(Dot::from_bytes(*dot))) {
+                    strays.push(Bytes::copy_from_slice(entry));
+                }
+                ControlFlow::Continue(())
+            })?;
+        }
+        for entry in strays {
+            self.staging.set(entry, None);
+        }
+        Ok(())
     }
 
     fn forget_missing_versions(&mut self, key: &Key) -> Result<bool, StoreUnavailable> {

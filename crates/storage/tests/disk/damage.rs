@@ -369,6 +369,18 @@ fn a_log_cut_short_or_missing_is_noticed() {
 }
 
 #[test]
+fn a_log_with_no_readable_record_is_noticed() {
+    let node = node_with_a_log();
+    let (log, _) = node.find_in_log(&key(0));
+    for filler in [0, 0xa5] {
+        let copy = harmed(&node, &log, |log| {
+            overwrite(log, 0, &vec![filler; size(log) as usize])
+        });
+        assert!(copy.open().is_salvaged());
+    }
+}
+
+#[test]
 fn a_log_lost_under_a_running_node_costs_nothing() {
     let harms: [fn(&Path); 3] = [
         delete,

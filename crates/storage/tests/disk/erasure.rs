@@ -103,3 +103,16 @@ fn erasing_loses_no_commit_that_is_made_meanwhile() {
         });
     }
 }
+
+/// Until the node's first commit, only this mark says that the Merkle trees on the disk are not to be trusted.
+#[test]
+fn erasing_keeps_the_mark_of_a_salvage() {
+    let mut node = Node::new();
+    let table = node.table_of(rows(0..500, 0));
+    flip(&table, size(&table) / 2);
+    let (storage, _) = node.recover();
+    assert!(cartwheel_disk::Disk::is_salvaged(&storage));
+    storage.erase().unwrap();
+    drop(storage);
+    assert!(cartwheel_disk::Disk::is_salvaged(&node.open()));
+}

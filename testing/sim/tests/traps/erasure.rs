@@ -64,3 +64,26 @@ fn a_copy_keeps_its_name_and_its_other_values_when_repair_brings_a_nameless_dele
     cluster.finish();
     assert_eq!(cluster.shows(a, &key), "1 kept value");
 }
+
+/// A salvage may keep a value and lose its row, and the row then comes back with that version already dead.
+#[test]
+fn a_salvage_leaves_no_value_that_its_row_does_not_know_of() {
+    let (mut cluster, [a, b, _]) = three();
+    let keys: Vec<_> = (0..40).map(|n| object(&format!("photo {n}"))).collect();
+    for key in &keys {
+        cluster.save(a, key, put(None, "deleted value"));
+    }
+    cluster.run_for(seconds(1));
+    let before = cluster.snapshot(b);
+    for key in &keys {
+        let read = cluster.read(a, key);
+        cluster.save(a, key, put(Some(read), "kept value"));
+    }
+    cluster.run_for(seconds(1));
+    cluster.damage(&before, 0.5);
+    cluster.finish();
+    assert_eq!(cluster.bytes_in_entries_with(b, b"deleted value"), 0);
+    for key in &keys {
+        assert_eq!(cluster.shows(b, key), "1 kept value");
+    }
+}

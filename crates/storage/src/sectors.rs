@@ -1,0 +1,102 @@
+//! Reading files on a device whose reads may fail.
+//!
+//! A device that is away for a while fails a read just as a bad sector does, and may go on taking writes. So a read
+//! that fails is an error, unless its page is among the [`BadSectors`] that the node has decided to do without.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use rustix::io::Errno;
+
+use crate::files::PAGE;
+
+/// More pages than this do not go bad one by one: the device is away, or should be replaced.
+const MAX_BAD_PAGES: usize = 256;
+
+#[derive(Debug, thiserror::Error)]
+#[error("{path} gives an I/O error at byte {offset}")]
+pub struct Unreadable {
+    path: PathBuf,
+    offset: usize,
+}
+
+/// Pages that are read as zeros if they fail, which no checksum passes. Each is a file's name and a page's number.
+#[derive(Default)]
+pub struct BadSectors(BTreeSet<(OsString, usize)>);
+
+impl BadSectors {
+    /// The pages of these files that fail. `None` if they are too many to be bad sectors.
+    pub fn find(paths: &[PathBuf]) -> io::Result<Option<Self>> {
+        let (mut bad, mut pages) = (BTreeSet::new(), 0);
+        for path in paths {
+            let file = File::open(path)?;
+            let size = file.metadata()?.len() as usize;
+            pages += size.div_ceil(PAGE);
+            let read = read_pages(&file, 0..size, |page| {
+                bad.insert(place(path, page));
+                bad.len() <= MAX_BAD_PAGES
+            })?;
+            if read.is_err() {
+                return Ok(None);
+            }
+        }
+        Ok((2 * bad.len() <= pages).then_some(Self(bad)))
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn read(&self, path: &Path) -> io::Result<Vec<u8>> {
+        self.read_range(path, 0..fs::metadata(path)?.len() as usize)
+    }
+
+    /// Returns less than was asked for only if the file ends.
+    pub fn read_range(&self, path: &Path, range: Range<usize>) -> io::Result<Vec<u8>> {
+        let is_bad = |page| self.0.contains(&place(path, page));
+        read_pages(&File::open(path)?, range, is_bad)?.map_err(|offset| {
+            let path = path.into();
+            io::Error::other(Unreadable { path, offset })
+        })
+    }
+}
+
+/// Reads with no page given up.
+pub fn read_range(path: &Path, range: Range<usize>) -> io::Result<Vec<u8>> {
+    BadSectors::default().read_range(path, range)
+}
+
+fn place(path: &Path, page: usize) -> (OsString, usize) {
+    (path.file_name().unwrap_or_default().into(), page)
+}
+
+/// The bytes, or the offset of a page that failed and may not be skipped.
+fn read_pages(
+    file: &File,
+    range: Range<usize>,
+    mut may_skip: impl FnMut(usize) -> bool,
+) -> io::Result<Result<Vec<u8>, usize>> {
+    let mut bytes = vec![0; range.len()];
+    let (mut filled, mut has_failed) = (0, false);
+    while filled < bytes.len() {
+        let offset = range.start + filled;
+        let end_of_page = bytes.len().min(filled + PAGE - offset % PAGE);
+        // A long read that fails does not say where.
+        let end = if has_failed { end_of_page } else { bytes.len() };
+        match file.read_at(&mut bytes[filled..end], offset as u64) {
+            Ok(0) => bytes.truncate(filled),
+            Ok(count) => filled += count,
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Err(error) if Errno::from_io_error(&error) != Some(Errno::IO) => return Err(error),
+            Err(_) if !has_failed => has_failed = true,
+            Err(_) if may_skip(offset / PAGE) => filled = end_of_page,
+            Err(_) => return Ok(Err(offset)),
+        }
+    }
+    Ok(Ok(bytes))
+}
