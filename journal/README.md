@@ -127,3 +127,4 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A restart hid the holes that a salvage had left](bug-salvage-mark.md): a flush with no commit cleared the flag of a salvage.
 - [A salvage kept deleted objects for good](bug-values-without-rows.md): values whose rows were lost are now deleted.
 - [A log with no readable record passed as whole](bug-blank-log.md): each file now keeps a record that no commit writes over.
+- [A transaction of 40 KB took gigabytes](bug-keepttl-takes-gigabytes.md): each `SET` with `KEEPTTL` removed every field of the cart again.

@@ -132,6 +132,8 @@ pub struct Draft<'a> {
     read: &'a Row,
     /// None for a field that has been removed.
     overlay: BTreeMap<Field, Option<Bytes>>,
+    /// A command has removed every field that was read, or all but the deadline.
+    is_read_gone: bool,
     line_count: usize,
     deadline: Option<Deadline>,
     now: Now,
@@ -152,6 +154,7 @@ impl<'a> Draft<'a> {
         Self {
             read,
             overlay,
+            is_read_gone: false,
             line_count,
             deadline,
             now,
@@ -322,17 +325,18 @@ impl<'a> Draft<'a> {
         }
     }
 
+    /// A transaction may ask this a thousand times, so what has been removed is not removed again.
     fn clear_all_but_deadline(&mut self) {
         let read = self
             .row()
             .into_iter()
             .flat_map(|row| row.lines())
             .map(|line| Field::from(line.field));
-        let fields: Vec<Field> = read.chain(self.plan.fields().cloned()).collect();
+        let fields: Vec<Field> = read.chain(self.overlay.keys().cloned()).collect();
         for field in fields.into_iter().filter(|field| **field != *DEADLINE) {
-            self.put(&field, None);
             self.record(Change::Remove { field });
         }
+        self.show_no_fields();
     }
 
     fn add(&mut self, field: &Field, quantity: u32, reply: &mut Reply) {
@@ -380,10 +384,15 @@ impl<'a> Draft<'a> {
     }
 
     fn clear(&mut self) {
-        self.overlay.clear();
-        self.line_count = 0;
+        self.show_no_fields();
         self.deadline = None;
         self.record(Change::Clear);
+    }
+
+    fn show_no_fields(&mut self) {
+        self.overlay.clear();
+        self.is_read_gone = true;
+        self.line_count = 0;
     }
 
     fn record(&mut self, change: Change) {
@@ -401,7 +410,7 @@ impl<'a> Draft<'a> {
 
     /// The row that was read, unless a command has cleared it.
     fn row(&self) -> Option<&'a Row> {
-        (!self.plan.clears()).then_some(self.read)
+        (!self.is_read_gone).then_some(self.read)
     }
 
     fn number(&self, field: &[u8]) -> Result<i64, &'static str> {

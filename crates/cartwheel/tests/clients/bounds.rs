@@ -285,3 +285,28 @@ fn a_field_named_many_times_is_sent_as_fast_as_it_is_taken() -> Result<()> {
     assert!(growth < 32, "it took {growth} MiB");
     Ok(())
 }
+
+#[test]
+fn a_transaction_that_keeps_a_deadline_many_times_takes_little_memory() -> Result<()> {
+    let cluster = one_node(&[])?;
+    fill_cart(&cluster, "k", 200)?;
+    let mut redis = redis(&cluster)?;
+    assert_eq!(redis.say("EXPIRE k 3600")?, ":1");
+    let before = peak_memory_mib(cluster.node(NODE).pid().unwrap())?;
+    let sets = (0..1000).map(|number| format!("SET k {number} KEEPTTL GET"));
+    let mut commands = vec!["MULTI".into(), "SET k first KEEPTTL".into()];
+    commands.extend(sets.skip(2).chain(["EXEC".into()]));
+    let replies = redis.pipeline(&commands)?.pop().unwrap();
+    assert_eq!(
+        [0, 1, 998].map(|at| replies.parts()[at].to_string()),
+        ["+OK", "first", "998"]
+    );
+    let growth = peak_memory_mib(cluster.node(NODE).pid().unwrap())?.saturating_sub(before);
+    assert!(growth < 32, "it took {growth} MiB");
+
+    // The lines are gone, and the last value has the deadline.
+    assert_eq!(redis.say("GET k")?, "999");
+    assert_has(redis.say("HLEN k")?, "-WRONGTYPE");
+    assert_has(redis.say("TTL k")?, ":3");
+    Ok(())
+}
