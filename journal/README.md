@@ -128,3 +128,4 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A salvage kept deleted objects for good](bug-values-without-rows.md): values whose rows were lost are now deleted.
 - [A log with no readable record passed as whole](bug-blank-log.md): each file now keeps a record that no commit writes over.
 - [A transaction of 40 KB took gigabytes](bug-keepttl-takes-gigabytes.md): each `SET` with `KEEPTTL` removed every field of the cart again.
+- [A pipeline that was sent whole could deadlock](bug-pipeline-deadlocks.md): a large reply waited for the client to read the one before.

@@ -5,7 +5,10 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
+use std::task::Waker;
 use std::time::Duration;
+
+use futures_util::task::AtomicWaker;
 
 use super::Rejection;
 
@@ -33,6 +36,7 @@ pub struct IdleTimer {
     looks: AtomicU32,
     slow_looks: AtomicU32,
     bytes_moved_at_last_look: AtomicU64,
+    next_look: AtomicWaker,
 }
 
 /// What a look finds of a connection.
@@ -66,8 +70,13 @@ impl IdleTimer {
         self.looks.store(0, Relaxed);
     }
 
+    pub fn wake_at_next_look(&self, waker: &Waker) {
+        self.next_look.register(waker);
+    }
+
     /// Takes a look, and gives the reason to close the connection if there is one.
     pub fn advance(&self, look: Look, timeout: Duration) -> Option<Rejection> {
+        self.next_look.wake();
         let moved = look.bytes_moved
             - self
                 .bytes_moved_at_last_look

@@ -7,6 +7,8 @@
 //! Common ──▶ Requests ──▶ Replies        whoever holds one waits only for those to its right
 //! ```
 //!
+//! A reply that is ready to be sent waits only for its client, so its memory does not count in that order.
+//!
 //! A request asks for all that it needs of a pool at once, and `pool` decides who is served. A client that is
 //! slow with memory that others wait for is cut off: see `idle`.
 
@@ -47,6 +49,9 @@ pub struct Budget {
     pools: [Mutex<Accounts>; Pool::ALL.len()],
     /// Tells those who wait to see whether there is spare memory again.
     second_chance: Notify,
+    /// What one connection may draw from the common pool, and also how much of its replies may wait for it.
+    /// It is generous, since some clients send a whole pipeline before they read any of its replies.
+    connection_bytes: usize,
 }
 
 impl Budget {
@@ -56,6 +61,7 @@ impl Budget {
         Self {
             pools,
             second_chance: Notify::new(),
+            connection_bytes: (bytes / 8).max(12 << 20),
         }
     }
 
@@ -92,6 +98,13 @@ impl Budget {
             used_bytes: pool.used,
             waiting: pool.wakers.len(),
         }
+    }
+}
+
+impl Client {
+    /// Whether a connection that has so many bytes of replies to send may make another large one.
+    pub fn has_room_for_replies(&self, unsent_bytes: usize) -> bool {
+        unsent_bytes < self.limits.budget.connection_bytes
     }
 }
 
@@ -159,6 +172,14 @@ impl MemoryPermit {
         permit.try_grow_into_spare(bytes).then_some(permit)
     }
 
+    /// Memory from this pool, if that takes no waiting.
+    pub fn try_reserve(client: &Arc<Client>, pool: Pool, bytes: usize) -> Option<Self> {
+        let accounts = client.limits.budget.pool(pool);
+        let has_room = accounts.can_grant(client.credential(), bytes);
+        drop(accounts);
+        has_room.then(|| Self::take(client, pool, bytes))
+    }
+
     /// Memory for one large thing: spare memory if there is some, and else the pool's, when its turn comes.
     pub async fn reserve(client: &Arc<Client>, pool: Pool, bytes: usize) -> Self {
         if let Some(permit) = Self::try_spare(client, bytes) {
@@ -183,6 +204,10 @@ impl MemoryPermit {
                 budget.pool(Pool::Common).was_short = true;
             }
         }
+        Self::take(client, pool, bytes)
+    }
+
+    fn take(client: &Arc<Client>, pool: Pool, bytes: usize) -> Self {
         let mut permit = Self::empty(client);
         permit.pool = pool;
         permit.resize(bytes);
@@ -191,10 +216,6 @@ impl MemoryPermit {
 
     pub fn bytes(&self) -> usize {
         self.bytes
-    }
-
-    pub fn pool(&self) -> Pool {
-        self.pool
     }
 
     /// Grows a common permit to `bytes`, for a pipeline of ordinary commands.
@@ -223,11 +244,9 @@ impl MemoryPermit {
             self.client.credential(),
             self.accounts(),
         );
-        // It is generous, since some clients send a whole pipeline before they read any of its replies.
-        let connection_limit = (accounts.capacity / 4).max(12 << 20);
         let fits = accounts.can_grant(credential, more)
             && accounts.held_by(credential) + more <= ceiling
-            && self.client.held(self.pool) + more <= connection_limit;
+            && self.client.held(self.pool) + more <= self.client.limits.budget.connection_bytes;
         drop(accounts);
         if fits {
             self.resize(self.bytes + more);
@@ -350,7 +369,7 @@ mod tests {
         assert_eq!(shortages(&limits), [Pool::Common, Pool::Replies]);
         drop(spare);
         assert_eq!(
-            middling.now_or_never().map(|permit| permit.pool()),
+            middling.now_or_never().map(|permit| permit.pool),
             Some(Pool::Common)
         );
     }

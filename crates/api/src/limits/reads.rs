@@ -67,7 +67,7 @@ impl SizeHints {
 pub trait ReplyMemory {
     fn client(&self) -> &Arc<Client>;
 
-    /// Returns once the reply could be sent as soon as it was ready. Only then may the request hold the
+    /// Returns once all earlier replies are ready to be sent. Only then may the request hold the
     /// pool of replies: behind another that waits for the pool, it would hold it for ever.
     fn wait_until_first(&self) -> impl Future<Output = ()> + Send;
 

@@ -124,6 +124,10 @@ impl Connection<'_> {
         if has_started || sent.any {
             timer.restart();
         }
+        // The client may not read until it has sent more, and nothing says when others have freed memory for that.
+        if !sent.all {
+            timer.wake_at_next_look(cx.waker());
+        }
 
         // Nothing else would wake this task to read on, or to do what there is now room for.
         if (!is_waiting && (self.wants_input() || reads_again))
@@ -231,6 +235,7 @@ impl Connection<'_> {
     }
 
     /// There is always room for one command, so a spent budget slows a connection and never stops it.
+    /// Later commands must not take the memory that an earlier one waits for.
     fn has_room(&mut self) -> bool {
         let depth = self.pipeline.depth();
         if depth == 0 && self.output.is_empty() {
@@ -239,6 +244,7 @@ impl Connection<'_> {
         let wanted = (self.held() + MAX_START_BYTES).saturating_sub(ALLOWANCE_BYTES);
         depth < MAX_DEPTH
             && !self.environment.client.is_stranger()
+            && !(self.pipeline.has_futures() && self.environment.is_short_of_memory())
             && (wanted <= self.permit.bytes() || self.permit.try_grow(wanted + DRAW_BYTES))
     }
 }

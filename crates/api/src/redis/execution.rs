@@ -36,6 +36,11 @@ impl<'a> Environment<'a> {
         }
     }
 
+    /// Whether a command found no spare memory for its reply, and waits to be first.
+    pub fn is_short_of_memory(&self) -> bool {
+        !self.front.lock().unwrap().waiters.is_empty()
+    }
+
     pub fn announce_first(&self, command: Sequence) {
         let mut front = self.front.lock().unwrap();
         front.first = Some(command);

@@ -6,7 +6,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use super::reply::{Protocol, Reply};
-use crate::limits::{MemoryPermit, Pool};
+use crate::limits::MemoryPermit;
 use crate::listener::Stream;
 
 /// An idle connection keeps a buffer of this size.
@@ -56,10 +56,6 @@ impl Output {
     pub fn uncovered_bytes(&self) -> usize {
         self.len()
             .saturating_sub(self.covers.iter().map(|cover| cover.permit.bytes()).sum())
-    }
-
-    pub fn holds(&self, pool: Pool) -> bool {
-        self.covers.iter().any(|cover| cover.permit.pool() == pool)
     }
 
     /// The last reply has so many bytes, and its permit stays with it if that is many.

@@ -11,6 +11,8 @@ use super::reply::Reply;
 use super::view::Contents;
 use crate::limits::SMALL_ROW_BYTES;
 
+const EXTRA_BYTES: usize = 64 << 10;
+
 /// The fields that have yet to be written.
 pub struct Piecewise {
     found: Found,
@@ -37,6 +39,15 @@ impl Piecewise {
     /// Writes more, if the client has taken most of what it was sent.
     pub fn advance(&mut self, output: &mut Reply) -> Poll<()> {
         self.fill(output, self.piece_bytes())
+    }
+
+    /// Writes more although the client has not, for a caller that has reserved [`Self::max_extra_bytes`].
+    pub fn write_extra(&mut self, output: &mut Reply) -> Poll<()> {
+        self.fill(output, output.bytes.len() + EXTRA_BYTES)
+    }
+
+    pub fn max_extra_bytes(&self) -> usize {
+        EXTRA_BYTES + self.piece_bytes()
     }
 
     fn piece_bytes(&self) -> usize {

@@ -273,12 +273,14 @@ impl<'a> Pipeline<'a> {
         self.depth() < depth || output.len() > length
     }
 
-    /// Lets the head wait for the pool of replies, unless an earlier reply still holds some of that.
+    /// Lets the head wait for the pool of replies, unless too many replies are waiting for the client. The
+    /// client may read none of them until it has sent its last command.
     pub fn announce_first(&self, output: &Output) {
+        let has_room = self.environment.client.has_room_for_replies(output.len());
         if let Some(head) = self
             .places
             .front()
-            .filter(|_| !self.is_mid_reply() && !output.holds(Pool::Replies))
+            .filter(|_| !self.is_mid_reply() && has_room)
         {
             self.environment.announce_first(head.sequence);
         }
@@ -363,7 +365,20 @@ impl<'a> Pipeline<'a> {
         let Some(begun) = &mut self.begun else {
             return Poll::Ready(());
         };
-        ready!(begun.rest.advance(&mut output.buffer));
+        let client = self.environment.client;
+        let mut progress = begun.rest.advance(&mut output.buffer);
+        // The client may be unable to read until it has sent commands for which those behind this one leave no room.
+        while progress.is_pending()
+            && !self.places.is_empty()
+            && client.has_room_for_replies(output.len())
+            && let Some(permit) =
+                MemoryPermit::try_reserve(client, Pool::Replies, begun.rest.max_extra_bytes())
+        {
+            let start = output.len();
+            progress = begun.rest.write_extra(&mut output.buffer);
+            output.cover_last(output.len() - start, permit);
+        }
+        ready!(progress);
         // The row's permit is kept until the last piece has gone too.
         if let Some(mut begun) = self.begun.take() {
             self.release(&mut begun.queued, output.len(), output);

@@ -20,6 +20,10 @@ impl Waiters {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn wake(&mut self, command: Sequence) {
         self.0
             .remove(&command)

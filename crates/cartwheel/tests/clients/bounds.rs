@@ -310,3 +310,22 @@ fn a_transaction_that_keeps_a_deadline_many_times_takes_little_memory() -> Resul
     assert_has(redis.say("TTL k")?, ":3");
     Ok(())
 }
+
+#[test]
+fn a_pipeline_that_is_sent_whole_is_answered_if_its_replies_fit() -> Result<()> {
+    let cluster = one_node(&["--client-buffer-mib=32", "--client-timeout=600"])?;
+    let mut redis = redis(&cluster)?;
+    redis.call(&format!("SET string {}", "x".repeat(400_000)))?;
+    redis.call(&format!("HSET hash field {}", "x".repeat(100_000)))?;
+    // The first is too large for spare memory, and the second is answered in pieces.
+    for read in ["GET string", "HMGET hash field field field field"] {
+        let expected = redis.call(read)?;
+        let mut commands = vec![read.to_string(); 10];
+        // More than the connection and the sockets hold, so they are sent only if the reads are answered.
+        commands.resize(3000, format!("CLIENT SETINFO name {}", "x".repeat(10_000)));
+        let replies = redis.pipeline(&commands)?;
+        assert!(replies[..10].iter().all(|reply| *reply == expected));
+        assert!(replies[10..].iter().all(|reply| reply.to_string() == "+OK"));
+    }
+    Ok(())
+}
