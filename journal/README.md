@@ -84,7 +84,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Listing keys](listing.md): a cursor is a partition and a position, so a scan can go on through any node while the ring changes.
 - [Importing from Redis](import.md): Redis names the keys that change and each is copied again, so no command is ever replayed.
 - [Abandoned commands](abandoned-commands.md) (superseded): a Redis command had to prove that its client was still there before it removed anything.
-- [Late commands](late-commands.md): those proofs refused good commands, so a node now only looks for closed connections after a pause.
+- [Late commands](late-commands.md): those proofs refused good commands, so a node only looked for closed connections after a pause.
 - [A fast path for HTTP](http-shortcut.md): plain requests bypass hyper, for 16 to 32% more throughput.
 - [First limits on clients](client-bounds.md) (mostly superseded): one memory budget, idle timeouts, and checks that keep web pages out.
 - [Memory for replies](client-memory.md): memory is reserved before a read, after 13.5 KB of requests took a node to 3 GiB.
@@ -129,3 +129,4 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A log with no readable record passed as whole](bug-blank-log.md): each file now keeps a record that no commit writes over.
 - [A transaction of 40 KB took gigabytes](bug-keepttl-takes-gigabytes.md): each `SET` with `KEEPTTL` removed every field of the cart again.
 - [A pipeline that was sent whole could deadlock](bug-pipeline-deadlocks.md): a large reply waited for the client to read the one before.
+- [An abandoned command removed a later add](bug-abandoned-command.md): a node now looks at the connection between a request's read and its write.

@@ -79,8 +79,7 @@ that may hold an attempt's record (one disk if the attempt was never confirmed, 
   covers writes at W = N and writes from before the cluster was known to agree, until two disks are lost or the ring
   changes.
 - **`DEL`, `HDEL` and `HSET`** may replace anything written up to a second after their client hung up, and nothing
-  later. Since [late commands](late-commands.md) were allowed, faults that could hold the command up extend that time,
-  unless the client hung up while its node was paused.
+  later, [whatever held the command up](bug-abandoned-command.md).
 - **A page** of an object that has another page after it is never empty.
 
 ## Is the checker right?

@@ -15,6 +15,7 @@ mod listener;
 mod listing;
 mod merge;
 mod options;
+mod presence;
 mod redis;
 mod store;
 mod tls_thread;

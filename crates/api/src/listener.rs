@@ -1,7 +1,7 @@
 //! The listeners, and a connection's life from its accept to its close.
 
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -308,7 +308,6 @@ async fn serve_connection(
     if tune(&socket).is_err() {
         return;
     }
-    let descriptor = socket.as_raw_fd();
     let socket = Metered::new(socket, client.clone());
     let mut stream: Box<dyn Stream> = match shared.credentials.tls().zip(shared.tls_thread.as_ref())
     {
@@ -329,7 +328,7 @@ async fn serve_connection(
             http::serve_connection(&mut *stream, router, &shared, client, &stop).await
         }
         Service::Redis => {
-            let pauses = redis::PauseWatch::new(&shared.store.handle, descriptor, arrived);
+            let pauses = redis::PauseWatch::new(&shared.store.handle, &client.presence, arrived);
             Box::pin(redis::serve_connection(
                 &mut *stream,
                 pauses,

@@ -79,6 +79,8 @@ impl Merge {
         if guest.is_empty() {
             return Ok(merged);
         }
+        // Both writes are built on that read. Once the first is made, the second must follow.
+        memory.client().ensure_present()?;
         if has_something_to_move(guest)? {
             let graft = movable(guest).graft(self.guest.as_bytes());
             if let Some(shopper) = &carts.shopper {

@@ -24,6 +24,10 @@ pub enum Failure {
         "this node is stopping, and the write may still appear; retry on another with the same idempotency key"
     )]
     WriteStopped,
+    #[error(
+        "the write was dropped, because the connection was closed or half closed; keep it open until the answer comes"
+    )]
+    Abandoned,
 }
 
 pub struct Store {

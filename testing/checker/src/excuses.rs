@@ -65,34 +65,13 @@ impl<'h> Excuses<'h> {
             .find(|&at| at >= start)
     }
 
-    /// The latest time at which a write that reads first may make its read. A command that got no answer may run
-    /// late, for as long as faults hold it up. But if its client hung up while its node was paused, it is dropped.
+    /// The latest time at which a write that reads first may make its read. A node makes no such write once it can
+    /// see that the client has hung up, whatever held up the read.
     pub fn may_read_until(&self, operation: &Operation) -> Time {
-        if operation.outcome != Outcome::Unanswered {
-            return operation.end;
+        match operation.outcome {
+            Outcome::Unanswered => operation.end.saturating_add(self.setup.hang_up),
+            _ => operation.end,
         }
-        let soon_after = |time: Time| time.saturating_add(self.setup.hang_up);
-        let mut until = soon_after(operation.end);
-        let drops_it = |fault: &Fault| {
-            matches!(&fault.kind, FaultKind::Paused(node) if *node == operation.coordinator)
-                && fault.start <= operation.end
-                && fault.end >= until
-        };
-        if self.faults.iter().any(drops_it) {
-            return until;
-        }
-        let mut delays: Vec<_> = self
-            .faults
-            .iter()
-            .filter(|fault| fault.kind.can_hold_up_a_read())
-            .collect();
-        delays.sort_by_key(|fault| fault.start);
-        for fault in delays {
-            if fault.start <= until {
-                until = until.max(soon_after(fault.end));
-            }
-        }
-        until
     }
 
     /// P1: when a write, first sent at `start` and saved on `w` nodes at `end`, may have lost its

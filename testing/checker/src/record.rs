@@ -51,7 +51,7 @@ pub struct Setup {
     pub recovery: Time,
     /// A write left unanswered for this long counts as refused, unless something was slow.
     pub patience: Time,
-    /// How long after its client has hung up a write that reads first may still be reading, if no fault holds it up.
+    /// How long a node may take to see that a client has hung up. A write that reads first may be reading until then.
     #[serde(default)]
     pub hang_up: Time,
     /// How far the nodes' wall clocks may differ, if that is known.
@@ -258,18 +258,6 @@ pub enum FaultKind {
 }
 
 impl FaultKind {
-    pub(crate) fn can_hold_up_a_read(&self) -> bool {
-        let is_slowness = matches!(
-            self,
-            Self::Slow(_) | Self::SlowDisk(_) | Self::SlowLink { .. }
-        );
-        is_slowness
-            || matches!(
-                self,
-                Self::Paused(_) | Self::DiskFailing(_) | Self::Cut { .. }
-            )
-    }
-
     pub(crate) fn changes_owners(&self) -> bool {
         matches!(
             self,

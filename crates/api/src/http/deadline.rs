@@ -132,6 +132,7 @@ async fn replace_deadline(
             w: query.w,
             ..Write::of(key.clone(), edit)
         };
+        reservation.client().ensure_present()?;
         let saved = store.write(reservation.client(), write).await?;
         receipt.expires_at = now.expiry_of(deadline);
         receipt.token = Some(store.receipt(&key, &saved).0);

@@ -64,7 +64,7 @@ impl From<Failure> for Problem {
             Failure::Wrong(Wrong::LargeValue) | Failure::Refused(Refusal::CartFull { .. }) => {
                 StatusCode::PAYLOAD_TOO_LARGE
             }
-            Failure::Wrong(_) => StatusCode::BAD_REQUEST,
+            Failure::Wrong(_) | Failure::Abandoned => StatusCode::BAD_REQUEST,
             Failure::Refused(Refusal::IdempotencyKeyReused) => StatusCode::UNPROCESSABLE_ENTITY,
             Failure::Refused(_)
             | Failure::CannotList

@@ -13,6 +13,7 @@ use tokio::net::TcpStream;
 use super::idle::{IdleTimer, looks_in};
 use super::{Credential, Limits, Pool, TooManyConnections};
 use crate::auth::{Proof, Role};
+use crate::presence::Presence;
 
 /// A stranger may send this much and stay light: enough for a TLS handshake and an ordinary request's head.
 const LIGHT_STRANGER_BYTES: usize = 8 << 10;
@@ -23,6 +24,7 @@ const CALLS_IN_A_TURN: u32 = 8;
 pub struct Client {
     pub limits: Arc<Limits>,
     pub timer: IdleTimer,
+    pub presence: Presence,
     pub(super) id: u64,
     pub(super) looks_as_stranger: AtomicU32,
     /// What it has drawn from each pool.
@@ -39,6 +41,7 @@ impl Client {
         Self {
             limits,
             timer: IdleTimer::default(),
+            presence: Presence::default(),
             id,
             looks_as_stranger: 0.into(),
             held: Default::default(),
@@ -123,6 +126,7 @@ pub struct Metered {
 
 impl Metered {
     pub fn new(socket: TcpStream, client: Arc<Client>) -> Self {
+        client.presence.attach(&socket);
         Self {
             socket,
             client,
@@ -146,6 +150,12 @@ impl Metered {
         self.calls = calls + 1;
         self.client.bytes_moved.fetch_add(length as u64, Relaxed);
         Poll::Ready(Ok(length))
+    }
+}
+
+impl Drop for Metered {
+    fn drop(&mut self) {
+        self.client.presence.detach();
     }
 }
 

@@ -24,9 +24,10 @@ pub enum Rejection {
     Forbidden,
     ForeignOrigin,
     ClosedDuringPause,
+    Abandoned,
 }
 
-const REJECTIONS: [&str; 13] = [
+const REJECTIONS: [&str; 14] = [
     "too_many_connections",
     "displaced",
     "stranger_evicted",
@@ -40,6 +41,7 @@ const REJECTIONS: [&str; 13] = [
     "forbidden",
     "foreign_origin",
     "closed_during_pause",
+    "abandoned",
 ];
 
 /// A count for each [`Rejection`].

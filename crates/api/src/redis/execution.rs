@@ -109,6 +109,7 @@ impl Execution<'_> {
             .iter()
             .any(|change| matches!(change, Change::Set { .. } | Change::Add { .. }));
         if makes_a_row || !(changes.is_empty() || read.is_empty()) {
+            self.environment.client.ensure_present()?;
             self.write(Write {
                 context: Some(Context::of(read)),
                 ..Write::of(key, Edit::Cart(changes))
@@ -131,7 +132,11 @@ impl Execution<'_> {
 
     /// Removes the units that an add has just saved, and nothing else.
     pub async fn take_back(&self, key: Key, add: &Saved) -> Result<(), Failure> {
-        self.write_over(key, &add.token, vec![Change::Clear]).await
+        let write = Write {
+            context: Some(Context::of(&add.token)),
+            ..Write::of(key, Edit::Cart(vec![Change::Clear]))
+        };
+        self.write(write).await.map(drop)
     }
 }
 

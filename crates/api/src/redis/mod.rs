@@ -6,7 +6,7 @@
 //!
 //! The commands are parsed in `hashes`, `strings`, `keys`, `deadlines`, `scan`, `own`, `cluster` and `info`. Those that only read are answered
 //! by `view`, and those that read and then write by `draft`. A command is dropped only if its client
-//! closed the connection while the node was paused: see `pauses`.
+//! has closed the connection: see `presence` and `pauses`.
 
 mod ask;
 mod cluster;

@@ -1,24 +1,23 @@
 //! Dropping the commands of clients that left while the node was paused.
 //!
-//! `DEL` means: read the cart, and remove what the read found. If a paused node wakes and runs a `DEL` whose client
-//! gave up long ago, it removes whatever the shopper has added since. So after each pause, every connection looks
-//! once whether its client has closed or half closed it. If so, the connection ends, and with it every command
-//! that was waiting: in the socket, in the connection's buffer, or between its read and its write.
-//!
-//! That is the only rule. As on Redis, a command that got no answer may otherwise run late.
+//! A command that reads before it writes always looks for its client: see `presence`. An add does not, so that a
+//! client that half closes can make one. But a paused node holds commands for minutes, and their clients send them
+//! elsewhere. So after each pause every connection looks once, and ends if its client has closed or half closed it.
 
-use std::os::fd::{BorrowedFd, RawFd};
+use std::os::fd::BorrowedFd;
 use std::task::Context;
 
 use cartwheel_runtime::{Handle, PauseEpoch};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::PollFlags;
+
+use crate::presence::{Presence, shows};
 
 /// Has one connection look at its socket after each pause.
 pub struct PauseWatch<'a> {
     handle: &'a Handle,
-    socket: RawFd,
+    presence: &'a Presence,
     /// The connection has looked since every pause up to this one.
     seen: PauseEpoch,
     /// Wakes an idle connection to look. If it looked only at its next command, it would blame an old pause for
@@ -27,11 +26,11 @@ pub struct PauseWatch<'a> {
 }
 
 impl<'a> PauseWatch<'a> {
-    /// `arrived` is from before the client connected. `socket` must stay open for as long as the watch is used.
-    pub fn new(handle: &'a Handle, socket: RawFd, arrived: PauseEpoch) -> Self {
+    /// `arrived` is from before the client connected.
+    pub fn new(handle: &'a Handle, presence: &'a Presence, arrived: PauseEpoch) -> Self {
         Self {
             handle,
-            socket,
+            presence,
             seen: arrived,
             next_pause: handle.pause_after(arrived).fuse().boxed(),
         }
@@ -43,13 +42,10 @@ impl<'a> PauseWatch<'a> {
         let epoch = self.handle.pause_epoch();
         let was_paused = epoch != self.seen;
         if was_paused {
-            *self = Self::new(self.handle, self.socket, epoch);
+            *self = Self::new(self.handle, self.presence, epoch);
         }
         _ = self.next_pause.poll_unpin(cx);
-        // SAFETY: the connection's task owns both the socket and this watch.
-        #[allow(unsafe_code)]
-        let socket = unsafe { BorrowedFd::borrow_raw(self.socket) };
-        was_paused && shows(socket, PollFlags::RDHUP)
+        was_paused && self.presence.has_hung_up()
     }
 }
 
@@ -105,16 +101,4 @@ impl<'a> Backlog<'a> {
             self.from_before = 0;
         }
     }
-}
-
-/// Whether a socket has this event, or an error. It asks the kernel, since what the runtime last heard is out of
-/// date after a pause.
-fn shows(socket: BorrowedFd, event: PollFlags) -> bool {
-    let look = || {
-        poll(
-            &mut [PollFd::new(&socket, event)],
-            Some(&Timespec::default()),
-        )
-    };
-    rustix::io::retry_on_intr(look) != Ok(0)
 }

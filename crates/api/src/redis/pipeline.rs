@@ -476,7 +476,10 @@ impl<'a> Pipeline<'a> {
             read.max_bytes = SMALL_ROW_BYTES;
             is_small = client.limits.size_hints.expects_small(&read.key);
         }
-        if is_small && turn.as_ref().is_none_or(Turn::has_come) {
+        if is_small
+            && !client.presence.has_dropped_a_write()
+            && turn.as_ref().is_none_or(Turn::has_come)
+        {
             if let Some(room) = self.rooms.pop().or_else(|| store.handle.room()) {
                 return Place::Asked {
                     pending: room.submit(request),
@@ -492,7 +495,10 @@ impl<'a> Pipeline<'a> {
             }
             let (outcome, permit) = match request {
                 Request::Read(read) => execution.fetch(read, None).await,
-                request => (client.call(&store.handle, request).await, None),
+                request => match client.ensure_nothing_dropped() {
+                    Ok(()) => (client.call(&store.handle, request).await, None),
+                    failure => return (answered(failure, Reply::new(protocol)), None),
+                },
             };
             (
                 conclude(execution, Fetched { outcome, shape }, protocol).await,

@@ -106,6 +106,7 @@ impl Reply {
     pub fn failure(&mut self, failure: &Failure) -> &mut Self {
         let code = match failure {
             Failure::Wrong(_)
+            | Failure::Abandoned
             | Failure::Refused(Refusal::IdempotencyKeyReused | Refusal::CartFull { .. }) => "ERR",
             Failure::Refused(Refusal::Unconfirmed { .. }) | Failure::WriteStopped => "UNCONFIRMED",
             Failure::Refused(Refusal::Unavailable | Refusal::OnlyDegraded)

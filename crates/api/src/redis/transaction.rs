@@ -274,6 +274,7 @@ impl Batch {
             report: true,
             ..Write::of(self.key.clone(), Edit::Cart(changes.collect()))
         };
+        execution.environment.client.ensure_nothing_dropped()?;
         let mut saved = execution.write(write).await?;
         if may_have_expired(&saved) {
             execution

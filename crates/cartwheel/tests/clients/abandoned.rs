@@ -1,6 +1,6 @@
-//! A Redis command is dropped if its client closed the connection while the node was paused, and never otherwise.
+//! What becomes of a request whose client has closed the connection, and of one whose client waits.
 
-use std::io::Read;
+use std::io::{Read, Write};
 use std::net::Shutdown;
 use std::thread::sleep;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use serde_json::json;
 use socket2::{SockFilter, SockRef};
 
 use crate::resp::Redis;
-use crate::{NODE, one_node, redis, three_nodes};
+use crate::{NODE, assert_has, connect, one_node, redis, three_nodes};
 
 const OTHERS: [&str; 2] = ["central-1", "west-1"];
 /// How long the clients here wait before they give up. A node that stops for this long knows that it was paused.
@@ -137,6 +137,100 @@ fn a_command_that_lay_through_a_pause_spares_what_was_added_since() -> Result<()
 }
 
 #[test]
+fn a_request_that_was_held_up_by_other_nodes_spares_what_was_added_since() -> Result<()> {
+    const HTTP: [&str; 3] = [
+        "PUT /v1/carts/KEY/deadline HTTP/1.1\r\ncontent-length: 14\r\n\r\n{\"seconds\": 0}",
+        "DELETE /v1/carts/KEY/deadline HTTP/1.1\r\n\r\n",
+        "POST /v1/carts/shopper/merge-from/KEY HTTP/1.1\r\n\r\n",
+    ];
+    const OTHER_COMMANDS: [&str; 5] = [
+        TRANSACTION,
+        "EXPIRE KEY 0",
+        "SET KEY text",
+        "CART.MERGE shopper KEY",
+        "DEL KEY\r\nHINCRBY KEY pen 1",
+    ];
+    let mut cluster = three_nodes()?;
+    let (node, mut shopper) = (cluster.node(NODE), elsewhere(&cluster)?);
+    let commands = COMMANDS.into_iter().chain(OTHER_COMMANDS);
+    let requests: Vec<_> = commands
+        .map(|command| (node.redis_addr, format!("{command}\r\n")))
+        .chain(HTTP.map(|request| (node.http_addr, request.into())))
+        .collect();
+    let keys: Vec<_> = (0..requests.len()).map(|at| format!("k{at}")).collect();
+    for key in &keys {
+        shopper.call(&format!("CART.ADD {key} mug 1"))?;
+    }
+    cluster.settle()?;
+
+    // The node itself runs on, but its reads take a second.
+    let slow =
+        json!({"links": [{"to": "central", "delay_ms": 1000}, {"to": "west", "delay_ms": 1000}]});
+    let set_links = |links| {
+        cluster
+            .client(NODE)
+            .send_json("PUT", "/v1/admin/links", &[], links)?
+            .json()
+    };
+    set_links(&slow)?;
+    let mut sockets = Vec::new();
+    for ((address, request), key) in requests.iter().zip(&keys) {
+        // Corked, so that the request and the end of the stream arrive together, however slow this thread is.
+        let mut socket = connect(*address)?;
+        SockRef::from(&socket).set_tcp_cork(true)?;
+        socket.write_all(request.replace("KEY", key).as_bytes())?;
+        socket.shutdown(Shutdown::Write)?;
+        sockets.push(socket);
+    }
+    for key in &keys {
+        shopper.call(&format!("CART.ADD {key} mug 50"))?;
+    }
+    let healthy = json!({"links": []});
+    set_links(&healthy)?;
+    for mut socket in sockets {
+        // The node has done with the request when it closes its side. After a pause it may do so with a reset.
+        _ = socket.read_to_end(&mut Vec::new());
+    }
+    cluster.settle()?;
+    for (key, (_, request)) in keys.iter().zip(requests) {
+        let cart = cluster.client(NODE).cart(key)?.json()?;
+        assert_eq!(cart["items"], json!({"mug": 51}), "{request}");
+    }
+    assert_eq!(shopper.say("EXISTS shopper")?, ":0");
+    Ok(())
+}
+
+#[test]
+fn a_client_that_half_closes_is_told_why_its_removal_was_not_made() -> Result<()> {
+    const WHY: &str = "the write was dropped, because the connection was closed";
+    let cluster = one_node(&[])?;
+    redis(&cluster)?.call("HINCRBY k mug 1")?;
+    let node = cluster.node(NODE);
+    for (address, request, expected) in [
+        (node.redis_addr, "DEL k\r\n", "-ERR "),
+        (
+            node.http_addr,
+            "DELETE /v1/carts/k/deadline HTTP/1.1\r\n\r\n",
+            "400 Bad Request",
+        ),
+    ] {
+        let (mut socket, mut answer) = (connect(address)?, String::new());
+        SockRef::from(&socket).set_tcp_cork(true)?;
+        socket.write_all(request.as_bytes())?;
+        socket.shutdown(Shutdown::Write)?;
+        socket.read_to_string(&mut answer)?;
+        assert_has(&answer, expected);
+        assert_has(&answer, WHY);
+    }
+    assert_eq!(redis(&cluster)?.say("HGET k mug")?, "1");
+    let count = cluster
+        .client(NODE)
+        .metric("cartwheel_client_rejections_total", &["abandoned"])?;
+    assert_eq!(count, 2.0);
+    Ok(())
+}
+
+#[test]
 fn a_client_that_waits_through_a_pause_is_served() -> Result<()> {
     let mut cluster = three_nodes()?;
     let mut shopper = elsewhere(&cluster)?;
@@ -222,9 +316,9 @@ fn a_command_needs_no_word_from_its_client() -> Result<()> {
 }
 
 #[test]
-fn a_client_that_half_closes_is_served_unless_the_node_was_paused_meanwhile() -> Result<()> {
-    const TYPED: &str = "HMSET KEY mug 2\r\nHINCRBY KEY mug -1\r\nDEL KEY";
-    const REPLIES: &str = "+OK\r\n:1\r\n:1\r\n";
+fn a_client_that_half_closes_may_add_and_read_unless_the_node_was_paused_meanwhile() -> Result<()> {
+    const TYPED: &str = "HINCRBY KEY mug 2\r\nHLEN KEY\r\nHINCRBY KEY mug 1";
+    const REPLIES: &str = ":2\r\n:1\r\n:3\r\n";
     let mut cluster = one_node(&[])?;
     assert_eq!(send_like_nc(redis(&cluster)?, TYPED, "before")?, REPLIES);
 

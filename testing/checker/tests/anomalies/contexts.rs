@@ -142,13 +142,9 @@ fn half_a_write_may_not_be_shown_whatever_disks_are_lost() {
 }
 
 #[test]
-fn an_unanswered_del_may_run_as_late_as_a_fault_holds_it_up_but_not_after_a_pause_of_its_node() {
+fn no_fault_lets_an_abandoned_del_take_what_was_added_well_after() {
     let (slow, paused) = (FaultKind::Slow("a".into()), FaultKind::Paused("a".into()));
-    for (faults, fewest_mugs) in [
-        (vec![&slow], 8),
-        (vec![&paused], 12),
-        (vec![&slow, &paused], 12),
-    ] {
+    for faults in [vec![&slow], vec![&paused], vec![&slow, &paused]] {
         let mut s = cart();
         s.history.setup.hang_up = SECOND;
         s.blind(add("mug", 1));
@@ -171,6 +167,6 @@ fn an_unanswered_del_may_run_as_late_as_a_fault_holds_it_up_but_not_after_a_paus
         s.blind(add("mug", 4));
         s.wait(1);
         s.blind(add("mug", 8));
-        assert_eq!(s.mugs_allowed()[0], fewest_mugs);
+        assert_eq!(s.mugs_allowed()[0], 12);
     }
 }

@@ -1,0 +1,83 @@
+//! Making no write for a client that has gone.
+//!
+//! `DEL` means: read the cart, and remove what the read found. If that read is held up until the client has given
+//! up, it finds whatever the shopper has added since. So a request that builds a write on its own read looks at
+//! the connection between the two. If the connection is still open, the read ended before the client gave up. The
+//! write then removes only what was there in time, however late it is stored.
+//!
+//! A connection that is half closed looks the same as one that is closed, and is treated the same.
+
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::sync::Mutex;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+use crate::limits::{Client, Rejection};
+use crate::store::Failure;
+
+/// Whether one connection's client is still there.
+#[derive(Default)]
+pub struct Presence {
+    /// Present for as long as the socket is open.
+    socket: Mutex<Option<RawFd>>,
+    has_dropped_a_write: AtomicBool,
+}
+
+impl Presence {
+    /// The caller must call [`Self::detach`] before it closes the socket.
+    pub fn attach(&self, socket: &impl AsRawFd) {
+        *self.socket.lock().unwrap() = Some(socket.as_raw_fd());
+    }
+
+    pub fn detach(&self) {
+        *self.socket.lock().unwrap() = None;
+    }
+
+    /// Whether the client has closed or half closed the connection, even if what it sent before is still unread.
+    pub fn has_hung_up(&self) -> bool {
+        let socket = self.socket.lock().unwrap();
+        socket.is_none_or(|socket| {
+            // SAFETY: the socket is detached before it is closed, and that needs the lock.
+            #[allow(unsafe_code)]
+            let socket = unsafe { BorrowedFd::borrow_raw(socket) };
+            shows(socket, PollFlags::RDHUP)
+        })
+    }
+
+    pub fn has_dropped_a_write(&self) -> bool {
+        self.has_dropped_a_write.load(Relaxed)
+    }
+}
+
+impl Client {
+    /// Call after a read, and before the write that is built on it.
+    pub fn ensure_present(&self) -> Result<(), Failure> {
+        if self.presence.has_hung_up() {
+            self.presence.has_dropped_a_write.store(true, Relaxed);
+        }
+        self.ensure_nothing_dropped()
+    }
+
+    /// Call before a pipeline's write that needs no read. It must not be made without the writes before it.
+    pub fn ensure_nothing_dropped(&self) -> Result<(), Failure> {
+        if self.presence.has_dropped_a_write() {
+            self.limits.count(Rejection::Abandoned);
+            return Err(Failure::Abandoned);
+        }
+        Ok(())
+    }
+}
+
+/// Whether a socket has this event, or an error. It asks the kernel, since what the runtime last heard may be out
+/// of date.
+pub fn shows(socket: BorrowedFd, event: PollFlags) -> bool {
+    let look = || {
+        poll(
+            &mut [PollFd::new(&socket, event)],
+            Some(&Timespec::default()),
+        )
+    };
+    rustix::io::retry_on_intr(look) != Ok(0)
+}
