@@ -7,6 +7,7 @@ mod details;
 mod expiry;
 mod full_carts;
 mod http;
+mod known_issues;
 mod libraries;
 mod listing;
 mod lowering;

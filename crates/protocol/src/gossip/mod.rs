@@ -6,6 +6,8 @@
 //! messages whatever the size of the cluster.
 
 mod absentees;
+#[cfg(test)]
+mod known_issues;
 mod roll;
 
 use std::sync::Arc;

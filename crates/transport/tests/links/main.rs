@@ -2,6 +2,7 @@
 
 mod attacks;
 mod delivery;
+mod known_issues;
 mod network;
 mod paths;
 mod recovery;

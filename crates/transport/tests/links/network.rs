@@ -35,6 +35,8 @@ pub struct Way {
     pub is_cut: bool,
     /// A connection's end is not passed on, as when a machine loses power.
     pub hides_closing: bool,
+    /// A connection that has been idle for so long carries nothing more, as behind a firewall.
+    pub forgets_after: Option<Duration>,
     /// All that has been sent to the node, by datagram and on each connection.
     pub datagrams: Vec<Vec<u8>>,
     pub connections: Vec<Vec<u8>>,
@@ -285,7 +287,12 @@ async fn pump(
 ) {
     let mut buffer = vec![0; 64 << 10];
     loop {
+        let idle_since = Instant::now();
         let read = from.read(&mut buffer).await;
+        let forgets_after = way.lock().unwrap().forgets_after;
+        if forgets_after.is_some_and(|limit| idle_since.elapsed() > limit) {
+            std::future::pending().await
+        }
         while way.lock().unwrap().is_cut {
             sleep(Duration::from_millis(1)).await;
         }

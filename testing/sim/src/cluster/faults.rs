@@ -119,6 +119,13 @@ impl Cluster {
         }
     }
 
+    /// Ends a pause that began at `since`, in which the machine's clock stood still too, as when a hypervisor suspends it.
+    pub fn resume_with_stopped_clock(&mut self, host: Host, since: cartwheel_protocol::Time) {
+        let clock = &mut self.machines[host].clock;
+        clock.behind += clock.read(self.now) - clock.read(since);
+        self.resume(host);
+    }
+
     /// Only forwards, since this is the monotonic clock. [`Cluster::set_wall_clock`] sets the other.
     pub fn jump_clock(&mut self, host: Host, by: Duration) {
         trace!(self, "{}'s CLOCK JUMPS {by:?}", self.name(host));

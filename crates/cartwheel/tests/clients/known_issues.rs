@@ -1,0 +1,406 @@
+//! The open bugs of `docs/known-defects.md` that only real nodes can show. Each test asks for the right answer, and is
+//! expected to fail at its last assertion. None depends on a race, so a busy machine cannot make one pass.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::{Cluster, Spec};
+use serde_json::{Value, json};
+
+use crate::resp::Redis;
+use crate::{BINARY, NODE, one_node, redis, three_nodes};
+
+const WEST: &str = "west-1";
+
+/// A test that is expected to panic cannot return an error. This panic has none of the expected words.
+pub fn run(test: impl FnOnce() -> Result<()>) {
+    test().expect("the set-up failed");
+}
+
+fn cluster_of(nodes_per_dc: usize) -> Result<Cluster> {
+    Cluster::start(Spec {
+        nodes_per_dc,
+        ..Spec::new(BINARY)
+    })
+}
+
+fn strict_read(cluster: &Cluster, key: &str) -> Result<Value> {
+    cluster
+        .client(NODE)
+        .cart(&format!("{key}?strict=true&r=3"))?
+        .json()
+}
+
+/// One node can save it, so that it needs no fallback on the small side of a cut.
+fn write_alone(cluster: &Cluster, node: &str, context: &Value, change: Value) -> Result<()> {
+    cluster
+        .client(node)
+        .change("guest?w=1", context, change)?
+        .json()
+        .map(drop)
+}
+
+/// The merge may be refused.
+fn try_to_merge(cluster: &Cluster, node: &str, shopper: &str) -> Result<()> {
+    let path = format!("/v1/carts/{shopper}/merge-from/guest?w=1");
+    cluster.client(node).send("POST", &path, &[], &[])?;
+    Ok(())
+}
+
+/// Every owner has a guest's cart with two mugs, and the west is then cut off. Gives that cart's context too.
+fn with_a_guest_and_a_cut() -> Result<(Cluster, Value)> {
+    let mut cluster = three_nodes()?;
+    cluster.client(NODE).add("guest?w=3", "mug", 2)?.json()?;
+    let context = strict_read(&cluster, "guest")?["context"].take();
+    cluster.cut_off(&[WEST])?;
+    Ok((cluster, context))
+}
+
+/// Heals the cut, repeats the merge as a shop may, and gives the shopper's cart.
+fn in_the_end(cluster: &mut Cluster, shopper: &str) -> Result<Value> {
+    cluster.heal()?;
+    cluster.settle()?;
+    cluster.wait_for("the owners to agree", |cluster| {
+        let copies = cluster.client(NODE).replicas("carts/guest")?;
+        ensure!(copies.len() == 3 && copies.iter().all(|(_, copy)| *copy == copies[0].1));
+        let path = format!("/v1/carts/{shopper}/merge-from/guest?w=3&strict=true");
+        cluster.client(NODE).send("POST", &path, &[], &[])?.json()?;
+        strict_read(cluster, shopper)
+    })
+}
+
+#[test]
+#[should_panic = "the merge brought back a removed item"]
+fn a_merge_in_a_cut_does_not_bring_back_what_the_guest_removed() {
+    run(|| {
+        let (mut cluster, context) = with_a_guest_and_a_cut()?;
+        write_alone(
+            &cluster,
+            NODE,
+            &context,
+            json!({"op": "remove", "item": "mug"}),
+        )?;
+        try_to_merge(&cluster, WEST, "ada")?;
+        let cart = in_the_end(&mut cluster, "ada")?;
+        assert_eq!(
+            cart["items"],
+            json!({}),
+            "the merge brought back a removed item"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic = "the line was merged twice"]
+fn merges_on_both_sides_of_a_cut_count_a_line_once() {
+    run(|| {
+        let (mut cluster, context) = with_a_guest_and_a_cut()?;
+        write_alone(
+            &cluster,
+            NODE,
+            &context,
+            json!({"op": "set", "item": "mug", "quantity": 3}),
+        )?;
+        try_to_merge(&cluster, WEST, "ada")?;
+        try_to_merge(&cluster, NODE, "ada")?;
+        let cart = in_the_end(&mut cluster, "ada")?;
+        assert_ne!(
+            cart["items"],
+            json!({"mug": 5}),
+            "the line was merged twice"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic = "the line has lost its details"]
+fn a_merge_in_a_cut_keeps_the_details_that_it_has_not_seen() {
+    run(|| {
+        let (mut cluster, _) = with_a_guest_and_a_cut()?;
+        let add = json!({"op": "add", "item": "pen", "quantity": 1, "details": {"cents": 899}});
+        cluster
+            .client(NODE)
+            .change("guest", &Value::Null, add)?
+            .json()?;
+        let context = cluster.client(NODE).cart("guest")?.json()?["context"].take();
+        write_alone(
+            &cluster,
+            WEST,
+            &context,
+            json!({"op": "set", "item": "pen", "quantity": 2}),
+        )?;
+        try_to_merge(&cluster, WEST, "ada")?;
+        let cart = in_the_end(&mut cluster, "ada")?;
+        assert_eq!(cart["items"]["pen"], 2);
+        assert_eq!(
+            cart["details"]["pen"]["cents"], 899,
+            "the line has lost its details"
+        );
+        Ok(())
+    });
+}
+
+/// Two merges that merely overlap do the same. The cut makes it certain.
+#[test]
+#[should_panic = "both shoppers have the guest's mugs"]
+fn a_guests_line_is_merged_into_only_one_cart() {
+    run(|| {
+        let (mut cluster, _) = with_a_guest_and_a_cut()?;
+        try_to_merge(&cluster, WEST, "ada")?;
+        try_to_merge(&cluster, NODE, "bob")?;
+        let carts = [
+            in_the_end(&mut cluster, "ada")?,
+            in_the_end(&mut cluster, "bob")?,
+        ];
+        let mugs = carts.map(|cart| cart["items"]["mug"].as_u64());
+        assert_ne!(mugs, [Some(2); 2], "both shoppers have the guest's mugs");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic = "the retry moved more than the first attempt"]
+fn a_merge_that_is_retried_with_its_key_leaves_what_the_guest_has_added_since() {
+    run(|| {
+        let cluster = one_node(&[])?;
+        let mut redis = redis(&cluster)?;
+        for item in ["mug", "pen"] {
+            assert_eq!(redis.say(&format!("HINCRBY guest {item} 1"))?, ":1");
+            redis.call("CART.MERGE ada guest ID login")?;
+        }
+        let cart = redis.say("HGETALL ada")?;
+        assert_ne!(
+            cart, "[mug 1 pen 1]",
+            "the retry moved more than the first attempt"
+        );
+        Ok(())
+    });
+}
+
+/// The adds are saved on fallbacks, which then stop. Of so many carts, some have no copy on the coordinator.
+#[test]
+#[should_panic = "DEL left what its own connection had added"]
+fn a_connections_del_removes_what_it_has_just_added() {
+    run(|| {
+        let mut cluster = cluster_of(3)?;
+        let owners = cluster.owners("carts/0")?;
+        let mut keys = Vec::new();
+        for number in 0..200 {
+            if cluster.owners(&format!("carts/{number}"))? == owners {
+                keys.push(number);
+            }
+        }
+        let mut fallbacks = cluster.names();
+        fallbacks.retain(|name| !owners.contains(name));
+        let door = fallbacks.remove(0);
+        let mut redis = Redis::connect(cluster.node(&door).redis_addr)?;
+
+        cluster.cut_off(&owners)?;
+        for key in &keys {
+            ensure!(redis.say(&format!("HINCRBY {key} mug 1"))? == ":1");
+        }
+        cluster.kill_all(&fallbacks)?;
+        cluster.heal()?;
+        for key in &keys {
+            cluster.wait_for("DEL to be answered", |_| {
+                ensure!(redis.say(&format!("DEL {key}"))?.starts_with(':'));
+                Ok(())
+            })?;
+        }
+        cluster.restart_all(&fallbacks)?;
+        cluster.settle()?;
+        for key in &keys {
+            let cart =
+                cluster.wait_for("a read", |cluster| strict_read(cluster, &key.to_string()))?;
+            assert_eq!(
+                cart["items"],
+                json!({}),
+                "DEL left what its own connection had added"
+            );
+        }
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic = "the add was confirmed and does not show"]
+fn hincrby_on_text_is_refused_or_shows() {
+    run(|| {
+        let cluster = one_node(&[])?;
+        let replies =
+            redis(&cluster)?.pipeline(&["HSET k mug blue", "HINCRBY k mug 3", "HGET k mug"])?;
+        let replies = Vec::from_iter(replies.iter().map(ToString::to_string));
+        assert_ne!(
+            replies,
+            [":1", ":3", "blue"],
+            "the add was confirmed and does not show"
+        );
+        Ok(())
+    });
+}
+
+/// One read of the socket brings all of a pipeline, so its adds share a convoy.
+#[test]
+#[should_panic = "adds were answered with each other's sums"]
+fn pipelined_adds_are_answered_in_turn() {
+    run(|| {
+        let cluster = three_nodes()?;
+        let mut redis = redis(&cluster)?;
+        for key in 0..20 {
+            let replies = redis.pipeline(&vec![format!("HINCRBY {key} mug 1"); 20])?;
+            let replies = Vec::from_iter(replies.iter().map(ToString::to_string));
+            ensure!(
+                replies.iter().all(|reply| reply.starts_with(':')),
+                "{replies:?}"
+            );
+            let in_turn = Vec::from_iter((1..=20).map(|sum| format!(":{sum}")));
+            assert_eq!(
+                replies, in_turn,
+                "adds were answered with each other's sums"
+            );
+        }
+        Ok(())
+    });
+}
+
+/// Only the west's two nodes run, and they can save an add. Gives the answer to a command, after `upset` has had the cart's owner there.
+fn in_the_west_alone(
+    command: &str,
+    upset: impl Fn(&mut Cluster, &str) -> Result<()>,
+) -> Result<String> {
+    let mut cluster = cluster_of(2)?;
+    cluster.client(NODE).add("k?w=3", "mug", 1)?.json()?;
+    cluster.wait_for("every owner to have the mug", |cluster| {
+        let copies = cluster.client(NODE).replicas("carts/k")?;
+        ensure!(copies.iter().all(|(_, copy)| copy["mug"] == 1));
+        Ok(())
+    })?;
+    let owners = cluster.owners("carts/k")?;
+    let owner = owners.iter().find(|name| name.starts_with("west")).unwrap();
+    cluster.kill_all(&["east-1", "east-2", "central-1", "central-2", owner])?;
+    upset(&mut cluster, owner)?;
+    cluster.wait_for("an add to be saved", |cluster| {
+        cluster.client(WEST).add("k", "pen", 1)?.json()
+    })?;
+    Redis::connect(cluster.node(WEST).redis_addr)?.say(command)
+}
+
+#[test]
+#[should_panic = "the removal was refused"]
+fn hdel_is_saved_in_an_outage_after_the_local_owner_has_restarted() {
+    run(|| {
+        let answer = in_the_west_alone("HDEL k mug", Cluster::restart)?;
+        assert!(answer.starts_with(':'), "the removal was refused: {answer}");
+        Ok(())
+    });
+}
+
+/// The cart has one mug, and the disk that shows it is in reach. An error would do.
+#[test]
+#[should_panic = "HINCRBY answered with just what it added"]
+fn hincrby_counts_the_whole_line_in_an_outage_after_the_local_owner_has_restarted() {
+    run(|| {
+        let answer = in_the_west_alone("HINCRBY k mug 10", Cluster::restart)?;
+        assert_ne!(answer, ":10", "HINCRBY answered with just what it added");
+        Ok(())
+    });
+}
+
+/// No store can do this.
+#[test]
+#[should_panic = "the removal was refused"]
+fn hdel_is_saved_with_no_copy_in_reach() {
+    run(|| {
+        let answer = in_the_west_alone("HDEL k mug", |cluster, owner| {
+            cluster.wipe(owner)?;
+            cluster.restart(owner)
+        })?;
+        assert!(answer.starts_with(':'), "the removal was refused: {answer}");
+        Ok(())
+    });
+}
+
+/// No store can do this. The client has given up, but its connection is still open.
+#[test]
+#[should_panic = "a late DEL removed a later add"]
+fn a_del_that_its_client_has_silently_given_up_does_not_run() {
+    run(|| {
+        let mut cluster = three_nodes()?;
+        let mut redis = redis(&cluster)?;
+        redis.call("PING")?;
+        cluster.pause(NODE)?;
+        redis.send(b"DEL k\r\n")?;
+        cluster.client(WEST).add("k", "mug", 1)?.json()?;
+        cluster.resume(NODE)?;
+        assert_ne!(
+            redis.receive()?.to_string(),
+            ":1",
+            "a late DEL removed a later add"
+        );
+        Ok(())
+    });
+}
+
+/// No store can do this. The client has lost the first answer, and sends the same bytes on a new connection.
+#[test]
+#[should_panic = "the resend added again"]
+fn a_redis_clients_own_resend_of_hincrby_counts_once() {
+    run(|| {
+        let cluster = one_node(&[])?;
+        redis(&cluster)?.call("HINCRBY k mug 1")?;
+        assert_ne!(
+            redis(&cluster)?.say("HINCRBY k mug 1")?,
+            ":2",
+            "the resend added again"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic = "the credential was accepted"]
+fn a_credential_file_that_every_user_can_read_is_refused() {
+    run(|| {
+        let folder = tempfile::tempdir()?;
+        let path = folder.path().join("credential.toml");
+        let key = cartwheel_runtime::AdmissionKey::generate().admit(NODE, "east", 0);
+        cartwheel_runtime::create_credential_file(&path, &key)?;
+        cartwheel_runtime::load_credential_file(&path)?;
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o644))?;
+        let loaded = cartwheel_runtime::load_credential_file(&path);
+        assert!(loaded.is_err(), "the credential was accepted");
+        Ok(())
+    });
+}
+
+/// The sweep keeps to its pace, which is set low here so that few carts are enough. A busy machine only slows it further.
+#[test]
+#[should_panic = "expired carts have outstayed --erase-within"]
+fn carts_that_fall_due_together_are_swept_in_time_to_be_erased() {
+    run(|| {
+        let cluster = one_node(&["--erase-within=8", "--pace-ceiling=100000"])?;
+        let mut redis = redis(&cluster)?;
+        for batch in 0..20 {
+            let commands = (0..100).flat_map(|number| {
+                [
+                    format!("HINCRBY {batch}.{number} mug 1"),
+                    format!("EXPIRE {batch}.{number} 1"),
+                ]
+            });
+            let replies = redis.pipeline(&Vec::from_iter(commands))?;
+            ensure!(replies.iter().all(|reply| reply.to_string() == ":1"));
+        }
+        std::thread::sleep(std::time::Duration::from_secs(1 + 8));
+        let swept = cluster
+            .client(NODE)
+            .metric("cartwheel_carts_swept_total", &[])?;
+        assert!(
+            swept >= 2000.0,
+            "expired carts have outstayed --erase-within: {swept} of 2,000 were swept"
+        );
+        Ok(())
+    });
+}

@@ -1,0 +1,47 @@
+//! The open bugs of `docs/known-defects.md` that need only rows. Each test asks for the right answer, and is expected to fail.
+
+#[expect(dead_code, reason = "the other tests use the rest")]
+mod cart;
+
+use cartwheel_causal::{Change, Row};
+
+use self::cart::{Cart, add};
+
+/// No line is new, and nothing is concurrent. At this rate the context is soon too long to send back with a `clear`.
+#[test]
+#[should_panic = "the row grows with every add"]
+fn adds_to_the_lines_of_a_large_cart_do_not_grow_it() {
+    let mut cart = Cart::default();
+    let adds = Vec::from_iter((0..20_000).map(|line| add(&format!("sku{line}"), 1)));
+    let runs = [(); 2].map(|()| {
+        for _ in 0..12 {
+            for request in adds.chunks(1000) {
+                cart.write(1, &Row::default(), request);
+            }
+        }
+        cart.row.run_count()
+    });
+    assert!(
+        runs[1] < runs[0] + 20_000,
+        "the row grows with every add: {runs:?} runs"
+    );
+}
+
+#[test]
+#[should_panic = "the row grows with every merge"]
+fn a_cart_that_is_cleared_keeps_nothing_of_the_guests_that_were_merged_into_it() {
+    let mut shopper = Cart::default();
+    let sizes = [0..50, 50..100].map(|guests| {
+        for number in guests {
+            let mut guest = Cart::default();
+            guest.write(1, &Row::default(), &[add("mug", 1)]);
+            shopper.row = shopper.row.merge(&guest.row.graft(&[number]));
+            shopper.write(2, &shopper.row.clone(), &[Change::Clear]);
+        }
+        shopper.row.encode().len()
+    });
+    assert!(
+        sizes[1] < sizes[0] + 50,
+        "the row grows with every merge: {sizes:?} bytes"
+    );
+}

@@ -1,0 +1,165 @@
+//! Metadata, replay and read latency pass their bounds.
+
+use cartwheel_checker::{Change, Write};
+use cartwheel_sim::storm::{Scenario, Storm};
+use cartwheel_sim::{Cluster, Cpu, Shape, add, cart, millis, remove, seconds};
+
+use super::{A, B, C, cluster_of, shape};
+use crate::beside;
+
+#[test]
+#[should_panic = "the row grows with every restart"]
+fn a_cart_does_not_grow_with_the_restarts_of_its_writer() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    let sizes = [(); 2].map(|()| {
+        for _ in 0..20 {
+            cluster.restart(A);
+            cluster.settle();
+            cluster.save(A, &key, add("mug", 1));
+            let seen = cluster.read(A, &key);
+            cluster.save(A, &key, remove(seen, "mug"));
+        }
+        cluster.settle();
+        cluster.stored(B, &key).encode().len()
+    });
+    assert!(
+        sizes[1] < sizes[0] + 20,
+        "the row grows with every restart: {sizes:?} bytes"
+    );
+}
+
+/// Each add is sent through both sides of a cut, with one idempotency key.
+#[test]
+#[should_panic = "the row grows with every twin"]
+fn a_cart_does_not_grow_with_retries_that_were_stored_twice() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    let sizes = [0, 1].map(|round| {
+        cluster.isolate(&[C]);
+        for number in 0..100 {
+            // In different orders, so that the twins do not form one run.
+            for (side, number) in [(A, number), (C, 99 - number)] {
+                let write = Write {
+                    w: 1,
+                    idempotency_key: Some(100 * round + number),
+                    ..add("mug", 1)
+                };
+                cluster.save(side, &key, write);
+            }
+        }
+        cluster.heal();
+        cluster.settle();
+        cluster.stored(B, &key).encode().len()
+    });
+    assert_eq!(cluster.shows(B, &key), "200 mug");
+    assert!(
+        sizes[1] < sizes[0] + 100,
+        "the row grows with every twin: {sizes:?} bytes"
+    );
+}
+
+/// One cart of ten lines takes 500 writes a second through 60 nodes, whose processors cannot keep up for a while.
+/// While nodes are only slow, no more than three in each data center may number its writes.
+#[test]
+#[should_panic = "the hot cart has grown for good"]
+fn overload_does_not_grow_a_hot_cart() {
+    let (key, mut cluster) = (
+        cart("hot"),
+        Cluster::settled(
+            Shape {
+                watches_disks: false,
+                ..shape(20)
+            },
+            0,
+        ),
+    );
+    let write_for = |cluster: &mut Cluster, length: usize| {
+        for number in 0..500 * length {
+            let changes = vec![Change::Add(format!("item{}", number / 7 % 10), 1)];
+            cluster.begin(
+                number % 60,
+                &key,
+                Write {
+                    changes,
+                    ..add("", 1)
+                },
+            );
+            cluster.run_for(millis(2));
+        }
+    };
+    write_for(&mut cluster, 2);
+    for _ in 0..2 {
+        for host in cluster.hosts() {
+            cluster.starve(
+                host,
+                Cpu {
+                    per_event: millis(40),
+                    ..Cpu::default()
+                },
+            );
+        }
+        write_for(&mut cluster, 15);
+        cluster.hosts().for_each(|host| cluster.mend_cpu(host));
+        write_for(&mut cluster, 5);
+    }
+    cluster.run_for(seconds(60));
+    let row = cluster.row_on_disk(cluster.owners(&key)[0], &key);
+    let (bytes, actors) = (row.encode().len(), row.actor_count());
+    assert!(
+        actors <= 9,
+        "the hot cart has grown for good: {bytes} bytes, from {actors} actors"
+    );
+}
+
+/// How many idempotency records are sent to an owner that returns after 300 writes to three carts.
+fn records_replayed(after_a_rolling_restart: bool) -> u64 {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(A, &key, add("pen", 1));
+    if after_a_rolling_restart {
+        for host in cluster.hosts() {
+            cluster.restart(host);
+            cluster.settle();
+        }
+    }
+    cluster.crash(C);
+    for number in 0..300 {
+        let write = Write {
+            idempotency_key: Some(number),
+            ..add("mug", 1)
+        };
+        cluster.save(A, &beside(&key, number as usize % 3), write);
+    }
+    cluster.run_for(seconds(10));
+    let before = cluster.counters().get("records_delivered");
+    cluster.start(C);
+    cluster.settle();
+    cluster.counters().get("records_delivered") - before
+}
+
+#[test]
+#[should_panic = "replay grows with the writes"]
+fn a_rejoin_after_a_rolling_restart_replays_no_more_than_any_other() {
+    let (usual, now) = (records_replayed(false), records_replayed(true));
+    assert!(usual < 30, "{usual}");
+    assert!(
+        now < 30,
+        "replay grows with the writes: {now} records, against {usual}"
+    );
+}
+
+/// A node that has few requests is slow to find that a peer is down. With no fault the figure is 22 ms.
+#[test]
+#[should_panic = "read p99 has passed 50 ms"]
+fn reads_keep_their_p99_through_a_data_centers_outage() {
+    let storm = Storm {
+        quorum_reads: true,
+        after: 10,
+        ..Storm::new(Scenario::DatacenterCut, 60)
+    };
+    let limits = storm.run(|line| println!("{line}")).limits();
+    let reads = limits
+        .iter()
+        .find(|limit| limit.name.starts_with("read p99"))
+        .unwrap();
+    let p99: u64 = reads.figure.split(' ').next().unwrap().parse().unwrap();
+    assert!(p99 <= 50, "read p99 has passed 50 ms: {}", reads.figure);
+}

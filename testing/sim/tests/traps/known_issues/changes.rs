@@ -1,0 +1,115 @@
+//! A change is dropped, counts twice, or counts in part.
+
+use cartwheel_checker::Change;
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Shape, add, cart, lower, remove, seconds, set};
+
+use super::{
+    A, B, C, add_once, answer_to, cluster_of, in_the_end, on_every_owner, read_strictly, shape,
+};
+use crate::{cart_bound_for, may_bring_rows};
+
+/// Three clients see ten mugs, and each takes one. Nothing fails.
+fn assert_three_lowerings_leave_seven(mut cluster: Cluster, key: &Key) {
+    for (host, read) in [A, B, C].map(|host| (host, cluster.read(host, key))) {
+        assert_eq!(cluster.says(read), "10 mug");
+        cluster.save(host, key, lower(read, "mug", 1));
+    }
+    assert_eq!(
+        in_the_end(&mut cluster, key),
+        "7 mug",
+        "a saved lowering is lost"
+    );
+}
+
+#[test]
+#[should_panic = "a saved lowering is lost"]
+fn concurrent_lowerings_of_added_units_each_take_one() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(A, &key, add("mug", 10));
+    assert_three_lowerings_leave_seven(cluster, &key);
+}
+
+#[test]
+#[should_panic = "a saved lowering is lost"]
+fn concurrent_lowerings_of_an_assigned_value_each_take_one() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    let seen = cluster.read(A, &key);
+    cluster.save(A, &key, set(seen, "mug", 10));
+    assert_three_lowerings_leave_seven(cluster, &key);
+}
+
+/// The removal was saved on two disks that both survive, so the mug must stay removed.
+#[test]
+#[should_panic = "a removed item is back for good"]
+fn a_retry_does_not_bring_back_a_removed_item_when_the_disk_with_the_first_record_is_lost() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.store_only_on_coordinator(A, &key, add_once("mug"));
+    cluster.hold(|packet| packet.from == A && matches!(packet.kind, "store" | "deliver"));
+    cluster.mend_all();
+    let seen = cluster.read(A, &key);
+    assert_eq!(cluster.says(seen), "1 mug");
+    cluster.wipe(A);
+    cluster.take_held();
+    cluster.release();
+    assert_eq!(
+        answer_to(&mut cluster, B, &key, remove(seen, "mug")),
+        "saved"
+    );
+
+    cluster.save(C, &key, add_once("mug"));
+    assert_eq!(
+        in_the_end(&mut cluster, &key),
+        "nothing",
+        "a removed item is back for good"
+    );
+}
+
+/// No node fails, and nothing is cut. Only the records are slow to follow the rows. The strict read may be refused.
+#[test]
+#[should_panic = "a retry counts twice"]
+fn a_strict_read_does_not_count_a_retry_twice_on_new_owners() {
+    let mut cluster = Cluster::settled(
+        Shape {
+            partitions: 32,
+            ..shape(1)
+        },
+        0,
+    );
+    let key = cart_bound_for(&cluster, &["a2", "b2", "c2"]);
+    cluster.save(A, &key, add_once("mug"));
+    cluster.run_for(seconds(1));
+    cluster.hold(|packet| packet.kind == "deliver");
+    let successors = [0, 1, 2].map(|dc| cluster.join(dc));
+    cluster.run_for(seconds(20));
+    cluster.save(successors[0], &key, add_once("mug"));
+    let shown = read_strictly(&mut cluster, successors[1], &key, 2);
+    assert_ne!(shown, "2 mug", "a retry counts twice");
+}
+
+/// "Remove the mug, add a pen" reaches one replica. A client who reads it there edits another line, and that write
+/// repeats the mug's death without the pen. The replica's disk is then lost, so the request stays half done.
+#[test]
+#[should_panic = "half of a request was applied"]
+fn a_request_with_two_changes_is_not_seen_in_part() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(A, &key, on_every_owner("mug"));
+    let seen = cluster.read(A, &key);
+    let mut swap = remove(seen, "mug");
+    swap.changes.push(Change::Add("pen".into(), 1));
+    cluster.store_only_on_coordinator(A, &key, swap);
+    cluster.hold(|packet| packet.from == A && may_bring_rows(packet));
+    cluster.mend_all();
+    let seen = cluster.read(A, &key);
+    assert_eq!(cluster.says(seen), "1 pen");
+    cluster.wipe(A);
+    cluster.take_held();
+    cluster.release();
+
+    cluster.save(B, &key, set(seen, "hat", 1));
+    assert_ne!(
+        in_the_end(&mut cluster, &key),
+        "1 hat",
+        "half of a request was applied"
+    );
+}

@@ -1,0 +1,171 @@
+//! A write is refused or waits, or a node never comes to vote, although enough nodes are in reach.
+
+use cartwheel_checker::{Change, OperationId, Write};
+use cartwheel_sim::{
+    Cluster, Cpu, Shape, SlowLink, add, cart, millis, object, put, remove, seconds,
+};
+
+use super::{
+    A, B, C, add_once, answer_to, cluster_of, data_center_of, fill, shape, with_small_carts,
+};
+use crate::{cart_bound_for, may_bring_rows, neighbours};
+
+/// The client is told that nothing was written, and the ink then appears. Every node is in reach, and only hints are slow.
+#[test]
+#[should_panic = "the retry of a saved write was refused"]
+fn the_retry_of_a_write_that_was_saved_on_fallbacks_is_not_refused() {
+    let (key, mut cluster) = (cart("k"), with_small_carts(3));
+    let owner = cluster.owners(&key)[0];
+    let fallbacks = neighbours(&cluster, owner);
+    cluster.isolate(&fallbacks);
+    assert_eq!(
+        answer_to(&mut cluster, fallbacks[0], &key, add_once("ink")),
+        "saved (degraded)"
+    );
+    fill(&mut cluster, &key);
+    cluster.hold(move |packet| fallbacks.contains(&packet.from) && may_bring_rows(packet));
+    cluster.mend_all();
+    cluster.run_for(seconds(10));
+    let retry = answer_to(&mut cluster, owner, &key, add_once("ink"));
+    assert_ne!(retry, "cartfull", "the retry of a saved write was refused");
+}
+
+/// The cart is empty, and two healthy nodes are in reach.
+#[test]
+#[should_panic = "an empty cart was called full"]
+fn a_cart_that_was_cleared_across_a_split_refuses_no_add() {
+    let (key, mut cluster) = (cart("k"), with_small_carts(2));
+    let [a, _, c] = cluster.owners(&key).try_into().unwrap();
+    fill(&mut cluster, &key);
+    cluster.isolate(&data_center_of(&cluster, c));
+    cluster.run_for(seconds(10));
+    let seen = cluster.read(a, &key);
+    let clear = Write {
+        changes: vec![Change::Clear],
+        ..remove(seen, "")
+    };
+    assert_eq!(answer_to(&mut cluster, a, &key, clear), "saved");
+    let answer = answer_to(&mut cluster, c, &key, add("ink", 1));
+    assert_ne!(answer, "cartfull", "an empty cart was called full");
+}
+
+/// No message is lost.
+#[test]
+#[should_panic = "a write was refused with every node in reach"]
+fn a_write_waits_for_a_link_that_has_suddenly_become_very_slow() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.slow_links_of(
+        &[B, C],
+        SlowLink {
+            delay: seconds(5),
+            ..SlowLink::default()
+        },
+    );
+    let answer = answer_to(&mut cluster, A, &key, add("mug", 1));
+    assert_ne!(
+        answer, "refused",
+        "a write was refused with every node in reach"
+    );
+}
+
+/// The dead member owns the cart neither before nor after, and is in no way needed to find its writes.
+#[test]
+#[should_panic = "the new owners do not vote"]
+fn mirrors_that_join_together_vote_although_a_stranger_is_dead() {
+    let mut cluster = Cluster::settled(
+        Shape {
+            partitions: 64,
+            ..shape(3)
+        },
+        0,
+    );
+    let key = cart_bound_for(&cluster, &["a4", "b4", "c4"]);
+    cluster.save(cluster.owners(&key)[0], &key, add("mug", 1));
+    cluster.crash(*cluster.strangers(&key).last().unwrap());
+    let joiners = [0, 1, 2].map(|dc| cluster.join(dc));
+    cluster.run_for(seconds(600));
+    assert_eq!(
+        cluster.shows(joiners[0], &key),
+        "1 mug",
+        "the new owners do not vote"
+    );
+}
+
+/// Its peer port is open for UDP and not for TCP, so none of its large messages arrives. A refusal would do.
+#[test]
+#[should_panic = "the write has no answer"]
+fn a_large_write_through_a_node_without_tcp_is_answered() {
+    let mut cluster = cluster_of(2);
+    cluster.hold(|packet| (packet.from == A || packet.to == A) && packet.bytes.len() > 1500);
+    let write = cluster.begin(A, &object("k"), put(None, &"x".repeat(4096)));
+    cluster.run_for(seconds(120));
+    assert_ne!(cluster.says(write), "waiting", "the write has no answer");
+}
+
+#[test]
+#[should_panic = "the node has not caught up"]
+fn a_node_on_which_an_event_takes_two_seconds_catches_up() {
+    let (key, mut cluster) = (
+        cart("k"),
+        Cluster::settled(
+            Shape {
+                partitions: 1,
+                ..shape(1)
+            },
+            0,
+        ),
+    );
+    cluster.crash(C);
+    cluster.save(A, &key, add("mug", 1));
+    cluster.start(C);
+    cluster.starve(
+        C,
+        Cpu {
+            per_event: millis(2200),
+            ..Cpu::default()
+        },
+    );
+    cluster.run_for(seconds(7200));
+    let status = cluster.node(C).unwrap().status();
+    assert_eq!(status.catching_up, 0, "the node has not caught up");
+}
+
+fn assert_saved_in_time(cluster: &mut Cluster, write: OperationId) {
+    let is_in_time = cluster.run_until(seconds(2), |cluster| cluster.outcome(write).is_some());
+    cluster.wait(write);
+    assert!(cluster.says(write).starts_with("saved"));
+    assert!(is_in_time, "the write took over 2 s");
+}
+
+/// It waits for the silence of the process that had its name, although it could pass the write on.
+#[test]
+#[should_panic = "the write took over 2 s"]
+fn a_node_that_takes_its_name_at_a_new_address_saves_a_write_in_time() {
+    let mut cluster = cluster_of(2);
+    cluster.crash(B);
+    let successor = cluster.replace(B);
+    cluster.run_for(millis(200));
+    let write = cluster.begin(successor, &cart("k"), add("mug", 1));
+    assert_saved_in_time(&mut cluster, write);
+}
+
+/// Each node that is asked to number the write must read the cart first, and is waited for in turn.
+#[test]
+#[should_panic = "the write took over 2 s"]
+fn a_write_is_saved_in_time_although_the_disks_of_its_first_issuers_hang_on_reads() {
+    let shape = Shape {
+        cache_bytes: 0,
+        ..shape(8)
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    let ring = cluster.node(A).unwrap().ring().clone();
+    let preferred = Vec::from_iter(ring.preference_list(0, cluster.layout().partition_of(&key)));
+    let (hung, healthy): (Vec<_>, Vec<_>) = cluster
+        .hosts()
+        .partition(|host| preferred[..6].contains(&cluster.node(*host).unwrap().id()));
+    for host in hung.into_iter().chain(cluster.owners(&key)) {
+        cluster.hang_reads(host);
+    }
+    let write = cluster.begin(healthy[0], &key, add("mug", 1));
+    assert_saved_in_time(&mut cluster, write);
+}

@@ -1,0 +1,215 @@
+//! A read misses a saved write, although a node that has the write, or knows better, is in reach. A refusal would do.
+
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, Revert, Shape, SlowLink, add, cart, millis, remove, seconds};
+
+use super::{
+    A, B, C, answer_to, at_snapshot, cluster_of, data_center_of, on_every_owner, read_strictly,
+    shape,
+};
+use crate::{cart_bound_for, may_bring_rows, neighbours};
+
+/// Saves a mug on the small side of a cut, which then heals. Hints are held back, as they are behind a long backlog.
+fn save_in_a_cut(cluster: &mut Cluster, side: &[Host], key: &Key) {
+    cluster.isolate(side);
+    cluster.run_for(seconds(10));
+    assert_eq!(
+        answer_to(cluster, side[0], key, add("mug", 1)),
+        "saved (degraded)"
+    );
+    cluster.hold(may_bring_rows);
+    cluster.mend_all();
+    cluster.run_for(seconds(10));
+}
+
+#[test]
+#[should_panic = "the read missed a saved write"]
+fn a_strict_read_after_a_heal_finds_a_degraded_write_that_one_owner_has() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let [a, _, c] = cluster.owners(&key).try_into().unwrap();
+    let side = data_center_of(&cluster, c);
+    save_in_a_cut(&mut cluster, &side, &key);
+    assert!(cluster.holders(&key).contains(&c));
+    let shown = read_strictly(&mut cluster, a, &key, 2);
+    assert_ne!(shown, "nothing", "the read missed a saved write");
+}
+
+#[test]
+#[should_panic = "the read missed a saved write"]
+fn a_strict_read_of_every_owner_finds_a_degraded_write_that_only_fallbacks_have() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let owner = cluster.owners(&key)[0];
+    let fallbacks = neighbours(&cluster, owner);
+    save_in_a_cut(&mut cluster, &fallbacks, &key);
+    let shown = read_strictly(&mut cluster, owner, &key, 3);
+    assert_ne!(shown, "nothing", "the read missed a saved write");
+}
+
+/// Reads for half a minute, whatever the answers say of themselves.
+fn assert_never_shows(cluster: &mut Cluster, host: Host, key: &Key, wrong: &str) {
+    for _ in 0..30 {
+        cluster.run_for(seconds(1));
+        let shown = cluster.shows(host, key);
+        assert!(
+            !shown.starts_with(wrong),
+            "a node answered before it had caught up: {shown}"
+        );
+    }
+}
+
+#[test]
+#[should_panic = "a node answered before it had caught up"]
+fn two_owners_on_empty_disks_do_not_answer_on_each_others_word() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(A, &key, on_every_owner("mug"));
+    cluster.isolate(&[C]);
+    [A, B].into_iter().for_each(|host| cluster.wipe(host));
+    [A, B].into_iter().for_each(|host| cluster.start(host));
+    // They hear from C that there is a cluster, and lose it again before they have its rows.
+    cluster.mend_all();
+    cluster.hold(|packet| may_bring_rows(packet) && (packet.from == C || packet.to == C));
+    cluster.run_for(seconds(1));
+    cluster.isolate(&[C]);
+    assert_never_shows(&mut cluster, A, &key, "nothing");
+}
+
+#[test]
+#[should_panic = "a node answered before it had caught up"]
+fn two_owners_on_old_disks_do_not_answer_on_each_others_word() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(A, &key, on_every_owner("mug"));
+    let old_disks = [A, B].map(|host| cluster.snapshot(host));
+    let seen = cluster.read(A, &key);
+    cluster.save(A, &key, remove(seen, "mug"));
+    cluster.settle();
+    cluster.isolate(&[C]);
+    old_disks
+        .into_iter()
+        .for_each(|disk| cluster.roll_back(disk));
+    [A, B].into_iter().for_each(|host| cluster.start(host));
+    assert_never_shows(&mut cluster, A, &key, "1 mug");
+}
+
+/// No disk is lost. The previous owners fall out of reach before the rows have moved.
+#[test]
+#[should_panic = "a node answered before it had caught up"]
+fn three_new_owners_do_not_answer_on_each_others_word() {
+    let mut cluster = Cluster::settled(
+        Shape {
+            partitions: 32,
+            ..shape(1)
+        },
+        0,
+    );
+    let key = cart_bound_for(&cluster, &["a2", "b2", "c2"]);
+    cluster.save(A, &key, on_every_owner("mug"));
+    cluster.hold(|packet| packet.from <= C && may_bring_rows(packet));
+    let joiners = [0, 1, 2].map(|dc| cluster.join(dc));
+    cluster.run_for(seconds(5));
+    cluster.isolate(&joiners);
+    assert_never_shows(&mut cluster, joiners[0], &key, "nothing");
+}
+
+/// C is cut off while A and B save a removal. Then A is put back, with a clock that is right.
+fn revert_with_one_witness(key: &Key, before: impl Fn(&mut Cluster)) -> Cluster {
+    let mut cluster = at_snapshot(key, 1);
+    cluster.isolate(&[C]);
+    let seen = cluster.read(B, key);
+    assert_eq!(
+        answer_to(&mut cluster, B, key, remove(seen, "pen")),
+        "saved"
+    );
+    cluster.run_for(seconds(3));
+    before(&mut cluster);
+    cluster.mend_all();
+    cluster.revert(A, at_snapshot(key, 1), Revert::ClockRunsOn);
+    cluster
+}
+
+#[test]
+#[should_panic = "a strict read showed a removed item"]
+fn a_reverted_node_waits_for_a_witness_that_is_only_slow() {
+    let key = cart("k");
+    let mut cluster = revert_with_one_witness(&key, |cluster| {
+        let link = SlowLink {
+            delay: millis(400),
+            ..SlowLink::default()
+        };
+        cluster.slow_links_of(&[B], link);
+    });
+    let shown = read_strictly(&mut cluster, A, &key, 2);
+    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
+}
+
+/// B is running and answers at once. It has the removal on its disk, and has forgotten what it had heard from A.
+#[test]
+#[should_panic = "a strict read showed a removed item"]
+fn a_reverted_node_is_found_out_by_a_witness_that_has_restarted() {
+    let key = cart("k");
+    let mut cluster = revert_with_one_witness(&key, |cluster| {
+        cluster.crash(A);
+        cluster.restart(B);
+        cluster.run_for(millis(100));
+    });
+    let shown = read_strictly(&mut cluster, A, &key, 2);
+    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
+}
+
+/// Two owners are cut off together, and replaced. The cut then heals.
+#[test]
+#[should_panic = "a strict read showed a removed item"]
+fn two_replaced_owners_that_are_in_reach_hide_no_write() {
+    let (key, mut cluster) = (
+        cart("k"),
+        Cluster::settled(
+            Shape {
+                partitions: 32,
+                ..shape(1)
+            },
+            0,
+        ),
+    );
+    cluster.save(B, &key, on_every_owner("pen"));
+    cluster.isolate(&[A, C]);
+    let successors = [A, C].map(|host| cluster.replace(host));
+    cluster.cut(&[A, C], &successors);
+    cluster.cut(&successors, &[A, C]);
+    cluster.run_for(seconds(20));
+    let seen = cluster.read(B, &key);
+    assert_eq!(
+        answer_to(&mut cluster, B, &key, remove(seen, "pen")),
+        "saved"
+    );
+    // Pings are lost, as they may be. Every other message from here on is a chance to tell the two.
+    cluster.hold(|packet| packet.kind == "ping");
+    cluster.mend_all();
+    // A few round trips are allowed, since no news can come sooner.
+    for _ in 0..10 {
+        read_strictly(&mut cluster, A, &key, 3);
+    }
+    let shown = read_strictly(&mut cluster, A, &key, 2);
+    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
+}
+
+/// The reader's coordinator is a member in good standing.
+#[test]
+#[should_panic = "a strict read showed a removed item"]
+fn a_member_that_is_cut_off_with_two_replaced_owners_gives_no_stale_strict_read() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+    let [member, _] = neighbours(&cluster, a);
+    cluster.save(b, &key, on_every_owner("pen"));
+    let is_cut_off = move |host| [a, c, member].contains(&host);
+    cluster.hold(move |packet| is_cut_off(packet.to) != is_cut_off(packet.from));
+    [a, c]
+        .into_iter()
+        .for_each(|host| _ = cluster.replace(host));
+    cluster.run_for(seconds(20));
+    let seen = cluster.read(b, &key);
+    assert_eq!(
+        answer_to(&mut cluster, b, &key, remove(seen, "pen")),
+        "saved"
+    );
+    let shown = read_strictly(&mut cluster, member, &key, 2);
+    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
+}

@@ -1,0 +1,47 @@
+//! What no store that always takes writes can do. `docs/known-defects.md` says why.
+
+use cartwheel_sim::{Revert, add, cart, remove, seconds};
+
+use super::{A, B, C, answer_to, at_snapshot, cluster_of, fill, read_strictly, with_small_carts};
+use crate::neighbours;
+
+#[test]
+#[should_panic = "the read missed a saved write"]
+fn a_read_knows_of_a_write_whose_every_copy_is_out_of_reach() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let owner = cluster.owners(&key)[0];
+    let fallbacks = neighbours(&cluster, owner);
+    cluster.isolate(&fallbacks);
+    cluster.save(fallbacks[0], &key, add("mug", 1));
+    let shown = read_strictly(&mut cluster, owner, &key, 3);
+    assert_ne!(shown, "nothing", "the read missed a saved write");
+}
+
+#[test]
+#[should_panic = "the add was refused"]
+fn a_cart_grows_without_end() {
+    let (key, mut cluster) = (cart("k"), with_small_carts(1));
+    fill(&mut cluster, &key);
+    let answer = answer_to(&mut cluster, A, &key, add("ink", 1));
+    assert_ne!(answer, "cartfull", "the add was refused");
+}
+
+/// B alone has heard from A since the snapshot, and is down.
+#[test]
+#[should_panic = "the read came from the past"]
+fn a_machine_knows_that_it_was_put_back_with_no_witness_in_reach() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 1);
+    cluster.isolate(&[C]);
+    let seen = cluster.read(B, &key);
+    assert_eq!(
+        answer_to(&mut cluster, B, &key, remove(seen, "pen")),
+        "saved"
+    );
+    cluster.crash(B);
+    cluster.run_for(seconds(3));
+    cluster.mend_all();
+    cluster.revert(A, at_snapshot(&key, 1), Revert::ClockGoesBack);
+    let shown = read_strictly(&mut cluster, A, &key, 2);
+    assert_ne!(shown, "1 pen", "the read came from the past");
+}
