@@ -130,3 +130,25 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A transaction of 40 KB took gigabytes](bug-keepttl-takes-gigabytes.md): each `SET` with `KEEPTTL` removed every field of the cart again.
 - [A pipeline that was sent whole could deadlock](bug-pipeline-deadlocks.md): a large reply waited for the client to read the one before.
 - [An abandoned command removed a later add](bug-abandoned-command.md): a node now looks at the connection between a request's read and its write.
+- [Concurrent decrements count as one](bug-concurrent-decrements.md) (open).
+- [A memory snapshot can lose a saved write](bug-revert-loses-a-write.md) (open).
+- [A read can miss a degraded write](bug-reads-miss-degraded-writes.md) (open).
+- [One Redis connection can lose its own order](bug-connection-loses-its-order.md) (open).
+- [A retry can count twice, or bring a removed item back](bug-retry-counts-twice.md) (open).
+- [Merging a guest's cart can go wrong for good](bug-merge-of-a-guests-cart.md) (open).
+- [A request can be seen in part](bug-request-seen-in-part.md) (open).
+- [Two owners on old or empty disks answer before they have caught up](bug-owners-answer-before-catching-up.md) (open).
+- [Replaced, removed or reverted owners give stale reads that are not flagged](bug-ousted-owners-read-stale.md) (open).
+- [Local reads can be stale without saying so](bug-leases-read-stale.md) (open).
+- [`HINCRBY` can give a wrong answer](bug-hincrby-answers-wrongly.md) (open).
+- [A full cart can refuse wrongly](bug-full-cart-refuses-wrongly.md) (open).
+- [One token can slow the others, and a readable credential is accepted](bug-one-token-stalls-others.md) (open).
+- [Expired carts can outstay `--erase-within`](bug-sweep-outlasts-erasure.md) (open).
+- [Some writes are refused or late with W nodes in reach](bug-writes-refused-with-w-in-reach.md) (open).
+- [Large writes hang when TCP fails and UDP works](bug-large-writes-hang-without-tcp.md) (open).
+- [One dead member keeps new owners from voting](bug-dead-member-stops-new-owners.md) (open).
+- [Membership can get stuck](bug-membership-gets-stuck.md) (open).
+- [A starved node may never catch up](bug-slow-node-never-catches-up.md) (open).
+- [A cart's metadata can grow without bound](bug-metadata-grows.md) (open).
+- [Read p99 passes 50 ms](bug-reads-pass-50-ms.md) (open).
+- [Replay and repair can move far more than differs](bug-repair-moves-too-much.md) (open).

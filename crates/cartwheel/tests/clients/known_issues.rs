@@ -331,15 +331,21 @@ fn a_del_that_its_client_has_silently_given_up_does_not_run() {
         let mut cluster = three_nodes()?;
         let mut redis = redis(&cluster)?;
         redis.call("PING")?;
-        cluster.pause(NODE)?;
-        redis.send(b"DEL k\r\n")?;
-        cluster.client(WEST).add("k", "mug", 1)?.json()?;
-        cluster.resume(NODE)?;
-        assert_ne!(
-            redis.receive()?.to_string(),
-            ":1",
-            "a late DEL removed a later add"
-        );
+        // A read just after a pause may be degraded and miss the add, so one try is not certain.
+        for key in 0..10 {
+            cluster.pause(NODE)?;
+            redis.send(format!("DEL {key}\r\n").as_bytes())?;
+            cluster
+                .client(WEST)
+                .add(&key.to_string(), "mug", 1)?
+                .json()?;
+            cluster.resume(NODE)?;
+            assert_ne!(
+                redis.receive()?.to_string(),
+                ":1",
+                "a late DEL removed a later add"
+            );
+        }
         Ok(())
     });
 }
@@ -381,7 +387,7 @@ fn a_credential_file_that_every_user_can_read_is_refused() {
 #[should_panic = "expired carts have outstayed --erase-within"]
 fn carts_that_fall_due_together_are_swept_in_time_to_be_erased() {
     run(|| {
-        let cluster = one_node(&["--erase-within=8", "--pace-ceiling=100000"])?;
+        let mut cluster = one_node(&["--erase-within=8", "--pace-ceiling=100000"])?;
         let mut redis = redis(&cluster)?;
         for batch in 0..20 {
             let commands = (0..100).flat_map(|number| {
@@ -394,9 +400,13 @@ fn carts_that_fall_due_together_are_swept_in_time_to_be_erased() {
             ensure!(replies.iter().all(|reply| reply.to_string() == ":1"));
         }
         std::thread::sleep(std::time::Duration::from_secs(1 + 8));
-        let swept = cluster
-            .client(NODE)
-            .metric("cartwheel_carts_swept_total", &[])?;
+        let swept = cluster.wait_for("the sweep to begin", |cluster| {
+            let swept = cluster
+                .client(NODE)
+                .metric("cartwheel_carts_swept_total", &[])?;
+            ensure!(swept > 0.0);
+            Ok(swept)
+        })?;
         assert!(
             swept >= 2000.0,
             "expired carts have outstayed --erase-within: {swept} of 2,000 were swept"

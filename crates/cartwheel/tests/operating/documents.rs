@@ -181,3 +181,15 @@ fn the_journals_index_lists_every_entry() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn the_readme_and_the_known_defects_list_the_same_open_bugs() -> Result<()> {
+    let readme = fs::read_to_string(repository().join("README.md"))?;
+    let defects = fs::read_to_string(repository().join("docs/known-defects.md"))?;
+    let in_readme = readme
+        .lines()
+        .filter_map(|line| Some(line.strip_prefix("- **[")?.split_once(".](")?.0));
+    let in_defects = defects.lines().filter_map(|line| line.strip_prefix("### "));
+    assert_eq!(Vec::from_iter(in_readme), Vec::from_iter(in_defects));
+    Ok(())
+}

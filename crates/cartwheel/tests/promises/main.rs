@@ -141,10 +141,14 @@ fn expect_promises_kept(cluster: &mut Cluster, recorder: Recorder) -> Result<Cov
 fn every_test_that_the_documents_name_exists() -> Result<()> {
     let document = concat!(
         include_str!("../../../../docs/evidence.md"),
+        include_str!("../../../../docs/known-defects.md"),
         include_str!("../../../../SECURITY.md")
     );
-    let is_test_name =
-        |word: &&str| word.matches('_').count() > 2 && !word.contains(char::is_whitespace);
+    let is_test_name = |word: &&str| {
+        word.matches('_').count() > 2
+            && !word.contains(char::is_whitespace)
+            && !word.starts_with("cartwheel_")
+    };
     for name in document.split('`').filter(is_test_name) {
         let mut grep = std::process::Command::new("grep");
         grep.args([
@@ -156,7 +160,7 @@ fn every_test_that_the_documents_name_exists() -> Result<()> {
         ]);
         ensure!(
             grep.status()?.success(),
-            "docs/evidence.md or SECURITY.md names {name}, and there is no such test"
+            "a document names {name}, and there is no such test"
         );
     }
     Ok(())

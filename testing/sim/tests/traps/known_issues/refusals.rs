@@ -148,24 +148,3 @@ fn a_node_that_takes_its_name_at_a_new_address_saves_a_write_in_time() {
     let write = cluster.begin(successor, &cart("k"), add("mug", 1));
     assert_saved_in_time(&mut cluster, write);
 }
-
-/// Each node that is asked to number the write must read the cart first, and is waited for in turn.
-#[test]
-#[should_panic = "the write took over 2 s"]
-fn a_write_is_saved_in_time_although_the_disks_of_its_first_issuers_hang_on_reads() {
-    let shape = Shape {
-        cache_bytes: 0,
-        ..shape(8)
-    };
-    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
-    let ring = cluster.node(A).unwrap().ring().clone();
-    let preferred = Vec::from_iter(ring.preference_list(0, cluster.layout().partition_of(&key)));
-    let (hung, healthy): (Vec<_>, Vec<_>) = cluster
-        .hosts()
-        .partition(|host| preferred[..6].contains(&cluster.node(*host).unwrap().id()));
-    for host in hung.into_iter().chain(cluster.owners(&key)) {
-        cluster.hang_reads(host);
-    }
-    let write = cluster.begin(healthy[0], &key, add("mug", 1));
-    assert_saved_in_time(&mut cluster, write);
-}

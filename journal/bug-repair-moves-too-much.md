@@ -1,0 +1,25 @@
+# Replay and repair can move far more than differs
+
+*2027-01-05. Status: open.*
+
+## How it showed
+
+After a rolling restart, a rejoin's replay grows with the writes and not with the carts, to about eight times the usual bytes. When churn met an
+outage, one run on a busy machine moved 11.5 times our estimate of what had to move, against 1.04 for churn alone.
+
+## Cause
+
+For 65 minutes after a start, a node does not count towards the majority that makes an idempotency record safe, so every record is delivered
+(`protocol/src/idempotency.rs`). The cause with churn is not known.
+
+## Fix
+
+None has been made yet.
+
+## Tests
+
+This is expected to fail:
+
+- `a_rejoin_after_a_rolling_restart_replays_no_more_than_any_other`
+
+No test yet shows churn during an outage.
