@@ -1,8 +1,8 @@
 //! A change is dropped, counts twice, or counts in part.
 
-use cartwheel_checker::Change;
+use cartwheel_checker::{Change, Read, Request};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Shape, add, cart, lower, remove, seconds, set};
+use cartwheel_sim::{Cluster, Shape, add, cart, lower, millis, remove, seconds, set};
 
 use super::{
     A, B, C, add_once, answer_to, cluster_of, in_the_end, on_every_owner, read_strictly, shape,
@@ -85,6 +85,31 @@ fn a_strict_read_does_not_count_a_retry_twice_on_new_owners() {
     cluster.save(successors[0], &key, add_once("mug"));
     let shown = read_strictly(&mut cluster, successors[1], &key, 2);
     assert_ne!(shown, "2 mug", "a retry counts twice");
+}
+
+/// Nothing fails. The client gives up at once, and tries again in another data center.
+#[test]
+#[should_panic = "a retry counts twice"]
+fn a_strict_read_does_not_count_attempts_that_race_twice() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.begin(A, &key, add_once("mug"));
+    cluster.begin(C, &key, add_once("mug"));
+    let strict = Read {
+        r: 2,
+        strict: true,
+        ..Read::default()
+    };
+    let mut reads = Vec::new();
+    for _ in 0..50 {
+        reads.extend(
+            [A, B, C].map(|host| cluster.submit(host, &key, Request::Read(strict.clone()))),
+        );
+        cluster.run_for(millis(1));
+    }
+    for read in reads {
+        cluster.wait(read);
+        assert_ne!(cluster.says(read), "2 mug", "a retry counts twice");
+    }
 }
 
 /// "Remove the mug, add a pen" reaches one replica. A client who reads it there edits another line, and that write
