@@ -152,3 +152,5 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A cart's metadata can grow without bound](bug-metadata-grows.md) (open).
 - [Read p99 passes 50 ms](bug-reads-pass-50-ms.md) (open).
 - [Replay and repair can move far more than differs](bug-repair-moves-too-much.md) (open).
+- [A degraded Redis read answered anyway](bug-redis-reads-were-stale-in-silence.md) (fixed): it now waits, and then fails with `-TRYAGAIN`.
+- [A blip left requests waiting for minutes](bug-a-blip-left-requests-waiting.md) (fixed): the retry budget now refunds a resend that made up for a loss.

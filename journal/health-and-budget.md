@@ -1,7 +1,7 @@
 # One model of each peer's health, and one budget for asking again
 
 *2027-01-04. Status: current. It replaces the pings of [failure detection](failure-detection.md) and the probe of every member in
-[fixed deadlines](deadlines.md).*
+[fixed deadlines](deadlines.md). [Refunds and a loan](bug-a-blip-left-requests-waiting.md) were added later.*
 
 **Decision.** A node has one model of each peer (`health/`), and every role asks it. Every message beyond the first try of a request,
 whether a resend, a hedge or a ping, is paid for from one account for each peer (`budget.rs`), and nothing waives the price. A data

@@ -16,10 +16,11 @@ use crate::identity::{Contacts, Name, StoredName};
 use crate::issuer::Issuer;
 use crate::leases::Leases;
 use crate::membership::View;
-use crate::message::{Body, Id};
+use crate::message::{Body, Id, ReplicaResponse};
 use crate::pacing::{Links, Markers, Pacer};
 use crate::readiness::PartitionStates;
 use crate::store::{Hold, Merged, Parcel, Recovered, Store, StoreUnavailable, read_all};
+use crate::timing::health::{IN_TIME, LAG};
 use crate::timing::identity::FENCE_DELAY;
 use crate::unsynced::{UnsyncedReplies, UnsyncedReply};
 use crate::{
@@ -514,7 +515,32 @@ impl Local {
         self.detector.disk_mut(node, self.view.dc_of(node))
     }
 
-    /// Says whether the budget allows one more resend or hedge to `node`, which then counts as sent.
+    /// Says whether the budget allows `request` to be sent again to `node`, which has not answered it. It then counts as sent.
+    pub fn pay_for_resend(&mut self, node: NodeId, request: Id, purpose: Purpose) -> bool {
+        if node == self.me {
+            return true;
+        }
+        let members = self.view.present().len();
+        let is_paid = self.budget.spend(node, purpose, members, self.now)
+            || (!self.detector.is_awaited(node) && self.budget.lend(node, self.now));
+        if is_paid {
+            self.budget.keep_receipt(node, request, purpose, self.now);
+        }
+        self.counters.retries_postponed += u64::from(!is_paid);
+        is_paid
+    }
+
+    /// To be shown every response, so that the resends which made up for a loss are refunded.
+    pub fn claim_refund(&mut self, replier: ReplyTo, response: &ReplicaResponse) {
+        if self.budget.has_receipts() {
+            let ReplyTo { node, traffic } = replier;
+            let prompt = IN_TIME.max(self.detector.distance(self.view.dc_of(node)) + LAG);
+            self.budget
+                .answered(node, traffic, response, prompt, self.now);
+        }
+    }
+
+    /// Says whether the budget allows any other retry or hedge to `node`, which then counts as sent.
     pub fn pay_for_retry(&mut self, node: NodeId) -> bool {
         self.pay(node, Purpose::Retry)
     }

@@ -119,6 +119,7 @@ impl Node {
         self.coordinator.tick(local);
         if local.now >= self.next_beat {
             self.next_beat = local.now + BEAT;
+            local.budget.beat(local.now);
             self.gossip.beat(local);
             self.replica.beat(local);
             leases::beat(local);

@@ -17,6 +17,16 @@ pub(crate) const ACKNOWLEDGEMENT_LIFE: Duration = millis(2000);
 /// How long a resend that the budget could not pay for waits before it tries again.
 pub(crate) const BUDGET_PAUSE: Duration = millis(25);
 
+/// The retry budget's.
+pub(crate) mod budget {
+    use super::{Duration, millis};
+
+    /// How often an empty account lends the price of a resend.
+    pub const LOAN_PAUSE: Duration = millis(500);
+    /// A resend that is answered later than this is not refunded.
+    pub const RECEIPT_LIFE: Duration = millis(1000);
+}
+
 /// Whether the durations are in strictly rising order.
 const fn is_rising(durations: &[Duration]) -> bool {
     match durations {

@@ -13,6 +13,7 @@ use cartwheel_ring::{Key, NodeId, Owners, Partition};
 use super::Progress;
 use super::read::quorum::{self, Tally, Verdict};
 use crate::backoff::Backoff;
+use crate::budget::Purpose;
 use crate::health::Wait;
 use crate::local::Local;
 use crate::membership::{probe, watch};
@@ -314,7 +315,12 @@ impl Group {
             if local.is_down(asked.node) {
                 probe(local, asked.node);
             }
-            if local.pay_for_retry(asked.node) {
+            let is_paid = if asked.is_awaited {
+                local.pay_for_resend(asked.node, self.request.id, Purpose::Retry)
+            } else {
+                local.pay_for_retry(asked.node)
+            };
+            if is_paid {
                 let backoff = Backoff {
                     first: local.detector.timeout(asked.node, Wait::Network),
                     doublings: 4,

@@ -142,7 +142,8 @@ impl Coordinator {
 
     pub fn receive(&mut self, local: &mut Local, replier: ReplyTo, answer: ReplicaResponse) {
         let from = replier.node;
-        self.replicas.observe(local, replier, &answer);
+        local.claim_refund(replier, &answer);
+        self.replicas.observe(local, from, &answer);
         match answer {
             ReplicaResponse::Probed { .. } | ReplicaResponse::Knocked => {}
             ReplicaResponse::AlreadySent { id, copy } => {

@@ -18,6 +18,7 @@ pub(super) use self::page::answer;
 use self::quorum::{Tally, Verdict};
 pub(super) use self::repair::ReadRepairs;
 use crate::backoff::Backoff;
+use crate::budget::Purpose;
 use crate::expiry::{self, Evidence, Findings, Witness, Witnesses};
 use crate::health::{Health, Wait};
 use crate::local::{Local, ReplyTo};
@@ -501,7 +502,12 @@ impl Reading {
                 if local.is_down(node) {
                     probe(local, node);
                 }
-                if !local.pay_for_retry(node) {
+                let is_paid = if asked.is_awaited {
+                    local.pay_for_resend(node, self.id, Purpose::Retry)
+                } else {
+                    local.pay_for_retry(node)
+                };
+                if !is_paid {
                     asked.due = local.now + BUDGET_PAUSE;
                     continue;
                 }

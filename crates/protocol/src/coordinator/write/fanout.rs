@@ -404,7 +404,8 @@ impl Fanout {
             ..
         } = self.targets[grantor];
         if local.now >= named.next_revocation
-            && (named.revocations == 0 || local.pay(node, Purpose::Write))
+            && (named.revocations == 0
+                || local.pay_for_resend(node, self.order.write, Purpose::Write))
         {
             let pauses = Backoff {
                 first: local.detector.timeout(node, Wait::Network),
@@ -814,7 +815,11 @@ impl Fanout {
             Traffic::Hedge
         };
         let is_datagram = target.holding().is_some() || self.size == Size::Small || is_stuck;
-        if is_datagram && !is_first && !local.pay(target.node, Purpose::Write) {
+        let mut pay = || match target.state {
+            State::Declined(_) => local.pay(target.node, Purpose::Write),
+            _ => local.pay_for_resend(target.node, write, Purpose::Write),
+        };
+        if is_datagram && !is_first && !pay() {
             target.postponed = local.now + BUDGET_PAUSE;
             self.wake = self.wake.min(target.postponed);
             return;

@@ -33,9 +33,8 @@ use super::Progress;
 use super::convoy::Convoy;
 use super::size_check::{self, Doubted, SizeChecks};
 use super::writers::{self, Destination, WriteConvoys, Writer};
-use crate::local::{Local, ReplyTo};
+use crate::local::Local;
 use crate::message::{Grant, Id, ReplicaRequest, ReplicaResponse, Size, Stamp};
-use crate::timing::health::IN_TIME;
 use crate::timing::write::LINGER;
 use crate::{Refusal, Reply, Ticket, Time, Traffic};
 
@@ -48,8 +47,7 @@ pub(super) struct Replicas {
 
 impl Replicas {
     /// Learns what it can from any response, whether or not its write is still under way.
-    pub fn observe(&mut self, local: &mut Local, replier: ReplyTo, response: &ReplicaResponse) {
-        let from = replier.node;
+    pub fn observe(&mut self, local: &mut Local, from: NodeId, response: &ReplicaResponse) {
         match *response {
             ReplicaResponse::Stored {
                 id,
@@ -58,9 +56,6 @@ impl Replicas {
             } => {
                 let stamp = acknowledgement.stamp;
                 note_confirmation(local, from, stamp);
-                if replier.traffic == Traffic::Hedge && local.now - stamp.sent <= IN_TIME {
-                    local.budget.refund(from, local.now);
-                }
                 if stamp.size != Size::Small {
                     self.windows.acknowledged(
                         local,
