@@ -15,6 +15,11 @@ pub struct Options {
     #[arg(long, value_name = "IP:PORT")]
     pub redis_addr: Option<SocketAddr>,
 
+    /// Let Redis's own reads, such as HGETALL, answer from whatever is in reach when they cannot be sure to be up to date.
+    /// Otherwise they wait, and then fail with TRYAGAIN, unless their connection has sent READONLY
+    #[arg(long)]
+    pub redis_stale_reads: bool,
+
     /// The HTTP address that clients are told, if not the one listened on
     #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port)]
     pub advertise_http: Option<String>,

@@ -18,6 +18,11 @@ pub enum Failure {
         "too few owners of some keys are reachable and caught up; try again shortly with the same cursor"
     )]
     CannotList,
+    /// Nothing was written.
+    #[error(
+        "too few owners of this key are reachable and caught up; try again shortly, or send READONLY to accept stale answers"
+    )]
+    MayBeStale,
     #[error("this node is stopping; ask another")]
     ReadStopped,
     #[error(

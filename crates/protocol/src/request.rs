@@ -60,6 +60,8 @@ pub struct Read {
     pub r: Option<usize>,
     /// Refuse rather than give a degraded answer.
     pub strict: bool,
+    /// Even a strict read may use a lease, or a lone owner's recent word, as any other read does.
+    pub trusts_clocks: bool,
     /// Rather than refuse, answer from whatever copies can be reached, however old, or from none. Such an answer
     /// is good only for its context: a write that must not be refused can at least replace what those copies hold.
     pub or_any_copy: bool,
@@ -79,6 +81,7 @@ impl Read {
             key,
             r: None,
             strict: false,
+            trusts_clocks: false,
             or_any_copy: false,
             after: Row::default(),
             page: PageCursor::FIRST,

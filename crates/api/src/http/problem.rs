@@ -68,6 +68,7 @@ impl From<Failure> for Problem {
             Failure::Refused(Refusal::IdempotencyKeyReused) => StatusCode::UNPROCESSABLE_ENTITY,
             Failure::Refused(_)
             | Failure::CannotList
+            | Failure::MayBeStale
             | Failure::ReadStopped
             | Failure::WriteStopped => StatusCode::SERVICE_UNAVAILABLE,
         };

@@ -5,6 +5,7 @@ use cartwheel_protocol::{self as node, Deadline, Found, Request, Saved};
 use cartwheel_ring::{Key, Space};
 use cartwheel_runtime::{Stopped, clock};
 
+use super::freshness;
 use super::reply::Reply;
 use super::view::{Contents, View};
 use crate::check::encode_page;
@@ -68,7 +69,10 @@ impl Shape {
         reply: &mut Reply,
     ) -> Result<(), Failure> {
         match self {
-            Self::View(view) => _ = view.show(&*store::found(outcome)?.decoded, reply, usize::MAX),
+            Self::View(view) => {
+                let found = store::found(outcome).map_err(freshness::explain)?;
+                _ = view.show(&*found.decoded, reply, usize::MAX);
+            }
             Self::Contents(key) => contents(key, &store::found(outcome)?, store, reply),
             Self::Receipt(key) => {
                 let saved = store::saved(outcome)?;

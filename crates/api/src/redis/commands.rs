@@ -6,6 +6,7 @@ use cartwheel_ring::{Key, Space};
 use super::ask::{Ask, Shape};
 use super::cluster::Question;
 use super::draft::Step;
+use super::freshness::Freshness;
 use super::keys::{self, Counting};
 use super::reply::Reply;
 use super::scan::{self, Survey};
@@ -42,7 +43,7 @@ pub enum Work {
         keys: Vec<Key>,
     },
     /// `MGET`.
-    Strings(Vec<Key>),
+    Strings(Vec<Key>, Freshness),
     Merge(Merge),
     Survey(Survey),
     Cluster(Question),
@@ -65,6 +66,8 @@ pub enum Chore {
     Ok,
     Ping,
     Quit,
+    ReadOnly,
+    ReadWrite,
     Select,
 }
 
@@ -182,9 +185,9 @@ static SPECS: &[Spec] = &[
     chore("info", -1, Chore::Info),
     chore("config", -2, Chore::Config),
     chore("select", 2, Chore::Select),
-    // Any node serves any key, so these have nothing to switch.
-    chore("readonly", 1, Chore::Ok),
-    chore("readwrite", 1, Chore::Ok),
+    chore("readonly", 1, Chore::ReadOnly),
+    chore("readwrite", 1, Chore::ReadWrite),
+    // Any node serves any key, so this has nothing to switch.
     chore("asking", 1, Chore::Ok),
 ];
 

@@ -101,6 +101,21 @@ impl Step {
         )
     }
 
+    /// Whether its reply is what the key holds, and not just an account of what it changed.
+    pub fn shows_contents(&self) -> bool {
+        matches!(
+            self,
+            Self::Show(_)
+                | Self::ShowDeadline(_)
+                | Self::TakeString
+                | Self::TouchString(_)
+                | Self::SetString(SetString {
+                    shows_old_value: true,
+                    ..
+                })
+        )
+    }
+
     /// Whether it does the same to any key that exists. After a blind write, it is then blind too.
     pub fn is_plain_expire(&self) -> bool {
         matches!(self, Self::Expire { conditions, .. } if *conditions == Conditions::default())

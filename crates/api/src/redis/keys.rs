@@ -7,6 +7,7 @@ use cartwheel_ring::{Key, Space};
 use super::commands::{Args, Parsed, Work, each, show, step};
 use super::draft::Step;
 use super::execution::Execution;
+use super::freshness::{self, Freshness};
 use super::key_order::{Access, Turn};
 use super::view::{Contents, View};
 use crate::check::Checker;
@@ -18,14 +19,14 @@ pub const KEYS_AT_ONCE: usize = 16;
 /// A command that answers with how many of its keys existed.
 #[derive(Clone, Copy)]
 pub enum Counting {
-    Exists,
+    Exists(Freshness),
     Delete,
 }
 
 impl Counting {
     pub fn access(self) -> Access {
         match self {
-            Self::Exists => Access::Read,
+            Self::Exists(_) => Access::Read,
             Self::Delete => Access::Alone,
         }
     }
@@ -33,7 +34,11 @@ impl Counting {
     /// Does the work for one key.
     pub async fn run(self, key: Key, execution: Execution<'_>, turn: Turn) -> Result<i64, Failure> {
         turn.come().await;
-        let snapshot = execution.read(Read::of(key.clone())).await?;
+        let mut read = Read::of(key.clone());
+        if let Self::Exists(freshness) = self {
+            freshness.apply(&mut read);
+        }
+        let snapshot = execution.read(read).await.map_err(freshness::explain)?;
         let row = &*snapshot.found.decoded;
         if let Self::Delete = self {
             execution.write_over(key, row, vec![Change::Clear]).await?;
@@ -53,7 +58,7 @@ pub fn exists(_: &Checker, keys: Args) -> Parsed {
     if let [key] = keys {
         show(key, View::Exists)
     } else {
-        Counting::Exists.of_each(keys)
+        Counting::Exists(Freshness::default()).of_each(keys)
     }
 }
 

@@ -16,6 +16,7 @@ mod deadlines;
 mod draft;
 mod execution;
 mod frame;
+mod freshness;
 mod hashes;
 mod info;
 mod key_order;

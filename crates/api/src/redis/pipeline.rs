@@ -202,7 +202,7 @@ impl<'a> Pipeline<'a> {
                     (answered(outcome, reply), None)
                 })
             }
-            Work::Strings(keys) => {
+            Work::Strings(keys, freshness) => {
                 let turns: Vec<_> = keys
                     .iter()
                     .map(|key| self.key_order.take(key, Access::Read))
@@ -211,7 +211,7 @@ impl<'a> Pipeline<'a> {
                     for turn in &turns {
                         turn.come().await;
                     }
-                    match read_strings(execution, keys, &mut reply).await {
+                    match read_strings(execution, keys, freshness, &mut reply).await {
                         Ok(permit) => (Place::Answered(reply), Some(permit)),
                         Err(failure) => (answered(Err(failure), reply), None),
                     }

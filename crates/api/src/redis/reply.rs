@@ -102,7 +102,7 @@ impl Reply {
         )
     }
 
-    /// The codes are our own: on `TRYAGAIN` or `CLUSTERDOWN`, stock clients would quietly resend the write.
+    /// On `TRYAGAIN` or `CLUSTERDOWN`, stock clients quietly resend the command. So a write that may appear gets a code of our own.
     pub fn failure(&mut self, failure: &Failure) -> &mut Self {
         let code = match failure {
             Failure::Wrong(_)
@@ -112,6 +112,7 @@ impl Reply {
             Failure::Refused(Refusal::Unavailable | Refusal::OnlyDegraded)
             | Failure::CannotList
             | Failure::ReadStopped => "UNAVAILABLE",
+            Failure::MayBeStale => "TRYAGAIN",
         };
         self.error(code, failure)
     }

@@ -5,6 +5,7 @@ use super::commands::{
 };
 use super::draft::Step;
 use super::frame::{Limits, NoFrame};
+use super::freshness::Freshness;
 use super::info::{self, REDIS_VERSION};
 use super::pipeline::{Envelope, Pipeline};
 use super::reply::{Protocol, Reply};
@@ -25,6 +26,8 @@ pub struct Session<'a> {
     name: Option<Vec<u8>>,
     protocol: Protocol,
     proof: Option<Proof>,
+    /// From `READONLY` until `READWRITE`.
+    takes_stale_reads: bool,
     /// From `MULTI` until `EXEC` or `DISCARD`.
     transaction: Option<Transaction>,
     /// No more commands are to be taken.
@@ -40,6 +43,7 @@ impl<'a> Session<'a> {
             name: None,
             protocol: Protocol::Resp2,
             proof: None,
+            takes_stale_reads: false,
             transaction: None,
             is_over: false,
         }
@@ -86,8 +90,19 @@ impl<'a> Session<'a> {
             }
         }
         match work {
-            Some(work) => pipeline.start(work, self.protocol, envelope),
+            Some(mut work) => {
+                self.freshness().stamp(&mut work);
+                pipeline.start(work, self.protocol, envelope)
+            }
             None => pipeline.answer(reply, envelope.permit),
+        }
+    }
+
+    fn freshness(&self) -> Freshness {
+        if self.takes_stale_reads || self.shared.options.redis_stale_reads {
+            Freshness::Waived
+        } else {
+            Freshness::Required
         }
     }
 
@@ -234,6 +249,10 @@ impl<'a> Session<'a> {
     fn answer(&mut self, chore: Chore, args: Args, reply: &mut Reply) -> Result<(), Wrong> {
         match (chore, args) {
             (Chore::Ok, _) | (Chore::Select, [b"0"]) => _ = reply.status("OK"),
+            (Chore::ReadOnly | Chore::ReadWrite, _) => {
+                self.takes_stale_reads = matches!(chore, Chore::ReadOnly);
+                reply.status("OK");
+            }
             (Chore::Select, _) => {
                 return syntax("SELECT is not allowed in cluster mode; use database 0");
             }

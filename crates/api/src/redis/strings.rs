@@ -8,6 +8,7 @@ use super::commands::{Args, Parsed, Work, bad_argument, each, is, show, step};
 use super::deadlines::{MILLIS, SECONDS, Scale};
 use super::draft::{NewDeadline, SetString, Step};
 use super::execution::Execution;
+use super::freshness::{self, Freshness};
 use super::keys::KEYS_AT_ONCE;
 use super::reply::Reply;
 use super::transaction::MAX_REPLY_BYTES;
@@ -30,7 +31,8 @@ pub fn getdel(_: &Checker, args: Args) -> Parsed {
 }
 
 pub fn mget(_: &Checker, keys: Args) -> Parsed {
-    each(keys, |key| Ok(Key::new(Space::Cart, key)?)).map(Work::Strings)
+    each(keys, |key| Ok(Key::new(Space::Cart, key)?))
+        .map(|keys| Work::Strings(keys, Freshness::default()))
 }
 
 pub fn set(_: &Checker, args: Args) -> Parsed {
@@ -133,6 +135,7 @@ impl<'a> DeadlineOptions<'a> {
 pub async fn read_strings(
     execution: Execution<'_>,
     keys: Vec<Key>,
+    freshness: Freshness,
     reply: &mut Reply,
 ) -> Result<MemoryPermit, Failure> {
     let (client, handle) = (
@@ -146,6 +149,7 @@ pub async fn read_strings(
             ..Read::of(key)
         })
         .collect();
+    reads.iter_mut().for_each(|read| freshness.apply(read));
     loop {
         let bytes: usize = reads.iter().map(|read| read.max_bytes).sum();
         if bytes > MAX_REPLY_BYTES / 2 {
@@ -162,7 +166,7 @@ pub async fn read_strings(
         for (read, outcome) in reads.iter_mut().zip(outcomes) {
             match outcome {
                 Ok(node::Reply::TooLarge { bytes, .. }) => read.max_bytes = bytes + bytes / 8,
-                outcome => rows.push(store::found(outcome)?.decoded),
+                outcome => rows.push(store::found(outcome).map_err(freshness::explain)?.decoded),
             }
         }
         if rows.len() == reads.len() {

@@ -12,6 +12,7 @@ use super::ask::{Ask, Shape, may_have_expired, overflows, quantity_after_add};
 use super::commands::{Command, Work};
 use super::draft::{Draft, Step};
 use super::execution::Execution;
+use super::freshness::{self, Freshness};
 use super::key_order::{Access, Turn};
 use super::reply::Reply;
 use super::syntax;
@@ -42,6 +43,7 @@ pub struct Batch {
     steps: Vec<Step>,
     /// Whether they came after `MULTI`, so that their replies form an array.
     is_transaction: bool,
+    pub freshness: Freshness,
 }
 
 impl Transaction {
@@ -113,6 +115,7 @@ impl Transaction {
             key,
             steps: self.steps,
             is_transaction: true,
+            freshness: Freshness::default(),
         }))
     }
 }
@@ -148,6 +151,7 @@ impl Batch {
             key,
             steps: vec![step],
             is_transaction: false,
+            freshness: Freshness::default(),
         }
     }
 
@@ -170,6 +174,15 @@ impl Batch {
                 .all(|step| step.is_blind() || step.is_plain_expire())
     }
 
+    /// Whether it is to fail whole if its read is degraded. An add is not refused for the sake of a read beside it:
+    /// that read fails alone. But nothing is removed on the strength of contents that the client never got.
+    fn stands_on_its_read(&self) -> bool {
+        let is_harmless =
+            |step: &Step| step.changes() == 0 || step.is_blind() || step.is_plain_expire();
+        let adds = self.steps.iter().any(|step| step.as_add().is_some());
+        self.steps.iter().any(Step::shows_contents) && !(adds && self.steps.iter().all(is_harmless))
+    }
+
     /// Writes the reply, and gives the permit for it if it is large.
     pub async fn run(
         self,
@@ -187,22 +200,32 @@ impl Batch {
         } else {
             Evidence::None
         };
-        let read = Read {
+        let mut read = Read {
             or_any_copy: self.is_blind(),
             evidence,
             ..Read::of(self.key.clone())
         };
+        if self.stands_on_its_read() {
+            self.freshness.apply(&mut read);
+        }
         // The read's memory is for the reply too, so a reply that is larger asks for a larger read.
         let mut room = None;
         loop {
-            let snapshot = execution.read_expecting(read.clone(), room).await?;
+            let snapshot = execution
+                .read_expecting(read.clone(), room)
+                .await
+                .map_err(freshness::explain)?;
+            let may_show = !snapshot.found.degraded || self.freshness == Freshness::Waived;
             let row = &*snapshot.found.decoded;
             let max_bytes = 2 * room.unwrap_or(SMALL_ROW_BYTES).max(snapshot.found.bytes());
             let (mut draft, mut replies) = (
                 Draft::new(&snapshot.found, max_bytes),
                 Reply::new(reply.protocol),
             );
-            match self.work_out(&mut draft, &mut replies, execution).await {
+            match self
+                .work_out(&mut draft, may_show, &mut replies, execution)
+                .await
+            {
                 Ok(()) => {
                     let Draft {
                         changes,
@@ -238,6 +261,7 @@ impl Batch {
     async fn work_out(
         &self,
         draft: &mut Draft<'_>,
+        may_show: bool,
         replies: &mut Reply,
         execution: Execution<'_>,
     ) -> Result<(), ReplyTooLarge> {
@@ -246,7 +270,12 @@ impl Batch {
         }
         replies.array(self.steps.len());
         for step in &self.steps {
-            draft.take(step, replies)?;
+            if may_show || !step.shows_contents() {
+                draft.take(step, replies)?;
+            } else {
+                // Not `TRYAGAIN`, on which a client might send the adds again.
+                replies.error("UNAVAILABLE", "the writes of this transaction are saved, but this read may have been stale; send it again by itself");
+            }
             execution
                 .environment
                 .client

@@ -240,6 +240,8 @@ fn both_doors_say_when_too_few_nodes_answer() -> Result<()> {
 
     assert_has(redis.say("CART.GET alice")?, "[:1 ");
     assert_has(redis.say("CART.GET alice STRICT")?, "-UNAVAILABLE ");
+    assert_has(redis.say("HGETALL alice")?, "-TRYAGAIN ");
+    redis.call("READONLY")?;
     assert_eq!(redis.say("HGETALL alice")?, "[mug 1]");
     assert_eq!(redis.say("CART.ADD alice mug 1 W 1")?, ":2");
     // The second finds nothing to remove, but only because of the first, which was not saved.

@@ -16,6 +16,7 @@ mod redis;
 mod resp;
 mod security;
 mod sharing;
+mod stale_reads;
 mod stock;
 mod strangers;
 mod strings;

@@ -15,6 +15,7 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
         r: read.r.unwrap_or(local.settings.r),
         owners: local.settings.layout.replicas(),
         is_strict: read.strict,
+        trusts_clocks: read.trusts_clocks,
         needs_evidence: read.evidence != Evidence::None,
         leased_votes: local.leased_votes(local.partition_of(&read.key)),
         ..Tally::default()

@@ -252,6 +252,7 @@ impl Cluster {
                 Request::Read(Read {
                     r: Some(read.r.into()),
                     strict: read.strict,
+                    trusts_clocks: false,
                     or_any_copy: self.clients.take_any_copy,
                     after,
                     page,

@@ -353,6 +353,7 @@ impl Reading {
             r: self.read.r.unwrap_or(local.settings.r),
             owners: self.owners.len(),
             is_strict: self.read.strict,
+            trusts_clocks: self.read.trusts_clocks,
             takes_any_copy: self.read.or_any_copy,
             age: local.now - self.began,
             votes: self

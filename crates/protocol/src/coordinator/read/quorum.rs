@@ -15,6 +15,8 @@ pub(crate) struct Tally {
     pub owners: usize,
     /// The client would rather be refused than get a degraded answer.
     pub is_strict: bool,
+    /// Though strict, it takes whatever answer another read would get without the `degraded` flag.
+    pub trusts_clocks: bool,
     /// The client would rather have any copy, however old, or none, than be refused.
     pub takes_any_copy: bool,
     /// It asks for the owners' clocks or notes, for which no lease can stand in.
@@ -50,10 +52,14 @@ pub(crate) enum Verdict {
     Refused(Refusal),
 }
 
+fn may_rely_on_clocks(tally: &Tally) -> bool {
+    !tally.is_strict || tally.trusts_clocks
+}
+
 /// An owner that is cut off cannot know that it has been removed or replaced. In a quorum of two the other owner
 /// knows. Alone, it needs another's recent word, and a strict read relies on no clock to say "recent".
 pub(crate) fn votes_needed(tally: &Tally) -> usize {
-    let may_stand_alone = !tally.is_strict && (tally.votes == 0 || tally.has_vouched_vote);
+    let may_stand_alone = may_rely_on_clocks(tally) && (tally.votes == 0 || tally.has_vouched_vote);
     if may_stand_alone {
         tally.r
     } else {
@@ -63,7 +69,7 @@ pub(crate) fn votes_needed(tally: &Tally) -> usize {
 
 /// A strict read relies on no clock. And a read of every owner is promised writes to one node, which wait for no holder.
 pub(super) fn may_use_leases(tally: &Tally) -> bool {
-    !tally.is_strict && !tally.needs_evidence && tally.r > 1 && tally.r < tally.owners
+    may_rely_on_clocks(tally) && !tally.needs_evidence && tally.r > 1 && tally.r < tally.owners
 }
 
 pub(crate) fn is_leased(tally: &Tally) -> bool {
@@ -177,6 +183,10 @@ mod tests {
             has_vouched_vote: true,
             ..one_vote
         };
+        let leased = Tally {
+            leased_votes: 1,
+            ..one_vote
+        };
         let without_token = Tally {
             has_tokens: false,
             ..two_votes
@@ -242,6 +252,15 @@ mod tests {
                 "r=1 from an owner that may have been replaced",
                 Tally { r: 1, ..one_vote },
                 Degraded,
+            ),
+            ("strict, under a lease", strict(expecting(leased)), Wait),
+            (
+                "strict, under a lease, and trusting clocks",
+                Tally {
+                    trusts_clocks: true,
+                    ..strict(leased)
+                },
+                Answer,
             ),
             ("r=1, strict", strict(expecting(lone_vouched_vote)), Wait),
             (

@@ -1,0 +1,60 @@
+//! What Redis's own commands do about a degraded read, which their replies have no way to mark.
+//!
+//! By default, a command that shows what a key holds waits for the key's owners, and then fails with `TRYAGAIN`.
+//! The read inside any other command is only there to give its write a context, and may be degraded.
+
+use cartwheel_protocol::{Read, Refusal, Request};
+
+use super::ask::Ask;
+use super::commands::Work;
+use super::keys::Counting;
+use crate::store::Failure;
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Freshness {
+    /// An error is better than an answer that may be stale.
+    #[default]
+    Required,
+    /// The client has sent `READONLY`, or the node has `--redis-stale-reads`.
+    Waived,
+}
+
+impl Freshness {
+    /// The read for a command that shows what it finds.
+    pub fn apply(self, read: &mut Read) {
+        read.strict = self == Self::Required;
+        // An operator who has chosen local reads has chosen them for these too.
+        read.trusts_clocks = read.strict;
+    }
+
+    /// Gives the connection's choice to a command that is about to start.
+    pub fn stamp(self, work: &mut Work) {
+        match work {
+            Work::Hash(Ask {
+                request: Request::Read(read),
+                ..
+            }) => self.apply(read),
+            Work::Batch(batch) => batch.freshness = self,
+            Work::Strings(_, freshness)
+            | Work::Count {
+                counting: Counting::Exists(freshness),
+                ..
+            } => *freshness = self,
+            // These only write, or can say `degraded`, or are always strict.
+            Work::Hash(_)
+            | Work::Count { .. }
+            | Work::Own(_)
+            | Work::Merge(_)
+            | Work::Survey(_)
+            | Work::Cluster(_) => {}
+        }
+    }
+}
+
+/// Turns the refusal of such a read into the error that stock clients retry.
+pub fn explain(failure: Failure) -> Failure {
+    match failure {
+        Failure::Refused(Refusal::OnlyDegraded) => Failure::MayBeStale,
+        other => other,
+    }
+}

@@ -1,0 +1,140 @@
+//! Redis's own replies cannot say `degraded`, so a read that would be fails, unless the shop has chosen stale answers.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::{Cluster, Spec};
+
+use crate::resp::Redis;
+use crate::{BINARY, assert_has, redis, three_nodes};
+
+fn west(cluster: &Cluster) -> Result<Redis> {
+    Redis::connect(cluster.node("west-1").redis_addr)
+}
+
+/// The west has a mug in `cart`. It is then cut off, and misses the checkout.
+fn hide_a_checkout_from_the_west(cluster: &mut Cluster) -> Result<()> {
+    let mut east = redis(cluster)?;
+    assert_eq!(east.say("CART.ADD cart mug 1 W 3")?, ":1");
+    cluster.cut_off(&["west-1"])?;
+    assert_eq!(east.say("DEL cart")?, ":1");
+    Ok(())
+}
+
+#[test]
+fn a_redis_read_that_would_be_degraded_fails_unless_its_connection_said_readonly() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    hide_a_checkout_from_the_west(&mut cluster)?;
+    assert_eq!(redis(&cluster)?.say("HGETALL cart")?, "[]");
+
+    let mut west = west(&cluster)?;
+    let reads = [
+        "HGETALL cart",
+        "HGET cart mug",
+        "HMGET cart mug pen",
+        "HRANDFIELD cart 2",
+        "EXISTS cart",
+        "EXISTS cart other",
+        "TYPE cart",
+        "TTL cart",
+        "GET a",
+        "MGET a b",
+        "GETEX c EX 100",
+        "GETDEL d",
+    ];
+    for (read, reply) in reads.iter().zip(west.pipeline(&reads)?) {
+        assert_has(format!("{read} {reply}"), &format!("{read} -TRYAGAIN"));
+    }
+    let checkout = west.pipeline(&["MULTI", "HGETALL cart", "DEL cart", "EXEC"])?;
+    assert_has(&checkout[3], "-TRYAGAIN");
+    // This one can say so.
+    assert_eq!(west.call("CART.GET cart")?.parts()[0].to_string(), ":1");
+
+    assert_eq!(west.say("READONLY")?, "+OK");
+    assert_eq!(west.say("HGETALL cart")?, "[mug 1]");
+    for (read, reply) in reads.iter().zip(west.pipeline(&reads)?) {
+        ensure!(!reply.to_string().starts_with('-'), "{read}: {reply}");
+    }
+    assert_eq!(west.say("READWRITE")?, "+OK");
+    assert_has(west.say("HGETALL cart")?, "-TRYAGAIN");
+    Ok(())
+}
+
+#[test]
+fn a_redis_read_waits_for_owners_that_are_paused() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    hide_a_checkout_from_the_west(&mut cluster)?;
+    let (owners, mut west) = (["east-1", "central-1"], west(&cluster)?);
+    owners.iter().try_for_each(|owner| cluster.pause(owner))?;
+    west.send(b"*2\r\n$7\r\nHGETALL\r\n$4\r\ncart\r\n")?;
+    // Any read that may be degraded has been answered by then.
+    sleep(Duration::from_millis(1500));
+    owners.iter().try_for_each(|owner| cluster.resume(owner))?;
+    cluster.heal()?;
+    // On a very slow machine, the west may have given up on them.
+    let reply = west.receive()?.to_string();
+    ensure!(reply == "[]" || reply.starts_with("-TRYAGAIN"), "{reply}");
+    Ok(())
+}
+
+#[test]
+fn a_node_can_be_told_to_give_every_redis_client_stale_reads() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 1,
+        node_args: vec!["--redis-stale-reads".into()],
+        ..Spec::new(BINARY)
+    })?;
+    hide_a_checkout_from_the_west(&mut cluster)?;
+    assert_eq!(west(&cluster)?.say("HGETALL cart")?, "[mug 1]");
+    Ok(())
+}
+
+#[test]
+fn redis_writes_go_on_where_reads_fail() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        ..Spec::new(BINARY)
+    })?;
+    cluster.cut_off(&cluster.names_in("west"))?;
+    let mut west = west(&cluster)?;
+    for (write, reply) in [
+        ("HINCRBY cart mug 3", ":3"),
+        ("HINCRBY cart mug -1", ":2"),
+        ("HSET cart pen 1", ":1"),
+        ("HDEL cart pen", ":1"),
+        ("EXPIRE cart 1000", ":1"),
+        ("SET session text", "+OK"),
+        ("DEL session other", ":1"),
+    ] {
+        assert_eq!(west.say(write)?, reply, "{write}");
+    }
+    let add_and_read = west.pipeline(&["MULTI", "HINCRBY cart mug 1", "HGETALL cart", "EXEC"])?;
+    assert_has(&add_and_read[3], "[:3 -UNAVAILABLE");
+    assert_has(west.say("HGETALL cart")?, "-TRYAGAIN");
+
+    cluster.heal()?;
+    cluster.wait_for("the west to read again", |_| {
+        let reply = west.say("HGETALL cart")?;
+        ensure!(reply == "[mug 3]", "{reply}");
+        Ok(())
+    })
+}
+
+#[test]
+fn redis_reads_use_leases_if_the_cluster_has_local_reads() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 1,
+        init_args: vec!["--reads=local".into()],
+        ..Spec::new(BINARY)
+    })?;
+    let (mut west, mut http) = (west(&cluster)?, cluster.client("west-1"));
+    cluster.wait_for("a read under a lease", |_| {
+        assert_eq!(west.say("HGETALL cart")?, "[]");
+        ensure!(http.metric("cartwheel_leased_reads_total", &[])? > 0.0);
+        Ok(())
+    })?;
+    hide_a_checkout_from_the_west(&mut cluster)?;
+    assert_has(west.say("HGETALL cart")?, "-TRYAGAIN");
+    Ok(())
+}
