@@ -154,3 +154,4 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Replay and repair can move far more than differs](bug-repair-moves-too-much.md) (open).
 - [A degraded Redis read answered anyway](bug-redis-reads-were-stale-in-silence.md) (fixed): it now waits, and then fails with `-TRYAGAIN`.
 - [A blip left requests waiting for minutes](bug-a-blip-left-requests-waiting.md) (fixed): the retry budget now refunds a resend that made up for a loss.
+- [One large cart stopped a node from ever catching up](bug-large-row-never-travels.md) (fixed): a row of any size now travels, and goes last.

@@ -50,7 +50,7 @@ the plain rule would stop a shopper from editing a full cart. A write that only 
 therefore always accepted. Equal values in one line count once, so sending a `set` again is no growth either.
 
 **The limit can be at most 8 MiB.** A row travels in one message of at most 64 MiB, which leaves room for seven sides of a
-split that each filled the cart. An HTTP body may have four times the limit, so that such a cart's context can be sent back.
+split that each filled the cart. ([Messages have since lost that limit.](bug-large-row-never-travels.md)) An HTTP body may have four times the limit, so that such a cart's context can be sent back.
 
 ## What a full cart costs
 

@@ -24,7 +24,9 @@ use crate::message_kinds::message_kinds;
 use crate::readiness::{PartitionState, PreviousOwners, Readiness};
 use crate::report::ReportWanted;
 use crate::steps::Steps;
-use crate::store::{Cursor, Description, Digest, HashRange, Lens, Page, Parcel, Position, Print};
+use crate::store::{
+    Cursor, Description, Digest, HashRange, LargeRows, Lens, Loaded, Page, Parcel, Position, Print,
+};
 use crate::{Time, Traffic};
 
 pub const WIRE_VERSION: u8 = 5;
@@ -502,14 +504,14 @@ pub(crate) enum RepairMessage {
         resume: Option<Cursor>,
         /// The reply ends with the row that takes it past this size.
         most_bytes: usize,
+        large_rows: LargeRows,
     },
     /// `strained`: the sender's own requests are running late, so the receiver should ease off.
     Fetched {
         id: Id,
         run: Id,
         partition: Partition,
-        parcels: Vec<Parcel>,
-        resume: Option<Cursor>,
+        load: Loaded,
         strained: bool,
     },
     /// "I have something here that you lack; fetch it when you can."

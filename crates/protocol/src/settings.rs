@@ -10,7 +10,7 @@ use crate::timing::retries::LONG_MEMORY;
 
 /// See [`Settings::max_cart_bytes`].
 pub const DEFAULT_MAX_CART_BYTES: usize = 1 << 20;
-/// A row travels in one message, which may have 64 MiB. Each side of a split can fill a cart, so this leaves room for several.
+/// A request for a cart takes time in proportion to its size, and its node serves nobody else meanwhile.
 pub const HIGHEST_MAX_CART_BYTES: usize = 8 << 20;
 
 #[derive(Debug, Clone)]

@@ -16,7 +16,7 @@ pub struct Status {
     pub members: Vec<MemberStatus>,
     /// Whether the node knows that its member list is the real cluster's.
     pub founded: bool,
-    /// Nothing to catch up on, hand off or move.
+    /// Nothing to catch up on, hand off or move, and no row that repair has put off or has failed to fetch.
     pub settled: bool,
     pub disk_works: bool,
 
@@ -146,7 +146,7 @@ pub(crate) fn of(
         }
     }
     let unfinished = status.catching_up + status.moving_out + status.hinted_partitions;
-    status.settled =
-        status.founded && status.disk_works && unfinished == 0 && !background.owes_records(local);
+    let is_behind = background.owes_records(local) || background.lacks_rows();
+    status.settled = status.founded && status.disk_works && unfinished == 0 && !is_behind;
     status
 }

@@ -9,6 +9,7 @@ use foldhash::HashMap;
 use tokio::sync::watch;
 
 use crate::credential::{Card, Credential};
+use crate::giant::is_giant;
 use crate::keys::ClusterKey;
 use crate::parcel::{CLASSES, Traffic};
 use crate::shaping::{Link, WrongLink};
@@ -27,7 +28,7 @@ struct Shared {
     /// By destination: each data center, and then [`UNKNOWN_DC`].
     sent: Vec<(String, [Tally; CLASSES.len()])>,
     dropped: [AtomicU64; Dropped::ALL.len()],
-    gauges: [AtomicUsize; 3],
+    gauges: [AtomicUsize; 4],
     handshakes: AtomicU64,
     resets: AtomicU64,
     narrowings: AtomicU64,
@@ -44,6 +45,7 @@ pub(crate) enum Gauge {
     Links,
     Connections,
     QueuedBytes,
+    QueuedGiantBytes,
 }
 
 /// An amount that counts towards a gauge for as long as this exists.
@@ -219,7 +221,11 @@ impl Control {
 
     /// Bytes that wait for a handshake, or to be written to a stream.
     pub fn queued_bytes(&self) -> usize {
-        self.0.gauges[Gauge::QueuedBytes as usize].load(Relaxed)
+        self.gauge(Gauge::QueuedBytes) + self.gauge(Gauge::QueuedGiantBytes)
+    }
+
+    pub(crate) fn gauge(&self, gauge: Gauge) -> usize {
+        self.0.gauges[gauge as usize].load(Relaxed)
     }
 
     /// When the latest credential of `name` was issued, of those that have made a link with this process.
@@ -284,6 +290,14 @@ impl Control {
             control: self.clone(),
             gauge,
             amount,
+        }
+    }
+
+    /// Counts one message or frame that is waiting to be sent.
+    pub(crate) fn share_of_queues(&self, bytes: usize) -> Share {
+        match is_giant(bytes) {
+            true => self.share(Gauge::QueuedGiantBytes, bytes),
+            false => self.share(Gauge::QueuedBytes, bytes),
         }
     }
 

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::control::{Control, Dropped, Gauge, Share};
+use crate::control::{Control, Dropped, Share};
+use crate::giant::unless_giant;
 use crate::handshake::Initiation;
 use crate::link::MAX_BACKLOG_BYTES;
 use crate::liveness::patience;
@@ -89,7 +90,7 @@ impl Dial {
         } else {
             &mut self.large
         };
-        let share = control.share(Gauge::QueuedBytes, BOOKKEEPING_BYTES + message.len());
+        let share = control.share_of_queues(BOOKKEEPING_BYTES + message.len());
         queue.bytes += share.amount();
         let (message, since) = (message.to_vec(), Instant::now());
         queue.messages.push_back(Waiting {
@@ -103,6 +104,14 @@ impl Dial {
 
     pub fn queued_bytes(&self) -> usize {
         self.small.bytes + self.large.bytes
+    }
+
+    pub fn queued_bytes_without_giants(&self) -> usize {
+        let large = self.large.messages.iter();
+        self.small.bytes
+            + large
+                .map(|it| unless_giant(it.share.amount()))
+                .sum::<usize>()
     }
 
     /// Drops the oldest messages while they are too old or too many, or with `all` every one. `lost` is given the

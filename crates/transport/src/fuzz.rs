@@ -8,10 +8,10 @@ use std::io::Cursor;
 use std::sync::Arc;
 
 use tokio::io::AsyncReadExt;
-use tokio::sync::Semaphore;
 
 use crate::control::Control;
 use crate::credential::{AdmissionKey, Card};
+use crate::giant::FrameMemory;
 use crate::handshake::Identity;
 use crate::keys::{Channel, ClusterKey, SessionKeys};
 use crate::packet::{
@@ -19,7 +19,7 @@ use crate::packet::{
 };
 use crate::parcel::{self, Traffic};
 use crate::session::{OVERHEAD_BYTES, Remarks, Session};
-use crate::stream::{LARGE_FRAMES_BYTES, Preamble, Queues, Reader, Records};
+use crate::stream::{Preamble, Queues, Reader, Records};
 use crate::version::WireVersion;
 
 const SESSION: SessionId = SessionId([7; 8]);
@@ -196,7 +196,7 @@ async fn frames(parcels: &[&[u8]], damage: &[u8], forged: &[u8]) {
     while queues.write_record(&mut sealing, &mut wire) {}
     spoil(&mut wire, damage);
 
-    let memory = Arc::new(Semaphore::new(LARGE_FRAMES_BYTES));
+    let memory = FrameMemory::new();
     let (mut socket, mut reader) = (
         Cursor::new(wire).chain(forged),
         Reader::new(opening, memory.clone()),
@@ -208,7 +208,7 @@ async fn frames(parcels: &[&[u8]], damage: &[u8], forged: &[u8]) {
     }
     assert!(unopened.next().is_none() || !damage.is_empty());
     drop(reader);
-    assert_eq!(memory.available_permits(), LARGE_FRAMES_BYTES);
+    assert!(memory.is_unused());
 }
 
 #[cfg(test)]

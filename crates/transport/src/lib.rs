@@ -8,6 +8,8 @@
 //! - Everything else travels on a **stream** for its class of [`Traffic`], over TCP. A full stream takes no further
 //!   message. It delivers those that it has taken in order, or the link reports [`Event::Reset`].
 //!
+//! A message may be of any size. A `giant` one has memory set apart for it, so that it crowds out no other.
+//!
 //! Whatever goes wrong with a link, the cure is the same: the link is reset, and the next message makes a new one.
 //!
 //! Start reading at `peers`, which is what the node's loop calls. A `dial` is a link that is being made by a
@@ -19,6 +21,7 @@ mod control;
 mod credential;
 mod dial;
 pub mod fuzz;
+mod giant;
 mod handshake;
 mod keys;
 mod link;
@@ -39,7 +42,7 @@ pub use control::{Control, Dropped, Sent};
 pub use credential::{
     AdmissionKey, AdmissionPublicKey, Card, Credential, NodeKey, Refusal, Revocation,
 };
-pub use parcel::{MAX_MESSAGE_BYTES, Traffic};
+pub use parcel::Traffic;
 pub use peers::{Event, Peers, Settings, To};
 pub use shaping::{Link, WrongLink};
 pub use socket::Sockets;

@@ -129,7 +129,7 @@ impl Link {
         now - self.last_heard > LONGEST_IDLE || now - self.made > LONGEST_LIFE
     }
 
-    pub fn queued_bytes(&self) -> usize {
+    pub fn queued_bytes_without_giants(&self) -> usize {
         self.connections
             .iter()
             .flatten()
@@ -199,7 +199,7 @@ impl Link {
             return Ok(());
         }
         let frame = &mut self.frames[traffic as usize];
-        frame.reserve(MAX_PREFIX_BYTES + message.len());
+        frame.reserve(MAX_PREFIX_BYTES + 1 + message.len());
         parcel::append(frame, traffic, message);
         if frame.len() >= FULL_FRAME_BYTES {
             self.send_frame(Instant::now(), traffic, outlet)

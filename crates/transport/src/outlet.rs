@@ -9,7 +9,8 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tokio::time::Instant;
 
-use crate::control::{Control, Dropped};
+use crate::control::{Control, Dropped, Share};
+use crate::giant::{is_giant, unless_giant};
 use crate::loss::Loss;
 use crate::packet::SessionId;
 use crate::parcel::Traffic;
@@ -61,7 +62,11 @@ enum Held {
         label: Label,
         packet: Vec<u8>,
     },
-    Frame(HeldFrame),
+    /// A giant counts as queued meanwhile, and not as held.
+    Frame {
+        frame: HeldFrame,
+        _share: Option<Share>,
+    },
 }
 
 /// A frame that link shaping has delayed on its way to a stream.
@@ -83,9 +88,16 @@ impl Route {
 
 impl Held {
     fn memory(&self) -> usize {
-        let (Self::Packet { packet: bytes, .. } | Self::Frame(HeldFrame { parcel: bytes, .. })) =
-            self;
-        bytes.capacity()
+        match self {
+            Self::Packet { packet, .. } => packet.capacity(),
+            Self::Frame { frame, .. } => unless_giant(frame.parcel.capacity()),
+        }
+    }
+
+    fn of_frame(frame: HeldFrame, control: &Control) -> Self {
+        let bytes = frame.parcel.capacity();
+        let _share = is_giant(bytes).then(|| control.share_of_queues(bytes));
+        Self::Frame { frame, _share }
     }
 }
 
@@ -164,12 +176,12 @@ impl Outlet {
         frame: HeldFrame,
     ) -> bool {
         let due = shape.frame(now, packets_of(&frame.parcel), flow, &mut self.random);
-        self.hold(due, Held::Frame(frame))
+        self.hold(due, Held::of_frame(frame, self.control()))
     }
 
     /// Holds a frame that no shaping delays any more behind those that it did.
     pub fn hold_frame(&mut self, due: Instant, frame: HeldFrame) -> bool {
-        self.hold(Some(due), Held::Frame(frame))
+        self.hold(Some(due), Held::of_frame(frame, self.control()))
     }
 
     pub fn count_frame(&self, route: Route, traffic: Traffic, parcel: &[u8]) {
@@ -203,7 +215,7 @@ impl Outlet {
                 Held::Packet { to, label, packet } => {
                     self.socket.queue(to, label, |out| out.extend(packet))
                 }
-                Held::Frame(frame) => return Some(frame),
+                Held::Frame { frame, .. } => return Some(frame),
             }
         }
         None

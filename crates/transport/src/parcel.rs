@@ -4,8 +4,9 @@
 //! parcel = (traffic:u8 length:varint message)* PADDING*
 //! ```
 
-pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
-/// The most that its class and its length add to a message.
+/// Lengths on the wire have 32 bits, as they do in a row and in the log. So what a node can store, it can send.
+pub(crate) const MAX_MESSAGE_BYTES: usize = u32::MAX as usize - (64 << 10);
+/// The most that its class and its length add to a message of under 256 MiB. A longer one takes a byte more.
 pub(crate) const MAX_PREFIX_BYTES: usize = 5;
 /// No class of traffic has this number.
 pub(crate) const PADDING: u8 = 0xff;

@@ -21,14 +21,15 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::tcp::WriteHalf;
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
 
 use crate::control::{Control, Gauge, Share};
+use crate::giant::{FrameMemory, unless_giant};
 use crate::keys::{Channel, SEAL_BYTES, SessionKeys};
 use crate::packet::SessionId;
-use crate::parcel::{CLASSES, MAX_MESSAGE_BYTES, Traffic};
+use crate::parcel::{CLASSES, Traffic};
 
 pub(crate) const LENGTH_BYTES: usize = 4;
 /// What a record adds to its bytes.
@@ -37,9 +38,6 @@ pub(crate) const RECORD_OVERHEAD_BYTES: usize = 2 * LENGTH_BYTES + SEAL_BYTES;
 pub(crate) const FULL_FRAME_BYTES: usize = 32 << 10;
 const LARGEST_SMALL_FRAME_BYTES: usize = 128 << 10;
 const PIECE_BYTES: usize = 32 << 10;
-const MAX_FRAME_BYTES: usize = MAX_MESSAGE_BYTES + 2 * FULL_FRAME_BYTES;
-/// Large frames being read, or waiting for the node, share this much memory. Further ones wait in TCP.
-pub(crate) const LARGE_FRAMES_BYTES: usize = 256 << 20;
 /// A large frame whose connection yields no byte for this long gives its memory back. One that is only slow does not.
 const LONGEST_STALL: Duration = Duration::from_secs(60);
 /// The kernel takes no more than this ahead of what it can send, so that the classes' turns mean something.
@@ -102,7 +100,7 @@ pub(crate) struct Surroundings {
     pub ip: IpAddr,
     pub control: Control,
     pub arrivals: mpsc::Sender<Arrival>,
-    pub memory: Arc<Semaphore>,
+    pub memory: FrameMemory,
 }
 
 /// The node's end of one TCP connection, which a task runs. Dropping it closes the connection at once.
@@ -219,7 +217,7 @@ impl Queues {
     pub fn push(&mut self, traffic: Traffic, parcel: Vec<u8>, control: &Control) {
         let queue = &mut self.by_class[traffic as usize];
         queue.bytes += parcel.capacity();
-        let _share = control.share(Gauge::QueuedBytes, parcel.capacity());
+        let _share = control.share_of_queues(parcel.capacity());
         queue.frames.push_back(Queued {
             parcel,
             since: Instant::now(),
@@ -227,8 +225,10 @@ impl Queues {
         });
     }
 
+    /// Not counting giants.
     pub fn bytes(&self) -> usize {
-        self.by_class.iter().map(|queue| queue.bytes).sum()
+        let frames = self.by_class.iter().flat_map(|queue| &queue.frames);
+        frames.map(|it| unless_giant(it.parcel.capacity())).sum()
     }
 
     /// The bytes of a class that wait behind its first frame, which may be of any size.
@@ -362,13 +362,13 @@ async fn fill(
 /// Puts frames together from a connection's records.
 pub(crate) struct Reader {
     records: Records,
-    memory: Arc<Semaphore>,
+    memory: FrameMemory,
     /// The large frame that is under way, and its full length.
     large: Option<(Frame, usize)>,
 }
 
 impl Reader {
-    pub fn new(records: Records, memory: Arc<Semaphore>) -> Self {
+    pub fn new(records: Records, memory: FrameMemory) -> Self {
         Self {
             records,
             memory,
@@ -388,21 +388,15 @@ impl Reader {
         }
         let (mut frame, length) = match self.large.take() {
             Some(under_way) => under_way,
-            None if frame_length > MAX_FRAME_BYTES => return Err(ErrorKind::InvalidData.into()),
             None => {
-                let _memory = self
-                    .memory
-                    .clone()
-                    .acquire_many_owned(frame_length as u32)
-                    .await
-                    .ok();
-                (
-                    Frame {
-                        parcel: Vec::with_capacity(frame_length),
-                        _memory,
-                    },
-                    frame_length,
-                )
+                let (_memory, mut parcel) = (self.memory.reserve(frame_length).await, Vec::new());
+                parcel.try_reserve_exact(frame_length).inspect_err(|_| {
+                    tracing::error!(
+                        bytes = frame_length,
+                        "there is no memory for a peer's message"
+                    );
+                })?;
+                (Frame { parcel, _memory }, frame_length)
             }
         };
         frame.parcel.extend(bytes);
@@ -523,7 +517,7 @@ mod tests {
                 near.write_all(part).await.unwrap();
             }
         });
-        let mut reader = Reader::new(opening, Arc::new(Semaphore::new(LARGE_FRAMES_BYTES)));
+        let mut reader = Reader::new(opening, FrameMemory::new());
         let mut lengths = Vec::new();
         while let Ok(frame) = reader.next(&mut far).await {
             lengths.extend(Some(frame.parcel.len()).filter(|length| *length > 0));
@@ -546,7 +540,7 @@ mod tests {
             while queues.write_record(&mut sealing, &mut wire) {}
             let (mut near, mut far) = duplex(sent);
             near.write_all(&wire[..sent]).await.unwrap();
-            let mut reader = Reader::new(opening, Arc::new(Semaphore::new(LARGE_FRAMES_BYTES)));
+            let mut reader = Reader::new(opening, FrameMemory::new());
             assert!(reader.next(&mut far).await.unwrap().parcel.is_empty());
             let ended = timeout(
                 LONGEST_STALL + Duration::from_secs(1),

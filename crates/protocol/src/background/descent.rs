@@ -3,6 +3,9 @@
 //! When it ends, this node's copy covers everything that the peer had on disk when it began. Rows only
 //! grow, so writes that arrive meanwhile do no harm, and one pass is always enough. Every row fetched is
 //! progress that stays, so a move that is interrupted resumes just by starting again.
+//!
+//! No row holds up another. [Large rows](super::large_rows) are passed over, and left to a descent of their own. If a
+//! request is hopeless, or a row makes no sense, the descent goes on with the rest, and ends as having fallen short.
 
 use cartwheel_causal::Row;
 use cartwheel_disk::Urgency;
@@ -16,8 +19,8 @@ use crate::message::{Id, RepairMessage};
 use crate::pacing::links;
 use crate::pacing::pacer::cost;
 use crate::store::{
-    Cursor, Description, Digest, Entry, HashRange, Hold, Lens, Parcel, Print, StoreUnavailable,
-    read_all,
+    Cursor, Description, Digest, Entry, HashRange, Hold, LargeRows, Lens, Loaded, Parcel, Position,
+    Print, StoreUnavailable, read_all,
 };
 
 const BRANCHES_PER_REQUEST: usize = 64;
@@ -52,6 +55,9 @@ pub(super) struct Descent {
     /// How many rows the peer scanned for the last reply, until that is paid for.
     peer_scanned: Option<u64>,
     hold: Hold,
+    large_rows: LargeRows,
+    passed_over: Vec<HashRange>,
+    has_fallen_short: bool,
 }
 
 /// A row that has been fetched, and is waiting for the device.
@@ -79,7 +85,10 @@ impl From<HashRange> for Wanted {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Step {
     UnderWay,
+    /// Except for any large rows that it has passed over.
     Finished,
+    /// It has done what it could, and there is something that it could not fetch.
+    FellShort,
     Abandoned,
 }
 
@@ -124,7 +133,31 @@ impl Descent {
             unmerged: Vec::new(),
             peer_scanned: None,
             hold: Hold::new(Urgency::Background),
+            large_rows: LargeRows::PassOver,
+            passed_over: Vec::new(),
+            has_fallen_short: false,
         }
+    }
+
+    /// The descent for the large rows that this one has passed over, if any. It first asks whether each still differs,
+    /// since another peer may send it meanwhile.
+    pub fn of_large_rows(self, local: &mut Local) -> Option<Self> {
+        let mut to_describe = Some(self.passed_over).filter(|rows| !rows.is_empty())?;
+        local.counters.large_rows_put_off += to_describe.len() as u64;
+        // A peer that is restarted often may never get to the last.
+        local.rng.shuffle(&mut to_describe);
+        Some(Self {
+            run: self.run,
+            is_mutual: self.is_mutual,
+            large_rows: LargeRows::Take,
+            to_describe,
+            has_fallen_short: self.has_fallen_short,
+            ..Self::fetching(self.peer, self.partition, Vec::new())
+        })
+    }
+
+    pub fn takes_large_rows(&self) -> bool {
+        self.large_rows == LargeRows::Take
     }
 
     pub fn is_stalled(&self, local: &Local) -> bool {
@@ -146,6 +179,13 @@ impl Descent {
         if taken_in.is_err() {
             return Step::UnderWay;
         }
+        if let Some((pending, _)) = self.waiting.take_if(|(it, _)| it.is_hopeless(local)) {
+            local.counters.background_requests_given_up += 1;
+            self.has_fallen_short = true;
+            if matches!(pending.request(), RepairMessage::Fetch { .. }) {
+                self.fetching = Default::default();
+            }
+        }
         if let Some((pending, _)) = &mut self.waiting {
             return if pending.advance(local).is_ok() {
                 Step::UnderWay
@@ -165,9 +205,17 @@ impl Descent {
             local.send(peer, Traffic::Background, nudge);
         }
         if self.fetching.0.is_empty() && self.to_fetch.is_empty() && self.to_describe.is_empty() {
-            return Step::Finished;
+            return match self.has_fallen_short {
+                true => Step::FellShort,
+                false => Step::Finished,
+            };
         }
         if !local.store.has_room() || !local.pacer.has_credit() {
+            return Step::UnderWay;
+        }
+        let dc = local.view.dc_of(peer);
+        if self.takes_large_rows() && (local.pacer.is_in_arrears() || local.links.is_in_arrears(dc))
+        {
             return Step::UnderWay;
         }
 
@@ -191,7 +239,11 @@ impl Descent {
         let mut stretches: Vec<_> = wanted.iter().map(|wanted| wanted.stretch).collect();
         stretches.dedup_by(|next, last| last.absorb(*next));
         let pending = if stretches.is_empty() {
-            let branches = take_last(&mut self.to_describe, BRANCHES_PER_REQUEST);
+            let count = match self.large_rows {
+                LargeRows::Take => 1,
+                LargeRows::PassOver => BRANCHES_PER_REQUEST,
+            };
+            let branches = take_last(&mut self.to_describe, count);
             local.pacer.spend(self.scan_cost);
             PendingRequest::send(local, peer, |id| RepairMessage::Describe {
                 id,
@@ -200,7 +252,7 @@ impl Descent {
                 branches,
             })
         } else {
-            let most_bytes = local.links.largest_load(local.view.dc_of(peer));
+            let most_bytes = local.links.largest_load(dc);
             PendingRequest::send(local, peer, |id| RepairMessage::Fetch {
                 id,
                 partition,
@@ -208,6 +260,7 @@ impl Descent {
                 held,
                 resume,
                 most_bytes,
+                large_rows: self.large_rows,
             })
         };
         let set_aside = likely_reply_bytes(pending.request());
@@ -248,23 +301,32 @@ impl Descent {
             (
                 RepairMessage::Fetch { .. },
                 RepairMessage::Fetched {
-                    parcels,
-                    resume,
+                    load:
+                        Loaded {
+                            parcels,
+                            passed_over,
+                            rest: resume,
+                        },
                     strained,
                     ..
                 },
             ) => {
                 let bytes: usize = parcels.iter().map(Parcel::bytes).sum();
-                local.pacer.spend(cost::of_keeping(&parcels) - set_aside);
+                local
+                    .pacer
+                    .spend_on_load(cost::of_keeping(&parcels) - set_aside);
                 if strained {
                     local.pacer.peer_is_strained();
                 }
                 local.counters.fetched_bytes += bytes as u64;
                 for parcel in parcels {
-                    let Some(row) = parcel.open() else {
-                        return Step::Abandoned;
-                    };
-                    self.unmerged.push(Unmerged { parcel, row });
+                    match parcel.open() {
+                        Some(row) => self.unmerged.push(Unmerged { parcel, row }),
+                        None => self.has_fallen_short = true,
+                    }
+                }
+                if let Some(Position(position)) = passed_over {
+                    self.passed_over.push(HashRange::at(position));
                 }
                 self.fetching.0.retain(|Wanted { stretch, .. }| {
                     resume.as_ref().is_some_and(|mark| {

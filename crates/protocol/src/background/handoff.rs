@@ -16,6 +16,8 @@
 //!
 //! While a partition has fewer than W owners, its [stand-ins](Local::stand_ins) make up the number. They are handed
 //! the rows as owners are. A stand-in hands its own rows on too, and releases none.
+//!
+//! Large rows come last, each as a chunk of its own, so that no other row waits for one.
 
 use std::ops::{ControlFlow, Range};
 
@@ -30,7 +32,10 @@ use crate::local::Local;
 use crate::message::{HandoffStep, Id, RepairMessage, Verdict};
 use crate::pacing::pacer::cost;
 use crate::readiness::{Ownership, Readiness};
-use crate::store::{Cursor, Digest, HashRange, Hold, Parcel, Position, StoreUnavailable, read_all};
+use crate::store::{
+    Cursor, Digest, HashRange, Hold, LARGE_ROW_BYTES, LargeRows, Loaded, Parcel, Position,
+    StoreUnavailable, read_all,
+};
 use crate::timing::background::BUSY;
 
 const CHUNK_ROWS: usize = 256;
@@ -90,6 +95,8 @@ pub(super) struct Handoff {
     is_previous_owner: bool,
     /// Where the next chunk begins.
     next: Option<u32>,
+    /// The positions of the large rows that have been passed over.
+    large: Vec<u32>,
     hold: Hold,
 }
 
@@ -124,6 +131,7 @@ impl Handoff {
             chunk: Vec::new(),
             is_previous_owner: local.partitions.of(partition).ownership == Ownership::Releasing,
             next: Some(0),
+            large: Vec::new(),
             hold: Hold::new(Urgency::Background),
         };
         handoff.recipients.sort_by_key(|recipient| {
@@ -173,7 +181,16 @@ impl Handoff {
     }
 
     pub fn tick(&mut self, local: &mut Local) -> Result<Step, StoreUnavailable> {
+        let has_large_row = self
+            .chunk
+            .iter()
+            .any(|held| held.row.len() > LARGE_ROW_BYTES);
         for Recipient { node, pending, .. } in &mut self.recipients {
+            // The next handoff begins with the rows that have come since.
+            if has_large_row && pending.as_ref().is_some_and(|it| it.is_hopeless(local)) {
+                local.counters.background_requests_given_up += 1;
+                return Ok(Step::Blocked(*node));
+            }
             if pending
                 .as_mut()
                 .is_some_and(|pending| pending.advance(local).is_err())
@@ -290,21 +307,25 @@ impl Handoff {
         if !self.is_chunk_done() {
             return Ok(Step::UnderWay);
         }
-        if self.is_to_all_keepers() && (!self.chunk.is_empty() || self.next.is_none()) {
+        if self.is_to_all_keepers() && (!self.chunk.is_empty() || self.is_at_end()) {
             if self.may_release {
                 self.release(local)?;
-            } else if self.next.is_none() && local.stand_ins(self.partition).contains(&local.me) {
+            } else if self.is_at_end() && local.stand_ins(self.partition).contains(&local.me) {
                 local
                     .partitions
                     .mark_shared(self.partition, &mut local.store);
             }
         }
         self.take_next_chunk(local)?;
-        Ok(if self.is_chunk_done() && self.next.is_none() {
+        Ok(if self.is_chunk_done() && self.is_at_end() {
             Step::Finished
         } else {
             Step::UnderWay
         })
+    }
+
+    fn is_at_end(&self) -> bool {
+        self.next.is_none() && self.large.is_empty()
     }
 
     fn is_chunk_done(&self) -> bool {
@@ -315,38 +336,47 @@ impl Handoff {
 
     /// If the last is done, and this node has credit for reading and releasing another.
     fn take_next_chunk(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
-        let Some(from) = self
-            .next
+        let rest = self.next.map(|from| HashRange::between(from, u32::MAX));
+        let Some(stretch) = rest
+            .or(self.large.last().copied().map(HashRange::at))
             .filter(|_| self.is_chunk_done() && local.pacer.has_credit())
         else {
             return Ok(());
         };
+        let mut large = None;
         let (mut chunk, mut bytes, mut next) = (Vec::<Held>::new(), 0, None);
-        local
-            .store
-            .scan(self.partition, HashRange::between(from, u32::MAX), |row| {
-                let is_full = chunk.len() >= CHUNK_ROWS || bytes >= CHUNK_BYTES;
-                if is_full
-                    && chunk
-                        .last()
-                        .is_some_and(|last| last.position < row.position)
-                {
-                    next = Some(row.position);
-                    return ControlFlow::Break(());
-                }
-                bytes += row.encoded.len();
-                let digest = row.digest();
-                chunk.push(Held {
-                    key: row.key,
-                    position: row.position,
-                    digest,
-                    cover: digest,
-                    row: Bytes::copy_from_slice(row.encoded),
-                });
-                ControlFlow::Continue(())
-            })?;
+        local.store.scan(self.partition, stretch, |row| {
+            let is_full = chunk.len() >= CHUNK_ROWS || bytes >= CHUNK_BYTES;
+            let last = chunk.last().map(|last| last.position).max(large);
+            if is_full && last.is_some_and(|last| last < row.position) {
+                next = Some(row.position);
+                return ControlFlow::Break(());
+            }
+            bytes += row.encoded.len();
+            if rest.is_some() && row.encoded.len() > LARGE_ROW_BYTES {
+                large = Some(row.position);
+                return ControlFlow::Continue(());
+            }
+            let digest = row.digest();
+            chunk.push(Held {
+                key: row.key,
+                position: row.position,
+                digest,
+                cover: digest,
+                row: Bytes::copy_from_slice(row.encoded),
+            });
+            ControlFlow::Continue(())
+        })?;
         self.chunk = chunk;
         self.next = next;
+        if rest.is_none() {
+            self.large.pop();
+        } else if let Some(position) = large {
+            local.counters.large_rows_put_off += 1;
+            // In any order, so that one which never arrives is not always ahead of another.
+            let place = local.rng.usize(..=self.large.len());
+            self.large.insert(place, position);
+        }
         local
             .pacer
             .spend((cost::SCANNED + cost::RELEASED) * self.chunk.len() as i64);
@@ -461,10 +491,14 @@ impl Handoff {
         let most_bytes = local
             .links
             .largest_load(local.view.dc_of(self.recipients[index].node));
-        let (parcels, rest) =
-            local
-                .store
-                .load(self.partition, stretches, &[], from.as_ref(), most_bytes)?;
+        let Loaded { parcels, rest, .. } = local.store.load(
+            self.partition,
+            stretches,
+            &[],
+            from.as_ref(),
+            most_bytes,
+            LargeRows::Take,
+        )?;
         local.counters.handoff_sent_bytes +=
             parcels.iter().map(Parcel::bytes).sum::<usize>() as u64;
         self.send(

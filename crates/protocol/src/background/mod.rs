@@ -12,6 +12,7 @@ mod catch_up;
 mod descent;
 mod handoff;
 mod handoffs;
+mod large_rows;
 mod lease_syncs;
 mod pending_request;
 mod record_delivery;
@@ -123,6 +124,7 @@ impl Background {
                 ref held,
                 ref resume,
                 most_bytes,
+                large_rows,
             } => serve::fetch(
                 local,
                 from,
@@ -132,6 +134,7 @@ impl Background {
                 held.clone(),
                 resume.clone(),
                 most_bytes,
+                large_rows,
             )?,
             RepairMessage::Hand {
                 id,
@@ -204,6 +207,11 @@ impl Background {
 
     pub fn syncing(&self) -> usize {
         self.syncs.len()
+    }
+
+    /// Whether a peer is known to have rows that this node has yet to fetch because they are large, or has failed to.
+    pub fn lacks_rows(&self) -> bool {
+        self.syncs.lacks_rows()
     }
 
     pub fn has_work_under_way(&self) -> bool {

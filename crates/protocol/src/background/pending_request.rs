@@ -2,7 +2,7 @@
 //!
 //! Being late is never held against it. It is sent again only when a [marker](super::markers) proves it lost, and
 //! given up only when its peer is gone. One that is very late is **stalled**: it goes on waiting, but other work no
-//! longer waits for it.
+//! longer waits for it. One that is lost again and again is **hopeless**, and whoever made it can go on without it.
 
 use std::time::Duration;
 
@@ -23,6 +23,9 @@ const DESCRIPTION_BYTES: usize = 128;
 const ROW_BYTES: usize = 256;
 const LEAF_BYTES: usize = 1 << 10;
 const BRANCH_BYTES: usize = 16 << 10;
+
+/// A request is hopeless when it has been lost this often, though its peer echoes markers.
+const MOST_TRIES: u32 = 4;
 
 /// One request, from when it is made until it is answered.
 pub(super) struct PendingRequest {
@@ -101,6 +104,13 @@ impl PendingRequest {
         let is_overdue = self.is_in_flight && local.now >= self.due;
         (is_overdue && local.is_down(self.peer))
             || (self.tries > 0 && self.waited(local) >= STALLED_AFTER)
+    }
+
+    /// Whether its last try has just proved lost too. [`Self::advance`] would send it yet again.
+    pub fn is_hopeless(&self, local: &Local) -> bool {
+        self.is_in_flight
+            && self.tries >= MOST_TRIES
+            && local.markers.fate(self.peer, self.last_sent) == Some(Fate::Lost)
     }
 
     /// Since it was sent, or since its peer answered another request.

@@ -12,7 +12,9 @@ use crate::message::{HandoffStep, Id, RepairMessage, Verdict};
 use crate::pacing::pacer::cost;
 use crate::readiness::{PreviousOwners, Readiness};
 use crate::steps::Steps;
-use crate::store::{Cursor, Digest, HashRange, Lens, Parcel, Print, StoreUnavailable, read_all};
+use crate::store::{
+    Cursor, Digest, HashRange, LargeRows, Lens, Parcel, Print, StoreUnavailable, read_all,
+};
 
 /// A request that names more things than this did not come from a sound peer.
 pub(super) const MAX_NAMED: usize = 1024;
@@ -132,13 +134,18 @@ pub(super) fn fetch(
     mut held: Vec<Digest>,
     resume: Option<Cursor>,
     most_bytes: usize,
+    large_rows: LargeRows,
 ) -> Result<(), StoreUnavailable> {
     if local.partitions.has(partition) && stretches.len().max(held.len()) <= MAX_NAMED {
         held.sort_unstable();
-        let (parcels, resume) =
-            local
-                .store
-                .load(partition, stretches, &held, resume.as_ref(), most_bytes)?;
+        let load = local.store.load(
+            partition,
+            stretches,
+            &held,
+            resume.as_ref(),
+            most_bytes,
+            large_rows,
+        )?;
         let strained = local.pacer.is_strained();
         local.answer(
             from,
@@ -146,8 +153,7 @@ pub(super) fn fetch(
                 id,
                 run: local.run,
                 partition,
-                parcels,
-                resume,
+                load,
                 strained,
             },
         );

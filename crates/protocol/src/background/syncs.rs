@@ -4,29 +4,33 @@
 //! A partition has one descent at a time. If it differs from two peers, the second descent finds that the
 //! first has fetched nearly everything, so no row crosses the wire twice. The exception is a descent whose peer is
 //! stalled: it is kept, since its reply may yet come, but takes no turn from the others, and no more are begun there.
+//!
+//! A sync that has only [large rows](super::large_rows) left steps aside, and goes on when its turn comes.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use cartwheel_ring::{NodeId, Partition};
 
 use super::descent::{Descent, Step};
+use super::large_rows::LargeRowSyncs;
 use super::lease_syncs;
 use super::pending_request::{PendingRequest, is_gone};
 use super::serve::MAX_NAMED;
-use crate::Map;
-use crate::Traffic;
 use crate::local::{Local, ReplyTo};
 use crate::membership::reconcile;
 use crate::message::{Id, RepairMessage};
 use crate::readiness::{PartitionState, PreviousOwners, Readiness};
 use crate::steps::Steps;
 use crate::store::{Digest, HashRange, Lens, Print};
+use crate::{Map, Time, Traffic};
 
 /// Roots are first compared this many at a time.
 pub(super) const GROUP: usize = 8;
 /// Not counting those with stalled peers, and counting them.
 const MAX_DESCENTS: usize = 64;
 const MAX_DESCENTS_IN_ALL: usize = 8 * MAX_DESCENTS;
+/// Of those with peers that are not stalled, so many may be for large rows.
+const MAX_LARGE_DESCENTS: usize = 4;
 /// Not counting those with stalled peers, of which there are at most two each.
 const MAX_COMPARISONS: usize = 256;
 /// With this many partitions queued, nudges and new repairs are dropped; the next round finds them again.
@@ -77,9 +81,9 @@ struct Comparison {
 
 /// What a descent syncs, and from whom.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Source {
-    partition: Partition,
-    peer: NodeId,
+pub(super) struct Source {
+    pub partition: Partition,
+    pub peer: NodeId,
 }
 
 enum Start {
@@ -87,10 +91,10 @@ enum Start {
     Nudged(Vec<HashRange>),
 }
 
-struct Job {
+pub(super) struct Job {
     /// None for a nudge.
-    purpose: Option<Purpose>,
-    synced: Synced,
+    pub purpose: Option<Purpose>,
+    pub synced: Synced,
 }
 
 #[derive(Default)]
@@ -99,10 +103,13 @@ pub(super) struct Syncs {
     /// Catching up goes to the front.
     queues: [VecDeque<(Job, Start)>; 2],
     descents: BTreeMap<Source, (Job, Descent)>,
+    large: LargeRowSyncs,
+    /// When descents last fell short, unless one has finished since or repair has had time to try again.
+    shortfalls: BTreeMap<Source, Time>,
     /// As of the last tick: the peers with a request that is stalled, and the comparisons with them.
     stalled: BTreeSet<NodeId>,
     stalled_comparisons: usize,
-    /// How many comparisons and partitions are unfinished with each peer.
+    /// How many comparisons and partitions are unfinished with each peer, not counting those that have stepped aside.
     open: Map<(NodeId, Purpose), usize>,
     finished: Vec<Synced>,
 }
@@ -299,6 +306,7 @@ impl Syncs {
                     lease_syncs::credit(local, synced)
                 }
                 Purpose::Repair if root == sent || !is_fit(theirs) || !is_fit(own) => {}
+                Purpose::CatchUp | Purpose::Lease if self.awaits_large_rows(purpose, &synced) => {}
                 _ => {
                     *self.open.entry((peer, purpose)).or_default() += 1;
                     self.queues[usize::from(purpose != Purpose::CatchUp)].push_back((
@@ -313,7 +321,43 @@ impl Syncs {
         }
     }
 
+    /// Whether a sync that counts for as much as this one would has only its large rows left.
+    fn awaits_large_rows(&self, purpose: Purpose, synced: &Synced) -> bool {
+        let source = Source {
+            partition: synced.partition,
+            peer: synced.peer,
+        };
+        let under_way = self
+            .descents
+            .get(&source)
+            .filter(|(_, it)| it.takes_large_rows());
+        let mut jobs = under_way
+            .map(|(job, _)| job)
+            .into_iter()
+            .chain(self.large.job(source, purpose));
+        jobs.any(|job| job.purpose == Some(purpose) && job.synced.epoch == synced.epoch)
+    }
+
+    /// Whether some sync with the peer has only its large rows left.
+    pub fn awaits_large_rows_from(&self, peer: NodeId) -> bool {
+        self.large.has_any_with(peer) || self.large_descents().any(|it| it.peer == peer)
+    }
+
+    fn large_descents(&self) -> impl Iterator<Item = &Descent> {
+        let descents = self.descents.values().map(|(_, descent)| descent);
+        descents.filter(|descent| descent.takes_large_rows())
+    }
+
+    pub fn lacks_rows(&self) -> bool {
+        self.large.len() > 0
+            || self.large_descents().next().is_some()
+            || !self.shortfalls.is_empty()
+    }
+
     pub fn tick(&mut self, local: &mut Local) {
+        // Two rounds, since a round may be put off for as long as one.
+        self.shortfalls
+            .retain(|_, when| local.now - *when < 2 * local.settings.repair_interval);
         let gone: Vec<_> = self
             .comparisons
             .extract_if(|_, comparison| comparison.pending.advance(local).is_err())
@@ -330,6 +374,7 @@ impl Syncs {
         }
         self.note_stalls(local);
         self.start_descents(local);
+        self.start_large_descents(local);
     }
 
     pub fn resume(&mut self, local: &mut Local) {
@@ -383,6 +428,7 @@ impl Syncs {
                     peer: job.synced.peer,
                 };
                 if is_gone(local, source.peer) {
+                    self.close_job(local, &job);
                     self.end(local, job, Step::Abandoned);
                 } else if self.must_wait(source) {
                     passes_left -= 1;
@@ -392,6 +438,40 @@ impl Syncs {
                 }
             }
         }
+    }
+
+    /// Catching up goes first, since other partitions' votes would wait behind a large row.
+    fn start_large_descents(&mut self, local: &mut Local) {
+        self.large.follow_ring(local);
+        if self.large.len() == 0 {
+            return;
+        }
+        let moving = self.large_descents().filter(|it| !self.is_stalled(it.peer));
+        for _ in moving.count()..MAX_LARGE_DESCENTS {
+            let mut large = std::mem::take(&mut self.large);
+            let next = large.take_next(local, |source| {
+                self.descents.len() < MAX_DESCENTS_IN_ALL
+                    && !self.has_rows_to_catch_up_on(source.peer)
+                    && !self.must_wait(source)
+            });
+            self.large = large;
+            let Some((job, descent)) = next else { return };
+            let source = Source {
+                partition: job.synced.partition,
+                peer: job.synced.peer,
+            };
+            if !is_gone(local, source.peer) {
+                self.descents.insert(source, (job, descent));
+                self.advance(local, source);
+            }
+        }
+    }
+
+    /// Large ones aside. A comparison does not count: one is made several times a second while a large row is awaited.
+    fn has_rows_to_catch_up_on(&self, peer: NodeId) -> bool {
+        let is_the_open_one = |it: &Comparison| (it.peer, it.purpose) == (peer, Purpose::CatchUp);
+        self.open.contains_key(&(peer, Purpose::CatchUp))
+            && !self.comparisons.values().any(is_the_open_one)
     }
 
     fn must_wait(&self, Source { partition, peer }: Source) -> bool {
@@ -435,18 +515,38 @@ impl Syncs {
     }
 
     fn stepped(&mut self, local: &mut Local, source: Source, step: Step) {
-        if step != Step::UnderWay
-            && let Some((job, _)) = self.descents.remove(&source)
+        if step == Step::UnderWay {
+            return;
+        }
+        let Some((job, descent)) = self.descents.remove(&source) else {
+            return;
+        };
+        if !descent.takes_large_rows() {
+            self.close_job(local, &job);
+        }
+        if step != Step::Abandoned
+            && let Some(rest) = descent.of_large_rows(local)
         {
-            self.end(local, job, step);
+            return self.large.add(job, rest);
+        }
+        // A node that is catching up shows that anyway.
+        if step == Step::FellShort && job.purpose != Some(Purpose::CatchUp) {
+            self.shortfalls.insert(source, local.now);
+        } else if step == Step::Finished && job.purpose.is_some() {
+            self.shortfalls.remove(&source);
+        }
+        self.end(local, job, step);
+    }
+
+    /// The job no longer keeps another sync with its peer from beginning.
+    fn close_job(&mut self, local: &mut Local, job: &Job) {
+        if let Some(purpose) = job.purpose {
+            self.close(local, job.synced.peer, purpose);
         }
     }
 
     fn end(&mut self, local: &mut Local, job: Job, step: Step) {
-        local.counters.syncs_abandoned += u64::from(step == Step::Abandoned);
-        if let Some(purpose) = job.purpose {
-            self.close(local, job.synced.peer, purpose);
-        }
+        local.counters.syncs_abandoned += u64::from(step != Step::Finished);
         match job.purpose {
             Some(Purpose::CatchUp) if step == Step::Finished => self.finished.push(job.synced),
             Some(Purpose::Lease) if step == Step::Finished => {
@@ -471,7 +571,9 @@ impl Syncs {
 
     /// Partitions queued or being synced.
     pub fn len(&self) -> usize {
-        self.queues.iter().map(VecDeque::len).sum::<usize>() + self.descents.len()
+        self.queues.iter().map(VecDeque::len).sum::<usize>()
+            + self.descents.len()
+            + self.large.len()
     }
 }
 

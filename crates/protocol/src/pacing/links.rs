@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use postcard::ser_flavors::Size;
 
+use super::arrears::Arrears;
 use crate::Time;
 use crate::message::RepairMessage;
 use crate::store::LOAD_BYTES;
@@ -30,6 +31,7 @@ const BYTES_PER_HEADER_BYTE: usize = 27;
 struct Link {
     /// It may go negative, because a reply's size is only guessed before it comes.
     allowance: f64,
+    arrears: Arrears,
     /// The oldest request that was held back in the last tick, and in this one: since when, and its price.
     oldest: [Option<(Time, i64)>; 2],
 }
@@ -72,24 +74,40 @@ impl Links {
     /// Once a tick, after which every request that is waiting must ask again.
     pub fn refill(&mut self, seconds: f64) {
         let share = self.share.unwrap_or_default();
-        for Link { allowance, oldest } in &mut self.links {
+        for Link {
+            allowance,
+            arrears,
+            oldest,
+        } in &mut self.links
+        {
             *oldest = [oldest[1], None];
             let most = (share * BURST).max(oldest[0].map_or(0.0, |(_, price)| price as f64));
-            *allowance = (*allowance + share * seconds).min(most).max(*allowance);
+            *allowance = arrears
+                .share(share * seconds, *allowance, most)
+                .max(*allowance);
         }
     }
 
     /// Pays for a request that has been ready since some time, if it may go now.
     pub(crate) fn admit(&mut self, dc: usize, since: Time, price: i64) -> bool {
-        let Some(Link { allowance, oldest }) = self.capped(dc) else {
+        let Some(Link {
+            allowance,
+            arrears,
+            oldest,
+        }) = self.capped(dc)
+        else {
             return true;
         };
-        let may_go = *allowance >= price as f64
+        let down_payment = Arrears::down_payment(price);
+        if down_payment < price && arrears.are_owed() {
+            return false;
+        }
+        let may_go = *allowance >= down_payment as f64
             && oldest[0].is_none_or(|(oldest, _)| since <= oldest + OVERTAKING);
         if may_go {
-            *allowance -= price as f64;
+            *allowance -= arrears.incur(price);
         } else if oldest[1].is_none_or(|(oldest, _)| since < oldest) {
-            oldest[1] = Some((since, price));
+            oldest[1] = Some((since, down_payment));
         }
         may_go
     }
@@ -97,8 +115,12 @@ impl Links {
     /// Negative to give back what was set aside.
     pub(crate) fn pay(&mut self, dc: usize, bytes: i64) {
         if let Some(link) = self.capped(dc) {
-            link.allowance -= bytes as f64;
+            link.allowance -= link.arrears.incur(bytes);
         }
+    }
+
+    pub(crate) fn is_in_arrears(&mut self, dc: usize) -> bool {
+        self.capped(dc).is_some_and(|link| link.arrears.are_owed())
     }
 
     fn capped(&mut self, dc: usize) -> Option<&mut Link> {

@@ -4,6 +4,7 @@
 //! - `links`: its share of the cap on each link between data centers.
 //! - `markers`: tells a request that is lost from one that is only late, so that nothing is sent twice for being slow.
 
+mod arrears;
 pub(crate) mod links;
 pub(crate) mod markers;
 pub(crate) mod pacer;

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use super::arrears::Arrears;
 use crate::{Pacing, Time};
 
 /// What each row costs, from timing them: a byte is some 40 ns.
@@ -38,6 +39,7 @@ pub(crate) struct Pacer {
     rate: f64,
     /// It may go negative: a load's size is not always known before it comes.
     credit: f64,
+    arrears: Arrears,
     refilled: Time,
     samples: u32,
     late: u32,
@@ -51,6 +53,7 @@ impl Pacer {
             pacing,
             rate: STARTING_RATE,
             credit: 0.0,
+            arrears: Arrears::default(),
             refilled: now,
             samples: 0,
             late: 0,
@@ -114,7 +117,10 @@ impl Pacer {
     /// Gives the seconds since the last time.
     pub fn refill(&mut self, now: Time) -> f64 {
         let seconds = (now - std::mem::replace(&mut self.refilled, now)).as_secs_f64();
-        self.credit = (self.credit + self.rate * seconds).min(self.rate * BURST);
+        self.credit = self
+            .arrears
+            .share(self.rate * seconds, self.credit, self.rate * BURST);
+        self.ran_out |= self.is_in_arrears();
         seconds
     }
 
@@ -135,6 +141,17 @@ impl Pacer {
     fn has_more_than(&mut self, least: f64) -> bool {
         self.ran_out |= self.credit <= 0.0;
         !self.pacing.enabled || self.credit > least
+    }
+
+    pub fn is_in_arrears(&self) -> bool {
+        self.pacing.enabled && self.arrears.are_owed()
+    }
+
+    /// As [`Self::spend`], for rows that this node has asked for. A large one leaves it in [arrears](super::arrears).
+    pub fn spend_on_load(&mut self, bytes: i64) {
+        if self.pacing.enabled {
+            self.credit -= self.arrears.incur(bytes);
+        }
     }
 
     /// Negative to give back what was set aside and not used.

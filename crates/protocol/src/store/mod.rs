@@ -33,7 +33,9 @@ pub use self::bulk::StoredCarts;
 pub(crate) use self::cold::{Hold, read_all};
 pub use self::copy::StoredCopy;
 pub(crate) use self::deadlines::{Due, DueCursor};
-pub(crate) use self::parcel::{Cursor, LOAD_BYTES, Page, PageStart, Parcel};
+pub(crate) use self::parcel::{
+    Cursor, LARGE_ROW_BYTES, LOAD_BYTES, LargeRows, Loaded, Page, PageStart, Parcel,
+};
 pub use self::recovery::{Recovered, Recovery};
 pub(crate) use self::staging::StoreUnavailable;
 pub(crate) use self::survey::{Description, Entry, Scanned};

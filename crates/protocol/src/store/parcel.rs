@@ -10,7 +10,7 @@ use cartwheel_causal::{Dot, Row};
 use cartwheel_ring::{Key, Partition, Space};
 use serde::{Deserialize, Serialize};
 
-use super::{Digest, HashRange, Store, StoreUnavailable, layout};
+use super::{Digest, HashRange, Position, Store, StoreUnavailable, layout};
 
 /// A page ends with the version that takes it to either of these.
 const PAGE_VERSIONS: usize = 1000;
@@ -23,6 +23,26 @@ const LIKELY_RANGE_BYTES: usize = 2 << 10;
 
 /// Background transfers go in loads of about this size, each a millisecond or two of work.
 pub(crate) const LOAD_BYTES: usize = 48 << 10;
+/// A cart travels whole, so that no write is seen in part. A row over this size may take long, or may never get through a
+/// bad link. So background work sends it alone, and after the others.
+pub(crate) const LARGE_ROW_BYTES: usize = 2 << 20;
+
+/// What a load does with a row of over [`LARGE_ROW_BYTES`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum LargeRows {
+    Take,
+    PassOver,
+}
+
+/// One load of rows.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Loaded {
+    pub parcels: Vec<Parcel>,
+    /// Where a large row was left out. Reading it was a load's work, so there is at most one.
+    pub passed_over: Option<Position>,
+    /// Where the next load would begin.
+    pub rest: Option<Cursor>,
+}
 
 /// Something to merge into a key's row: a write's delta, a hint, or a replica's copy.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -172,8 +192,7 @@ impl Store {
         ))
     }
 
-    /// One load of the rows in some sorted stretches, and where the next load would begin. It leaves out those
-    /// whose digests are `held`, which is sorted too.
+    /// One load of the rows in some sorted stretches. It leaves out those whose digests are `held`, which is sorted too.
     pub fn load(
         &mut self,
         partition: Partition,
@@ -181,7 +200,8 @@ impl Store {
         held: &[Digest],
         resume: Option<&Cursor>,
         most_bytes: usize,
-    ) -> Result<(Vec<Parcel>, Option<Cursor>), StoreUnavailable> {
+        large_rows: LargeRows,
+    ) -> Result<Loaded, StoreUnavailable> {
         let most_bytes = most_bytes.clamp(1, LOAD_BYTES);
         let mut load = Load::default();
         let start = resume
@@ -197,10 +217,14 @@ impl Store {
                 }
                 let is_spare = planned >= most_bytes;
                 planned += row.key.as_bytes().len() + row.encoded.len();
-                found.push((
-                    Parcel::bare(row.key, Bytes::copy_from_slice(row.encoded)),
-                    is_spare,
-                ));
+                let is_passed_over =
+                    large_rows == LargeRows::PassOver && row.encoded.len() > LARGE_ROW_BYTES;
+                let encoded = match is_spare || is_passed_over {
+                    true => Bytes::new(),
+                    false => Bytes::copy_from_slice(row.encoded),
+                };
+                let passed_over = is_passed_over.then_some(Position(row.position));
+                found.push((Parcel::bare(row.key, encoded), is_spare, passed_over));
                 if is_spare {
                     ControlFlow::Break(())
                 } else {
@@ -219,7 +243,7 @@ impl Store {
                 continue;
             }
 
-            for (mut parcel, is_spare) in found {
+            for (mut parcel, is_spare, passed_over) in found {
                 let dot = resume
                     .filter(|mark| mark.key == parcel.key)
                     .map_or(Dot::FIRST, |mark| mark.dot);
@@ -228,6 +252,11 @@ impl Store {
                         key: parcel.key,
                         dot,
                     }));
+                }
+                if passed_over.is_some() {
+                    load.passed_over = passed_over;
+                    load.bytes += LARGE_ROW_BYTES;
+                    continue;
                 }
                 let mut rest = None;
                 if parcel.key.space() == Space::Object {
@@ -256,6 +285,7 @@ impl Store {
 #[derive(Default)]
 struct Load {
     parcels: Vec<Parcel>,
+    passed_over: Option<Position>,
     bytes: usize,
     has_missed: bool,
 }
@@ -266,14 +296,15 @@ impl Load {
         self.has_missed = true;
     }
 
-    fn finish(
-        self,
-        rest: Option<Cursor>,
-    ) -> Result<(Vec<Parcel>, Option<Cursor>), StoreUnavailable> {
+    fn finish(self, rest: Option<Cursor>) -> Result<Loaded, StoreUnavailable> {
         if self.has_missed {
             Err(StoreUnavailable)
         } else {
-            Ok((self.parcels, rest))
+            Ok(Loaded {
+                parcels: self.parcels,
+                passed_over: self.passed_over,
+                rest,
+            })
         }
     }
 }

@@ -6,20 +6,20 @@ mod revocation;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
 use foldhash::HashMap;
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 use self::handshakes::Handshakes;
 use crate::allowance::Allowance;
-use crate::control::{Control, Dropped};
+use crate::control::{Control, Dropped, Gauge};
 use crate::credential::{AdmissionPublicKey, Card, NodeKey, Revocation};
 use crate::dial::{Dial, is_small};
+use crate::giant::{FrameMemory, MAX_QUEUED_GIANT_BYTES, is_giant};
 use crate::handshake::Identity;
 use crate::keys::ClusterKey;
 use crate::link::{Failure, Link};
@@ -28,11 +28,11 @@ use crate::packet::SessionId;
 use crate::parcel::{self, MAX_MESSAGE_BYTES, Traffic};
 use crate::shaping::{self, Shape};
 use crate::socket::{DatagramSocket, Inbox, Sockets};
-use crate::stream::{Arrival, LARGE_FRAMES_BYTES, Surroundings};
+use crate::stream::{Arrival, FULL_FRAME_BYTES, Surroundings};
 use crate::version::WireVersion;
 use crate::{accept, dial};
 
-/// When more than this waits for all peers together, the peer with the most loses it.
+/// When more than this waits for all peers together, not counting giants, the peer with the most loses it.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 const MAX_WAITING_ARRIVALS: usize = 256;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -139,10 +139,7 @@ impl Peers {
         let control = Control::new(&cluster_id, &secrets, &datacenters);
         let (cluster_keys, shaping) = (control.watch_cluster_keys(), control.watch_links());
         let (arriving, arrivals) = mpsc::channel(MAX_WAITING_ARRIVALS);
-        let (ip, memory) = (
-            sockets.addr().ip(),
-            Arc::new(Semaphore::new(LARGE_FRAMES_BYTES)),
-        );
+        let (ip, memory) = (sockets.addr().ip(), FrameMemory::new());
         tokio::spawn(accept::run(
             TcpListener::from_std(sockets.tcp)?,
             arriving.clone(),
@@ -204,12 +201,21 @@ impl Peers {
         };
         match addr {
             _ if message.len() > MAX_MESSAGE_BYTES => {
+                tracing::error!(bytes = message.len(), "a message is too large to be sent");
                 self.lose(receiver, traffic, message, Dropped::TooLarge)
+            }
+            // It may share its frame with the messages before it.
+            _ if is_giant(message.len() + 4 * FULL_FRAME_BYTES)
+                && self.control().gauge(Gauge::QueuedGiantBytes) >= MAX_QUEUED_GIANT_BYTES =>
+            {
+                self.control().count_dropped(Dropped::QueueFull)
             }
             Some(addr) => self.send_to(addr, receiver, traffic, message),
             None => self.lose(receiver, traffic, message, Dropped::Unreachable),
         }
-        while self.control().queued_bytes() > MAX_QUEUED_BYTES && self.drop_longest_queue() {}
+        while self.control().gauge(Gauge::QueuedBytes) > MAX_QUEUED_BYTES
+            && self.drop_longest_queue()
+        {}
     }
 
     fn send_to(
@@ -284,11 +290,11 @@ impl Peers {
         let links = self
             .links
             .iter()
-            .map(|(addr, link)| (link.queued_bytes(), *addr));
+            .map(|(addr, link)| (link.queued_bytes_without_giants(), *addr));
         let dials = self
             .dials
             .iter()
-            .map(|(addr, dial)| (dial.queued_bytes(), *addr));
+            .map(|(addr, dial)| (dial.queued_bytes_without_giants(), *addr));
         let Some((1.., addr)) = links.chain(dials).max() else {
             return false;
         };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cartwheel_transport::{Dropped, Link, MAX_MESSAGE_BYTES, Sockets, To, Traffic};
+use cartwheel_transport::{Dropped, Link, Sockets, To, Traffic};
 use tokio::net::{TcpListener, UdpSocket};
 use tokio::time::{Instant, timeout};
 
@@ -30,7 +30,7 @@ async fn messages_of_every_size_and_class_arrive_whole() {
         Traffic::Background,
         Traffic::Bulk,
     ] {
-        let giant = (traffic == Traffic::Request).then_some(MAX_MESSAGE_BYTES);
+        let giant = (traffic == Traffic::Request).then_some(64 << 20);
         let sizes = (0..40)
             .chain(1310..1370)
             .chain([70_000, 5 << 20])
@@ -51,12 +51,34 @@ async fn messages_of_every_size_and_class_arrive_whole() {
         assert!(std::mem::take(&mut b.received) == sent);
     }
     assert_eq!(a.resets, []);
-    a.send(b.id, Traffic::Request, &vec![0; MAX_MESSAGE_BYTES + 1]);
-    a.turn().await;
-    assert_eq!(
-        (a.control().dropped(Dropped::TooLarge), &a.resets[..]),
-        (1, &[b.id][..])
-    );
+}
+
+/// It is larger than the memory for all other messages together, at either end.
+#[tokio::test]
+async fn a_giant_arrives_and_costs_no_other_message_and_only_one_waits_at_a_time() {
+    let giant = vec![7; 257 << 20];
+    let delayed = Link {
+        to: "east".into(),
+        delay_ms: 5.0,
+        ..Link::default()
+    };
+    // First it waits for the link to be made, and then in link shaping.
+    let (mut a, mut b) = pair_without_relays().await;
+    for links in [vec![], vec![delayed]] {
+        a.control().set_links(links).unwrap();
+        a.peers.flush();
+        let refused = a.control().dropped(Dropped::QueueFull);
+        a.send(b.id, Traffic::Background, &giant);
+        a.send(b.id, Traffic::Bulk, &giant);
+        assert_eq!(a.control().dropped(Dropped::QueueFull), refused + 1);
+        a.send(b.id, Traffic::Background, b"after");
+        a.send(b.id, Traffic::Bulk, &giant[..1 << 20]);
+        a.run_with(&mut b, |b| b.received.len() == 3).await;
+        let mut received = std::mem::take(&mut b.received);
+        received.retain(|message| message.traffic == Traffic::Background);
+        assert!(received[0].bytes == giant && received[1].bytes == b"after");
+    }
+    assert_eq!(a.resets, []);
 }
 
 #[tokio::test]

@@ -78,7 +78,6 @@ fn an_owner_that_never_moved_in_hands_back_its_few_rows_in_small_steps() {
     settle_in_small_steps(&mut cluster);
 }
 
-/// Peers take no message over 64 MiB. A row that could not be sent would hold up its whole partition.
 #[test]
 fn a_cart_of_thirty_mebibytes_reaches_a_replica_that_missed_it() {
     // As if four sides of a split had each filled it to the highest limit.

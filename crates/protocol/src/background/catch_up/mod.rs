@@ -299,6 +299,7 @@ impl CatchUp {
             self.asked
                 .get(&Ask { peer, purpose })
                 .is_some_and(|asked| asked.times > 1)
+                && !syncs.awaits_large_rows_from(peer)
         };
         let is_absent = |node: &NodeId| {
             local.is_down(*node)

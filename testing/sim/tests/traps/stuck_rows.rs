@@ -1,0 +1,155 @@
+//! A large row may take long to travel, or may never get through a bad link. No other key waits for it.
+
+use cartwheel_checker::{Change, Write};
+use cartwheel_protocol::Pacing;
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, Packet, Shape, add, cart, seconds};
+
+use crate::beside;
+
+const NEIGHBOURS: usize = 12;
+
+fn shape(nodes_per_dc: usize) -> Shape {
+    Shape {
+        nodes_per_dc,
+        partitions: 32,
+        max_cart_bytes: cartwheel_protocol::HIGHEST_MAX_CART_BYTES,
+        audit: false,
+        ..Shape::default()
+    }
+}
+
+fn add_megabytes(megabytes: usize) -> Write {
+    let line = |line| Change::Add(format!("{line:01000}"), 1);
+    Write {
+        changes: (0..1000 * megabytes).map(line).collect(),
+        ..add("", 1)
+    }
+}
+
+fn is_large(packet: &Packet) -> bool {
+    packet.bytes.len() > 2 << 20
+}
+
+/// Carts on both sides of `key` in its partition, and some in other partitions.
+fn others(key: &Key) -> Vec<Key> {
+    let pair = |number| [beside(key, number), cart(&format!("other {number}"))];
+    (0..NEIGHBOURS).flat_map(pair).collect()
+}
+
+fn add_to_all(cluster: &mut Cluster, through: Host, keys: &[Key], item: &str) {
+    for key in keys {
+        cluster.save(through, key, add(item, 1));
+    }
+}
+
+fn all_have(cluster: &Cluster, host: Host, keys: &[Key], item: &str) -> bool {
+    keys.iter()
+        .all(|key| cluster.stored(host, key).has_line(item.as_bytes()))
+}
+
+/// Node 2 is down, and has missed the large cart and its others.
+fn missed(shape: Shape, key: &Key, megabytes: usize) -> Cluster {
+    let mut cluster = Cluster::settled(shape, 0);
+    cluster.crash(2);
+    cluster.save(0, key, add_megabytes(megabytes));
+    add_to_all(&mut cluster, 0, &others(key), "mug");
+    cluster.run_for(seconds(10));
+    cluster
+}
+
+#[test]
+fn a_node_votes_everywhere_else_while_one_row_cannot_reach_it() {
+    let key = cart("k");
+    let mut cluster = missed(shape(1), &key, 3);
+    cluster.hold(is_large);
+    cluster.start(2);
+    cluster.run_for(seconds(5));
+    for _ in 0..30 {
+        let status = cluster.node(2).unwrap().status();
+        assert_eq!((status.catching_up, status.settled), (1, false));
+        assert!(all_have(&cluster, 2, &others(&key), "mug"));
+        cluster.run_for(seconds(1));
+        cluster.take_held();
+    }
+    cluster.finish();
+    assert!(cluster.stored(2, &key) == cluster.stored(0, &key));
+}
+
+#[test]
+fn repair_mends_other_carts_while_one_row_cannot_arrive_and_the_node_is_not_settled() {
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape(1), 0));
+    cluster.hold(|packet| packet.to == 2 && (is_large(packet) || packet.kind == "store"));
+    cluster.save(0, &key, add_megabytes(3));
+    for item in ["mug", "pen"] {
+        cluster.run_for(seconds(30));
+        add_to_all(&mut cluster, 0, &others(&key), item);
+        for _ in 0..30 {
+            cluster.run_for(seconds(1));
+            cluster.take_held();
+            assert!(!cluster.node(2).unwrap().status().settled);
+        }
+        assert!(all_have(&cluster, 2, &others(&key), item));
+    }
+    assert!(cluster.stored(2, &key).is_empty());
+    cluster.finish();
+}
+
+#[test]
+fn hints_pass_one_that_cannot_be_handed_over() {
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape(2), 0));
+    let (owners, fallback) = (cluster.owners(&key), cluster.strangers(&key)[0]);
+    let neighbours = Vec::from_iter((0..NEIGHBOURS).map(|number| beside(&key, number)));
+    cluster.isolate(&owners);
+    cluster.run_for(seconds(10));
+    cluster.save(fallback, &key, add_megabytes(3));
+    for item in ["mug", "pen"] {
+        cluster.isolate(&owners);
+        add_to_all(&mut cluster, fallback, &neighbours, item);
+        cluster.run_for(seconds(10));
+        cluster.hold(is_large);
+        cluster.mend_all();
+        cluster.run_for(seconds(30));
+        cluster.take_held();
+        assert!(all_have(&cluster, owners[0], &neighbours, item));
+        assert_eq!(cluster.node(fallback).unwrap().status().hints, 1);
+    }
+    cluster.finish();
+    assert_eq!(cluster.holders(&key).len(), 3);
+}
+
+#[test]
+fn paying_for_a_large_row_stops_no_other_background_work() {
+    let slow_pace = Pacing {
+        floor_bytes_per_second: 200_000,
+        ceiling_bytes_per_second: 200_000,
+        ..Pacing::default()
+    };
+    let low_cap = Pacing {
+        link_cap_bytes_per_second: 450_000,
+        ..Pacing::default()
+    };
+    for pacing in [slow_pace, low_cap] {
+        // The row costs 40 s of either, and the down payment 10 s.
+        let key = cart("k");
+        let mut cluster = missed(Shape { pacing, ..shape(1) }, &key, 8);
+        cluster.crash(1);
+        cluster.hold(|packet| packet.to == 2 && packet.kind == "store");
+        cluster.start(2);
+        let has_come =
+            |cluster: &Cluster| cluster.node(2).unwrap().counters().fetched_bytes > 1 << 20;
+        assert!(cluster.run_until(seconds(60), has_come));
+        let neighbour = [beside(&key, 0)];
+        cluster.save(
+            0,
+            &neighbour[0],
+            Write {
+                w: 1,
+                ..add("pen", 1)
+            },
+        );
+        cluster.run_for(seconds(30));
+        assert!(all_have(&cluster, 2, &neighbour, "pen"));
+        cluster.finish();
+    }
+}
