@@ -17,8 +17,9 @@ None has been made yet.
 
 ## Tests
 
-This is expected to fail:
+These are expected to fail:
 
 - `reads_keep_their_p99_through_a_data_centers_outage`
+- `a_hot_cart_whose_owners_limp_starts_no_storm`
 
 No test yet shows the cost of replay, or the storms that fail only at 600 nodes: benchmarks and `scripts/simulate storm` show those.

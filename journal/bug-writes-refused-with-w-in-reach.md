@@ -24,5 +24,6 @@ These are expected to fail:
 - `hdel_is_saved_in_an_outage_after_the_local_owner_has_restarted`
 - `a_write_waits_for_a_link_that_has_suddenly_become_very_slow`
 - `a_node_that_takes_its_name_at_a_new_address_saves_a_write_in_time`
+- `a_write_that_waits_for_a_lease_is_saved_in_time_although_the_clock_steps`
 
 No test yet shows the refusals just after a heal or a start, or the late writes that only random search has found.

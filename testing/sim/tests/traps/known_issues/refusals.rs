@@ -1,6 +1,9 @@
 //! A write is refused or waits, or a node never comes to vote, although enough nodes are in reach.
 
+use std::time::Duration;
+
 use cartwheel_checker::{Change, OperationId, Write};
+use cartwheel_protocol::Reads;
 use cartwheel_sim::{
     Cluster, Cpu, Shape, SlowLink, add, cart, millis, object, put, remove, seconds,
 };
@@ -131,10 +134,11 @@ fn a_node_on_which_an_event_takes_two_seconds_catches_up() {
 }
 
 fn assert_saved_in_time(cluster: &mut Cluster, write: OperationId) {
-    let is_in_time = cluster.run_until(seconds(2), |cluster| cluster.outcome(write).is_some());
     cluster.wait(write);
     assert!(cluster.says(write).starts_with("saved"));
-    assert!(is_in_time, "the write took over 2 s");
+    let write = cluster.operation(write);
+    let took = Duration::from_nanos(write.end - write.start);
+    assert!(took <= seconds(2), "the write took over 2 s: {took:?}");
 }
 
 /// It waits for the silence of the process that had its name, although it could pass the write on.
@@ -146,5 +150,31 @@ fn a_node_that_takes_its_name_at_a_new_address_saves_a_write_in_time() {
     let successor = cluster.replace(B);
     cluster.run_for(millis(200));
     let write = cluster.begin(successor, &cart("k"), add("mug", 1));
+    assert_saved_in_time(&mut cluster, write);
+}
+
+/// The write waits for a lease that cannot be revoked, and each step of its coordinator's clock makes it wait longer.
+#[test]
+#[should_panic = "the write took over 2 s"]
+fn a_write_that_waits_for_a_lease_is_saved_in_time_although_the_clock_steps() {
+    let shape = Shape {
+        reads: Reads::Local,
+        ..shape(3)
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+    [c, b]
+        .into_iter()
+        .for_each(|holder| _ = cluster.read(holder, &key));
+    cluster.run_for(seconds(7));
+    cluster.cut(&[a], &[c]);
+    cluster.run_for(seconds(4));
+    let write = cluster.begin(a, &key, add("mug", 1));
+    cluster.run_for(millis(10));
+    cluster.cut(&[a], &[b]);
+    for _ in 0..4 {
+        cluster.run_for(millis(300));
+        cluster.jump_clock(a, seconds(30));
+    }
     assert_saved_in_time(&mut cluster, write);
 }
