@@ -155,3 +155,6 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A degraded Redis read answered anyway](bug-redis-reads-were-stale-in-silence.md) (fixed): it now waits, and then fails with `-TRYAGAIN`.
 - [A blip left requests waiting for minutes](bug-a-blip-left-requests-waiting.md) (fixed): the retry budget now refunds a resend that made up for a loss.
 - [One large cart stopped a node from ever catching up](bug-large-row-never-travels.md) (fixed): a row of any size now travels, and goes last.
+- [A backup counted an empty node as a copy](bug-backup-counts-empty-nodes.md): it now counts the voters of each partition.
+- [A backup missed rows that were being handed off](bug-backup-misses-moving-rows.md): nodes keep them until their own copies are made.
+- [A restore checked no file](bug-restore-checks-nothing.md): backup and restore now read every checksum.

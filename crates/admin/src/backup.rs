@@ -3,20 +3,25 @@
 use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
+use cartwheel_protocol::Node;
 use cartwheel_runtime::{Stopped, check_name};
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use crate::Admin;
-use crate::api::{Accepted, Backup, Holdings};
+use crate::api::{Accepted, Backup, Holdings, Prepared};
 
 /// Holds what all the copies of one backup have in common, which names a cluster that is restored from them.
 pub const BACKUP_ID_FILE: &str = "backup-id";
 /// Says which writes the copies of one backup hold together.
 pub const COVERAGE_FILE: &str = "coverage.txt";
 const COVERAGE_PATIENCE: Duration = Duration::from_millis(350);
+/// So that a backup which is abandoned holds up no handoff for long.
+const ROWS_KEPT_FOR: Duration = Duration::from_secs(30);
 
 /// An order is repeated to see how far it has got. The number tells that from a later backup of the
 /// same name, which must not be answered with the old copy.
@@ -66,37 +71,53 @@ impl Admin {
         let path = std::path::absolute(self.backup_dir.join(&attempt.name).join(&self.name))?;
         let (storage, target) = (self.handle.storage().clone(), path.clone());
         let id = format!("{:x}", attempt.number);
+        let (copied, mut copying) = oneshot::channel::<()>();
         let fill = move |draft: &Path| {
             storage.backup(draft)?;
+            drop(copied);
+            // Damage that the scrub has yet to find is copied with the rest.
+            cartwheel_storage::verify(draft).context("the copy is not sound")?;
             fs::write(draft.join(BACKUP_ID_FILE), id)?;
             File::open(draft.join(BACKUP_ID_FILE))?.sync_all()?;
             Ok(File::open(draft)?.sync_all()?)
         };
-        tokio::task::spawn_blocking(move || {
+        let writing = tokio::task::spawn_blocking(move || {
             create_whole(&target, fill)
                 .with_context(|| format!("cannot write {}", target.display()))
-        })
-        .await??;
+        });
+        loop {
+            (self.handle)
+                .with_node(|node, now| node.keep_rows(now, ROWS_KEPT_FOR))
+                .await?;
+            if timeout(ROWS_KEPT_FOR / 3, &mut copying).await.is_ok() {
+                break;
+            }
+        }
+        let started_at = self.started_at;
+        let holdings = (self.handle)
+            .with_node(move |node, now| {
+                node.keep_rows(now, Duration::ZERO);
+                holdings(node, started_at)
+            })
+            .await?;
+        writing.await??;
         Ok(Backup::Saved {
             path: path.display().to_string(),
-            holdings: self.holdings().await?,
+            holdings,
         })
     }
 
-    pub(crate) async fn holdings(&self) -> Result<Holdings, Stopped> {
-        let started_micros = self
-            .started_at
-            .duration_since(UNIX_EPOCH)
-            .map_or(0, |it| it.as_micros() as u64);
+    pub(crate) async fn prepare_backup(&self) -> Result<Prepared, Stopped> {
+        let started_at = self.started_at;
         self.handle
-            .with_node(move |node, _| {
+            .with_node(move |node, now| {
+                node.keep_rows(now, ROWS_KEPT_FOR);
                 let status = node.status();
-                Holdings {
-                    started_micros,
-                    rows_released: node.counters().rows_released,
-                    moving_out: status.moving_out as u64,
+                Prepared {
+                    holdings: holdings(node, started_at),
+                    founded: status.founded,
+                    votes_in: node.voting_partitions().map(|it| it.0).collect(),
                     catching_up: status.catching_up as u64,
-                    members_digest: node.members().digest(),
                 }
             })
             .await
@@ -115,10 +136,21 @@ impl Admin {
             File::open(path)?.sync_all()
         });
         // A disk that hangs must not keep this node from answering other orders.
-        let outcome = tokio::time::timeout(COVERAGE_PATIENCE, write).await;
+        let outcome = timeout(COVERAGE_PATIENCE, write).await;
         Accepted {
             accepted: matches!(outcome, Ok(Ok(Ok(())))),
         }
+    }
+}
+
+fn holdings(node: &Node, started_at: SystemTime) -> Holdings {
+    let counters = node.counters();
+    Holdings {
+        started_micros: (started_at.duration_since(UNIX_EPOCH))
+            .map_or(0, |it| it.as_micros() as u64),
+        rows_released: counters.rows_released,
+        disk_failures: counters.disk_failures,
+        members_digest: node.members().digest(),
     }
 }
 

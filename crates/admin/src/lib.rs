@@ -107,7 +107,7 @@ pub fn start(
         .routes(routes!(replicas::object_replicas))
         .routes(routes!(orders::start_repair))
         .routes(routes!(orders::retune))
-        .routes(routes!(orders::holdings))
+        .routes(routes!(orders::prepare_backup))
         .routes(routes!(orders::back_up))
         .routes(routes!(orders::note_coverage))
         .routes(routes!(orders::links, orders::set_links))

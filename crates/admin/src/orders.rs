@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::Admin;
-use crate::api::{Accepted, Backup, Holdings, Outcomes, Pacing, Retune};
+use crate::api::{Accepted, Backup, Outcomes, Pacing, Prepared, Retune};
 use crate::backup::{Attempt, check_backup_name};
 use crate::roll_call::Order;
 
@@ -66,13 +66,13 @@ pub(crate) async fn back_up(
     ))
 }
 
-/// What each member has let go of so far. Asked before a backup, this shows which writes the backup holds
-#[utoipa::path(get, path = "/v1/admin/holdings", tag = "admin",
-    responses((status = 200, description = "Each member's counts", body = Outcomes<Holdings>), Problem))]
-pub(crate) async fn holdings(
+/// Have every member keep the rows that it hands off, until it has made its copy or for 30 s, and say what it holds
+#[utoipa::path(post, path = "/v1/admin/backups", tag = "admin",
+    responses((status = 200, description = "What each member answers for", body = Outcomes<Prepared>), Problem))]
+pub(crate) async fn prepare_backup(
     State(admin): State<Arc<Admin>>,
-) -> Result<Json<Outcomes<Holdings>>, Problem> {
-    Ok(Json(admin.call_roll(Order::Holdings).await?.into()))
+) -> Result<Json<Outcomes<Prepared>>, Problem> {
+    Ok(Json(admin.call_roll(Order::PrepareBackup).await?.into()))
 }
 
 /// Have every member put a statement of what a backup holds into its copy

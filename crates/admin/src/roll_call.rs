@@ -32,7 +32,7 @@ pub(crate) enum Order {
     History,
     Repair,
     Retune(Retune),
-    Holdings,
+    PrepareBackup,
     Backup(Attempt),
     NoteCoverage { attempt: Attempt, text: String },
 }
@@ -199,7 +199,7 @@ impl Admin {
                 tracing::info!(?pacing, "retuned by an operator");
                 to_raw_value(&crate::api::Pacing::from(pacing))
             }
-            Order::Holdings => to_raw_value(&self.holdings().await?),
+            Order::PrepareBackup => to_raw_value(&self.prepare_backup().await?),
             Order::NoteCoverage { attempt, text } => {
                 to_raw_value(&self.note_coverage(attempt, text).await)
             }

@@ -7,13 +7,13 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use cartwheel_admin::api::{self, Holdings, Outcomes};
+use cartwheel_admin::api::{self, Outcomes, Prepared};
 use cartwheel_admin::{BACKUP_ID_FILE, COVERAGE_FILE, create_whole};
 use cartwheel_storage::{mark_restored, restored_as};
 use serde_json::json;
 
 use crate::client::{Client, Connection, encode, fetch_overview};
-use crate::coverage::{Coverage, Covers, Ring, Witness};
+use crate::coverage::{Coverage, Covers, Witness};
 use crate::text::table;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
@@ -30,8 +30,8 @@ pub struct Backup {
 impl Backup {
     pub fn run(self) -> Result<()> {
         let client = self.connection.open()?;
-        let overview = fetch_overview(&client)?;
-        let before = survey(&client)?;
+        let shape = fetch_overview(&client)?.shape;
+        let before = prepare(&client)?;
         let (name, attempt) = (encode(&self.name), UNIX_EPOCH.elapsed()?.as_micros());
         let members = before
             .nodes
@@ -46,17 +46,11 @@ impl Backup {
 
         let witness = |(name, copy): (&String, &api::Backup)| Witness {
             name: name.clone(),
-            dc: (overview.datacenters.iter())
-                .find(|dc| dc.nodes.iter().any(|node| node.name == *name))
-                .map(|dc| dc.name.clone()),
-            was_up: overview
-                .nodes()
-                .any(|node| node.name == *name && node.state > api::State::DiskFailed),
             before: before
                 .nodes
                 .iter()
                 .find(|said| said.node == *name)
-                .map(|said| said.outcome),
+                .map(|said| said.outcome.clone()),
             after: if let api::Backup::Saved { holdings, .. } = copy {
                 Some(*holdings)
             } else {
@@ -64,18 +58,7 @@ impl Backup {
             },
         };
         let witnesses: Vec<_> = copies.iter().map(witness).collect();
-        let fewest_owners_up = overview
-            .by_owners_up
-            .iter()
-            .position(|partitions| *partitions > 0)
-            .unwrap_or(0);
-        let ring = Ring {
-            w: overview.shape.w,
-            replicas_per_dc: overview.shape.replicas / overview.datacenters.len(),
-            members_digest: overview.members_digest,
-            most_owners_down: overview.shape.replicas - fewest_owners_up,
-        };
-        let coverage = Coverage::of(&witnesses, &ring);
+        let coverage = Coverage::of(&witnesses, &shape);
         let statement = coverage.describe();
         let path = format!("/v1/admin/backups/{name}/coverage?attempt={attempt}");
         let noted = client.send::<Outcomes<api::Accepted>>("PUT", &path, &[], statement.as_bytes());
@@ -97,7 +80,7 @@ impl Backup {
         }
         ensure!(
             coverage.covers != Covers::SomeWrites,
-            "the backup is incomplete. Keep it until you have a better one, and take another under a new name"
+            "the backup is incomplete. Keep it until you have a better one, and take another under a new name once the nodes named are up and have caught up"
         );
         eprintln!(
             "\nCopy these directories off their machines, and keep the cluster file with them."
@@ -107,14 +90,14 @@ impl Backup {
 }
 
 /// Asks until the nodes agree on who the members are, or it is plain that they will not soon.
-fn survey(client: &Client) -> Result<Outcomes<Holdings>> {
+fn prepare(client: &Client) -> Result<Outcomes<Prepared>> {
     let began = Instant::now();
     loop {
-        let outcomes: Outcomes<Holdings> = client.get("/v1/admin/holdings")?;
+        let outcomes: Outcomes<Prepared> = client.send("POST", "/v1/admin/backups", &[], &[])?;
         let lists: HashSet<_> = outcomes
             .nodes
             .iter()
-            .map(|said| said.outcome.members_digest)
+            .map(|said| said.outcome.holdings.members_digest)
             .collect();
         if lists.len() == 1 || began.elapsed() > AGREEMENT_PATIENCE {
             return Ok(outcomes);
@@ -168,6 +151,9 @@ pub struct Restore {
     /// Make no new cluster: the node will call its old peers, and a process that still runs on this disk loses its name
     #[arg(long, conflicts_with = "name")]
     same_cluster: bool,
+    /// Restore a copy that is damaged all the same. The node keeps what it can read of it
+    #[arg(long)]
+    salvage: bool,
 }
 
 impl Restore {
@@ -185,8 +171,17 @@ impl Restore {
         let name = (!self.same_cluster)
             .then(|| self.name_of_new_cluster())
             .transpose()?;
+        let mut damage = None;
         let fill = |draft: &Path| {
             copy_synced(&self.backup, draft)?;
+            damage = cartwheel_storage::verify(draft).err();
+            if let Some(damage) = &damage {
+                ensure!(
+                    self.salvage,
+                    "the copy {backup} is not sound ({damage}). Fetch it again, or restore another backup. To keep \
+                     what can be read of this one, and lose any write that only the rest held, add --salvage"
+                );
+            }
             _ = fs::remove_file(draft.join(BACKUP_ID_FILE));
             _ = fs::remove_file(draft.join(COVERAGE_FILE));
             Ok(name
@@ -199,10 +194,13 @@ impl Restore {
             "This copy does not say what its backup holds. Another of the backup's copies may."
                 .into()
         };
-        say!(
-            "{}\n",
-            fs::read_to_string(self.backup.join(COVERAGE_FILE)).unwrap_or_else(unknown)
-        );
+        let statement = match damage {
+            Some(damage) => format!(
+                "This copy is not sound ({damage}), so the backup may lack writes that it once held."
+            ),
+            None => fs::read_to_string(self.backup.join(COVERAGE_FILE)).unwrap_or_else(unknown),
+        };
+        say!("{statement}\n");
         match name {
             Some(name) => say!(
                 "Restored {data_dir} as a node of a NEW cluster, {name}, which never talks to the old one.\n\

@@ -1,53 +1,48 @@
 //! Works out which writes a backup holds.
 //!
-//! The nodes make their copies moments apart, and some make none. A node that held a write when the backup began has
-//! it in its copy, unless it made no copy, or handed the write off before making one. Call such a node *doubtful*. A
-//! saved write is at W nodes, so it can be missing from the backup only if W of them are doubtful.
+//! The nodes make their copies moments apart, and some make none. A node has in its copy whatever it held when the backup
+//! began, unless it let go of something in between. If every member is such a node, the backup holds all that the cluster did.
+//!
+//! Otherwise counting the others proves nothing. A write was saved at W nodes, but any node may since have been started on an
+//! empty disk or an old one. Only an owner that votes is known to have made up for that. So the backup holds what a read
+//! would have found: the writes that were not degraded, if each partition's voters among the copies are sure to include one of any W owners.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use cartwheel_admin::api::Holdings;
+use cartwheel_admin::api::{Holdings, Prepared, Shape};
 use serde::Serialize;
 
 /// What is known of one member.
 pub struct Witness {
     pub name: String,
-    /// None for a member that joined while the backup was being made.
-    pub dc: Option<String>,
-    /// Whether [`Ring::most_owners_down`] took it to be up.
-    pub was_up: bool,
     /// From before any node made its copy.
-    pub before: Option<Holdings>,
+    pub before: Option<Prepared>,
     /// From after this node made its copy. None if it made none.
     pub after: Option<Holdings>,
 }
 
-/// What is known of the ring, from just before the backup.
-pub struct Ring {
-    pub w: usize,
-    pub replicas_per_dc: usize,
-    pub members_digest: u64,
-    /// Of any one partition.
-    pub most_owners_down: usize,
-}
+impl Witness {
+    /// What it held before and after, if it made a copy and was the same process on the same disk throughout.
+    fn unbroken(&self) -> Option<(Holdings, Holdings)> {
+        let (before, after) = (self.before.as_ref()?.holdings, self.after?);
+        (before.started_micros == after.started_micros
+            && before.disk_failures == after.disk_failures)
+            .then_some((before, after))
+    }
 
-impl Ring {
-    /// Whether each partition has owners enough for a read quorum among the copies. Owners that have caught up
-    /// hold together every write that was not degraded, on whichever ring it was saved.
-    fn has_a_quorum_everywhere(&self, witnesses: &[Witness]) -> bool {
-        let is_sound = |witness: &Witness| match (&witness.before, &witness.after) {
-            (Some(before), Some(after)) => {
-                before.catching_up == 0
-                    && before.started_micros == after.started_micros
-                    && [before.members_digest, after.members_digest] == [self.members_digest; 2]
-            }
-            _ => false,
-        };
-        self.most_owners_down < self.w
-            && witnesses
-                .iter()
-                .filter(|witness| witness.was_up)
-                .all(is_sound)
+    fn kept_every_row(&self) -> bool {
+        self.unbroken()
+            .is_some_and(|(before, after)| before.rows_released == after.rows_released)
+    }
+
+    /// The partitions in which its copy is that of a voter. A node lets go of a partition's rows only once it has lost it.
+    fn votes(&self) -> &[u16] {
+        let kept_its_partitions = (self.unbroken())
+            .is_some_and(|(before, after)| before.members_digest == after.members_digest);
+        match &self.before {
+            Some(before) if kept_its_partitions || self.kept_every_row() => &before.votes_in,
+            _ => &[],
+        }
     }
 }
 
@@ -58,7 +53,7 @@ pub enum Covers {
     EveryWrite,
     /// Every write that was not answered as degraded, and so was confirmed by W owners.
     WritesNotDegraded,
-    /// Only those that some node which is not doubtful held.
+    /// Only those that were on a node which made a copy and let go of nothing.
     SomeWrites,
 }
 
@@ -70,75 +65,45 @@ pub struct Coverage {
     pub w: usize,
     /// The members that made no copy.
     pub missing: Vec<String>,
-    /// Those that may have handed off rows of partitions that they had owned, before they made their copies.
-    pub moved_rows: Vec<String>,
-    /// Those that handed off only hints.
-    pub handed_off_hints: Vec<String>,
-    /// If the nodes' member lists differed at the start, there may be members that nobody asked for a copy.
+    /// Those that may have let go of rows before they made their copies, as by a restart.
+    pub let_rows_go: Vec<String>,
+    /// Those that had yet to catch up, and so may not have what they once confirmed.
+    pub catching_up: Vec<String>,
+    /// If the nodes were not sure of the member list at the start, there may be members that nobody asked for a copy.
     pub member_lists_agreed: bool,
 }
 
 impl Coverage {
-    pub fn of(witnesses: &[Witness], ring: &Ring) -> Self {
-        let Ring {
-            w, replicas_per_dc, ..
-        } = *ring;
-        let lists: BTreeSet<_> = witnesses
-            .iter()
-            .flat_map(|it| &it.before)
-            .map(|it| it.members_digest)
-            .collect();
-        let (mut missing, mut moved_rows, mut handed_off_hints) =
-            (Vec::new(), Vec::new(), Vec::new());
-        for witness in witnesses {
-            match (&witness.before, &witness.after) {
-                (_, None) => missing.push(witness),
-                (Some(before), Some(after)) if before.started_micros == after.started_micros => {
-                    if before.rows_released == after.rows_released {
-                        continue;
-                    }
-                    let kept_its_partitions =
-                        before.moving_out == 0 && before.members_digest == after.members_digest;
-                    if kept_its_partitions {
-                        handed_off_hints.push(witness)
-                    } else {
-                        moved_rows.push(witness)
-                    }
-                }
-                // Its count began again when it started, so nothing says what it let go.
-                _ => moved_rows.push(witness),
+    pub fn of(witnesses: &[Witness], shape: &Shape) -> Self {
+        let names = |is_one: fn(&Witness) -> bool| -> Vec<_> {
+            let those = witnesses.iter().filter(|it| is_one(it));
+            those.map(|it| it.name.clone()).collect()
+        };
+        let prepared = || witnesses.iter().flat_map(|it| &it.before);
+        let lists: BTreeSet<_> = prepared().map(|it| it.holdings.members_digest).collect();
+        let member_lists_agreed = lists.len() == 1 && prepared().any(|it| it.founded);
+
+        let mut voters = vec![0; shape.partitions];
+        for partition in witnesses.iter().flat_map(Witness::votes) {
+            if let Some(count) = voters.get_mut(usize::from(*partition)) {
+                *count += 1;
             }
         }
-
-        // However the ring has changed, only so many of a write's owners were in one data center.
-        let mut doubtful_by_dc = BTreeMap::<_, usize>::new();
-        missing
-            .iter()
-            .chain(&moved_rows)
-            .for_each(|it| *doubtful_by_dc.entry(&it.dc).or_default() += 1);
-        let owners_among = |(dc, nodes): (&&Option<String>, &usize)| match dc {
-            Some(_) => replicas_per_dc.min(*nodes),
-            None => *nodes,
+        let covers = if !member_lists_agreed {
+            Covers::SomeWrites
+        } else if witnesses.iter().all(Witness::kept_every_row) {
+            Covers::EveryWrite
+        } else if voters.iter().all(|count| count + shape.w > shape.replicas) {
+            Covers::WritesNotDegraded
+        } else {
+            Covers::SomeWrites
         };
-        let doubtful_owners: usize = doubtful_by_dc.iter().map(owners_among).sum();
-
-        let member_lists_agreed = lists.len() == 1;
-        let covers = match missing.len() + moved_rows.len() + handed_off_hints.len() {
-            _ if !member_lists_agreed => Covers::SomeWrites,
-            doubtful if doubtful < w => Covers::EveryWrite,
-            _ if doubtful_owners < w || ring.has_a_quorum_everywhere(witnesses) => {
-                Covers::WritesNotDegraded
-            }
-            _ => Covers::SomeWrites,
-        };
-        let [missing, moved_rows, handed_off_hints] = [missing, moved_rows, handed_off_hints]
-            .map(|all| all.iter().map(|it| it.name.clone()).collect());
         Self {
             covers,
-            w,
-            missing,
-            moved_rows,
-            handed_off_hints,
+            w: shape.w,
+            missing: names(|it| it.after.is_none()),
+            let_rows_go: names(|it| it.after.is_some() && !it.kept_every_row()),
+            catching_up: names(|it| it.before.as_ref().is_some_and(|it| it.catching_up > 0)),
             member_lists_agreed,
         }
     }
@@ -148,7 +113,9 @@ impl Coverage {
         let w = self.w;
         let mut lines = vec![match self.covers {
             Covers::EveryWrite => {
-                format!("This backup holds every write that was saved at {w} or more nodes before it began.")
+                return format!(
+                    "This backup holds every write that was saved at {w} or more nodes before it began."
+                );
             }
             Covers::WritesNotDegraded => format!(
                 "This backup holds every write that was saved at {w} or more nodes before it began, and was not \
@@ -161,14 +128,20 @@ impl Coverage {
         }];
         for (names, what) in [
             (&self.missing, "Made no copy"),
-            (&self.moved_rows, "May have moved rows away meanwhile"),
-            (&self.handed_off_hints, "Handed off hints meanwhile"),
+            (&self.let_rows_go, "May have let go of rows meanwhile"),
+            (&self.catching_up, "Had yet to catch up"),
         ] {
             lines.extend((!names.is_empty()).then(|| format!("{what}: {}.", names.join(", "))));
         }
         if !self.member_lists_agreed {
             lines.push(
                 "Not asked: any member that the node which led the backup had not heard of.".into(),
+            );
+        } else if self.covers == Covers::WritesNotDegraded
+            && self.missing.len() + self.let_rows_go.len() < w
+        {
+            lines.push(
+                "So no write is missing, unless another node that had it has since lost its disk or been removed.".into(),
             );
         }
         lines.join("\n")
@@ -182,67 +155,52 @@ mod tests {
     const QUIET: Holdings = Holdings {
         started_micros: 1,
         rows_released: 7,
-        moving_out: 0,
-        catching_up: 0,
+        disk_failures: 0,
         members_digest: 9,
     };
     type Event = fn(&mut Witness);
     const DIES: Event = |it| it.after = None;
-    const HANDS_OFF: Event = |it| {
-        it.after = Some(Holdings {
-            rows_released: 8,
-            ..QUIET
-        })
-    };
-    const RESTARTS: Event = |it| {
-        it.after = Some(Holdings {
-            started_micros: 2,
-            ..QUIET
-        })
-    };
+    const WAS_DOWN: Event = |it| (it.before, it.after) = (None, None);
     const ANSWERS_LATE: Event = |it| it.before = None;
-    const LOSES_A_PARTITION: Event = |it| {
-        it.after = Some(Holdings {
-            rows_released: 8,
-            members_digest: 10,
-            ..QUIET
-        })
+    const RESTARTS: Event = |it| after(it).started_micros += 1;
+    const SALVAGES: Event = |it| after(it).disk_failures += 1;
+    const DROPS_HINTS: Event = |it| after(it).rows_released += 1;
+    const HEARS_OF_A_JOIN: Event = |it| after(it).members_digest += 1;
+    const DROPS_A_PARTITION: Event = |it| {
+        HEARS_OF_A_JOIN(it);
+        DROPS_HINTS(it);
     };
-    const MOVES_OUT: Event = |it| {
-        it.before = Some(Holdings {
-            moving_out: 1,
-            ..QUIET
-        });
-        HANDS_OFF(it);
-    };
-    const HAS_ANOTHER_LIST: Event = |it| {
-        it.before = Some(Holdings {
-            members_digest: 10,
-            ..QUIET
-        })
-    };
+    const CATCHES_UP: Event = |it| (before(it).votes_in, before(it).catching_up) = (vec![], 1);
+    const HAS_ANOTHER_LIST: Event = |it| before(it).holdings.members_digest += 1;
+    const DOUBTS: [Event; 6] = [
+        DIES,
+        WAS_DOWN,
+        ANSWERS_LATE,
+        RESTARTS,
+        SALVAGES,
+        DROPS_A_PARTITION,
+    ];
+    const NAMES: [&str; 6] = ["a0", "a1", "b0", "b1", "c0", "c1"];
 
-    /// Two nodes in each of the data centers a, b and c, and W=2.
-    fn covers(events: &[(&str, Event)], replicas_per_dc: usize) -> Covers {
-        covers_on(
-            events,
-            Ring {
-                w: 2,
-                replicas_per_dc,
-                members_digest: 9,
-                most_owners_down: 2,
-            },
-        )
+    fn before(witness: &mut Witness) -> &mut Prepared {
+        witness.before.as_mut().unwrap()
     }
 
-    fn covers_on(events: &[(&str, Event)], ring: Ring) -> Covers {
-        let witnesses = ["a1", "a2", "b1", "b2", "c1", "c2"].map(|name| {
-            let dc = Some(name[..1].into());
+    fn after(witness: &mut Witness) -> &mut Holdings {
+        witness.after.as_mut().unwrap()
+    }
+
+    /// Two nodes in each of the data centers a, b and c, with N=3 and W=2. Each owns the partition of its number.
+    fn covers(events: &[(&str, Event)]) -> Covers {
+        let witnesses = NAMES.map(|name| {
             let mut witness = Witness {
                 name: name.into(),
-                dc,
-                was_up: true,
-                before: Some(QUIET),
+                before: Some(Prepared {
+                    holdings: QUIET,
+                    founded: true,
+                    votes_in: vec![name[1..].parse().unwrap()],
+                    catching_up: 0,
+                }),
                 after: Some(QUIET),
             };
             events
@@ -251,72 +209,66 @@ mod tests {
                 .for_each(|(_, event)| event(&mut witness));
             witness
         });
-        Coverage::of(&witnesses, &ring).covers
+        let shape = Shape {
+            cluster: "shop".into(),
+            replicas: 3,
+            r: 2,
+            w: 2,
+            partitions: 2,
+        };
+        Coverage::of(&witnesses, &shape).covers
     }
 
     #[test]
-    fn fewer_than_w_doubtful_nodes_hide_no_write() {
-        assert_eq!(covers(&[], 1), Covers::EveryWrite);
-        for event in [DIES, HANDS_OFF, RESTARTS, MOVES_OUT] {
-            assert_eq!(covers(&[("a1", event)], 1), Covers::EveryWrite);
+    fn copies_of_all_that_every_member_had_hold_every_write() {
+        assert_eq!(covers(&[]), Covers::EveryWrite);
+        for event in [CATCHES_UP, HEARS_OF_A_JOIN] {
+            assert_eq!(covers(&NAMES.map(|name| (name, event))), Covers::EveryWrite);
+        }
+    }
+
+    /// The write's other copy may have been on a fallback that has since lost its disk, which nothing shows.
+    #[test]
+    fn one_doubtful_node_can_hide_only_degraded_writes() {
+        for event in DOUBTS.into_iter().chain([DROPS_HINTS]) {
+            assert_eq!(covers(&[("a0", event)]), Covers::WritesNotDegraded);
         }
     }
 
     #[test]
-    fn hints_and_one_whole_data_center_can_hide_only_degraded_writes() {
-        assert_eq!(
-            covers(&[("a1", HANDS_OFF), ("b1", HANDS_OFF)], 1),
-            Covers::WritesNotDegraded
-        );
-        assert_eq!(
-            covers(&[("a1", DIES), ("a2", MOVES_OUT), ("b1", HANDS_OFF)], 1),
-            Covers::WritesNotDegraded
-        );
-    }
-
-    #[test]
-    fn dead_nodes_that_share_no_partition_hide_only_degraded_writes() {
-        const WAS_DOWN: Event = |it| (it.was_up, it.before, it.after) = (false, None, None);
-        const CATCHES_UP: Event = |it| {
-            it.before = Some(Holdings {
-                catching_up: 1,
-                ..QUIET
-            })
-        };
-        let with = |event: Event, members_digest, most_owners_down| {
-            let ring = Ring {
-                w: 2,
-                replicas_per_dc: 1,
-                members_digest,
-                most_owners_down,
-            };
-            covers_on(&[("a1", WAS_DOWN), ("b2", WAS_DOWN), ("c1", event)], ring)
-        };
-        assert_eq!(with(HANDS_OFF, 9, 1), Covers::WritesNotDegraded);
-        assert_eq!(
-            with(HANDS_OFF, 9, 2),
-            Covers::SomeWrites,
-            "they do share one"
-        );
-        assert_eq!(
-            with(HANDS_OFF, 8, 1),
-            Covers::SomeWrites,
-            "that was on another ring"
-        );
-        for event in [DIES, RESTARTS, CATCHES_UP, LOSES_A_PARTITION] {
-            assert_eq!(with(event, 9, 1), Covers::SomeWrites);
+    fn doubtful_nodes_that_share_no_partition_hide_only_degraded_writes() {
+        for event in DOUBTS.into_iter().chain([CATCHES_UP]) {
+            for other in ["a1", "b1"] {
+                assert_eq!(
+                    covers(&[("a0", DIES), (other, event), ("c0", DROPS_HINTS)]),
+                    Covers::WritesNotDegraded
+                );
+            }
         }
     }
 
     #[test]
     fn w_doubtful_owners_can_hide_any_write() {
-        for event in [DIES, RESTARTS, ANSWERS_LATE, LOSES_A_PARTITION, MOVES_OUT] {
-            assert_eq!(
-                covers(&[("a1", DIES), ("b1", event)], 1),
-                Covers::SomeWrites
-            );
+        for event in DOUBTS {
+            assert_eq!(covers(&[("a0", DIES), ("b0", event)]), Covers::SomeWrites);
         }
-        assert_eq!(covers(&[("a1", DIES), ("a2", DIES)], 2), Covers::SomeWrites);
-        assert_eq!(covers(&[("a1", HAS_ANOTHER_LIST)], 1), Covers::SomeWrites);
+    }
+
+    #[test]
+    fn an_owner_that_has_yet_to_catch_up_is_no_copy_of_what_it_once_had() {
+        assert_eq!(
+            covers(&[("a0", WAS_DOWN), ("b0", CATCHES_UP)]),
+            Covers::SomeWrites
+        );
+    }
+
+    #[test]
+    fn members_that_nobody_asked_can_hide_any_write() {
+        const IS_UNFOUNDED: Event = |it| before(it).founded = false;
+        assert_eq!(covers(&[("a0", HAS_ANOTHER_LIST)]), Covers::SomeWrites);
+        assert_eq!(
+            covers(&NAMES.map(|name| (name, IS_UNFOUNDED))),
+            Covers::SomeWrites
+        );
     }
 }

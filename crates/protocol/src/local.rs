@@ -83,6 +83,8 @@ pub(crate) struct Local {
     pub partitions: PartitionStates,
     pub leases: Leases,
     pub issuer: Issuer,
+    /// On the driver's clock. See [`Node::keep_rows`](crate::Node::keep_rows).
+    pub keeps_rows_until: Time,
     pub pacer: Pacer,
     pub links: Links,
     pub markers: Markers,
@@ -140,6 +142,7 @@ impl Local {
             partitions: PartitionStates::new(layout),
             leases: Leases::default(),
             issuer: Issuer::default(),
+            keeps_rows_until: now,
             pacer: Pacer::new(settings.pacing, now),
             links: Links::new(dc, layout.datacenters.len()),
             markers: Markers::default(),

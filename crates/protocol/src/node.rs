@@ -5,7 +5,7 @@ mod waking;
 use std::time::Duration;
 
 use cartwheel_disk::{Batch, Disk, FinishedRead, Read};
-use cartwheel_ring::{Layout, Member, Members, NodeId, Phase, Ring};
+use cartwheel_ring::{Layout, Member, Members, NodeId, Partition, Phase, Ring};
 
 use self::waking::Held;
 use crate::background::Background;
@@ -16,6 +16,7 @@ use crate::identity::{Claim, Departure, Gate, PauseDetector};
 use crate::local::{Local, ReplyTo};
 use crate::message::{Body, RepairMessage};
 use crate::parked::{Parked, Waiting};
+use crate::readiness::Readiness;
 use crate::replica::{self, Replica};
 use crate::store::{Hold, StoreUnavailable};
 use crate::time::millis;
@@ -261,6 +262,20 @@ impl Node {
     /// Compares trees with every other replica now, not at the usual interval.
     pub fn start_repair(&mut self) {
         self.background.start_repair();
+    }
+
+    /// Goes on handing rows off, but deletes none for this long from now. A row that moved while a backup was being made
+    /// could be in no node's copy.
+    pub fn keep_rows(&mut self, now: Time, how_long: Duration) {
+        self.local.keeps_rows_until = now + how_long;
+    }
+
+    /// The partitions in which this node counts toward a read quorum.
+    pub fn voting_partitions(&self) -> impl Iterator<Item = Partition> {
+        let votes = |partition: &Partition| {
+            self.local.partitions.of(*partition).readiness == Readiness::Quorum
+        };
+        self.layout().all_partitions().filter(votes)
     }
 
     pub fn set_pacing(&mut self, pacing: Pacing) {

@@ -92,6 +92,18 @@ pub fn check_format(root: &Path) -> Result<(), OpenError> {
     }
 }
 
+/// The folder of the engine's files in a data directory, which must be there.
+pub(crate) fn engine_in(root: &Path) -> Result<PathBuf, DiskError> {
+    let label = Label::read(root).map_err(failed)?;
+    let label = label.ok_or_else(|| DiskError::Damaged("its identity file is wrong".into()))?;
+    let folder = root.join(label.folder());
+    if folder.is_dir() {
+        Ok(folder)
+    } else {
+        Err(DiskError::Damaged(format!("{} is missing", label.folder())))
+    }
+}
+
 /// What ends the identity of a cluster that was restored from another's backup, before that cluster's name.
 pub const RESTORED_AS: &str = ", restored as ";
 

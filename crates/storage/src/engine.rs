@@ -143,7 +143,7 @@ impl Engine {
     ///
     /// An unreadable end of the log passes for a torn write, unless commits up to `confirmed` are in it.
     pub fn open(folder: &Path, options: &Options, confirmed: u64) -> Result<Self, DiskError> {
-        let mut mark = Tables::peek(folder, options)?;
+        let mut mark = Tables::open_read_only(folder, options)?.mark()?;
         let contents = Contents::read(folder, &BadSectors::default()).map_err(failed)?;
         let records = contents
             .unbroken_after(mark.last_commit)

@@ -23,8 +23,10 @@ mod sectors;
 mod storage;
 mod table_file;
 mod tables;
+mod verify;
 
 pub use directory::{Identity, OpenError, RESTORED_AS, check_format, mark_restored, restored_as};
 pub use engine::{Options, Stats};
 pub use scrub::Scrubbed;
 pub use storage::{BackupError, Storage};
+pub use verify::verify;

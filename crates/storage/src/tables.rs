@@ -72,11 +72,14 @@ impl Tables {
         Self::around(DB::open(&tuning(options)?, folder))
     }
 
-    /// Reads the mark and changes nothing. A real open deletes the tables that the manifest does
-    /// not list, and takes a manifest that was cut short for a whole one.
-    pub fn peek(folder: &Path, options: &Options) -> Result<Mark, DiskError> {
-        let tables = Self::around(DB::open_for_read_only(&tuning(options)?, folder, false))?;
-        let mark = tables.db.get_pinned(MARK_KEY).map_err(classify)?;
+    /// Changes nothing. A real open deletes the tables that the manifest does not list, and takes a
+    /// manifest that was cut short for a whole one.
+    pub fn open_read_only(folder: &Path, options: &Options) -> Result<Self, DiskError> {
+        Self::around(DB::open_for_read_only(&tuning(options)?, folder, false))
+    }
+
+    pub fn mark(&self) -> Result<Mark, DiskError> {
+        let mark = self.db.get_pinned(MARK_KEY).map_err(classify)?;
         mark.and_then(|mark| Mark::decode(&mark))
             .ok_or_else(|| DiskError::Damaged("the tables have no mark".into()))
     }

@@ -105,18 +105,27 @@ impl Retune {
     }
 }
 
-/// Two of these from one node show whether it let go of any row in between, and of what kind.
+/// Two of these from one node show whether it may have let go of any row in between.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize, ToSchema)]
 pub struct Holdings {
-    /// When the process started, since 1970. The count below starts again with it.
+    /// When the process started, since 1970. The counts below start again with it.
     pub started_micros: u64,
     pub rows_released: u64,
-    /// Partitions that it owned and has yet to hand over.
-    pub moving_out: u64,
-    /// Partitions that it owns and does not vote in yet.
-    pub catching_up: u64,
+    pub disk_failures: u64,
     /// Equal for equal member lists.
     pub members_digest: u64,
+}
+
+/// What a node answers for when a backup begins.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Prepared {
+    pub holdings: Holdings,
+    /// Whether it knows that its member list is the real cluster's.
+    pub founded: bool,
+    /// The partitions in which it votes.
+    pub votes_in: Vec<u16>,
+    /// How many more it owns.
+    pub catching_up: u64,
 }
 
 /// How far a node has got with a backup.

@@ -1,6 +1,8 @@
 //! A cluster is backed up while it serves, destroyed, and restored.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
@@ -39,7 +41,7 @@ fn a_destroyed_cluster_comes_back_with_every_write_saved_before_its_backup() -> 
             }
             anyhow::Ok(())
         });
-        // A slow owner earns a hint, and a backup taken while one is handed off may claim less.
+        // A backup that a slow node does not hear of in time may claim less.
         let mut attempts = 0;
         let backup = wait_for("a complete backup", spec(2).patience, || {
             let saved_before = saved.load(Relaxed);
@@ -277,4 +279,79 @@ fn a_node_can_be_restored_into_the_cluster_that_it_came_from() -> Result<()> {
         json!({"mug": 1})
     );
     Ok(())
+}
+
+#[test]
+fn a_node_on_an_empty_or_old_disk_is_not_counted_as_a_copy() -> Result<()> {
+    let mut cluster = Cluster::start(spec(1))?;
+    cluster.kill_all(&["east-1", "west-1"])?;
+    let old = cluster.copy_disk("east-1")?;
+    cluster.restart("east-1")?;
+    cluster.wait_for("a write on two nodes", |cluster| {
+        cluster.client("east-1").add("ada", "mug", 1)?.json()
+    })?;
+    cluster.kill("central-1")?;
+    cluster.restart("west-1")?;
+
+    for name in ["old", "empty"] {
+        cluster.kill("east-1")?;
+        match name {
+            "old" => cluster.roll_back(&old)?,
+            _ => cluster.wipe("east-1")?,
+        }
+        cluster.restart("east-1")?;
+        // The nodes that are up must be in touch, or that alone would make it incomplete.
+        let mut attempts = 0;
+        let coverage = cluster.wait_for("two copies", |cluster| {
+            attempts += 1;
+            let output =
+                cartwheel(cluster, &format!("backup {name}-{attempts} --json")).output()?;
+            let coverage = serde_json::from_slice::<Value>(&output.stdout)?["coverage"].take();
+            ensure!(coverage["missing"] == json!(["central-1"]));
+            ensure!(coverage["member_lists_agreed"] == true);
+            Ok((coverage["covers"].clone(), output.status.success()))
+        })?;
+        assert_eq!(coverage, (json!("some_writes"), false), "{name}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_damaged_copy_is_neither_made_nor_restored_without_a_word() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        datacenters: vec!["east".into()],
+        node_args: vec!["--scrub-rate=0".into()],
+        ..spec(1)
+    })?;
+    let mut client = cluster.client("east-1");
+    for number in 0..300 {
+        client.add(&format!("cart-{number}"), "mug", 1)?.json()?;
+    }
+    cartwheel(&cluster, "backup sound").text()?;
+    let copy = cluster.node("east-1").data_dir.join("backups/sound/east-1");
+    let target = cluster.dir().join("restored");
+
+    // The node's own table is the same file.
+    let holds_a_cart = |(path, _): (PathBuf, u64)| {
+        path.extension().filter(|it| *it == "sst")?;
+        let is_the_cart = |bytes: &[u8]| bytes == b"cart-150";
+        let at = fs::read(&path).ok()?.windows(8).position(is_the_cart)?;
+        path.starts_with(&copy).then_some((path, at as u64))
+    };
+    let files = cluster.files("east-1")?;
+    let (table, at) = files.into_iter().find_map(holds_a_cart).unwrap();
+    let table = fs::File::options().write(true).open(table)?;
+    table.write_all_at(b"damage", at)?;
+    let again = cartwheel(&cluster, "backup damaged").output()?;
+    assert!(!again.status.success());
+    expect_in(&String::from_utf8(again.stdout)?, "not sound");
+
+    let mut restore = cartwheel(&cluster, "restore --data-dir");
+    restore.arg(&target).arg(&copy);
+    expect_in(&restore.complaint()?, "--salvage");
+    assert!(!target.exists());
+    let said = restore.arg("--salvage").text()?;
+    expect_in(&said, "may lack writes");
+    assert!(!said.contains("holds every write") && target.exists());
+    cluster.check_alive()
 }

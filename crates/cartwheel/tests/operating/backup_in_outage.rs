@@ -67,17 +67,20 @@ impl Ledger {
     }
 }
 
-/// Returns the backup's coverage, and the carts that it claims to hold.
+/// Returns the backup's coverage, and the carts that it must hold. No disk here is old or empty, so even a backup which
+/// cannot be sure of that must hold those that were not degraded.
 fn back_up(cluster: &Cluster, ledger: &Ledger) -> Result<(Value, Vec<Saved>)> {
     let mut claimed = ledger.saved();
-    let coverage = cartwheel(cluster, "backup outage").json()?["coverage"].take();
+    let output = cartwheel(cluster, "backup outage --json").output()?;
+    let coverage = serde_json::from_slice::<Value>(&output.stdout)?["coverage"].take();
+    ensure!(output.status.success() == (coverage["covers"] != "some_writes"));
     claimed.retain(|saved| coverage["covers"] == "every_write" || !saved.is_degraded);
     ensure!(claimed.len() >= 300);
     Ok((coverage, claimed))
 }
 
 /// Destroys every node, and starts those that have a copy on it. The others are removed.
-fn restore(cluster: &mut Cluster, backup: &Path) -> Result<()> {
+fn restore(cluster: &mut Cluster, backup: &Path, coverage: &Value) -> Result<()> {
     let running: Vec<_> = cluster
         .nodes()
         .filter(|node| node.is_running())
@@ -95,7 +98,11 @@ fn restore(cluster: &mut Cluster, backup: &Path) -> Result<()> {
             .arg(data_dir)
             .arg(backup.join(name))
             .text()?;
-        expect_in(&said, "This backup holds every write");
+        if coverage["covers"] == "some_writes" {
+            expect_in(&said, "This backup is incomplete");
+        } else {
+            expect_in(&said, "This backup holds every write");
+        }
         missing.iter().for_each(|name| expect_in(&said, name));
     }
     cluster.restart_all(&copied)?;
@@ -128,17 +135,34 @@ fn start(vault: &Path) -> Result<Cluster> {
 #[test]
 fn a_backup_taken_with_a_node_dead_and_the_ring_changing_restores_into_a_smaller_cluster()
 -> Result<()> {
+    let coverage = back_up_and_restore_after_restarting("west-1")?;
+    assert_eq!(coverage["covers"], "writes_not_degraded");
+    Ok(())
+}
+
+/// It shares partitions with the dead node, and nothing shows that its disk is not an old one.
+#[test]
+fn a_backup_that_depends_on_a_restarted_node_says_so_and_restores_all_the_same() -> Result<()> {
+    let coverage = back_up_and_restore_after_restarting("central-2")?;
+    let is_behind =
+        (coverage["catching_up"].as_array().into_iter().flatten()).any(|name| name == "central-2");
+    assert_eq!(coverage["covers"] == "some_writes", is_behind, "{coverage}");
+    Ok(())
+}
+
+/// Returns the backup's coverage.
+fn back_up_and_restore_after_restarting(restarted: &str) -> Result<Value> {
     let (vault, ledger) = (tempfile::tempdir()?, Ledger::default());
     let mut cluster = start(vault.path())?;
     let address = cluster.node("east-1").http_addr;
     let connect = || Client::new(address);
     let (coverage, mut claimed) = ledger.under_load("old", connect, || {
         ledger.wait_for_more(600)?;
-        // Hints for central-2 are handed off, and partitions move to west-3, so slowly that both outlast the backup.
+        // Hints for the restarted node are handed off, and partitions move to west-3, so slowly that both outlast the backup.
         cartwheel(&cluster, "pacing --floor 8KiB --ceiling 8KiB").text()?;
-        cluster.kill("central-2")?;
+        cluster.kill(restarted)?;
         ledger.wait_for_more(600)?;
-        cluster.restart("central-2")?;
+        cluster.restart(restarted)?;
         cluster.join("west")?;
         cluster.kill("west-2")?;
         cluster.wait_for("hints and moves", |cluster| {
@@ -156,8 +180,9 @@ fn a_backup_taken_with_a_node_dead_and_the_ring_changing_restores_into_a_smaller
         back_up(&cluster, &ledger)
     })?;
     assert_eq!(coverage["missing"], json!(["west-2"]));
+    assert_eq!(coverage["let_rows_go"], json!([]));
 
-    restore(&mut cluster, &vault.path().join("outage"))?;
+    restore(&mut cluster, &vault.path().join("outage"), &coverage)?;
     let after = Ledger::default();
     after.under_load("new", connect, || {
         ["east-2", "central-2", "west-1"]
@@ -168,7 +193,8 @@ fn a_backup_taken_with_a_node_dead_and_the_ring_changing_restores_into_a_smaller
     cluster.settle()?;
     assert_eq!(cluster.names().len(), 3);
     claimed.extend(after.saved());
-    expect_mugs(&cluster, &claimed)
+    expect_mugs(&cluster, &claimed)?;
+    Ok(coverage)
 }
 
 #[test]
@@ -188,7 +214,7 @@ fn a_backup_taken_with_a_data_center_dead_restores_into_a_larger_cluster() -> Re
         (&json!("writes_not_degraded"), &json!(["west-1", "west-2"]))
     );
 
-    restore(&mut cluster, &vault.path().join("outage"))?;
+    restore(&mut cluster, &vault.path().join("outage"), &coverage)?;
     let after = Ledger::default();
     after.under_load("new", connect, || {
         ["west", "west", "east", "central"]

@@ -540,6 +540,10 @@ impl Handoff {
     }
 
     fn release(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
+        if local.real_now < local.keeps_rows_until {
+            // The partition stays a stray, so a later handoff comes back to these rows.
+            return Ok(());
+        }
         local.partitions.stop_answering(self.partition);
         // A row that is cold stays in the chunk, for the next attempt.
         self.chunk.retain(|Held { key, digest, .. }| {

@@ -1,8 +1,9 @@
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::{fs, thread};
 
 use cartwheel_disk::Disk;
-use cartwheel_storage::BackupError;
+use cartwheel_storage::{BackupError, verify};
 
 use crate::fixture::*;
 
@@ -70,4 +71,31 @@ fn a_backup_of_a_salvaged_disk_is_salvaged() {
     fs::remove_file(&node.files("CURRENT")[0]).unwrap();
     node.open().backup(elsewhere.path().join("backup")).unwrap();
     assert!(open(&elsewhere.path().join("backup")).is_salvaged());
+}
+
+#[test]
+fn a_copy_that_passes_the_check_has_lost_nothing() {
+    let mut node = Node::new();
+    node.table_of(rows(0..300, 0));
+    node.table_of(rows(200..500, 1));
+    let before = contents(node.dir.path());
+    verify(node.dir.path()).unwrap();
+    assert!(contents(node.dir.path()) == before);
+
+    let harms: [fn(&Path); 3] = [
+        |file| fs::remove_file(file).unwrap(),
+        |file| truncate(file, size(file) / 2),
+        |file| flip(file, size(file) / 2),
+    ];
+    for (file, _) in before.iter().filter(|(_, bytes)| !bytes.is_empty()) {
+        for harm in harms {
+            let copy = node.copy();
+            harm(&copy.dir.path().join(file));
+            if verify(copy.dir.path()).is_ok() {
+                assert!(copy.recover().1 == node.expected, "{file:?}");
+            }
+        }
+    }
+    fs::remove_dir_all(node.files("CURRENT")[0].parent().unwrap()).unwrap();
+    assert!(verify(node.dir.path()).is_err());
 }

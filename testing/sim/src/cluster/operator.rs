@@ -142,6 +142,11 @@ impl Cluster {
         is_taken
     }
 
+    /// Tells a node what a backup does before any copy is made.
+    pub fn keep_rows(&mut self, host: Host, how_long: std::time::Duration) {
+        self.drive(host, |node, now| node.keep_rows(now, how_long));
+    }
+
     pub(super) fn order(&mut self, host: Host, standing: Standing, via: Host) -> bool {
         let name = self.machines[host].member.name.clone();
         let had_its_name = self.has_its_name(host);
