@@ -18,17 +18,21 @@ A failed read is now an error of its own, `DiskError::Unreadable`. The disk stay
 opened as it is. A node that meets such an error at its start runs without a disk, where it used to salvage.
 
 Nothing on one machine tells a bad sector from a device that is away, so the decision to do without a sector is made with the other owners
-(`admin/src/bad_sectors.rs`). [The runbook](../docs/runbook.md#a-disk-that-cannot-be-read) lists the conditions. A node that has salvaged counts as having
-lost its disk until it has synced with every other owner, so two owners never both give up a sector. It keeps the old files until then.
+(`admin/src/bad_sectors.rs`). [The runbook](../docs/runbook.md#a-disk-that-cannot-be-read) lists the conditions. All of them must vote, and a node that has
+salvaged does not until it has synced with every other owner. So two owners never give up sectors at once. It keeps the old files until then.
 
 ## Tests
 
-`crates/cartwheel/tests/promises/failing_reads.rs` has four, on real processes whose reads fail: the only copy, a whole device, two owners at once,
-and one bad sector while an owner is away and then back.
+`crates/cartwheel/tests/promises/failing_reads.rs` has five, on real processes whose reads fail: the only copy, a whole device, two owners at once,
+an owner that has restarted, and one bad sector among sound owners.
 
 ## Cost
 
 - A node with a bad sector has no disk for a minute longer, and for as long as a member that shares a partition with it is down.
-- It never mends a bad sector by itself if W is 1, or if another owner has one too or is on an empty disk that cannot catch up. An operator must copy its disk.
+- It never mends a bad sector by itself if W is 1, or if another owner has one too, or restarts before the sector is given up. An operator must copy its disk.
 - Before such a salvage the disk is read once more. Afterwards the old files take their room, and are not erased, until the node has caught up.
-- A write that asked for `w=1`, reached no other node, and lies in a sector that is given up, is lost, as it is with any disk that is lost.
+- A sector that is given up counts as a lost disk. A write in it that no other owner ever had is lost, if it asked for `w=1`, or was degraded and its fallbacks have lost it too.
+
+## Attempts that failed
+
+The first rule asked only that the other owners be up, and not on empty disks. But one that has restarted may be on an old disk, and the sector may then hold the last copy of a write.

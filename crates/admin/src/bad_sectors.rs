@@ -1,12 +1,12 @@
 //! Decides when a disk may do without sectors that it cannot read, and when it may delete them.
 //!
 //! Reads that fail may work again, so the disk by itself only waits. Whatever it gives up must be on another node, and
-//! only the other owners can say whether they still have their disks. Two that cannot read theirs both go on waiting.
+//! only the other owners can say whether they have caught up. Two that cannot read theirs both go on waiting.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cartwheel_ring::NodeId;
 use cartwheel_runtime::Stopped;
 
 use crate::Admin;
@@ -28,18 +28,18 @@ impl Admin {
             tokio::time::sleep(INTERVAL).await;
             let originals = storage.kept_originals();
             if storage.unreadable_for().is_some_and(|it| it >= patience) {
-                if self.other_owners_have_their_disks().await? {
+                if self.other_owners_vote().await? {
                     storage.give_up_bad_sectors();
                 } else {
                     tracing::error!(
                         "the disk cannot be read, and may hold the only copy of a write, so the node gives up none \
-                         of it: mend the device, bring the other owners back, or see \"A disk that cannot be read\" \
+                         of it: mend the device, or see \"A disk that cannot be read\" \
                          in the runbook"
                     );
                 }
             } else if originals.is_empty() || !self.has_caught_up().await? {
                 continue;
-            } else if self.other_owners_have_their_disks().await? {
+            } else if self.other_owners_vote().await? {
                 let storage = storage.clone();
                 let delete = move || storage.delete_originals(&originals);
                 if let Ok(Err(error)) = tokio::task::spawn_blocking(delete).await {
@@ -56,30 +56,32 @@ impl Admin {
         Ok(status.founded && status.disk_works && status.catching_up == 0)
     }
 
-    /// Whether writes are saved on other nodes too, and every member that shares a partition with this one is up on
-    /// a disk that has neither failed nor been lost since it last caught up.
-    async fn other_owners_have_their_disks(self: &Arc<Self>) -> Result<bool, Stopped> {
+    /// Whether writes are saved on other nodes too, and each of this node's partitions has all its other owners, voting.
+    /// One that is only up may have come back on an old disk, and be waiting for what is in the bad sectors.
+    async fn other_owners_vote(self: &Arc<Self>) -> Result<bool, Stopped> {
         if self.handle.cluster().w < 2 {
             return Ok(false);
         }
         let roll = self.call_roll::<Report>(Order::Report).await?;
         self.handle
             .with_node(move |node, _| {
-                let others: HashSet<_> = (node.layout().all_partitions())
+                let shared: Vec<_> = (node.layout().all_partitions())
                     .map(|partition| node.ring().owners(partition))
                     .filter(|owners| owners.contains(&node.id()))
-                    .flat_map(|owners| owners.to_vec())
-                    .filter(|owner| *owner != node.id())
                     .collect();
-                let has_its_disk = |report: &Report| {
+                let votes = |report: &Report| {
                     let vitals = &report.vitals;
                     report.members_digest == node.members().digest()
                         && vitals.founded
                         && vitals.disk_works
-                        && vitals.backlog.moving_in == 0
+                        && vitals.backlog.catching_up == 0
                 };
-                !others.is_empty()
-                    && (others.iter()).all(|id| roll.replies.get(id).is_some_and(has_its_disk))
+                let is_sound =
+                    |id: &NodeId| *id == node.id() || roll.replies.get(id).is_some_and(votes);
+                !shared.is_empty()
+                    && shared.iter().all(|owners| {
+                        owners.len() == node.layout().replicas() && owners.iter().all(is_sound)
+                    })
             })
             .await
     }

@@ -38,7 +38,7 @@ pub struct Options {
     /// Where `cartwheel backup` puts this node's copies [default: backups, in the data directory]
     #[arg(long, value_name = "DIR")]
     pub backup_dir: Option<PathBuf>,
-    /// For how long a few sectors must fail to be read before the node does without them, if the other owners are up
+    /// For how long a few sectors must fail to be read before the node does without them, if the other owners vote
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     pub bad_sector_after: u64,
     /// Let the admin API delay, drop and cut what this node sends to its peers. For tests only

@@ -98,24 +98,30 @@ fn a_device_that_fails_most_reads_is_not_salvaged() -> Result<()> {
 fn two_owners_with_a_bad_sector_each_give_up_neither() -> Result<()> {
     let mut cluster = filled(spec(1))?;
     // Until both have failed.
-    cluster.kill("central-1")?;
+    cluster.pause("central-1")?;
     spoil_a_sector(&mut cluster, "east-1")?;
     spoil_a_sector(&mut cluster, "west-1")?;
-    cluster.restart("central-1")?;
+    cluster.resume("central-1")?;
+    std::thread::sleep(2 * LONG_ENOUGH);
+    expect_all_carts_and_no_salvage(&mut cluster)
+}
+
+/// It may be on an old disk, and it cannot catch up without the sector.
+#[test]
+fn a_bad_sector_is_not_given_up_on_the_word_of_an_owner_that_has_restarted() -> Result<()> {
+    let mut cluster = filled(spec(1))?;
+    cluster.kill("west-1")?;
+    spoil_a_sector(&mut cluster, "east-1")?;
+    wait_for_log(&mut cluster, "east-1", "gives up none of it")?;
+    cluster.restart("west-1")?;
     std::thread::sleep(2 * LONG_ENOUGH);
     expect_all_carts_and_no_salvage(&mut cluster)
 }
 
 #[test]
-fn a_bad_sector_is_given_up_when_the_other_owners_are_up_and_deleted_after_catching_up()
--> Result<()> {
+fn a_bad_sector_is_given_up_if_the_other_owners_vote_and_deleted_after_catching_up() -> Result<()> {
     let mut cluster = filled(spec(1))?;
-    cluster.kill("west-1")?;
     spoil_a_sector(&mut cluster, "east-1")?;
-    wait_for_log(&mut cluster, "east-1", "gives up none of it")?;
-    assert!(!log(&cluster, "east-1")?.contains("salvag"));
-
-    cluster.restart("west-1")?;
     wait_for_log(&mut cluster, "east-1", "kept until the node has caught up")?;
     cluster.settle()?;
     expect_on_all_owners(&mut cluster, each_cart(keys(CARTS), json!({"mug": 1})))?;
