@@ -158,3 +158,5 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A backup counted an empty node as a copy](bug-backup-counts-empty-nodes.md): it now counts the voters of each partition.
 - [A backup missed rows that were being handed off](bug-backup-misses-moving-rows.md): nodes keep them until their own copies are made.
 - [A restore checked no file](bug-restore-checks-nothing.md): backup and restore now read every checksum.
+- [Equal details counted once towards a cart's size](bug-equal-details-count-once.md) (fixed): each copy is stored, so each counts.
+- [Concurrent and keyed writes passed the limit on a cart without bound](bug-writes-pass-the-limit.md) (fixed): issuers count what is on its way, and doubt has a ceiling.

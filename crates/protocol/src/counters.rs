@@ -46,6 +46,10 @@ counters! {
     size_checks,
     /// Those of them that were accepted because the read failed, or the read or an owner was late
     size_checks_undecided,
+    /// Those of them that were checked again, because other writes had grown the cart by its whole limit meanwhile
+    size_checks_repeated,
+    /// Grants of dots that later writes to their cart were not judged against, because too many were awaited
+    promises_not_noted,
     /// Expiries that this node saved. Two nodes may each save that of one cart
     expiries,
     /// Those of them that left some line, because it was written after the deadline or not known to be older

@@ -303,8 +303,9 @@ pub(crate) struct Wanted {
     pub needs: SmallVec<[Need; 1]>,
     pub timestamp: Timestamp,
     pub request: Option<KeyedRequest>,
-    /// The coordinator has decided to accept the write, however large the cart is.
-    pub is_size_checked: bool,
+    /// Present once the coordinator has checked the cart's size and accepted the write. That holds unless the issuer's
+    /// copy, with what it has promised, has outgrown this.
+    pub checked_up_to: Option<u64>,
 }
 
 /// An issuer's answer to one write.
@@ -314,9 +315,23 @@ pub(crate) enum Grant {
     Dots(Allocation),
     /// Its idempotency key has been used for a different request.
     KeyReused,
-    /// It could take the issuer's copy past the limit, and the issuer has no record of it. That copy is over the limit
-    /// by `excess_bytes` already.
-    MayBeFull { excess_bytes: u32 },
+    /// It could take the issuer's copy past the limit, and the issuer has no record of it.
+    MayBeFull(Fullness),
+}
+
+/// How large a cart is, as far as an issuer knows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Fullness {
+    /// The size of its own copy.
+    pub stored: u32,
+    /// What may be added by the writes that it has given dots, and that have yet to come.
+    pub promised: u32,
+}
+
+impl Fullness {
+    pub fn total(self) -> u64 {
+        u64::from(self.stored) + u64::from(self.promised)
+    }
 }
 
 /// From a replica to a coordinator.

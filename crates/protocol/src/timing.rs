@@ -89,6 +89,10 @@ pub(crate) mod write {
     /// A write whose cart may be full is accepted at this age, if no read has decided the matter. It then tries one issuer
     /// before the coordinator itself.
     pub const CHECK_SIZE_UNTIL_AGE: Duration = millis(700);
+    /// Before a write is checked again, so that the writes which outdated its check can be stored.
+    pub const RECHECK_SIZE_AFTER: Duration = millis(50);
+    /// How long an owner is given to show the record of a write that is otherwise refused.
+    pub const AWAIT_RECORD_FOR: Duration = millis(5000);
     /// Something large is given the time to cross a link of 4 Mbit/s, before its deadline begins to run.
     pub const MICROS_PER_BYTE: usize = 2;
 

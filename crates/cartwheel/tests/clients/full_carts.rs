@@ -90,6 +90,23 @@ fn a_full_cart_refuses_growth_through_both_doors_and_says_what_to_do() -> Result
 }
 
 #[test]
+fn every_stored_copy_of_the_same_details_counts() -> Result<()> {
+    let cluster = three_nodes_with_limit(10_500)?;
+    let mut client = cluster.client(NODE);
+    let details = json!({"note": "x".repeat(1000)});
+    let add = json!({"changes": [{"op": "add", "item": "mug", "quantity": 1, "details": details}]});
+    for number in 0..12 {
+        let answer = client.send_json("POST", "/v1/carts/cart?w=3", &[], &add)?;
+        assert_eq!(answer.status, if number < 10 { 200 } else { 413 });
+    }
+    client.add("cart", "mug", 1)?.json()?;
+    let cart = client.cart("cart")?.json()?;
+    assert_eq!(cart["items"], json!({"mug": 11}));
+    assert_eq!(cart["details"]["mug"], details);
+    Ok(())
+}
+
+#[test]
 fn the_limit_is_raised_by_restarting_one_node_at_a_time() -> Result<()> {
     let mut cluster = three_nodes_with_limit(30)?;
     cluster.client(NODE).add("cart", "mug", 1)?.json()?;

@@ -8,9 +8,15 @@
 //! 3. One with a key may be the retry of a stored write. So it asks each of the other owners for dots in turn. An owner
 //!    with its record grants them. It is refused only if every owner answers that the cart may be full.
 //!
-//! Doubt never refuses a write. If the read fails, or either step passes its deadline, the write is marked as checked.
+//! If the read fails, or either step passes its deadline, the write is marked as checked. Two rules keep a cart from
+//! growing without end by that, or by writes that are checked at the same time:
+//!
+//! - A check holds only until the cart has grown by its [`leeway`]. After that the issuer doubts again, and the write
+//!   waits a moment and starts over.
+//! - A write that the read shows to take the cart over its [`ceiling`] gets no benefit from an owner that is out of
+//!   reach. It is refused if no other owner has its record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,9 +27,20 @@ use smallvec::SmallVec;
 use super::readers::{Asker, ReadConvoys, Readers};
 use super::writers::{Destination, WriteConvoys, Writer};
 use crate::local::Local;
-use crate::message::Id;
-use crate::timing::write::{CHECK_SIZE_UNTIL_AGE, MICROS_PER_BYTE};
+use crate::message::{Fullness, Id};
+use crate::timing::write::{
+    AWAIT_RECORD_FOR, CHECK_SIZE_UNTIL_AGE, MICROS_PER_BYTE, RECHECK_SIZE_AFTER,
+};
 use crate::{DEADLINE, Read, Refusal, Reply, Time};
+
+/// How much other writes may grow a cart before a check of it is out of date. Small writes seldom come to so much.
+fn leeway(local: &Local) -> u64 {
+    local.settings.max_cart_bytes.max(64 << 10) as u64
+}
+
+fn ceiling(local: &Local) -> usize {
+    4 * leeway(local) as usize
+}
 
 /// How far one write has got with the check.
 #[derive(Clone)]
@@ -33,8 +50,19 @@ pub(super) enum SizeCheck {
     AskingOwners {
         owners: SmallVec<[NodeId; 2]>,
         deadline: Time,
+        in_doubt: InDoubt,
     },
-    Passed,
+    /// Unless the issuer takes the cart to be larger than this.
+    Passed {
+        up_to: u64,
+    },
+}
+
+/// What becomes of a keyed write that overflows, if an owner cannot be asked for its record.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum InDoubt {
+    Pass { up_to: u64 },
+    Refuse,
 }
 
 /// The writers of one batch to whom an issuer has answered that the cart may be full.
@@ -44,8 +72,7 @@ pub(super) struct Doubted {
     /// When the first of them asked.
     pub since: Time,
     pub issuer: NodeId,
-    /// By how much the issuer's copy is over the limit already.
-    pub excess_bytes: usize,
+    pub fullness: Fullness,
 }
 
 /// The batches that are waiting for a read of their cart.
@@ -53,10 +80,12 @@ pub(super) struct Doubted {
 pub(super) struct SizeChecks {
     /// Those whose issuers have answered during the present event.
     arriving: Vec<Doubted>,
+    /// Those whose checks were out of date, and when each starts over.
+    resting: VecDeque<(Time, Doubted)>,
     reading: BTreeMap<Id, Doubted>,
     /// The reads that have ended during the present event, with the cart unless they were refused.
     ended: Vec<(Id, Option<Arc<Row>>)>,
-    /// How many writers `reading` has.
+    /// How many writers `resting` and `reading` have.
     writers: usize,
 }
 
@@ -69,10 +98,20 @@ impl SizeChecks {
     pub fn start(&mut self, local: &mut Local, reads: &mut ReadConvoys, writes: &mut WriteConvoys) {
         for batch in self.arriving.drain(..) {
             // Writers go round in batches that are all at the same step.
-            if let SizeCheck::AskingOwners { owners, deadline } =
-                batch.writers[0].size_check.clone()
+            if let SizeCheck::AskingOwners {
+                owners,
+                deadline,
+                in_doubt,
+            } = batch.writers[0].size_check.clone()
             {
-                batch.ask_owners(local, writes, &owners, deadline);
+                batch.ask_owners(local, writes, &owners, deadline, in_doubt);
+                continue;
+            }
+            if batch.writers[0].checked_up_to().is_some() {
+                local.counters.size_checks_repeated += batch.writers.len() as u64;
+                self.writers += batch.writers.len();
+                self.resting
+                    .push_back((local.now + RECHECK_SIZE_AFTER, batch));
                 continue;
             }
             let id = local.new_id();
@@ -115,34 +154,58 @@ impl SizeChecks {
         };
 
         let (cart, limit) = (MeasuredCart::of(cart), local.settings.max_cart_bytes);
-        let (mut fitting, mut keyed) = (SmallVec::new(), SmallVec::new());
+        let (mut fitting, mut keyed, mut far_over) =
+            (SmallVec::new(), SmallVec::new(), SmallVec::new());
+        // The read has shown nothing of the writes that the issuer was still waiting for. They get until the deadline.
+        let up_to = match local.now < batch.deadline(local) {
+            true => u64::from(batch.fullness.stored) + leeway(local),
+            false => batch.undecided_up_to(local),
+        };
         for mut writer in std::mem::take(&mut batch.writers) {
             if !overflows(cart, &writer.plan, writer.context.as_ref(), limit) {
-                writer.size_check = SizeCheck::Passed;
+                writer.size_check = SizeCheck::Passed { up_to };
                 fitting.push(writer);
             } else if writer.request.is_some() {
-                keyed.push(writer);
+                match overflows(cart, &writer.plan, writer.context.as_ref(), ceiling(local)) {
+                    true => far_over.push(writer),
+                    false => keyed.push(writer),
+                }
             } else {
                 refuse(local, &writer);
             }
         }
         writes.send_again(local.now, &batch.destination, batch.since, fitting);
         // Owners answer in a few bytes, so a large cart does not give them longer.
-        let deadline = batch.deadline().min(local.now + CHECK_SIZE_UNTIL_AGE);
+        let deadline = batch.deadline(local).min(local.now + CHECK_SIZE_UNTIL_AGE);
         let owners = local.owners_of(&batch.destination.key);
-        Doubted {
-            writers: keyed,
-            ..batch
+        let up_to = batch.undecided_up_to(local);
+        for (writers, deadline, in_doubt) in [
+            (keyed, deadline, InDoubt::Pass { up_to }),
+            (far_over, local.now + AWAIT_RECORD_FOR, InDoubt::Refuse),
+        ] {
+            let destination = batch.destination.clone();
+            Doubted {
+                destination,
+                writers,
+                ..batch
+            }
+            .ask_owners(local, writes, &owners, deadline, in_doubt);
         }
-        .ask_owners(local, writes, &owners, deadline);
     }
 
     pub fn tick(&mut self, local: &mut Local, writes: &mut WriteConvoys) {
         let now = local.now;
-        for (_, batch) in self
+        while let Some((_, mut batch)) = self.resting.pop_front_if(|(until, _)| *until <= now) {
+            self.writers -= batch.writers.len();
+            for writer in &mut batch.writers {
+                writer.size_check = SizeCheck::NotBegun;
+            }
+            self.arriving.push(batch);
+        }
+        let late = self
             .reading
-            .extract_if(.., |_, batch| now >= batch.deadline())
-        {
+            .extract_if(.., |_, batch| now >= batch.deadline(local));
+        for (_, batch) in Vec::from_iter(late) {
             self.writers -= batch.writers.len();
             batch.pass_undecided(local, writes);
         }
@@ -156,10 +219,18 @@ impl SizeChecks {
 impl Doubted {
     /// A cart that is over its limit gets the time to send the excess as well. With a fixed deadline, a cart that had
     /// become too large to read in time would grow without end.
-    fn deadline(&self) -> Time {
-        let to_send_excess =
-            Duration::from_micros(self.excess_bytes.saturating_mul(MICROS_PER_BYTE) as u64);
+    fn deadline(&self, local: &Local) -> Time {
+        let excess = self
+            .fullness
+            .total()
+            .saturating_sub(local.settings.max_cart_bytes as u64);
+        let to_send_excess = Duration::from_micros(excess * MICROS_PER_BYTE as u64);
         self.since + CHECK_SIZE_UNTIL_AGE + to_send_excess
+    }
+
+    /// It takes in what the issuer has promised, so that a write is not held up for ever by others that never come.
+    fn undecided_up_to(&self, local: &Local) -> u64 {
+        self.fullness.total() + leeway(local)
     }
 
     /// Sends the writers to one of `owners`, other than the issuer that has just answered. With none left they are refused.
@@ -169,6 +240,7 @@ impl Doubted {
         writes: &mut WriteConvoys,
         owners: &[NodeId],
         deadline: Time,
+        in_doubt: InDoubt,
     ) {
         let owners: SmallVec<_> = owners
             .iter()
@@ -182,23 +254,50 @@ impl Doubted {
             writer.size_check = SizeCheck::AskingOwners {
                 owners: owners.clone(),
                 deadline,
+                in_doubt,
             };
         }
         writes.send_again(local.now, &self.destination, self.since, self.writers);
     }
 
     fn pass_undecided(mut self, local: &mut Local, writes: &mut WriteConvoys) {
-        pass_undecided(local, &mut self.writers);
+        let up_to = self.undecided_up_to(local);
+        pass_undecided(local, &mut self.writers, up_to);
         writes.send_again(local.now, &self.destination, self.since, self.writers);
     }
 }
 
+/// The owner that some writers were asking for their records cannot answer. Those that are refused are taken out.
+pub(super) fn go_on_without_owner(local: &mut Local, writers: &mut SmallVec<[Writer; 1]>) {
+    let Some(SizeCheck::AskingOwners {
+        owners, in_doubt, ..
+    }) = writers.first().map(|writer| writer.size_check.clone())
+    else {
+        return;
+    };
+    match in_doubt {
+        InDoubt::Pass { up_to } => pass_undecided(local, writers, up_to),
+        InDoubt::Refuse if owners.len() == 1 => {
+            writers.drain(..).for_each(|writer| refuse(local, &writer))
+        }
+        InDoubt::Refuse => {
+            for writer in writers {
+                writer.size_check = SizeCheck::AskingOwners {
+                    owners: owners[1..].into(),
+                    deadline: local.now + AWAIT_RECORD_FOR,
+                    in_doubt,
+                };
+            }
+        }
+    }
+}
+
 /// Accepts writes whose check could not be finished.
-pub(super) fn pass_undecided(local: &mut Local, writers: &mut [Writer]) {
+fn pass_undecided(local: &mut Local, writers: &mut [Writer], up_to: u64) {
     local.counters.size_checks_undecided += writers.len() as u64;
     writers
         .iter_mut()
-        .for_each(|writer| writer.size_check = SizeCheck::Passed);
+        .for_each(|writer| writer.size_check = SizeCheck::Passed { up_to });
 }
 
 fn refuse(local: &mut Local, writer: &Writer) {
@@ -268,7 +367,7 @@ fn unissued_dots(needs: &[Need]) -> Allocation {
 
 #[cfg(test)]
 mod tests {
-    use cartwheel_causal::{Actor, Change};
+    use cartwheel_causal::{Actor, Change, Timestamp};
 
     use super::*;
 
@@ -303,7 +402,7 @@ mod tests {
             None,
             &Allocation {
                 spans,
-                ..Allocation::default()
+                timestamp: Timestamp(1),
             },
         );
         let cart = MeasuredCart::of(&row);
@@ -414,11 +513,18 @@ mod tests {
                 true,
             ),
             (
-                "the value that the line holds",
+                "the value that the line holds, in its place",
+                vec![set("note", "gift")],
+                fresh,
+                10,
+                false,
+            ),
+            (
+                "a second copy of that value",
                 vec![set("note", "gift")],
                 stale,
                 10,
-                false,
+                true,
             ),
             (
                 "a line in place of another",

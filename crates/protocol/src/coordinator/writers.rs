@@ -145,8 +145,11 @@ impl Writer {
         self.context.is_some()
     }
 
-    pub fn is_size_checked(&self) -> bool {
-        matches!(self.size_check, SizeCheck::Passed)
+    pub fn checked_up_to(&self) -> Option<u64> {
+        match self.size_check {
+            SizeCheck::Passed { up_to } => Some(up_to),
+            SizeCheck::NotBegun | SizeCheck::AskingOwners { .. } => None,
+        }
     }
 
     /// What to ask an issuer for.
@@ -155,7 +158,7 @@ impl Writer {
             needs: self.needs.clone(),
             timestamp: self.allocation.timestamp,
             request: self.request,
-            is_size_checked: self.is_size_checked(),
+            checked_up_to: self.checked_up_to(),
         }
     }
 

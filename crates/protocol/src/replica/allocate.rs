@@ -7,12 +7,14 @@ use cartwheel_causal::{Allocation, LINE_BYTES, Need, Row};
 use cartwheel_ring::{Key, Space};
 use smallvec::SmallVec;
 
+use super::Replica;
 use super::grant_window::GrantWindows;
+use super::promised::Promise;
 use crate::Map;
 use crate::idempotency::IdempotencyRecord;
 use crate::issuer::{Issued, Requester};
 use crate::local::{Local, ReplyTo};
-use crate::message::{Decline, Grant, Id, ReplicaResponse, Wanted};
+use crate::message::{Decline, Fullness, Grant, Id, ReplicaResponse, Wanted};
 use crate::store::{StoreUnavailable, read_all};
 
 /// Where one write's dots come from.
@@ -24,14 +26,14 @@ enum Source {
     Beside(usize),
     KeyReused,
     /// Nowhere, until the coordinator has checked the size of the cart.
-    MayBeFull {
-        excess_bytes: u32,
-    },
+    MayBeFull(Fullness),
 }
 
 pub(super) fn allocate(
     local: &mut Local,
-    windows: &mut GrantWindows,
+    Replica {
+        windows, promises, ..
+    }: &mut Replica,
     from: ReplyTo,
     id: Id,
     key: &Key,
@@ -62,10 +64,17 @@ pub(super) fn allocate(
         Some(grants) => grants,
         None => {
             let mut sources = sources(writes, records);
-            if key.space() == Space::Cart && !is_blind {
-                hold_back_growth(&row, writes, &mut sources, local.settings.max_cart_bytes);
-            }
-            grant(
+            let growth = if key.space() == Space::Cart && !is_blind {
+                let (promised, limit) = (promises.bytes(key, &row), local.settings.max_cart_bytes);
+                hold_back_growth(&row, promised, writes, &mut sources, limit)
+            } else {
+                0
+            };
+            let is_new = |(source, write): (&Source, &Wanted)| {
+                matches!(source, Source::New) && !write.needs.is_empty()
+            };
+            let first_new = sources.iter().zip(writes).position(is_new);
+            let grants = grant(
                 local,
                 windows,
                 key,
@@ -73,7 +82,20 @@ pub(super) fn allocate(
                 writes,
                 sources,
                 requester,
-            )
+            );
+            if let Some(Grant::Dots(allocation)) = first_new.map(|place| &grants[place]) {
+                let promise = Promise {
+                    requester: Requester {
+                        coordinator: from.node,
+                        id,
+                    },
+                    dots: allocation.spans[0],
+                    bytes: growth,
+                    made: local.now,
+                };
+                local.counters.promises_not_noted += u64::from(!promises.add(key, promise));
+            }
+            grants
         }
     };
     let dead = if with_dead {
@@ -151,7 +173,7 @@ fn grant(
             Source::Recorded(allocation) => Grant::Dots(allocation),
             Source::Beside(earlier) => grants[earlier].clone(),
             Source::KeyReused => Grant::KeyReused,
-            Source::MayBeFull { excess_bytes } => Grant::MayBeFull { excess_bytes },
+            Source::MayBeFull(fullness) => Grant::MayBeFull(fullness),
         });
     }
     if let Some(requester) = requester {
@@ -194,8 +216,16 @@ fn sources(writes: &[Wanted], all_recorded: Records) -> SmallVec<[Source; 1]> {
     sources
 }
 
-/// Withholds new dots from each unchecked write that could take `cart` past the limit, counting the writes before it.
-fn hold_back_growth(cart: &Row, writes: &[Wanted], sources: &mut [Source], limit: usize) {
+/// Withholds new dots from each unchecked write that could take `cart` past the limit, and from each checked one whose
+/// check is out of date. It counts the growth that is `promised` already, and the writes before it. Returns the most that
+/// the other writes can add.
+fn hold_back_growth(
+    cart: &Row,
+    promised: usize,
+    writes: &[Wanted],
+    sources: &mut [Source],
+    limit: usize,
+) -> usize {
     // Nearly every cart is far too small, which shows without a look at its lines.
     let as_new_line = |need: &Need| LINE_BYTES + need.field.len() + need.value_bytes as usize;
     let most_growth: usize = writes
@@ -203,10 +233,11 @@ fn hold_back_growth(cart: &Row, writes: &[Wanted], sources: &mut [Source], limit
         .flat_map(|write| &write.needs)
         .map(as_new_line)
         .sum();
-    if cart.cart_bytes_at_most() + most_growth <= limit {
-        return;
+    if cart.cart_bytes_at_most() + promised + most_growth <= limit {
+        return most_growth;
     }
     let cart_bytes = LazyCell::new(|| cart.cart_bytes());
+    let saturate = |bytes: usize| u32::try_from(bytes).unwrap_or(u32::MAX);
     let mut granted_growth = 0;
     for (write, source) in writes
         .iter()
@@ -214,14 +245,22 @@ fn hold_back_growth(cart: &Row, writes: &[Wanted], sources: &mut [Source], limit
         .filter(|(_, source)| matches!(source, Source::New))
     {
         let growth = cart.growth_at_most(&write.needs);
-        if growth > 0 && !write.is_size_checked && *cart_bytes + granted_growth + growth > limit {
-            let excess_bytes = cart_bytes
-                .saturating_sub(limit)
-                .try_into()
-                .unwrap_or(u32::MAX);
-            *source = Source::MayBeFull { excess_bytes };
+        if growth == 0 {
+            continue;
+        }
+        let fullness = Fullness {
+            stored: saturate(*cart_bytes),
+            promised: saturate(promised + granted_growth),
+        };
+        let may_be_full = match write.checked_up_to {
+            None => fullness.total() + growth as u64 > limit as u64,
+            Some(bytes) => fullness.total() > bytes,
+        };
+        if may_be_full {
+            *source = Source::MayBeFull(fullness);
         } else {
             granted_growth += growth;
         }
     }
+    granted_growth
 }

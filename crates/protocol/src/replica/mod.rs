@@ -4,6 +4,7 @@ mod allocate;
 mod grant_window;
 mod large_pages;
 mod list;
+mod promised;
 
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use cartwheel_ring::{Key, Partition};
 
 use self::grant_window::GrantWindows;
 use self::large_pages::LargePages;
+use self::promised::Promises;
 use crate::idempotency::RecordReport;
 use crate::issuer::Requester;
 use crate::local::{Local, ReplyTo};
@@ -34,6 +36,7 @@ pub(crate) struct Replica {
     backfilled: Map<Key, Time>,
     large_pages: LargePages,
     windows: GrantWindows,
+    promises: Promises,
 }
 
 impl Replica {
@@ -98,7 +101,7 @@ impl Replica {
                     self.windows.hold(local, key, requester, from, request);
                     return Ok(());
                 }
-                allocate::allocate(local, &mut self.windows, from, id, key, writes, with_dead)
+                allocate::allocate(local, self, from, id, key, writes, with_dead)
             }
             ReplicaRequest::Store(ref request) => self.store(local, from.by_datagram(), request),
             ReplicaRequest::Confirm {
@@ -140,6 +143,7 @@ impl Replica {
                     };
                     local.counters.allocations_returned +=
                         u64::from(local.issuer.take_back(requester, local.now));
+                    self.promises.cancel(requester);
                     self.windows.cancel(local, requester);
                 }
                 local.answer(
@@ -171,6 +175,7 @@ impl Replica {
 
     pub fn beat(&mut self, local: &mut Local) {
         self.windows.beat(local);
+        self.promises.forget_old(local.now);
         self.large_pages.forget_old(local.now);
         self.backfilled
             .retain(|_, asked| local.now - *asked < BACKFILL_INTERVAL);
@@ -211,6 +216,7 @@ impl Replica {
             .flatten();
         let merged = local.keep(delta, &row)?;
         let (key, partition) = (&delta.key, local.partition_of(&delta.key));
+        self.promises.stored(key, &row);
         if from.node != local.me {
             self.windows.stored(local, key, &row);
         }

@@ -160,15 +160,15 @@ impl Cluster {
 
 /// The size of a cart in which everything that these changes make is live.
 fn size_of_lines<'a>(changes: impl Iterator<Item = &'a Change>) -> usize {
-    let mut lines = BTreeMap::<&Field, BTreeSet<&Bytes>>::new();
+    let mut lines = BTreeMap::<&Field, Vec<&Bytes>>::new();
     for change in changes {
         if let Change::Add { field, .. } = change {
             lines.entry(field).or_default();
         } else if let Change::Set { field, value } = change {
-            lines.entry(field).or_default().insert(value);
+            lines.entry(field).or_default().push(value);
         }
     }
-    let size = |(field, values): (&Field, BTreeSet<&Bytes>)| {
+    let size = |(field, values): (&Field, Vec<&Bytes>)| {
         LINE_BYTES + field.len() + values.into_iter().map(Bytes::len).sum::<usize>()
     };
     lines.into_iter().map(size).sum()

@@ -282,3 +282,105 @@ fn an_issuer_counts_the_earlier_writes_of_a_batch() {
     assert_eq!(cluster.counters().get("size_checks"), 2);
     cluster.finish();
 }
+
+/// Two of these do not fit in a cart of [`cluster_with_real_limit`].
+fn large_add(number: u64) -> Write {
+    let line = |line| Change::Add(format!("{number} {line:0990}"), 1);
+    Write {
+        changes: (0..60).map(line).collect(),
+        ..add("", 1)
+    }
+}
+
+const REAL_LIMIT: usize = 100_000;
+
+fn cluster_with_real_limit(nodes_per_dc: usize) -> Cluster {
+    let shape = Shape {
+        nodes_per_dc,
+        max_cart_bytes: REAL_LIMIT,
+        ..Shape::default()
+    };
+    Cluster::settled(shape, 0)
+}
+
+#[test]
+fn writes_that_are_made_at_once_take_a_cart_only_a_little_past_its_limit() {
+    let (key, mut cluster) = (cart("k"), cluster_with_real_limit(2));
+    cluster.hold(|packet| packet.kind == "store");
+    let begin = |number| cluster.begin(number as Host % 6, &key, large_add(number));
+    let writes = Vec::from_iter((0..60).map(begin));
+    cluster.run_for(millis(300));
+    cluster.release();
+    cluster.finish();
+    let answers = Vec::from_iter(writes.iter().map(|write| cluster.says(*write)));
+    let refused = answers.iter().filter(|it| *it == "cartfull").count();
+    // Each owner is an issuer, and lets in two.
+    assert!((54..60).contains(&refused), "{answers:?}");
+}
+
+#[test]
+fn a_write_is_not_refused_for_others_that_were_promised_room_and_never_came() {
+    let (key, mut cluster) = (cart("k"), cluster_with_real_limit(2));
+    let owner = cluster.owners(&key)[0];
+    let beside_it = |host: &Host| cluster.dc(*host) == cluster.dc(owner);
+    let stranger = cluster.strangers(&key).into_iter().find(beside_it).unwrap();
+    cluster.hold(move |packet| packet.kind == "store" && packet.from == stranger);
+    for number in 0..2 {
+        cluster.begin(stranger, &key, large_add(number));
+        cluster.run_for(millis(20));
+    }
+    cluster.crash(stranger);
+    cluster.take_held();
+    cluster.save(owner, &key, large_add(2));
+    assert!(cluster.counters().get("size_checks_repeated") > 0);
+    cluster.finish();
+}
+
+#[test]
+fn keyed_writes_stop_at_a_ceiling_while_an_owner_is_down_and_their_retries_are_not_refused() {
+    let (key, mut cluster) = (cart("k"), cluster_with_real_limit(1));
+    cluster.crash(2);
+    cluster.run_for(seconds(20));
+    for _attempt in 0..2 {
+        for number in 0..10 {
+            let write = Write {
+                idempotency_key: Some(number),
+                ..large_add(number)
+            };
+            let expected = if number < 6 { "saved" } else { "cartfull" };
+            assert_eq!(answer_to(&mut cluster, 0, &key, write), expected);
+        }
+    }
+    cluster.finish();
+    assert!(cluster.stored(2, &key).cart_bytes() <= 4 * REAL_LIMIT);
+}
+
+#[test]
+fn over_the_ceiling_a_retry_is_put_to_every_owner_in_reach() {
+    for (holder, away) in [(1, 2), (2, 1)] {
+        let (key, mut cluster) = (cart("k"), cluster_with_real_limit(1));
+        let first = Write {
+            w: 1,
+            ..keyed(large_add(0))
+        };
+        cluster.hold(|packet| matches!(packet.kind, "store" | "deliver"));
+        cluster.save(holder, &key, first.clone());
+        cluster.run_for(seconds(3));
+        cluster.hold(|packet| packet.kind == "deliver");
+        cluster.take_held();
+        let seen = cluster.read(holder, &key);
+        cluster.save(holder, &key, clear(seen));
+        cluster.crash(away);
+        cluster.run_for(seconds(20));
+        for number in 1..=6 {
+            let write = Write {
+                idempotency_key: Some(100 + number),
+                ..large_add(number)
+            };
+            cluster.save(0, &key, write);
+        }
+        cluster.save(0, &key, Write { w: 2, ..first });
+        assert_eq!(cluster.counters().get("retries_recognised"), 1);
+        cluster.finish();
+    }
+}

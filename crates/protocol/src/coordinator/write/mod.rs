@@ -151,7 +151,7 @@ impl Writing {
         let fits = |(writer, grant): (&Writer, &Grant)| match grant {
             Grant::Dots(allocation) => writer.can_use(allocation),
             Grant::KeyReused => true,
-            Grant::MayBeFull { .. } => !writer.is_size_checked(),
+            Grant::MayBeFull(fullness) => Some(fullness.total()) > writer.checked_up_to(),
         };
         !grants.is_empty() && grants.len() == waiting().count() && waiting().zip(grants).all(fits)
     }
@@ -184,13 +184,13 @@ impl Writing {
                     local.counters.refused_writes += 1;
                     local.reply(writer.ticket, Reply::Refused(Refusal::IdempotencyKeyReused));
                 }
-                Some(Grant::MayBeFull { excess_bytes }) => {
+                Some(Grant::MayBeFull(fullness)) => {
                     let batch = doubted.get_or_insert_with(|| Doubted {
                         destination: self.convoy.route.clone(),
                         writers: SmallVec::new(),
                         since: self.convoy.since,
                         issuer,
-                        excess_bytes: excess_bytes as usize,
+                        fullness,
                     });
                     batch.writers.push(writer);
                 }
@@ -207,8 +207,8 @@ impl Writing {
 
     pub fn answered(&mut self, local: &mut Local, from: NodeId, answer: ReplicaResponse) {
         match (&mut self.stage, answer) {
-            (Stage::Allocating(allocating), ReplicaResponse::Declined { .. }) => {
-                allocating.declined(from)
+            (Stage::Allocating(allocating), ReplicaResponse::Declined { reason, .. }) => {
+                allocating.declined(from, reason)
             }
             (
                 Stage::Storing(storing),
@@ -260,7 +260,12 @@ impl Writing {
             }
             Stage::Allocating(allocating) => {
                 if allocating.give_up_on_required_owner(local, allocations) {
-                    size_check::pass_undecided(local, &mut self.convoy.riders);
+                    size_check::go_on_without_owner(local, &mut self.convoy.riders);
+                    let Some(writer) = self.convoy.riders.first() else {
+                        convoys.arrived(local.now, &self.convoy);
+                        return Progress::Done;
+                    };
+                    *allocating = Allocating::new(self.convoy.since, &writer.size_check);
                 }
                 let key = &self.convoy.route.key;
                 let waiting = || {

@@ -1,8 +1,11 @@
 //! What no store that always takes writes can do. `docs/known-defects.md` says why.
 
+use cartwheel_checker::Write;
 use cartwheel_sim::{Revert, add, cart, remove, seconds};
 
-use super::{A, B, C, answer_to, at_snapshot, cluster_of, fill, read_strictly, with_small_carts};
+use super::{
+    A, B, C, add_once, answer_to, at_snapshot, cluster_of, fill, read_strictly, with_small_carts,
+};
 use crate::neighbours;
 
 #[test]
@@ -24,6 +27,42 @@ fn a_cart_grows_without_end() {
     fill(&mut cluster, &key);
     let answer = answer_to(&mut cluster, A, &key, add("ink", 1));
     assert_ne!(answer, "cartfull", "the add was refused");
+}
+
+/// The first attempt is on C alone. Below four times the limit, the retry would be accepted.
+#[test]
+#[should_panic = "the retry was refused"]
+fn a_cart_far_over_its_limit_knows_a_retry_whose_only_record_is_out_of_reach() {
+    let (key, mut cluster) = (cart("k"), with_small_carts(1));
+    cluster.isolate(&[C]);
+    let first = Write {
+        w: 1,
+        ..add_once("ink")
+    };
+    cluster.save(C, &key, first.clone());
+    cluster.hold(|packet| packet.kind == "found");
+    cluster.save(A, &key, add(&"x".repeat(300_000), 1));
+    cluster.release();
+    cluster.run_for(seconds(20));
+    assert_ne!(
+        answer_to(&mut cluster, A, &key, first),
+        "cartfull",
+        "the retry was refused"
+    );
+}
+
+/// For all that the issuer knows, the cart has been cleared.
+#[test]
+#[should_panic = "the cart grew"]
+fn a_full_cart_that_cannot_be_read_stops_growing() {
+    let (key, mut cluster) = (cart("k"), with_small_carts(1));
+    fill(&mut cluster, &key);
+    cluster.hold(|packet| packet.kind == "found");
+    assert_eq!(
+        answer_to(&mut cluster, A, &key, add("ink", 1)),
+        "cartfull",
+        "the cart grew"
+    );
 }
 
 /// B alone has heard from A since the snapshot, and is down.
