@@ -160,3 +160,9 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A restore checked no file](bug-restore-checks-nothing.md): backup and restore now read every checksum.
 - [Equal details counted once towards a cart's size](bug-equal-details-count-once.md) (fixed): each copy is stored, so each counts.
 - [Concurrent and keyed writes passed the limit on a cart without bound](bug-writes-pass-the-limit.md) (fixed): issuers count what is on its way, and doubt has a ceiling.
+- [An export left out saved carts, and said that all matched](bug-export-omits-carts.md): it now waits until no member can hold a write that reads would miss.
+- [An import brought back carts that had been checked out](bug-import-revives-carts.md): its own degraded writes surfaced after its deletes.
+- [An import missed a failover, `SWAPDB` and the deadlines of fields](bug-import-misses-changes.md): it exited with 0 in each case, and now fails and says what to do.
+- [An import forgot the carts that it could not copy](bug-import-forgets-a-refusal.md): a refusal that came just before "Ready to switch" was wiped.
+- [An import dropped live sessions on the word of its own clock](bug-import-believes-its-clock.md): deadlines are now judged by the cluster's clocks.
+- [Ctrl-C could fail an import that it was meant to finish](bug-ctrl-c-fails-an-import.md): the signal interrupted a read from Redis.

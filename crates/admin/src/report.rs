@@ -53,6 +53,7 @@ impl Admin {
         Vitals {
             version: env!("CARGO_PKG_VERSION").into(),
             uptime_seconds: self.started.elapsed().as_secs(),
+            clock: cartwheel_runtime::clock::timestamp().0,
             founded: status.founded,
             settled: status.settled,
             disk_works: status.disk_works,

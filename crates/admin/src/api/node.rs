@@ -54,6 +54,9 @@ pub struct Member {
 pub struct Vitals {
     pub version: String,
     pub uptime_seconds: u64,
+    /// Its wall clock, in milliseconds since 1970.
+    #[serde(default)]
+    pub clock: u64,
     /// The node knows that its member list is the real cluster's.
     pub founded: bool,
     /// The node has nothing to catch up on, hand off or move.

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Child, ChildStderr, Command, Stdio};
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread;
 
 use anyhow::{Result, bail, ensure};
-use cartwheel_harness::{Cluster, wait_for};
+use cartwheel_harness::{Cluster, Spec, wait_for};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use rand::Rng;
@@ -64,6 +65,10 @@ impl Running {
 
     fn interrupt(&mut self) -> Result<()> {
         kill(Pid::from_raw(self.0.id() as i32), Signal::SIGINT)?;
+        self.finish()
+    }
+
+    fn finish(&mut self) -> Result<()> {
         let said = std::io::read_to_string(&mut self.1)?;
         ensure!(self.0.wait()?.success(), "{said}");
         Ok(())
@@ -351,5 +356,196 @@ fn a_migration_under_load_loses_no_cart() -> Result<()> {
         writes.load(Relaxed)
     );
     assert!(compared > CARTS / 4);
+    Ok(())
+}
+
+#[test]
+fn an_import_fails_if_redis_changes_in_a_way_that_it_does_not_report() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let (_server, mut real) = real_redis(&cluster)?;
+    let url = url_of(&real)?;
+    for (command, complaint) in [
+        ("SWAPDB 0 1", "SWAPDB"),
+        ("REPLICAOF 127.0.0.1 1", "is a replica"),
+    ] {
+        fill(&mut real, 10)?;
+        let mut import = Running::start(&cluster, &["import", &url, "--follow"])?;
+        import.wait_until_it_says("Ready to switch")?;
+        assert_eq!(real.say(command)?, "+OK");
+        assert_has(import.interrupt().unwrap_err(), complaint);
+    }
+    let again = run(&cluster, &["import", &url]);
+    assert_has(again.unwrap_err(), "is a replica");
+    Ok(())
+}
+
+#[test]
+fn an_import_that_is_told_to_finish_while_it_waits_for_redis_succeeds() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let (_server, mut real) = real_redis(&cluster)?;
+    let mut import = Running::start(&cluster, &["import", &url_of(&real)?, "--follow"])?;
+    import.wait_until_it_says("Ready to switch")?;
+    assert_eq!(real.say("CLIENT PAUSE 1500")?, "+OK");
+    // Long enough for it to ask Redis something.
+    thread::sleep(std::time::Duration::from_millis(300));
+    import.interrupt()
+}
+
+#[test]
+fn an_import_remembers_a_change_that_it_could_not_copy() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let (_server, mut real) = real_redis(&cluster)?;
+    fill(&mut real, 3000)?;
+    let mut import = Running::start(&cluster, &["import", &url_of(&real)?, "--follow"])?;
+    import.wait_until_it_says("Looking for keys")?;
+    real.call(&format!("HSET cart:1 huge {}", "x".repeat(2 << 20)))?;
+    let outcome = import
+        .wait_until_it_says("Ready to switch")
+        .and_then(|()| import.interrupt());
+    assert_has(outcome.unwrap_err(), "cannot hold 1 of the keys");
+    Ok(())
+}
+
+/// The URL of a proxy for one connection, which makes Redis run a script in place of one command.
+fn pretending(redis: &Redis, command: &'static str, script: &'static str) -> Result<String> {
+    let address = redis.0.get_ref().peer_addr()?;
+    let listener = TcpListener::bind((address.ip(), 0))?;
+    let url = format!("redis://{}", listener.local_addr()?);
+    thread::spawn(move || -> Result<()> {
+        let (client, mut server) = (listener.accept()?.0, TcpStream::connect(address)?);
+        let (mut from, mut to) = (server.try_clone()?, client.try_clone()?);
+        thread::spawn(move || std::io::copy(&mut from, &mut to));
+        let mut client = Redis(BufReader::new(client));
+        loop {
+            let request = client.receive()?;
+            let mut words = Vec::from_iter(request.parts().iter().map(Value::to_string));
+            if words[0] == command {
+                words.splice(..1, ["EVAL", script, "0"].map(String::from));
+            }
+            server.write_all(&frame(words.iter().map(String::as_bytes)))?;
+        }
+    });
+    Ok(url)
+}
+
+#[test]
+fn an_import_names_the_hashes_whose_fields_have_deadlines() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let (_server, mut real) = real_redis(&cluster)?;
+    fill(&mut real, 10)?;
+    // As Redis 7.4 would answer.
+    let script = "return {-1, ARGV[1] == 'cart:3' and 60000 or -1}";
+    let complaint = run(&cluster, &["import", &pretending(&real, "HPTTL", script)?]).unwrap_err();
+    assert_has(&complaint, "cannot hold 1 of the keys");
+    assert_has(&complaint, "\"cart:3\": some of its fields have deadlines");
+    Ok(())
+}
+
+#[test]
+fn an_import_believes_neither_its_own_clock_nor_that_of_redis() -> Result<()> {
+    const AN_HOUR_FAST: &str = "
+        #include <sys/syscall.h>
+        #include <time.h>
+        #include <unistd.h>
+        int clock_gettime(clockid_t clock, struct timespec *time) {
+            int outcome = syscall(SYS_clock_gettime, clock, time);
+            if (clock == CLOCK_REALTIME) time->tv_sec += 3600;
+            return outcome;
+        }";
+    let cluster = one_node(&[])?;
+    let ((_server, mut real), mut ours) = (real_redis(&cluster)?, redis(&cluster)?);
+    fs::write(cluster.dir().join("fast.c"), AN_HOUR_FAST)?;
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-o", "fast.so", "fast.c"]);
+    assert!(compiler.current_dir(cluster.dir()).status()?.success());
+    let import_with_fast_clock = |source: &str| {
+        let mut import = cartwheel(&cluster, &["import", source]);
+        import.env("LD_PRELOAD", cluster.dir().join("fast.so"));
+        import.output().map(|output| output.status.success())
+    };
+
+    real.call("SET session ada EX 1800")?;
+    assert!(import_with_fast_clock(&url_of(&real)?)?);
+    assert_eq!(ours.say("GET session")?, "ada");
+
+    run(&cluster, &["export", "out"])?;
+    ours.call("DEL session")?;
+    assert!(import_with_fast_clock("out")?);
+    assert_eq!(ours.say("GET session")?, "ada");
+
+    let slow_redis = pretending(&real, "TIME", "return {'1000000000', '0'}")?;
+    let complaint = run(&cluster, &["import", &slow_redis]).unwrap_err();
+    assert_has(complaint, "Redis's clock");
+    assert_eq!(ours.say("GET session")?, "ada");
+    Ok(())
+}
+
+const EAST: [&str; 2] = ["east-1", "east-2"];
+
+/// The east can save writes alone.
+fn six_nodes() -> Result<Cluster> {
+    Cluster::start(Spec {
+        nodes_per_dc: 2,
+        ..Spec::new(BINARY)
+    })
+}
+
+#[test]
+fn a_transfer_fails_while_saved_writes_may_be_out_of_reach() -> Result<()> {
+    let mut cluster = six_nodes()?;
+    let west = format!("--addr={}", cluster.node("west-1").http_addr);
+    fs::write(cluster.dir().join("in"), "{\"cart\":\"0\"}\n")?;
+    cluster.cut_off(&EAST)?;
+    for key in 0..10 {
+        let mut east = cluster.client(NODE);
+        cluster.wait_for("an add", |_| east.add(&key.to_string(), "mug", 1)?.json())?;
+    }
+    let export = Running::start(&cluster, &["export", "out", &west])?;
+    let import = Running::start(&cluster, &["import", "in", &west])?;
+    for mut transfer in [export, import] {
+        assert_has(transfer.finish().unwrap_err(), "east-2 is unreachable");
+    }
+    let anyway = run(&cluster, &["export", "some", &west, "--allow-unsettled"])?;
+    assert_eq!(anyway["may_lack_writes"], true);
+
+    cluster.heal()?;
+    assert_eq!(run(&cluster, &["export", "out", &west])?["records"], 10);
+    Ok(())
+}
+
+#[test]
+fn writes_that_an_import_left_behind_a_cut_bring_no_cart_back() -> Result<()> {
+    const CARTS: usize = 3000;
+    let mut cluster = six_nodes()?;
+    let (_server, mut real) = real_redis(&cluster)?;
+    let mut ours = Redis::connect(cluster.node("west-1").redis_addr)?;
+    let words = ["import", &url_of(&real)?, "--follow", "--parallel=256"];
+    let mut import = Running::start(&cluster, &words)?;
+    import.wait_until_it_says("Ready to switch")?;
+
+    fill(&mut real, CARTS)?;
+    let some = Vec::from_iter((0..CARTS).step_by(10).map(|n| format!("cart:{n}"))).join(" ");
+    wait_for("the first carts", PATIENCE, || {
+        ensure!(ours.say(&format!("EXISTS {some}"))? != ":0");
+        Ok(())
+    })?;
+    cluster.cut_off(&EAST)?;
+    let mut wait_for_carts = |expected| {
+        wait_for("the import", 2 * PATIENCE, || {
+            let commands = Vec::from_iter((0..CARTS).map(|n| format!("EXISTS cart:{n}")));
+            let replies = ours.pipeline(&commands)?;
+            ensure!(replies.iter().all(|reply| reply.to_string() == expected));
+            Ok(())
+        })
+    };
+    wait_for_carts(":1")?;
+    real.pipeline(&Vec::from_iter((0..CARTS).map(|n| format!("DEL cart:{n}"))))?;
+    wait_for_carts(":0")?;
+
+    cluster.heal()?;
+    cluster.settle()?;
+    import.interrupt()?;
+    cluster.settle()?;
+    assert_eq!(scan(&mut ours, "COUNT 1000")?, [""; 0]);
     Ok(())
 }

@@ -1,23 +1,26 @@
 //! Cartwheel's side of a transfer: listing, reading and replacing keys over HTTP, through whichever nodes answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Mutex;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use cartwheel_admin_client::Refused;
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_json::value::RawValue;
 
-use super::in_parallel;
+use super::clock::Clock;
 use super::record::{Blob, Contents, Name, Record};
+use super::{in_parallel, settling};
 use crate::client::{Client, Connection, JSON, fetch_overview};
+use crate::text::warn;
 
 /// For how long a request is repeated while the cluster cannot serve it.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -25,6 +28,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// The API's limits on one write, with room to spare.
 const CHANGES_IN_A_WRITE: usize = 1000;
 const BYTES_IN_A_WRITE: usize = 4 << 20;
+/// An import stops if it has more keys than this in doubt.
+const MAX_DOUBTFUL_KEYS: usize = 5_000_000;
 /// How many keys are listed, read or written in one batch.
 pub const BATCH_KEYS: usize = 1000;
 
@@ -34,6 +39,9 @@ pub struct ClusterOptions {
     /// How many requests to have under way at once. Lower it to spare a busy cluster
     #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=1000))]
     parallel: u16,
+    /// Go on although members are away or hold hints. Writes that only they have are missed, and may appear later
+    #[arg(long)]
+    pub allow_unsettled: bool,
     #[command(flatten)]
     pub connection: Connection,
 }
@@ -45,6 +53,10 @@ pub struct Cluster {
     /// Requests go to this one of them, until it fails.
     current: AtomicUsize,
     parallel: usize,
+    allows_unsettled: bool,
+    clock: Mutex<Option<Clock>>,
+    /// The keys that have had a write which was degraded or got no answer. It may lie where reads do not see it.
+    doubtful: Mutex<HashSet<Name>>,
 }
 
 /// Which keys to list.
@@ -100,15 +112,48 @@ impl ClusterOptions {
         let overview = fetch_overview(&first)?;
         let members = overview.nodes().map(|node| first.at(&node.http_addr));
         let nodes = [first.clone()].into_iter().chain(members).collect();
+        if self.allow_unsettled {
+            warn(
+                "saved writes that are only on fallbacks or on members that are away will be missed",
+            );
+        }
         Ok(Cluster {
             nodes,
             current: 0.into(),
             parallel: self.parallel.into(),
+            allows_unsettled: self.allow_unsettled,
+            clock: Mutex::default(),
+            doubtful: Mutex::default(),
         })
     }
 }
 
 impl Cluster {
+    /// Returns once strict reads show every write that was saved before the call.
+    pub fn wait_until_settled(&self) -> Result<()> {
+        if self.allows_unsettled {
+            return Ok(());
+        }
+        settling::wait_until_settled(|| self.insist(fetch_overview))
+    }
+
+    /// Waits until reads show what this transfer's doubtful writes did. Gives their keys, to be compared again.
+    pub fn settle_doubtful_writes(&self) -> Result<HashSet<Name>> {
+        let doubtful = std::mem::take(&mut *self.doubtful.lock().unwrap());
+        if !doubtful.is_empty() {
+            self.wait_until_settled()?;
+        }
+        Ok(doubtful)
+    }
+
+    pub fn clock(&self) -> Result<Clock> {
+        let mut clock = self.clock.lock().unwrap();
+        match *clock {
+            Some(clock) if !clock.is_old() => Ok(clock),
+            _ => Ok(*clock.insert(self.insist(|node| Clock::read(|| fetch_overview(node)))?)),
+        }
+    }
+
     pub fn list(&self, space: Space, cursor: u64) -> Result<Keys> {
         #[derive(Deserialize)]
         struct Page {
@@ -160,8 +205,13 @@ impl Cluster {
 
     /// Makes each key hold what its record does. No key may be named twice.
     pub fn reconcile_all(&self, records: &[Record]) -> Result<Vec<Outcome>> {
+        ensure!(
+            self.doubtful.lock().unwrap().len() <= MAX_DOUBTFUL_KEYS,
+            "too many writes were degraded or got no answer; see `cartwheel status`"
+        );
+        let clock = self.clock()?;
         in_parallel(self.parallel, records, |record| {
-            match self.reconcile(record) {
+            match self.reconcile(record, &clock) {
                 Err(error) if matches!(status_of(&error), Some(400 | 413 | 414)) => {
                     Ok(Outcome::Rejected(error.to_string()))
                 }
@@ -170,11 +220,11 @@ impl Cluster {
         })
     }
 
-    fn reconcile(&self, Record { name, contents }: &Record) -> Result<Outcome> {
+    fn reconcile(&self, Record { name, contents }: &Record, clock: &Clock) -> Result<Outcome> {
         if matches!(name, Name::Cart(key) | Name::Object(key) if key.0.is_empty()) {
             return Ok(Outcome::Rejected("a key cannot be empty".into()));
         }
-        let wanted = if contents.has_certainly_expired() {
+        let wanted = if contents.has_certainly_expired(clock) {
             &Contents::default()
         } else {
             contents
@@ -184,12 +234,12 @@ impl Cluster {
             return Ok(Outcome::Same);
         }
         match name {
-            Name::Cart(_) => self.replace_cart(&path_of(name), found.contexts.concat(), wanted)?,
-            Name::Object(_) => self.replace_object(&path_of(name), &found.contexts, wanted)?,
+            Name::Cart(_) => self.replace_cart(name, found.contexts.concat(), wanted)?,
+            Name::Object(_) => self.replace_object(name, &found.contexts, wanted)?,
         }
         // Clocks differ, so a key that has expired on one side only is no sign of a mistake or of a writer.
-        let is_expiring = wanted.is_about_to_expire()
-            || (wanted.is_empty() && found.contents.is_about_to_expire());
+        let is_expiring = wanted.is_about_to_expire(clock)
+            || (wanted.is_empty() && found.contents.is_about_to_expire(clock));
         Ok(if is_expiring {
             Outcome::Same
         } else {
@@ -278,7 +328,7 @@ impl Cluster {
     }
 
     /// Quantities are set and not added, so a write that is repeated after a lost answer does not double them.
-    fn replace_cart(&self, path: &str, context: String, wanted: &Contents) -> Result<()> {
+    fn replace_cart(&self, name: &Name, context: String, wanted: &Contents) -> Result<()> {
         #[derive(Serialize)]
         struct Body<'a> {
             context: &'a str,
@@ -321,7 +371,7 @@ impl Cluster {
             (changes, rest) = rest.split_at(fits.count().max(1));
             self.write(
                 "POST",
-                path,
+                (name, ""),
                 &[JSON],
                 &serde_json::to_vec(&Body {
                     context: &context,
@@ -333,7 +383,7 @@ impl Cluster {
             let body = json!({"expires_at": expires_at}).to_string();
             self.write(
                 "PUT",
-                &format!("{path}/deadline?strict=true"),
+                (name, "/deadline?strict=true"),
                 &[JSON],
                 body.as_bytes(),
             )
@@ -341,13 +391,13 @@ impl Cluster {
     }
 
     /// The new versions come first, so that an import that is cut short leaves the object with too many and not none.
-    fn replace_object(&self, path: &str, contexts: &[String], wanted: &Contents) -> Result<()> {
+    fn replace_object(&self, name: &Name, contexts: &[String], wanted: &Contents) -> Result<()> {
         wanted
             .versions
             .iter()
-            .try_for_each(|version| self.write("PUT", path, &[], &version.0))?;
+            .try_for_each(|version| self.write("PUT", (name, ""), &[], &version.0))?;
         contexts.iter().try_for_each(|context| {
-            self.write("DELETE", path, &[("cartwheel-context", context)], &[])
+            self.write("DELETE", (name, ""), &[("cartwheel-context", context)], &[])
         })
     }
 
@@ -355,12 +405,32 @@ impl Cluster {
         self.insist(|node| node.get(path))
     }
 
-    fn write(&self, method: &str, path: &str, headers: &[(&str, &str)], body: &[u8]) -> Result<()> {
-        let id = format!("{:032x}", rand::random::<u128>());
+    /// `suffix` follows the key in the path.
+    fn write(
+        &self,
+        method: &str,
+        (name, suffix): (&Name, &str),
+        headers: &[(&str, &str)],
+        body: &[u8],
+    ) -> Result<()> {
+        #[derive(Deserialize)]
+        struct Receipt {
+            degraded: bool,
+        }
+        let (path, id) = (
+            path_of(name) + suffix,
+            format!("{:032x}", rand::random::<u128>()),
+        );
         let headers = [headers, &[("idempotency-key", &id)]].concat();
         self.insist(|node| {
-            node.send::<IgnoredAny>(method, path, &headers, body)
-                .map(drop)
+            let outcome = node.send::<Receipt>(method, &path, &headers, body);
+            if outcome
+                .as_ref()
+                .map_or_else(is_servers_fault, |receipt| receipt.degraded)
+            {
+                self.doubtful.lock().unwrap().insert(name.clone());
+            }
+            outcome.map(drop)
         })
     }
 
@@ -370,10 +440,7 @@ impl Cluster {
         loop {
             let current = self.current.load(Relaxed);
             match request(&self.nodes[current]) {
-                Err(error)
-                    if status_of(&error).is_none_or(|status| status >= 500)
-                        && began.elapsed() < PATIENCE =>
-                {
+                Err(error) if is_servers_fault(&error) && began.elapsed() < PATIENCE => {
                     _ = self.current.compare_exchange(
                         current,
                         (current + 1) % self.nodes.len(),
@@ -386,6 +453,10 @@ impl Cluster {
             }
         }
     }
+}
+
+fn is_servers_fault(error: &anyhow::Error) -> bool {
+    status_of(error).is_none_or(|status| status >= 500)
 }
 
 fn status_of(error: &anyhow::Error) -> Option<u16> {

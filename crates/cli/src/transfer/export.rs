@@ -32,6 +32,9 @@ struct Checkpoint {
     cursor: u64,
     bytes: u64,
     records: usize,
+    /// Some of it was made with `--allow-unsettled`.
+    #[serde(default)]
+    may_lack_writes: bool,
 }
 
 /// What an export reports.
@@ -40,6 +43,9 @@ struct Exported {
     records: usize,
     /// The records whose keys were written to, deleted or expired between their export and its verification.
     changed_since: usize,
+    /// It was made with `--allow-unsettled`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    may_lack_writes: bool,
 }
 
 impl Export {
@@ -52,11 +58,13 @@ impl Export {
         let cluster = self.cluster.open()?;
         let [partial, progress] =
             ["partial", "progress"].map(|suffix| self.file.with_added_extension(suffix));
-        let records = copy(&cluster, &partial, &progress)
+        let may_lack_writes = self.cluster.allow_unsettled;
+        let records = copy(&cluster, &partial, &progress, may_lack_writes)
             .context("the export stopped; run it again to resume")?;
         let exported = Exported {
             records,
             changed_since: verify(&cluster, &partial, records)?,
+            may_lack_writes,
         };
         fs::rename(&partial, &self.file)?;
         fs::remove_file(&progress)?;
@@ -65,6 +73,7 @@ impl Export {
             |Exported {
                  records,
                  changed_since,
+                 ..
              }| {
                 say!(
                     "Exported {} keys to {}, and read them back.",
@@ -72,6 +81,7 @@ impl Export {
                     self.file.display()
                 );
                 match changed_since {
+                    0 if may_lack_writes => say!("It may lack writes that reads could not see."),
                     0 => say!("All of them match the cluster."),
                     _ => say!(
                         "{} have changed since. Stop the writers first for an exact copy.",
@@ -85,17 +95,31 @@ impl Export {
 }
 
 /// Returns the number of records in the file.
-fn copy(cluster: &Cluster, partial: &Path, progress: &Path) -> Result<usize> {
+fn copy(
+    cluster: &Cluster,
+    partial: &Path,
+    progress: &Path,
+    may_lack_writes: bool,
+) -> Result<usize> {
     let mut at = match fs::read(progress) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Checkpoint {
-            space: Some(Space::Carts),
-            cursor: 0,
-            bytes: 0,
-            records: 0,
-        },
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            cluster.wait_until_settled()?;
+            Checkpoint {
+                space: Some(Space::Carts),
+                cursor: 0,
+                bytes: 0,
+                records: 0,
+                may_lack_writes,
+            }
+        }
         read => serde_json::from_slice(&read?)
             .with_context(|| format!("{} is damaged", progress.display()))?,
     };
+    ensure!(
+        may_lack_writes || !at.may_lack_writes,
+        "it was begun with --allow-unsettled; give that again, or delete {} to start again",
+        progress.display()
+    );
     let mut file = create_private(partial)?;
     ensure!(
         file.metadata()?.len() >= at.bytes,

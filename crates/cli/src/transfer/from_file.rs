@@ -76,7 +76,10 @@ pub fn import(cluster: &Cluster, path: &Path) -> Result<Report> {
     let mut file = RecordFile::open(path)?;
     while file.next_batch()?.is_some() {}
 
+    // An earlier import may have left writes on fallbacks.
+    cluster.wait_until_settled()?;
     copy_and_verify(|gauge: &mut Gauge| {
+        cluster.settle_doubtful_writes()?;
         let (mut file, mut pass) = (RecordFile::open(path)?, Pass::default());
         while let Some(batch) = file.next_batch()? {
             for (record, outcome) in batch.iter().zip(cluster.reconcile_all(&batch)?) {

@@ -4,29 +4,35 @@
 //! the order of changes does not matter, and neither does which commands made them. One batch is copied at a time, so
 //! two copies of one key never race.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use anyhow::{Context, Result, bail, ensure};
+use nix::sys::signal::{SigSet, Signal};
 
 use super::Gauge;
 use super::cluster::{BATCH_KEYS, Cluster, Outcome, Space};
 use super::import::{Examples, Pass, Report, copy_and_verify};
 use super::record::{Blob, Name, Record};
 use super::redis_source::{Held, Redis};
-use crate::text::{count, warn};
+use crate::text::{count, duration, warn};
 
 /// With more changed keys than this waiting, the import cannot keep up, and stops.
 const MAX_WAITING_KEYS: usize = 5_000_000;
+/// It also stops if Cartwheel cannot hold more keys than this.
+const MAX_REJECTED_KEYS: usize = 1_000_000;
+/// And if so many attempts in a row to correct doubtful writes are doubtful themselves.
+const MAX_CORRECTIONS: usize = 5;
 const IDLE_PAUSE: Duration = Duration::from_millis(20);
 /// The import ends once it has had nothing to write for this long after it was told to.
 const QUIET: Duration = Duration::from_millis(500);
 /// It fails if Redis is still being written to this long after that.
 const LONGEST_FINISH: Duration = Duration::from_secs(30);
+
+const KEEP_FAILING: &str = "writes to Cartwheel keep being degraded or unanswered";
 
 /// The arguments of `cartwheel import` that are only for Redis.
 #[derive(Default, PartialEq, Eq, clap::Args)]
@@ -51,8 +57,8 @@ struct Mirror<'a> {
     /// The keys that have changed in Redis since they were last copied.
     waiting: HashSet<Blob>,
     changes_followed: usize,
-    /// Changed keys that Cartwheel cannot hold.
-    rejected: Examples,
+    /// The keys that Cartwheel could not hold when they were last copied, and why.
+    rejected: BTreeMap<Blob, String>,
 }
 
 pub fn import(cluster: &Cluster, url: &str, options: &RedisOptions) -> Result<Report> {
@@ -66,25 +72,64 @@ pub fn import(cluster: &Cluster, url: &str, options: &RedisOptions) -> Result<Re
         options,
         waiting: HashSet::new(),
         changes_followed: 0,
-        rejected: Examples::default(),
+        rejected: BTreeMap::new(),
     };
     mirror
         .run()
         .context("the import stopped; run it again to resume")
 }
 
+/// Gives a flag that Ctrl-C or SIGTERM sets. A second one ends the process.
+fn listen_for_switch() -> Result<Arc<AtomicBool>> {
+    let must_finish = Arc::new(AtomicBool::new(false));
+    let signals = [Signal::SIGINT, Signal::SIGTERM];
+    for signal in signals {
+        signal_hook::flag::register_conditional_shutdown(signal as i32, 1, must_finish.clone())?;
+        signal_hook::flag::register(signal as i32, must_finish.clone())?;
+    }
+    // A signal fails whatever read from a socket it interrupts, so it goes to a thread that makes none.
+    std::thread::spawn(|| {
+        loop {
+            std::thread::park()
+        }
+    });
+    SigSet::from_iter(signals).thread_block()?;
+    Ok(must_finish)
+}
+
 impl Mirror<'_> {
     fn run(&mut self) -> Result<Report> {
+        // An earlier import may have left writes on fallbacks.
+        self.cluster.wait_until_settled()?;
         let mut report = copy_and_verify(|gauge| self.make_pass(gauge))?;
         report.extra = self.find_extra_keys()?;
-        if self.options.follow && report.ensure_complete().is_ok() {
-            self.follow_until_switch(report.keys)?;
-            report.rejected = std::mem::take(&mut self.rejected);
+        if self.options.follow {
+            // Now, so that few are left for the switch.
+            self.correct_doubtful_keys()?;
+            if self.rejected.is_empty() && report.extra.count == 0 {
+                self.follow_until_switch(report.keys)?;
+            }
+        } else {
+            let mut corrections = 0;
+            while self.correct_doubtful_keys()? {
+                corrections += 1;
+                ensure!(corrections < MAX_CORRECTIONS, KEEP_FAILING);
+            }
         }
+        self.redis.ensure_primary()?;
         Ok(Report {
             changes_followed: self.changes_followed,
+            rejected: self.rejected_examples(),
             ..report
         })
+    }
+
+    fn rejected_examples(&self) -> Examples {
+        let mut examples = Examples::default();
+        for (key, reason) in &self.rejected {
+            examples.add(format_args!("{}: {reason}", Name::Cart(key.clone())));
+        }
+        examples
     }
 
     fn wants(&self, key: &Blob) -> bool {
@@ -97,6 +142,7 @@ impl Mirror<'_> {
 
     /// Goes through all of Redis's keys. One that differs because it has just changed there does not count as written.
     fn make_pass(&mut self, gauge: &mut Gauge) -> Result<Pass> {
+        self.rejected.clear();
         let total = self.redis.key_count()?.max(1);
         let (mut pass, mut scanned, mut cursor) = (Pass::default(), 0, 0);
         loop {
@@ -153,9 +199,10 @@ impl Mirror<'_> {
                 let records = self
                     .cluster
                     .read_all(&Vec::from_iter(absent.into_iter().map(Name::Cart)))?;
+                let clock = self.cluster.clock()?;
                 records
                     .iter()
-                    .filter(|record| !record.contents.is_about_to_expire())
+                    .filter(|record| !record.contents.is_about_to_expire(&clock))
                     .for_each(|it| extra.add(&it.name));
             }
             self.copy_changes()?;
@@ -166,18 +213,13 @@ impl Mirror<'_> {
     }
 
     fn follow_until_switch(&mut self, verified: usize) -> Result<()> {
-        let must_finish = Arc::new(AtomicBool::new(false));
-        for signal in [SIGINT, SIGTERM] {
-            signal_hook::flag::register_conditional_shutdown(signal, 1, must_finish.clone())?;
-            signal_hook::flag::register(signal, must_finish.clone())?;
-        }
-        self.rejected = Examples::default();
+        let must_finish = listen_for_switch()?;
         eprintln!(
             "Ready to switch: {} keys match. Stop Redis's writers, then press Ctrl-C once.",
             count(verified)
         );
         let mut gauge = Gauge::new("Following")?;
-        let (mut last_write, mut told_to_finish) = (Instant::now(), None);
+        let (mut last_write, mut told_to_finish, mut corrections) = (Instant::now(), None, 0);
         loop {
             if told_to_finish.is_none() && must_finish.load(Relaxed) {
                 told_to_finish = Some(Instant::now());
@@ -201,13 +243,37 @@ impl Mirror<'_> {
             }
             let Some(told) = told_to_finish else { continue };
             if self.waiting.is_empty() && last_write.max(told).elapsed() >= QUIET {
-                return Ok(());
+                if !self.correct_doubtful_keys()? {
+                    return Ok(());
+                }
+                // That took time, in which Redis may have changed.
+                (last_write, corrections) = (Instant::now(), corrections + 1);
+                told_to_finish = Some(last_write);
+                ensure!(
+                    corrections < MAX_CORRECTIONS,
+                    "{KEEP_FAILING}, so do not switch"
+                );
+                continue;
             }
             ensure!(
                 told.elapsed() < LONGEST_FINISH,
                 "Redis is still being written to, so do not switch"
             );
         }
+    }
+
+    /// A write that was degraded or unanswered may have been out of sight when its key was next copied. So once it is in
+    /// sight, the key is copied again. Says whether there were any.
+    fn correct_doubtful_keys(&mut self) -> Result<bool> {
+        let doubtful = self.cluster.settle_doubtful_writes()?;
+        let were_any = !doubtful.is_empty();
+        self.waiting.extend(
+            doubtful
+                .into_iter()
+                .map(|(Name::Cart(key) | Name::Object(key))| key),
+        );
+        self.copy_changes()?;
+        Ok(were_any)
     }
 
     fn collect_changes(&mut self) -> Result<()> {
@@ -225,27 +291,24 @@ impl Mirror<'_> {
     fn copy_changes(&mut self) -> Result<()> {
         let waiting = Vec::from_iter(std::mem::take(&mut self.waiting));
         for keys in waiting.chunks(BATCH_KEYS) {
+            let had_rejected = !self.rejected.is_empty();
             for (key, outcome) in self.copy(keys.to_vec())? {
-                match outcome {
-                    Outcome::Same => {}
-                    Outcome::Written => {
-                        self.changes_followed += 1;
-                        self.waiting.insert(key);
-                    }
-                    Outcome::Rejected(reason) => {
-                        let example = format!("{}: {reason}", Name::Cart(key));
-                        if self.rejected.count == 0 {
-                            warn(format_args!("Cartwheel cannot hold {example}"));
-                        }
-                        self.rejected.add(example);
-                    }
+                if outcome == Outcome::Written {
+                    self.changes_followed += 1;
+                    self.waiting.insert(key);
                 }
+            }
+            if !had_rejected && !self.rejected.is_empty() {
+                warn(format_args!(
+                    "Cartwheel cannot hold {}",
+                    self.rejected_examples()
+                ));
             }
         }
         Ok(())
     }
 
-    /// Makes these keys in Cartwheel what they now are in Redis.
+    /// Makes these keys in Cartwheel what they now are in Redis. They must be keys that this server has, or has had.
     fn copy(&mut self, keys: Vec<Blob>) -> Result<Vec<(Blob, Outcome)>> {
         let held = self.redis.read(&keys)?;
         let (mut outcomes, mut copied, mut records) = (Vec::new(), Vec::new(), Vec::new());
@@ -259,14 +322,47 @@ impl Mirror<'_> {
                     copied.push(key);
                 }
                 Held::Unsupported(reason) => outcomes.push((key, Outcome::Rejected(reason.into()))),
-                Held::Elsewhere => {}
+                Held::Elsewhere => bail!(
+                    "{} has gone to another Redis server, by a failover or a move of its slot; import from every \
+                     primary once the Redis Cluster is at rest",
+                    Name::Cart(key)
+                ),
             }
+        }
+        if records
+            .iter()
+            .any(|record| record.contents.expires_at.is_some())
+        {
+            self.ensure_clocks_agree()?;
         }
         outcomes.extend(
             copied
                 .into_iter()
                 .zip(self.cluster.reconcile_all(&records)?),
         );
+        for (key, outcome) in &outcomes {
+            match outcome {
+                Outcome::Rejected(reason) => self.rejected.insert(key.clone(), reason.clone()),
+                _ => self.rejected.remove(key),
+            };
+        }
+        ensure!(
+            self.rejected.len() <= MAX_REJECTED_KEYS,
+            "Cartwheel cannot hold {}\nLeave such keys out with --prefix",
+            self.rejected_examples()
+        );
         Ok(outcomes)
+    }
+
+    /// A deadline is copied as a time by Redis's clock, and is then kept by the cluster's.
+    fn ensure_clocks_agree(&mut self) -> Result<()> {
+        let clock = self.cluster.clock()?;
+        let (earliest, time) = (clock.earliest(), self.redis.time()?);
+        ensure!(
+            (earliest..=clock.latest()).contains(&time),
+            "Redis's clock and the cluster's are about {} apart, so keys would expire at the wrong time; set the wrong one",
+            duration(time.abs_diff(earliest.midpoint(clock.latest())) / 1000)
+        );
+        Ok(())
     }
 }

@@ -3,6 +3,7 @@
 //! Both are built on one step: read a key from the cluster, and compare it with a [`record::Record`]. An import writes
 //! the record only if the two differ. So running it again resumes it, and a pass that writes nothing has verified it.
 
+mod clock;
 mod cluster;
 mod export;
 mod from_file;
@@ -10,6 +11,7 @@ mod from_redis;
 mod import;
 mod record;
 mod redis_source;
+mod settling;
 
 use std::sync::Mutex;
 use std::time::{Duration, Instant};

@@ -8,7 +8,6 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::time::{Duration, SystemTime};
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
@@ -16,17 +15,17 @@ use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 
+use super::clock::Clock;
+
 /// Two deadlines count as the same if they are this many milliseconds apart. Redis 6 tells only the time that is left.
 const DEADLINE_SLACK: u64 = 100;
-/// A key that is this close to its deadline may have expired on one side and not yet on the other.
-const EXPIRY_SLACK: Duration = Duration::from_secs(2);
 
 /// Any bytes. In JSON they are a string if they are UTF-8, and otherwise `{"base64": "…"}`.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Blob(pub Vec<u8>);
 
 /// A key, and the key space that it is in.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub enum Name {
     Cart(Blob),
     Object(Blob),
@@ -79,19 +78,15 @@ impl Contents {
     }
 
     /// Whether it has expired, or will within the time by which clocks may differ.
-    pub fn is_about_to_expire(&self) -> bool {
+    pub fn is_about_to_expire(&self, clock: &Clock) -> bool {
         self.expires_at
-            .is_some_and(|deadline| Duration::from_millis(deadline) < now() + EXPIRY_SLACK)
+            .is_some_and(|deadline| deadline < clock.latest())
     }
 
-    pub fn has_certainly_expired(&self) -> bool {
+    pub fn has_certainly_expired(&self, clock: &Clock) -> bool {
         self.expires_at
-            .is_some_and(|deadline| Duration::from_millis(deadline) + EXPIRY_SLACK < now())
+            .is_some_and(|deadline| deadline < clock.earliest())
     }
-}
-
-fn now() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 impl fmt::Display for Name {

@@ -1,13 +1,14 @@
 //! Redis's side of an import: listing and reading keys, and hearing which have changed.
 //!
 //! Changes come from client-side caching's broadcast mode (`CLIENT TRACKING`, Redis 6 or later). It names every key
-//! that is written, deleted, expired or evicted. Unlike replication or keyspace notifications, it needs no special
-//! rights and no change to the server's settings.
+//! that is written, deleted, expired or evicted. Unlike replication or keyspace notifications, it needs no change to the
+//! server's settings. It does not tell of `SWAPDB`, or that the server has become a replica, so those are asked about.
 
+use std::collections::HashMap;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use redis::{
     Client, Connection, ConnectionLike, IntoConnectionInfo, ProtocolVersion, PushInfo, PushKind,
     Value,
@@ -23,6 +24,10 @@ pub struct Redis {
     connection: Connection,
     /// The server's messages about changed keys, as the connection has read them.
     pushes: mpsc::Receiver<PushInfo>,
+    /// Whether its hashes' fields can have deadlines, as from Redis 7.4.
+    has_field_deadlines: bool,
+    /// How often it had swapped databases, when last asked.
+    swaps: u64,
 }
 
 /// What Redis holds under a key.
@@ -51,7 +56,38 @@ impl Redis {
         connection.set_read_timeout(Some(TIMEOUT))?;
         let (sender, pushes) = mpsc::channel();
         connection.set_push_sender(sender);
-        Ok(Self { connection, pushes })
+        let probe = redis::cmd("HPTTL")
+            .arg(&["cartwheel", "FIELDS", "1", "field"])
+            .exec(&mut connection);
+        let is_unknown = probe.is_err_and(|error| error.to_string().contains("unknown command"));
+        let mut redis = Self {
+            connection,
+            pushes,
+            has_field_deadlines: !is_unknown,
+            swaps: 0,
+        };
+        redis.ensure_primary()?;
+        Ok(redis)
+    }
+
+    /// A replica may lack its primary's latest writes, and in a Redis Cluster it shows no key at all.
+    pub fn ensure_primary(&mut self) -> Result<()> {
+        let hello: HashMap<String, Value> =
+            redis::cmd("HELLO").arg(3).query(&mut self.connection)?;
+        ensure!(
+            hello
+                .get("role")
+                .map(bytes_in)
+                .transpose()?
+                .is_some_and(|role| role.0 == b"master"),
+            "this Redis is a replica, so it may lack recent changes; import from its primary"
+        );
+        Ok(())
+    }
+
+    /// Milliseconds since 1970.
+    pub fn time(&mut self) -> Result<u64> {
+        millis_in(&redis::cmd("TIME").query(&mut self.connection)?)
     }
 
     pub fn key_count(&mut self) -> Result<usize> {
@@ -90,7 +126,55 @@ impl Redis {
             0,
             pipeline.len(),
         )?;
-        replies.chunks(COMMANDS_FOR_A_KEY).map(held_in).collect()
+        let replies = replies.chunks(COMMANDS_FOR_A_KEY);
+        let mut held = replies.map(held_in).collect::<Result<Vec<_>>>()?;
+        if self.has_field_deadlines {
+            self.refuse_field_deadlines(keys, &mut held)?;
+        }
+        Ok(held)
+    }
+
+    /// Cartwheel has deadlines only for whole keys, and would keep such a field for good.
+    fn refuse_field_deadlines(&mut self, keys: &[Blob], held: &mut [Held]) -> Result<()> {
+        let (mut pipeline, mut hashes) = (redis::pipe(), Vec::new());
+        for (Blob(key), held) in keys.iter().zip(held) {
+            if let Held::Contents(Contents { fields, .. }) = held
+                && !fields.is_empty()
+            {
+                pipeline
+                    .cmd("HPTTL")
+                    .arg(key)
+                    .arg("FIELDS")
+                    .arg(fields.len())
+                    .arg(Vec::from_iter(fields.keys()));
+                hashes.push(held);
+            }
+        }
+        if hashes.is_empty() {
+            return Ok(());
+        }
+        let replies = self.connection.req_packed_commands(
+            &pipeline.get_packed_pipeline(),
+            0,
+            pipeline.len(),
+        )?;
+        for (held, reply) in hashes.into_iter().zip(replies) {
+            match reply {
+                Value::Array(lifetimes)
+                    if lifetimes.iter().any(|it| matches!(it, Value::Int(0..))) =>
+                {
+                    *held = Held::Unsupported(
+                        "some of its fields have deadlines of their own; drop those with HPERSIST",
+                    );
+                }
+                // With that error the key has changed since it was read, so it will be read again.
+                Value::ServerError(error) if error.code() != "WRONGTYPE" => {
+                    bail!("Redis answered HPTTL with {error}")
+                }
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     /// Has the server name every key that changes from now on, and begins with one of the prefixes if there are any.
@@ -102,15 +186,34 @@ impl Redis {
             .for_each(|prefix| _ = tracking.arg("PREFIX").arg(prefix));
         tracking
             .exec(&mut self.connection)
-            .context("Redis would not report its changes")
+            .context("Redis would not report its changes")?;
+        self.swaps = self.count_swaps()?;
+        Ok(())
+    }
+
+    fn count_swaps(&mut self) -> Result<u64> {
+        let statistics: String = redis::cmd("INFO")
+            .arg("commandstats")
+            .query(&mut self.connection)
+            .context(
+                "Redis would not say whether its databases were swapped; allow this user INFO",
+            )?;
+        let calls = statistics
+            .split_once("cmdstat_swapdb:calls=")
+            .and_then(|(_, rest)| rest.split(',').next());
+        Ok(calls.map_or(Ok(0), str::parse)?)
     }
 
     /// The keys that have changed since the last call. It includes every change that was made before this call.
     pub fn changed_keys(&mut self) -> Result<Vec<Blob>> {
         // Redis broadcasts at the end of a turn of its loop, which may be after it has answered the first of these.
-        for _ in 0..2 {
-            redis::cmd("PING").exec(&mut self.connection)?;
-        }
+        self.ensure_primary()?;
+        let swaps = self.count_swaps()?;
+        // The count goes back to 0 when the statistics are reset.
+        ensure!(
+            std::mem::replace(&mut self.swaps, swaps) == swaps || swaps == 0,
+            "Redis ran SWAPDB, so any key may have changed"
+        );
         let mut keys = Vec::new();
         for PushInfo { kind, mut data } in self.pushes.try_iter() {
             match (kind, data.pop()) {
@@ -165,11 +268,14 @@ fn held_in(replies: &[Value]) -> Result<Held> {
         (_, Value::BulkString(string)) => contents.string = Some(Blob(string.clone())),
         _ => return Ok(Held::Unsupported("it is neither a hash nor a string")),
     }
-    let (seconds, micros): (u64, u64) = redis::from_redis_value_ref(time)?;
-    contents.expires_at = u64::try_from(*lifetime)
-        .ok()
-        .map(|lifetime| seconds * 1000 + micros / 1000 + lifetime);
+    let now = millis_in(time)?;
+    contents.expires_at = u64::try_from(*lifetime).ok().map(|lifetime| now + lifetime);
     Ok(Held::Contents(contents))
+}
+
+fn millis_in(time: &Value) -> Result<u64> {
+    let (seconds, micros): (u64, u64) = redis::from_redis_value_ref(time)?;
+    Ok(seconds * 1000 + micros / 1000)
 }
 
 fn bytes_in(value: &Value) -> Result<Blob> {
