@@ -166,3 +166,4 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [An import forgot the carts that it could not copy](bug-import-forgets-a-refusal.md): a refusal that came just before "Ready to switch" was wiped.
 - [An import dropped live sessions on the word of its own clock](bug-import-believes-its-clock.md): deadlines are now judged by the cluster's clocks.
 - [Ctrl-C could fail an import that it was meant to finish](bug-ctrl-c-fails-an-import.md): the signal interrupted a read from Redis.
+- [A line's details could make its cart unreadable](bug-unparsable-details.md): they are now refused if a strict JSON parser would refuse them.

@@ -21,7 +21,7 @@ use utoipa::ToSchema;
 
 use super::extract::{self, CartKey, IDEMPOTENCY_KEY, Query};
 use super::parameters::{KeyPath, ReadQuery, WriteHeaders, WriteQuery};
-use super::{Problem, Receipt, Reservation, save};
+use super::{Problem, Receipt, Reservation, details, save};
 use crate::check::{self, Checker, Wrong};
 use crate::fields;
 use crate::lifetime::Now;
@@ -49,11 +49,11 @@ pub struct Cart<'a> {
     /// The latest details of each line that has any. Absent if there are none.
     #[schema(value_type = BTreeMap<String, Object>, required = false, example = json!({"mug": {"cents": 899}}))]
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    details: BTreeMap<Cow<'a, str>, &'a RawValue>,
+    details: BTreeMap<Cow<'a, str>, Cow<'a, RawValue>>,
     /// For each line that was given different details concurrently: all of them, the earliest first.
     #[schema(value_type = BTreeMap<String, Vec<Object>>, required = false)]
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    concurrent_details: BTreeMap<Cow<'a, str>, Vec<&'a RawValue>>,
+    concurrent_details: BTreeMap<Cow<'a, str>, Vec<Cow<'a, RawValue>>>,
     /// If Redis's `SET` has written this key: each concurrent version, the earliest first. `clear` removes them.
     #[schema(required = false)]
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -133,11 +133,9 @@ impl<'a> Cart<'a> {
                 .is_ok()
                 || self.values.contains_key(&item))
         {
-            let all: Vec<&RawValue> = versions
-                .filter_map(|json| serde_json::from_slice(json).ok())
-                .collect();
+            let all: Vec<_> = versions.filter_map(details::shown).collect();
             self.details
-                .extend(all.last().map(|latest| (item.clone(), *latest)));
+                .extend(all.last().map(|latest| (item.clone(), latest.clone())));
             if all.len() > 1 {
                 self.concurrent_details.insert(item, all);
             }
@@ -282,6 +280,7 @@ fn assigning_details(change: &Change, details: &RawValue) -> Result<Change, Wron
                 && json.starts_with('{')
                 && json.len() <= MAX_DETAILS_BYTES =>
         {
+            details::check(json)?;
             Ok(Change::Set {
                 field: fields::details_of(field),
                 value: Bytes::copy_from_slice(json.as_bytes()),

@@ -4,6 +4,7 @@ mod body;
 mod carts;
 mod connection;
 mod deadline;
+mod details;
 mod extract;
 mod fast_path;
 mod guard;

@@ -12,6 +12,29 @@ fn add(item: &str, details: Value) -> Value {
 }
 
 #[test]
+fn details_that_a_strict_parser_refuses_are_refused() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut http = cluster.client(NODE);
+    let nested = |depth| format!("{}1{}", r#"{"a":"#.repeat(depth), "}".repeat(depth));
+    for (details, status) in [
+        (r#"{"note":"\ud83d"}"#, 400),
+        (r#"{"\udc00":1}"#, 400),
+        (r#"{"cents":1e999}"#, 400),
+        (&nested(61), 400),
+        (&nested(60), 200),
+        (r#"{"note":"\ud83d\ude00","cents":1e99}"#, 200),
+    ] {
+        let body = format!(
+            r#"{{"changes":[{{"op":"add","item":"mug","quantity":1,"details":{details}}}]}}"#
+        );
+        let answer = http.send("POST", "/v1/carts/k", &[], body.as_bytes())?;
+        assert_eq!(answer.status, status, "{details}");
+    }
+    assert_eq!(http.cart("k")?.json()?["items"], json!({"mug": 2}));
+    Ok(())
+}
+
+#[test]
 fn every_way_to_remove_a_line_removes_its_details() -> Result<()> {
     let cluster = one_node(&[])?;
     let (mut redis, mut http) = (redis(&cluster)?, cluster.client(NODE));
