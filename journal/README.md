@@ -135,7 +135,6 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A read can miss a degraded write](bug-reads-miss-degraded-writes.md) (open).
 - [One Redis connection can lose its own order](bug-connection-loses-its-order.md) (open).
 - [A retry can count twice, or bring a removed item back](bug-retry-counts-twice.md) (open).
-- [Merging a guest's cart can go wrong for good](bug-merge-of-a-guests-cart.md) (open).
 - [A request can be seen in part](bug-request-seen-in-part.md) (open).
 - [Two owners on old or empty disks answer before they have caught up](bug-owners-answer-before-catching-up.md) (open).
 - [Replaced, removed or reverted owners give stale reads that are not flagged](bug-ousted-owners-read-stale.md) (open).
@@ -167,3 +166,4 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [An import dropped live sessions on the word of its own clock](bug-import-believes-its-clock.md): deadlines are now judged by the cluster's clocks.
 - [Ctrl-C could fail an import that it was meant to finish](bug-ctrl-c-fails-an-import.md): the signal interrupted a read from Redis.
 - [A line's details could make its cart unreadable](bug-unparsable-details.md): they are now refused if a strict JSON parser would refuse them.
+- [Merging a guest's cart revived, doubled and dropped lines](bug-merge-of-a-guests-cart.md) (fixed): a merge now reads every owner, and claims the lines first.

@@ -1,6 +1,6 @@
 # Merging carts by deriving their dots
 
-*2027-01-05. Status: current.*
+*2027-01-05. Status: current, but grafts alone were not enough. A merge now [claims its lines first](bug-merge-of-a-guests-cart.md), and heeds its idempotency key.*
 
 **Decision.** A merge gives each unit that it moves a dot that is worked out from the unit's dot in the guest's cart. We call that write a *graft*. Two merges that saw the same unit bring
 the same dot, so it counts once with no plan, no idempotency key and no time limit. The price is a few bytes for each merge, which stay in the shopper's cart for good.

@@ -1,36 +1,50 @@
 //! Moving a guest's cart into a shopper's own, as a shop does at login.
 //!
-//! No write spans two keys, so a merge is a read of the guest's cart and two ordinary writes:
-//!
-//! 1. [Graft](cartwheel_causal::Row::graft) what was read into the shopper's cart.
-//! 2. Remove from the guest's cart exactly what was read.
-//!
-//! Until step 1 is saved the guest keeps everything, so nothing is lost wherever an attempt stops. Grafts of the same unit
-//! count once, so attempts may be repeated, overlap, and read different things.
+//! An [`Attempt`] has the rules, and this module makes its reads and writes. A move cannot be undone, so it must not rest
+//! on a read that lacks a write. Any one owner may be alone in having a degraded write. So every read of the guest's cart
+//! is a strict read of all its owners, and the merge is refused if one is out of reach.
 
-use cartwheel_causal::{Change, Context, Row};
-use cartwheel_protocol::{Edit, Found, Read, Refusal, Reply, Request, Write};
+use cartwheel_causal::{Attempt, Change, Context, Row, Step};
+use cartwheel_protocol::{DEADLINE, Edit, Found, Read, Refusal, Reply, Request, Write};
 use cartwheel_ring::Key;
 
-use crate::check::{MAX_CHANGES, MAX_QUANTITY, Wrong};
+use crate::check::{self, MAX_CHANGES, MAX_QUANTITY, Wrong};
 use crate::fields;
-use crate::limits::{MemoryPermit, ReplyMemory, SMALL_ROW_BYTES, read_within_budget};
+use crate::limits::{Client, MemoryPermit, ReplyMemory, SMALL_ROW_BYTES, read_within_budget};
 use crate::store::{self, Failure, Store};
+
+/// An attempt claims anew when its lines have changed under it, but only so often.
+const MOST_READS: usize = 5;
+
+/// Why a merge could not be exact. This attempt has moved nothing.
+#[derive(Debug, thiserror::Error)]
+pub enum Inexact {
+    #[error(
+        "a merge needs every owner of the guest's cart, and one is out of reach or catching up; this attempt moved nothing, so try again later"
+    )]
+    OwnerMissing,
+    #[error("the guest's cart kept changing; this attempt moved nothing, so try again")]
+    KeptChanging,
+    #[error(
+        "the guest's lines are being merged into another cart, so this attempt moved nothing; if that merge has failed, repeat it"
+    )]
+    Contested,
+}
 
 /// A checked request to move the guest's lines into the cart.
 pub struct Merge {
     cart: Key,
     guest: Key,
     w: Option<usize>,
-    strict: bool,
+    idempotency_key: Option<Vec<u8>>,
 }
 
 /// The outcome of a merge.
 #[derive(Default)]
 pub struct Merged {
-    /// The token of the write to the shopper's cart, unless this attempt found nothing left to add.
+    /// The token of the write to the shopper's cart, unless this attempt found nothing to change there.
     pub token: Option<String>,
-    /// Whether the read of the guest's cart, or one of the writes, was degraded.
+    /// Whether one of the writes was degraded.
     pub degraded: bool,
 }
 
@@ -42,16 +56,31 @@ struct Carts {
     _permit: Option<MemoryPermit>,
 }
 
+/// The last two writes of a merge.
+struct Move {
+    graft: Row,
+    clearing: Row,
+    /// The guest's deadline, if the move leaves nothing for it to end.
+    deadline: Option<Context>,
+    _permit: Option<MemoryPermit>,
+}
+
 impl Merge {
-    pub fn new(cart: Key, guest: Key, w: Option<usize>, strict: bool) -> Result<Self, Wrong> {
+    pub fn new(
+        cart: Key,
+        guest: Key,
+        w: Option<usize>,
+        idempotency_key: Option<&[u8]>,
+    ) -> Result<Self, Wrong> {
         if cart == guest {
             return Err(Wrong::Syntax("a cart cannot be merged into itself".into()));
         }
+        let idempotency_key = idempotency_key.map(check::idempotency_key).transpose()?;
         Ok(Self {
             cart,
             guest,
             w,
-            strict,
+            idempotency_key: idempotency_key.map(Vec::from),
         })
     }
 
@@ -60,74 +89,125 @@ impl Merge {
         store: &Store,
         memory: &(impl ReplyMemory + Sync),
     ) -> Result<Merged, Failure> {
-        let write = async |key: &Key, context, change| {
-            let write = Write {
-                context,
-                w: self.w,
-                ..Write::of(key.clone(), Edit::Cart(vec![change]))
-            };
-            store.write(memory.client(), write).await
-        };
-        let carts = self.read_both(store, memory).await?;
-        let (guest, mut merged) = (
-            &*carts.guest.decoded,
-            Merged {
-                token: None,
-                degraded: carts.guest.degraded,
-            },
+        let client = memory.client();
+        let mut attempt = Attempt::new(
+            self.cart.as_bytes(),
+            self.guest.as_bytes(),
+            self.idempotency_key.as_deref(),
+            rand::random(),
         );
-        if guest.is_empty() {
-            return Ok(merged);
-        }
-        // Both writes are built on that read. Once the first is made, the second must follow.
-        memory.client().ensure_present()?;
-        if has_something_to_move(guest)? {
-            let graft = movable(guest).graft(self.guest.as_bytes());
-            if let Some(shopper) = &carts.shopper {
-                check_room(
-                    &shopper.decoded,
-                    &graft,
-                    store.handle.cluster().max_cart_bytes,
-                )?;
+        let planned = match self.claim(store, memory, &mut attempt).await {
+            Ok(planned) => planned,
+            Err(failure) => {
+                // If this fails too, the claim stays until the merge is repeated.
+                _ = self
+                    .save_on_owners(store, client, attempt.withdrawal())
+                    .await;
+                return Err(failure);
             }
-            let saved = write(&self.cart, None, Change::Graft(graft.into())).await?;
+        };
+        let write = |key: &Key, context, changes| Write {
+            context,
+            w: self.w,
+            ..Write::of(key.clone(), Edit::Cart(changes))
+        };
+        let mut merged = Merged::default();
+        if !planned.graft.is_empty() {
+            let changes = vec![Change::Graft(planned.graft.into())];
+            let saved = store
+                .write(client, write(&self.cart, None, changes))
+                .await?;
             merged.token = Some(store.receipt(&self.cart, &saved).0);
-            merged.degraded |= saved.degraded;
-        } else if guest.line(fields::STRING).is_some() {
-            return Err(Wrong::Syntax(
-                "the guest's key holds a string, which cannot be merged".into(),
-            )
-            .into());
+            merged.degraded = saved.degraded;
         }
-        // Even with nothing to clear: the read may have seen an earlier attempt's step 2, which was never saved.
-        let staying = guest
-            .lines()
-            .map(|line| line.field)
-            .filter(|field| *field == fields::STRING);
-        let seen = guest.without(&Row::killing(guest.only_fields(staying).live_spans()));
-        merged.degraded |= write(&self.guest, Some(Context::of(&seen)), Change::Clear)
-            .await?
-            .degraded;
+        if !planned.clearing.is_empty() {
+            let changes = vec![Change::Clear, Change::Graft(planned.clearing.into())];
+            let write = write(&self.guest, planned.deadline, changes);
+            merged.degraded |= store.write(client, write).await?.degraded;
+        }
         Ok(merged)
+    }
+
+    /// Takes the attempt as far as it can go without changing what any client sees.
+    async fn claim(
+        &self,
+        store: &Store,
+        memory: &(impl ReplyMemory + Sync),
+        attempt: &mut Attempt,
+    ) -> Result<Move, Failure> {
+        let client = memory.client();
+        for _ in 0..MOST_READS {
+            let carts = self.read(store, memory, attempt.has_claimed()).await?;
+            let guest = &*carts.guest.decoded;
+            // The writes are built on that read. Once the graft is made, the clearing must follow.
+            client.ensure_present()?;
+            check_movable(guest)?;
+            // Whatever expiry has done, it has recorded in the fields after the deadline's.
+            let may_hide = guest.last_field() > Some(DEADLINE);
+            match attempt.next(guest, may_hide) {
+                Step::Yield => return Err(Inexact::Contested.into()),
+                Step::Claim(claim) => self.save_on_owners(store, client, claim).await?,
+                Step::Move { graft, clearing } => {
+                    if let Some(shopper) = &carts.shopper {
+                        let limit = store.handle.cluster().max_cart_bytes;
+                        check_room(&shopper.decoded, &graft, limit)?;
+                    }
+                    return Ok(Move {
+                        deadline: deadline_if_emptied(guest, &clearing),
+                        graft,
+                        clearing,
+                        _permit: carts._permit,
+                    });
+                }
+            }
+        }
+        Err(Inexact::KeptChanging.into())
+    }
+
+    /// Saves a delta of the guest's cart where every later merge will read it, whatever W the client has asked for.
+    async fn save_on_owners(
+        &self,
+        store: &Store,
+        client: &Client,
+        delta: Row,
+    ) -> Result<(), Failure> {
+        if delta.is_empty() {
+            return Ok(());
+        }
+        let edit = Edit::Cart(vec![Change::Graft(delta.into())]);
+        let write = Write {
+            w: Some(store.checker.replicas / 2 + 1),
+            ..Write::of(self.guest.clone(), edit)
+        };
+        match store.write(client, write).await {
+            Ok(saved) if !saved.degraded => Ok(()),
+            Ok(_) | Err(Failure::Refused(_)) => Err(Inexact::OwnerMissing.into()),
+            Err(failure) => Err(failure),
+        }
     }
 
     /// A graft asks no issuer for dots, and it is issuers who notice that a cart may be full. So the merge reads the
     /// shopper's cart itself. One reservation covers both rows, since a request must not wait while it holds another.
-    async fn read_both(
+    async fn read(
         &self,
         store: &Store,
         memory: &(impl ReplyMemory + Sync),
+        with_shopper: bool,
     ) -> Result<Carts, Failure> {
         let (mut both_bytes, mut max_bytes) = (None, SMALL_ROW_BYTES);
         loop {
             let read = Read {
-                strict: self.strict,
+                r: Some(store.checker.replicas),
+                strict: true,
                 ..Read::of(self.guest.clone())
             };
             let (outcome, _permit) =
                 read_within_budget(&store.handle, memory, read, both_bytes).await;
-            let guest = store::found(outcome)?;
-            if fields::lines(&guest.decoded).next().is_none() {
+            let guest = store::found(outcome).map_err(|failure| match failure {
+                Failure::Refused(_) => Inexact::OwnerMissing.into(),
+                other => other,
+            })?;
+            if !with_shopper {
                 return Ok(Carts {
                     guest,
                     shopper: None,
@@ -161,14 +241,7 @@ impl Merge {
     }
 }
 
-/// The lines and their details.
-fn movable(guest: &Row) -> Row {
-    let is_movable =
-        |field: &&[u8]| fields::is_item(field) || fields::item_detailed_by(field).is_some();
-    guest.only_fields(guest.lines().map(|line| line.field).filter(is_movable))
-}
-
-fn has_something_to_move(guest: &Row) -> Result<bool, Wrong> {
+fn check_movable(guest: &Row) -> Result<(), Wrong> {
     let lines = fields::lines(guest).count();
     if lines > MAX_CHANGES
         || guest
@@ -179,7 +252,20 @@ fn has_something_to_move(guest: &Row) -> Result<bool, Wrong> {
             "a merge can move at most {MAX_CHANGES} lines, with quantities of at most {MAX_QUANTITY}"
         )));
     }
-    Ok(lines > 0)
+    if lines == 0 && guest.has_line(fields::STRING) {
+        return Err(Wrong::Syntax(
+            "the guest's key holds a string, which cannot be merged".into(),
+        ));
+    }
+    Ok(())
+}
+
+/// A cart that loses its last line loses its deadline too. This is the context of expiry's fields, and of no line.
+fn deadline_if_emptied(guest: &Row, clearing: &Row) -> Option<Context> {
+    let fields = guest.lines().map(|line| line.field);
+    let records = fields.filter(|field| *field > fields::STRING);
+    let is_emptied = guest.key_type().is_some() && guest.merge(clearing).key_type().is_none();
+    is_emptied.then(|| Context::of(&guest.only_fields(records)))
 }
 
 /// A graft that the cart already has does not grow it, so a retry is never refused.

@@ -7,6 +7,7 @@ use cartwheel_runtime::{Handle, Stopped};
 
 use crate::check::{Checker, Wrong};
 use crate::limits::Client;
+use crate::merge::Inexact;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -14,6 +15,8 @@ pub enum Failure {
     Wrong(#[from] Wrong),
     #[error(transparent)]
     Refused(#[from] Refusal),
+    #[error(transparent)]
+    Inexact(#[from] Inexact),
     #[error(
         "too few owners of some keys are reachable and caught up; try again shortly with the same cursor"
     )]

@@ -32,7 +32,7 @@ pub enum Change {
     Remove { field: Field },
     /// Takes out all that the context saw.
     Clear,
-    /// Adds another cart's lines, with no need of dots. Only [`Row::graft`] makes one, and it is its write's only change.
+    /// A delta that needs no dots from an issuer. Only an [`Attempt`](crate::Attempt) at a merge makes one.
     Graft(Box<Row>),
 }
 

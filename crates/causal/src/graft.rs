@@ -35,7 +35,7 @@ impl Row {
         Self::merge_all(&mut parts)
     }
 
-    fn live_runs(&self) -> impl Iterator<Item = (Label<'_>, Span)> {
+    pub(crate) fn live_runs(&self) -> impl Iterator<Item = (Label<'_>, Span)> {
         let live = self
             .runs
             .iter()

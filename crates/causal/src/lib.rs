@@ -20,13 +20,14 @@
 //! - `line`: what a reader is shown. `pages`: the same, for objects. `context`: what a writer has seen.
 //! - `change`: from a client's changes to a delta. `lanes`: which dots a delta should get.
 //! - `lowering`: the change that takes an amount off a line.
-//! - `graft`: the change that adds another cart's lines.
+//! - `graft`: the change that adds another cart's lines. `claim`: the steps of a merge that moves them.
 //! - `key_type`: whether a key is a hash, a string or nothing.
 //! - `size`: what a cart counts for against its limit.
 //! - `encoding`, `outlines`, `signing`: rows as bytes.
 
 mod aliases;
 mod change;
+mod claim;
 mod context;
 mod dot;
 mod encoding;
@@ -43,6 +44,7 @@ mod signing;
 mod size;
 
 pub use change::{Allocation, Change, Need, Plan};
+pub use claim::{Attempt, Step};
 pub use context::Context;
 pub use dot::{Actor, Dot, Lane, Span};
 pub use encoding::Malformed;

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::Uri;
+use axum::http::{HeaderMap, Uri};
 use cartwheel_ring::Space;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::extract::{CartKey, Query, key_in};
+use super::extract::{CartKey, IDEMPOTENCY_KEY, Query, header, key_in};
 use super::parameters::{KeyPath, WriteQuery};
 use super::{Problem, Reservation};
 use crate::listener::Shared;
@@ -22,21 +22,23 @@ pub struct MergeReceipt {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     token: Option<String>,
-    /// One of the merge's reads or writes was degraded, so some lines may have stayed in the guest's cart.
+    /// One of the merge's writes was degraded, so a read may miss it for a while.
     degraded: bool,
 }
 
 /// Move a guest's cart into this one
 ///
 /// Quantities add up, and details come along. After a 503 or no answer, send it again. No unit is added twice,
-/// however merges are repeated or overlap, so it needs no idempotency key.
+/// however merges are repeated or overlap. It gets a 503 unless every owner of the guest's cart is in reach, and a 409
+/// while the lines are being merged into another cart.
 #[utoipa::path(
     post, path = "/v1/carts/{key}/merge-from/{guest}", tag = "carts",
     params(
         KeyPath,
         ("guest" = String, Path, min_length = 1, max_length = 1024, description = "The key of the cart to empty"),
         WriteQuery,
-        ("strict" = Option<bool>, Query, description = "Answer 503 rather than use a degraded read of the guest"),
+        ("Idempotency-Key" = Option<String>, Header, min_length = 1, max_length = 255, nullable = false,
+            description = "Once a merge of these carts with this key has finished, another leaves what the guest has added since"),
     ),
     responses((status = 200, body = MergeReceipt, description = "Merged"), Problem),
 )]
@@ -44,6 +46,7 @@ pub async fn merge_carts(
     State(shared): State<Arc<Shared>>,
     CartKey(guest): CartKey,
     uri: Uri,
+    headers: HeaderMap,
     query: Query,
     reservation: Reservation,
 ) -> Result<Json<MergeReceipt>, Problem> {
@@ -51,7 +54,7 @@ pub async fn merge_carts(
         Space::Cart,
         uri.path().rsplit('/').nth(2).unwrap_or_default(),
     )?;
-    let merge = Merge::new(cart, guest, query.w, query.strict == Some(true))?;
+    let merge = Merge::new(cart, guest, query.w, header(&headers, IDEMPOTENCY_KEY)?)?;
     let Merged { token, degraded } = merge.run(&shared.store, reservation.client()).await?;
     Ok(Json(MergeReceipt { token, degraded }))
 }

@@ -12,6 +12,7 @@ use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 use utoipa::{IntoResponses, ToSchema};
 
 use crate::check::Wrong;
+use crate::merge::Inexact;
 use crate::store::Failure;
 
 pub const MEDIA_TYPE: &str = "application/problem+json";
@@ -66,7 +67,9 @@ impl From<Failure> for Problem {
             }
             Failure::Wrong(_) | Failure::Abandoned => StatusCode::BAD_REQUEST,
             Failure::Refused(Refusal::IdempotencyKeyReused) => StatusCode::UNPROCESSABLE_ENTITY,
+            Failure::Inexact(Inexact::Contested) => StatusCode::CONFLICT,
             Failure::Refused(_)
+            | Failure::Inexact(_)
             | Failure::CannotList
             | Failure::MayBeStale
             | Failure::ReadStopped

@@ -15,7 +15,7 @@ const CART_GET: &str = "CART.GET key [R n] [STRICT] [AFTER token]...";
 const CART_WRITE: &str =
     "CART.WRITE key [CONTEXT c] [W n] [ID k] (ADD item n | SET item n | REMOVE item | CLEAR)...";
 const CART_ADD: &str = "CART.ADD key item n [ID k] [W n]";
-const CART_MERGE: &str = "CART.MERGE key guest [W n] [STRICT]";
+const CART_MERGE: &str = "CART.MERGE key guest [W n] [ID k]";
 const OBJ_GET: &str = "OBJ.GET key [R n] [STRICT] [AFTER token]... [PAGE p]";
 const OBJ_PUT: &str = "OBJ.PUT key value [CONTEXT c] [W n] [ID k]";
 const OBJ_DEL: &str = "OBJ.DEL key context [W n] [ID k]";
@@ -117,18 +117,18 @@ pub fn cart_merge(checker: &Checker, args: Args) -> Parsed {
         Key::new(Space::Cart, args[0])?,
         Key::new(Space::Cart, args[1])?,
     );
-    let (mut options, mut rest, mut strict) = (Options::default(), &args[2..], false);
+    let (mut options, mut rest) = (Options::default(), &args[2..]);
+    // STRICT is accepted, though a merge is strict without it.
     while let [word, later @ ..] = options.take(checker, rest)? {
         if !is(word, "strict") {
             return out_of_place(word, CART_MERGE);
         }
-        (rest, strict) = (later, true);
+        rest = later;
     }
     if options.context.is_some() {
         return out_of_place(b"CONTEXT", CART_MERGE);
     }
-    // An ID is accepted as on every other write, though a merge counts once without one.
-    Merge::new(cart, guest, options.w, strict).map(Work::Merge)
+    Merge::new(cart, guest, options.w, options.id).map(Work::Merge)
 }
 
 pub fn obj_put(checker: &Checker, args: Args) -> Parsed {

@@ -5,6 +5,7 @@ use std::fmt::Display;
 use cartwheel_causal::Value;
 use cartwheel_protocol::Refusal;
 
+use crate::merge::Inexact;
 use crate::store::Failure;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -107,9 +108,11 @@ impl Reply {
         let code = match failure {
             Failure::Wrong(_)
             | Failure::Abandoned
+            | Failure::Inexact(Inexact::Contested)
             | Failure::Refused(Refusal::IdempotencyKeyReused | Refusal::CartFull { .. }) => "ERR",
             Failure::Refused(Refusal::Unconfirmed { .. }) | Failure::WriteStopped => "UNCONFIRMED",
             Failure::Refused(Refusal::Unavailable | Refusal::OnlyDegraded)
+            | Failure::Inexact(_)
             | Failure::CannotList
             | Failure::ReadStopped => "UNAVAILABLE",
             Failure::MayBeStale => "TRYAGAIN",

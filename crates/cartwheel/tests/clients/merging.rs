@@ -3,6 +3,7 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::Result;
 use cartwheel_harness::{Cluster, Spec, wait_for};
@@ -10,6 +11,8 @@ use serde_json::{Value, json};
 
 use crate::resp::Redis;
 use crate::{BINARY, NODE, PATIENCE, assert_has, one_node, redis, three_nodes};
+
+const WEST: &str = "west-1";
 
 #[test]
 fn a_merge_moves_lines_and_details_and_a_retry_moves_nothing_more() -> Result<()> {
@@ -58,13 +61,16 @@ fn a_merge_moves_lines_and_details_and_a_retry_moves_nothing_more() -> Result<()
 fn equal_lines_that_the_guest_added_later_are_not_taken_for_a_retry() -> Result<()> {
     let cluster = one_node(&[])?;
     let mut redis = redis(&cluster)?;
-    for _ in 0..2 {
+    for options in ["ID one-login", "ID another-login", "", ""] {
         redis.call("HINCRBY guest mug 2")?;
-        assert_has(redis.say("CART.MERGE ada guest ID login")?, "[:0 ");
+        assert_has(
+            redis.say(format!("CART.MERGE ada guest {options}").trim())?,
+            "[:0 ",
+        );
     }
     assert_eq!(
         [redis.say("HGET ada mug")?, redis.say("EXISTS guest")?],
-        ["4", ":0"]
+        ["8", ":0"]
     );
     Ok(())
 }
@@ -123,7 +129,7 @@ fn attempts_that_race_through_every_node_merge_once() -> Result<()> {
     Ok(())
 }
 
-/// Neither side hears of the other's merge, and they read different quantities.
+/// Neither side can know what the other has saved, so both are refused until the split has healed.
 #[test]
 fn merges_on_both_sides_of_a_split_count_each_unit_once() -> Result<()> {
     let mut cluster = three_nodes()?;
@@ -147,13 +153,19 @@ fn merges_on_both_sides_of_a_split_count_each_unit_once() -> Result<()> {
     })?;
     cluster.cut_off(&cluster.names_in("west"))?;
     east.call("HINCRBY guest mug 10")?;
-    assert_has(east.say("CART.MERGE ada guest ID one-login")?, "[:0 ");
-    assert_has(
-        west.say("CART.MERGE ada guest ID another-login W 1")?,
-        "[:1 ",
-    );
+    let merges = [
+        "CART.MERGE ada guest ID one-login",
+        "CART.MERGE ada guest ID another-login W 1",
+    ];
+    for (redis, merge) in [&mut east, &mut west].into_iter().zip(merges) {
+        assert_has(redis.say(merge)?, "-UNAVAILABLE a merge needs every owner");
+    }
+    assert_eq!(east.say("HGETALL guest")?, "[mug 12 note gift pen 3]");
     cluster.heal()?;
     cluster.settle()?;
+    for (redis, merge) in [&mut east, &mut west].into_iter().zip(merges) {
+        merge_in_the_end(redis, merge)?;
+    }
     for redis in [&mut east, &mut west] {
         for (cart, expected) in [("ada", "[mug :112 note gift pen :3]]"), ("guest", " []]")] {
             let from_all_owners = wait_for("a read that is not degraded", PATIENCE, || {
@@ -189,28 +201,63 @@ fn a_merge_into_a_full_cart_is_refused_and_moves_nothing() -> Result<()> {
     Ok(())
 }
 
-/// A merge at W = 3 with one owner down stores its write and then fails, as if its node had crashed there.
+/// An owner may be taken for missing just after it is back.
+fn merge_in_the_end(redis: &mut Redis, command: &str) -> Result<()> {
+    wait_for("a merge", PATIENCE, || {
+        let reply = redis.say(command)?;
+        anyhow::ensure!(reply.starts_with('['), "{reply}");
+        Ok(())
+    })
+}
+
+/// Kills a merge's node once the shopper has the lines. Gives the number of a guest who still has them too.
+fn stop_a_merge_halfway(cluster: &mut Cluster) -> Result<usize> {
+    // Answers to the east are slow, which leaves time for that. On a busy machine it may take another try.
+    let slow = json!({"links": [{"to": "east", "delay_ms": 200}]});
+    for node in ["central-1", WEST] {
+        let mut http = cluster.client(node);
+        http.send_json("PUT", "/v1/admin/links", &[], &slow)?
+            .json()?;
+    }
+    let mut west = Redis::connect(cluster.node(WEST).redis_addr)?;
+    for n in 0..10 {
+        west.call(&format!("CART.WRITE guest{n} ADD mug 2 ADD tea 2 ADD tv 1"))?;
+        let mut east = redis(cluster)?;
+        east.send(format!("CART.MERGE ada{n} guest{n} ID login\r\n").as_bytes())?;
+        // The merge may also have been refused.
+        _ = wait_for("the shopper's lines", Duration::from_secs(10), || {
+            anyhow::ensure!(west.say(&format!("EXISTS ada{n}"))? == ":1");
+            Ok(())
+        });
+        cluster.kill(NODE)?;
+        cluster.restart(NODE)?;
+        cluster.settle()?;
+        if west.say(&format!("EXISTS ada{n} guest{n}"))? == ":2" {
+            return Ok(n);
+        }
+    }
+    anyhow::bail!("no merge was stopped between its writes")
+}
+
 #[test]
 fn a_retry_finishes_an_attempt_that_stopped_though_the_guest_has_changed() -> Result<()> {
     let mut cluster = three_nodes()?;
-    let mut redis = redis(&cluster)?;
-    redis.call("HINCRBY guest mug 2")?;
-    cluster.kill("west-1")?;
-    for in_cart in ["2", "12"] {
-        assert_has(
-            redis.say("CART.MERGE ada guest ID login W 3")?,
-            "-UNCONFIRMED",
-        );
-        redis.call("HINCRBY guest mug 10")?;
-        assert_eq!(redis.say("HGET ada mug")?, in_cart);
-    }
-    assert_eq!(redis.say("HGETALL guest")?, "[mug 22]");
-    let mut other = Redis::connect(cluster.node("central-1").redis_addr)?;
-    assert_has(other.say("CART.MERGE ada guest ID login")?, "[:0 ");
-    assert_eq!(
-        [redis.say("HGETALL ada")?, redis.say("HGETALL guest")?],
-        ["[mug 22]", "[]"]
+    let n = stop_a_merge_halfway(&mut cluster)?;
+    let mut redis = Redis::connect(cluster.node(WEST).redis_addr)?;
+    assert_has(
+        redis.say(&format!("CART.MERGE bob guest{n}"))?,
+        "-ERR the guest's lines are being merged into another cart",
     );
+    for edit in [
+        "HINCRBY guest# mug 10",
+        "HSET guest# tea 3",
+        "HDEL guest# tv",
+    ] {
+        redis.call(&edit.replace('#', &n.to_string()))?;
+    }
+    merge_in_the_end(&mut redis, &format!("CART.MERGE ada{n} guest{n} ID login"))?;
+    assert_eq!(redis.say(&format!("HGETALL ada{n}"))?, "[mug 12 tea 3]");
+    assert_eq!(redis.say(&format!("EXISTS guest{n} bob"))?, ":0");
     Ok(())
 }
 
@@ -288,5 +335,198 @@ fn no_unit_is_lost_or_doubled_when_nodes_crash_under_merges() -> Result<()> {
             "of {units} in guest{n}, {moved} moved and {left} stayed"
         );
     }
+    Ok(())
+}
+
+fn strict_read(cluster: &Cluster, key: &str) -> Result<Value> {
+    let path = format!("{key}?strict=true&r=3");
+    cluster.client(NODE).cart(&path)?.json()
+}
+
+/// One node can save it, so that it needs no fallback on the small side of a cut.
+fn write_alone(cluster: &Cluster, node: &str, context: &Value, change: Value) -> Result<()> {
+    cluster
+        .client(node)
+        .change("guest?w=1", context, change)?
+        .json()
+        .map(drop)
+}
+
+/// The merge may be refused.
+fn try_to_merge(cluster: &Cluster, node: &str, shopper: &str) -> Result<()> {
+    let path = format!("/v1/carts/{shopper}/merge-from/guest?w=1");
+    cluster.client(node).send("POST", &path, &[], &[])?;
+    Ok(())
+}
+
+/// Every owner has a guest's cart with two mugs, and the west is then cut off. Gives that cart's context too.
+fn with_a_guest_and_a_cut() -> Result<(Cluster, Value)> {
+    let mut cluster = three_nodes()?;
+    cluster.client(NODE).add("guest?w=3", "mug", 2)?.json()?;
+    let context = strict_read(&cluster, "guest")?["context"].take();
+    cluster.cut_off(&[WEST])?;
+    Ok((cluster, context))
+}
+
+/// Heals the cut, repeats the merge as a shop may, and gives the shopper's cart.
+fn in_the_end(cluster: &mut Cluster, shopper: &str) -> Result<Value> {
+    cluster.heal()?;
+    cluster.settle()?;
+    cluster.wait_for("the owners to agree", |cluster| {
+        let copies = cluster.client(NODE).replicas("carts/guest")?;
+        anyhow::ensure!(copies.len() == 3 && copies.iter().all(|(_, copy)| *copy == copies[0].1));
+        let path = format!("/v1/carts/{shopper}/merge-from/guest?w=3&strict=true");
+        cluster.client(NODE).send("POST", &path, &[], &[])?.json()?;
+        strict_read(cluster, shopper)
+    })
+}
+
+#[test]
+fn a_merge_in_a_cut_does_not_bring_back_what_the_guest_removed() -> Result<()> {
+    let (mut cluster, context) = with_a_guest_and_a_cut()?;
+    write_alone(
+        &cluster,
+        NODE,
+        &context,
+        json!({"op": "remove", "item": "mug"}),
+    )?;
+    try_to_merge(&cluster, WEST, "ada")?;
+    let cart = in_the_end(&mut cluster, "ada")?;
+    assert_eq!(
+        cart["items"],
+        json!({}),
+        "the merge brought back a removed item"
+    );
+    Ok(())
+}
+
+#[test]
+fn merges_on_both_sides_of_a_cut_count_a_line_once() -> Result<()> {
+    let (mut cluster, context) = with_a_guest_and_a_cut()?;
+    write_alone(
+        &cluster,
+        NODE,
+        &context,
+        json!({"op": "set", "item": "mug", "quantity": 3}),
+    )?;
+    try_to_merge(&cluster, WEST, "ada")?;
+    try_to_merge(&cluster, NODE, "ada")?;
+    let cart = in_the_end(&mut cluster, "ada")?;
+    assert_eq!(
+        cart["items"],
+        json!({"mug": 3}),
+        "the line was merged twice"
+    );
+    Ok(())
+}
+
+#[test]
+fn a_merge_in_a_cut_keeps_the_details_that_it_has_not_seen() -> Result<()> {
+    let (mut cluster, _) = with_a_guest_and_a_cut()?;
+    let add = json!({"op": "add", "item": "pen", "quantity": 1, "details": {"cents": 899}});
+    cluster
+        .client(NODE)
+        .change("guest", &Value::Null, add)?
+        .json()?;
+    let context = cluster.client(NODE).cart("guest")?.json()?["context"].take();
+    write_alone(
+        &cluster,
+        WEST,
+        &context,
+        json!({"op": "set", "item": "pen", "quantity": 2}),
+    )?;
+    try_to_merge(&cluster, WEST, "ada")?;
+    let cart = in_the_end(&mut cluster, "ada")?;
+    assert_eq!(cart["items"]["pen"], 2);
+    assert_eq!(
+        cart["details"]["pen"]["cents"], 899,
+        "the line has lost its details"
+    );
+    Ok(())
+}
+
+/// Two merges that merely overlap do the same. The cut makes it certain.
+#[test]
+fn a_guests_line_is_merged_into_only_one_cart() -> Result<()> {
+    let (mut cluster, _) = with_a_guest_and_a_cut()?;
+    try_to_merge(&cluster, WEST, "ada")?;
+    try_to_merge(&cluster, NODE, "bob")?;
+    let carts = [
+        in_the_end(&mut cluster, "ada")?,
+        in_the_end(&mut cluster, "bob")?,
+    ];
+    let mugs = carts.map(|cart| cart["items"]["mug"].as_u64());
+    assert_eq!(mugs, [Some(2), None], "both shoppers have the guest's mugs");
+    Ok(())
+}
+
+#[test]
+fn a_merge_that_is_retried_with_its_key_leaves_what_the_guest_has_added_since() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut redis = redis(&cluster)?;
+    for item in ["mug", "pen"] {
+        assert_eq!(redis.say(&format!("HINCRBY guest {item} 1"))?, ":1");
+        redis.call("CART.MERGE ada guest ID login")?;
+    }
+    let cart = redis.say("HGETALL ada")?;
+    assert_eq!(
+        cart, "[mug 1]",
+        "the retry moved more than the first attempt"
+    );
+    assert_eq!(redis.say("HGETALL guest")?, "[pen 1]");
+    Ok(())
+}
+
+/// The removal is on one owner alone, and the other two make a quorum without it.
+#[test]
+fn a_merge_beside_a_cut_does_not_bring_back_what_the_guest_removed_beyond_it() -> Result<()> {
+    let (mut cluster, context) = with_a_guest_and_a_cut()?;
+    write_alone(
+        &cluster,
+        WEST,
+        &context,
+        json!({"op": "remove", "item": "mug"}),
+    )?;
+    try_to_merge(&cluster, NODE, "ada")?;
+    assert_eq!(in_the_end(&mut cluster, "ada")?["items"], json!({}));
+    Ok(())
+}
+
+#[test]
+fn merges_that_race_for_two_carts_move_each_line_into_one_at_most() -> Result<()> {
+    let cluster = three_nodes()?;
+    let for_each_guest =
+        |command: &str| Vec::from_iter((0..200).map(|n| command.replace('#', &n.to_string())));
+    redis(&cluster)?.pipeline(&for_each_guest("HSET guest# mug 2"))?;
+    thread::scope(|scope| {
+        for (node, shopper) in [(NODE, "ada"), (WEST, "bob")] {
+            let merges = for_each_guest(&format!("CART.MERGE {shopper}# guest#"));
+            let mut redis = Redis::connect(cluster.node(node).redis_addr).unwrap();
+            scope.spawn(move || redis.pipeline(&merges).unwrap());
+        }
+    });
+    let mut redis = redis(&cluster)?;
+    for command in for_each_guest("EXISTS ada# bob# guest#") {
+        assert_eq!(redis.say(&command)?, ":1", "{command}");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_emptied_guest_loses_its_deadline_and_the_shopper_does_not_get_it() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut redis = redis(&cluster)?;
+    for command in [
+        "HSET guest mug 1",
+        "EXPIRE guest 1000",
+        "CART.MERGE ada guest",
+        "HINCRBY guest pen 1",
+    ] {
+        redis.call(command)?;
+    }
+    assert_eq!(
+        [redis.say("TTL guest")?, redis.say("TTL ada")?],
+        [":-1", ":-1"]
+    );
     Ok(())
 }

@@ -1,0 +1,306 @@
+//! A model of merging a guest's cart. It tries every order of the steps of some attempts and of the guest's own edits.
+//! In every state on the way it lets the attempts stop for good, has the shop retry, and looks at the carts.
+
+mod cart;
+
+use std::collections::HashSet;
+
+use cartwheel_causal::{Attempt, Change, Row, Span, Step, Value};
+
+use self::cart::{Cart, add, remove, set};
+
+const GUEST: &[u8] = b"guest";
+const ADA: usize = 0;
+const BOB: usize = 1;
+
+/// What an attempt does next.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+enum Next {
+    Read,
+    Claim(Row),
+    Graft(Row, Row),
+    /// And how many mugs its graft brought.
+    Clear(Row, u64),
+    Withdraw,
+    Ended,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+struct Login {
+    shopper: usize,
+    key: Option<&'static [u8]>,
+    attempt: Attempt,
+    next: Next,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+struct World {
+    guest: Row,
+    shoppers: [Row; 2],
+    logins: Vec<Login>,
+    /// The guest's edits that are yet to come, the last first.
+    edits: Vec<Change>,
+    /// The most mugs that an attempt has moved and answered for.
+    confirmed_mugs: u64,
+    /// The lines that the guest first wrote after an attempt had been answered.
+    late: Vec<Vec<u8>>,
+    is_answered: bool,
+}
+
+impl World {
+    fn with_guest(changes: &[Change]) -> Self {
+        let mut world = Self::default();
+        world.write(1, changes);
+        world
+    }
+
+    /// The guest's write, with the context of all that is in the cart.
+    fn write(&mut self, actor: u64, changes: &[Change]) {
+        let mut cart = Cart::default();
+        cart.row = self.guest.clone();
+        cart.write(actor, &self.guest, changes);
+        self.guest = cart.row;
+    }
+
+    fn begin(&mut self, shopper: usize, key: Option<&'static [u8]>) -> usize {
+        let random = (self.logins.len() as u64 + 1) << 40;
+        self.logins.push(Login {
+            shopper,
+            key,
+            attempt: Attempt::new(&[shopper as u8], GUEST, key, random),
+            next: Next::Read,
+        });
+        self.logins.len() - 1
+    }
+
+    fn step(&mut self, login: usize) {
+        let login = &mut self.logins[login];
+        let (guest, shopper) = (&mut self.guest, &mut self.shoppers[login.shopper]);
+        login.next = match &login.next {
+            Next::Read => match login.attempt.next(guest, false) {
+                Step::Claim(claim) => Next::Claim(claim),
+                Step::Move { graft, clearing } => Next::Graft(graft, clearing),
+                Step::Yield => Next::Withdraw,
+            },
+            Next::Claim(claim) => {
+                *guest = guest.merge(claim);
+                Next::Read
+            }
+            Next::Graft(graft, clearing) => {
+                *shopper = shopper.merge(graft);
+                Next::Clear(clearing.clone(), graft.quantity(b"mug"))
+            }
+            Next::Clear(clearing, mugs) => {
+                *guest = guest.merge(clearing);
+                self.confirmed_mugs = self.confirmed_mugs.max(*mugs);
+                self.is_answered = true;
+                Next::Ended
+            }
+            Next::Withdraw => {
+                *guest = guest.merge(&login.attempt.withdrawal());
+                Next::Ended
+            }
+            Next::Ended => Next::Ended,
+        };
+    }
+
+    fn merge(&mut self, shopper: usize, key: Option<&'static [u8]>) {
+        let login = self.begin(shopper, key);
+        while self.logins[login].next != Next::Ended {
+            self.step(login);
+        }
+    }
+
+    /// An attempt that has saved its graft, and goes no further.
+    fn merge_halfway(&mut self, shopper: usize) {
+        let login = self.begin(shopper, None);
+        while !matches!(self.logins[login].next, Next::Clear(..)) {
+            self.step(login);
+        }
+    }
+
+    /// The world after each login has been retried. One may have to wait for another's retry, so there are two rounds.
+    fn retried(&self) -> Self {
+        let mut world = self.clone();
+        for login in self.logins.iter().chain(&self.logins) {
+            world.merge(login.shopper, login.key);
+        }
+        world
+    }
+
+    /// Checks the retried world of every state that can be reached.
+    fn explore(self, check: impl Fn(&Self, &Self)) {
+        let (mut seen, mut waiting) = (HashSet::new(), vec![self]);
+        while let Some(world) = waiting.pop() {
+            if !seen.insert(world.clone()) {
+                continue;
+            }
+            check(&world, &world.retried());
+            for login in 0..world.logins.len() {
+                let mut next = world.clone();
+                next.step(login);
+                waiting.push(next);
+            }
+            let mut next = world;
+            if let Some(edit) = next.edits.pop() {
+                if let (Change::Add { field, .. }, true) = (&edit, next.is_answered) {
+                    next.late.push(field.to_vec());
+                }
+                next.write(2, &[edit]);
+                waiting.push(next);
+            }
+        }
+    }
+
+    fn moved(&self, item: &str) -> u64 {
+        let carts = self.shoppers.iter();
+        carts.map(|cart| cart.quantity(item.as_bytes())).sum()
+    }
+
+    /// Whether attempts for both shoppers have stopped with a claim saved. Neither can know that the other did not go ahead.
+    fn is_deadlocked(&self) -> bool {
+        let has_stopped = |shopper| {
+            self.logins.iter().any(|login| {
+                login.shopper == shopper && login.attempt.has_claimed() && login.next != Next::Ended
+            })
+        };
+        has_stopped(ADA) && has_stopped(BOB)
+    }
+}
+
+#[test]
+fn whatever_the_guest_does_meanwhile_each_line_ends_up_once_in_one_cart() {
+    let lower = |world: &World| {
+        let lowering = world.guest.lowering(&Default::default(), b"mug", 1);
+        lowering.unwrap().change
+    };
+    for other in [ADA, BOB] {
+        for first in [add("mug", 2), set("mug", 2)] {
+            let start = World::with_guest(&[first, add("pen", 1), set("note", "gift")]);
+            for (edit, mugs) in [(remove("mug"), 0), (set("mug", 3), 3), (lower(&start), 1)] {
+                let is_set = matches!(edit, Change::Set { .. });
+                let mut world = start.clone();
+                world.edits = vec![edit];
+                world.begin(ADA, None);
+                world.begin(other, None);
+                world.explore(|before, after| {
+                    let notes = after.shoppers.iter().filter(|cart| cart.has_line(b"note"));
+                    assert_eq!(notes.count() as u64, after.moved("pen"), "{before:#?}");
+                    assert!(after.moved("pen") <= 1, "{before:#?}");
+                    if before.is_deadlocked() && after.guest.has_line(b"pen") {
+                        return;
+                    }
+                    assert_eq!(after.moved("pen"), 1, "{before:#?}");
+                    assert_eq!(after.guest.lines().count(), 0, "{before:#?}");
+                    // An edit that a merge overtook is an edit of the emptied cart.
+                    let overtaken = if is_set { 2 + mugs } else { 2 };
+                    let allowed = match (before.edits.is_empty(), before.confirmed_mugs) {
+                        (false, _) => [2, 2],
+                        (true, 0) => [mugs, mugs],
+                        (true, _) => [mugs, overtaken],
+                    };
+                    assert!(allowed.contains(&after.moved("mug")), "{before:#?}");
+                });
+            }
+        }
+    }
+}
+
+#[test]
+fn no_attempt_takes_back_what_another_has_moved() {
+    let mut world = World::with_guest(&[add("mug", 2)]);
+    world.edits = vec![add("mug", 1)];
+    (0..3).for_each(|_| _ = world.begin(ADA, None));
+    world.explore(|before, after| {
+        let mugs = 3 - before.edits.len() as u64;
+        assert_eq!(after.moved("mug"), mugs, "{before:#?}");
+        assert_eq!(after.guest.lines().count(), 0, "{before:#?}");
+    });
+}
+
+#[test]
+fn attempts_with_one_key_leave_what_was_added_after_one_of_them_was_answered() {
+    for start in [&[add("mug", 2)][..], &[]] {
+        let mut world = World::with_guest(start);
+        world.edits = vec![add("tea", 1), add("pen", 1)];
+        (0..2).for_each(|_| _ = world.begin(ADA, Some(b"login")));
+        world.explore(|before, after| {
+            for item in &before.late {
+                assert_eq!(after.guest.quantity(item), 1, "{before:#?}");
+            }
+            for item in ["pen", "tea"].iter().take(2 - before.edits.len()) {
+                let left = after.guest.quantity(item.as_bytes());
+                assert_eq!(after.moved(item) + left, 1, "{before:#?}");
+            }
+            assert_eq!(after.moved("mug"), 2 * start.len() as u64, "{before:#?}");
+        });
+    }
+}
+
+/// One attempt has read one twin of a retried add, and the other twin arrives before the next attempt reads.
+#[test]
+fn twins_count_once_whichever_of_them_an_attempt_has_read() {
+    let twins = [1, 2].map(|actor| Cart::default().write(actor, &Row::default(), &[add("mug", 2)]));
+    let spans = twins
+        .each_ref()
+        .map(|twin| Vec::<Span>::from_iter(twin.live_spans()));
+    let both = twins[0]
+        .merge(&twins[1])
+        .merge(&Row::aliasing(&[&spans[0], &spans[1]]));
+    for twin in twins {
+        for steps in 0..=4 {
+            let mut world = World {
+                guest: twin.clone(),
+                ..World::default()
+            };
+            let first = world.begin(ADA, None);
+            (0..steps).for_each(|_| world.step(first));
+            world.guest = world.guest.merge(&both);
+            world.begin(ADA, None);
+            world.explore(|before, after| assert_eq!(after.moved("mug"), 2, "{before:#?}"));
+        }
+    }
+}
+
+#[test]
+fn attempts_that_keep_failing_leave_few_claims_and_are_all_settled() {
+    let mut world = World::with_guest(&[]);
+    for mugs in 1..100 {
+        world.write(2, &[set("mug", mugs)]);
+        world.merge_halfway(ADA);
+        assert!(world.guest.live_spans().count() <= 1 + 32);
+    }
+    world.merge(ADA, None);
+    let mut ada = Cart::default();
+    ada.row = world.shoppers[ADA].clone();
+    assert_eq!(ada.mugs(), Some(Value::Number(99)));
+    assert_eq!(world.guest.lines().count(), 0);
+}
+
+/// A read shows an expired line as superseded, though a renewal may yet bring it back.
+#[test]
+fn a_line_that_is_hidden_by_expiry_is_neither_ended_nor_taken_back() {
+    let mut world = World::with_guest(&[add("mug", 2)]);
+    let hiding = Change::Lower {
+        field: b"mug"[..].into(),
+        quantity: 2,
+        seen: world.guest.live_spans().collect(),
+    };
+    world.merge_halfway(ADA);
+    world.write(2, &[add("pen", 1)]);
+    let (stored, hidden) = (
+        world.guest.clone(),
+        Cart::default().write(3, &Row::default(), &[hiding]),
+    );
+    let mut attempt = Attempt::new(&[ADA as u8], GUEST, None, 7 << 40);
+    let Step::Claim(claim) = attempt.next(&stored.merge(&hidden), true) else {
+        panic!("the pen is to be claimed");
+    };
+    let Step::Move { graft, clearing } = attempt.next(&stored.merge(&claim).merge(&hidden), true)
+    else {
+        panic!("the pen is to be moved");
+    };
+    assert_eq!(graft.lines().count(), 1);
+    assert_eq!(world.shoppers[ADA].merge(&graft).quantity(b"mug"), 2);
+    assert_eq!(stored.merge(&clearing).quantity(b"mug"), 2);
+}
