@@ -20,9 +20,13 @@ No new command starts while an earlier one waits to be first. A connection that 
 
 ## Tests
 
-`a_pipeline_that_is_sent_whole_is_answered_if_its_replies_fit`, with large `GET`s and with `HMGET`.
+`a_pipeline_that_is_sent_whole_is_answered_if_its_replies_fit`, with large `GET`s and with `HMGET`, and `replies_that_were_made_in_pieces_count_once_against_a_pipeline`.
 
 ## Cost
 
 A client that does not read may now hold its limit in the pool of replies as well as in the common pool. It is cut off after 2 s if others wait for either, as before.
 A client that reads nothing until it has sent all is still cut off if its replies pass the limit, or if the node's budget is spent.
+
+## Attempts that failed
+
+The first fix still hung on 150 `HMGET`s of 150 KB. Each such reply was charged for all that was unsent when it ended, so the same bytes counted many times. It is now charged only for what no other permit covers.

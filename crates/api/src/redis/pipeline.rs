@@ -381,7 +381,7 @@ impl<'a> Pipeline<'a> {
         ready!(progress);
         // The row's permit is kept until the last piece has gone too.
         if let Some(mut begun) = self.begun.take() {
-            self.release(&mut begun.queued, output.len(), output);
+            self.release(&mut begun.queued, output.uncovered_bytes(), output);
         }
         Poll::Ready(())
     }

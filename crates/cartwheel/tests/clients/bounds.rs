@@ -329,3 +329,18 @@ fn a_pipeline_that_is_sent_whole_is_answered_if_its_replies_fit() -> Result<()> 
     }
     Ok(())
 }
+
+#[test]
+fn replies_that_were_made_in_pieces_count_once_against_a_pipeline() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut redis = redis(&cluster)?;
+    redis.call(&format!("HSET hash field {}", "x".repeat(50_000)))?;
+    let commands = [
+        "HMGET hash field field field".into(),
+        format!("CLIENT SETINFO name {}", "x".repeat(200_000)),
+    ];
+    let expected = redis.pipeline(&commands)?;
+    let replies = redis.pipeline(&[&commands[0], &commands[1]].repeat(150))?;
+    assert!(replies.chunks(2).all(|pair| pair == expected));
+    Ok(())
+}
