@@ -167,6 +167,7 @@ fn state(member: &Member, report: Option<&Report>) -> State {
         _ if member.phase == Phase::Leaving => State::Leaving,
         _ if vitals.settled => State::Settled,
         backlog if backlog.moving_in + backlog.moving_out > 0 => State::Moving,
+        _ if vitals.lacks_rows => State::CatchingUp,
         Backlog {
             catching_up: 0,
             hints: 1..,

@@ -56,6 +56,7 @@ impl Admin {
             clock: cartwheel_runtime::clock::timestamp().0,
             founded: status.founded,
             settled: status.settled,
+            lacks_rows: status.lacks_rows,
             disk_works: status.disk_works,
             tokens_file_fault: self.clients.read().tokens_file_fault,
             rejected: self.handle.is_rejected(),

@@ -18,6 +18,8 @@ pub struct Status {
     pub founded: bool,
     /// Nothing to catch up on, hand off or move, and no row that repair has put off or has failed to fetch.
     pub settled: bool,
+    /// There is such a row.
+    pub lacks_rows: bool,
     pub disk_works: bool,
 
     /// Partitions that this node owns.
@@ -101,6 +103,7 @@ pub(crate) fn of(
         members: local.view.members().present().map(member).collect(),
         founded: local.view.founded,
         settled: false,
+        lacks_rows: background.lacks_rows(),
         disk_works: local.store.is_open(),
         owned_partitions: 0,
         leased_partitions: 0,
@@ -146,7 +149,7 @@ pub(crate) fn of(
         }
     }
     let unfinished = status.catching_up + status.moving_out + status.hinted_partitions;
-    let is_behind = background.owes_records(local) || background.lacks_rows();
+    let is_behind = background.owes_records(local) || status.lacks_rows;
     status.settled = status.founded && status.disk_works && unfinished == 0 && !is_behind;
     status
 }

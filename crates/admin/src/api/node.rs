@@ -61,6 +61,9 @@ pub struct Vitals {
     pub founded: bool,
     /// The node has nothing to catch up on, hand off or move.
     pub settled: bool,
+    /// A peer has a row that the node has yet to fetch because it is large, or has failed to. It is then not settled.
+    #[serde(default)]
+    pub lacks_rows: bool,
     pub disk_works: bool,
     /// What is wrong with its tokens file. Tokens that have no good line there do not work.
     pub tokens_file_fault: Option<String>,
