@@ -19,8 +19,8 @@ There was a refund, but only for a write that was resent as a datagram and ackno
 The budget could not tell loss from load. It now does, in one place and for every kind of request.
 
 - **Each resend of an unanswered request leaves a receipt.** If the first answer to that request is the resend's own, the earlier tries were lost, and the resend
-  gets back twice its price. So resends double with each round trip, as TCP's window does. If the answer took longer than a healthy node's would, it gets back 1.25 times its price,
-  and after a second nothing. A peer that is only slow answers the first try first, which cancels the receipt.
+  gets back twice its price. So resends double with each round trip, as TCP's window does. If the answer was not prompt but the peer is healthy, as behind a slow disk, it gets back 1.25 times its price.
+  After a second it gets nothing. A peer that is only slow answers the first try first, which cancels the receipt.
 - **An empty account lends the price of one resend**, at most twice a second, if the peer has replied since it was last asked anything. That starts the doubling at any size of cluster.
   A silent peer gets no loan. It is knocked on by stream, as before, and its reply to that is enough.
 
@@ -33,5 +33,18 @@ The stories in `traps/blips.rs`, such as `reads_that_were_lost_in_a_blip_are_ans
 
 ## Cost
 
-The bound on what a troubled node receives is looser. A node that drops requests and answers the rest within a second may be sent resends until a fifth of them are lost, or half
-if it answers promptly. Each coordinator with a stalled request may also send it two more messages a second. The simulated storms keep their limits. No message changed.
+The bound on what a troubled node receives is looser. A node that drops requests and answers the rest promptly may be sent resends until half of them are lost.
+Each coordinator with a stalled request may also send it two more messages a second. No message changed.
+
+The simulated storms that CI runs keep their limits. At 600 nodes, a power cut, slow disks and a data center's outage reach the same peaks as before. The storm
+`hot-cart`, which already failed there, is a little worse. These are the means of five seeds, with quorum reads:
+
+| | Peak packets | Requests unanswered | Times that a healthy node was found unreachable |
+|---|--:|--:|--:|
+| Before | 1.83× | 57 | 38 |
+| Now | 1.87× | 61 | 69 |
+| The first attempt | 1.91× | 103 | 126 |
+
+## Attempts that failed
+
+At first every answer within a second was refunded, whatever the peer's health. Owners that stood still for most of each second, and dropped what they had no room for, then drew more resends.

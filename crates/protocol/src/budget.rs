@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use cartwheel_ring::NodeId;
 
+use crate::health::Health;
 use crate::message::{Id, ReplicaResponse};
 use crate::timing::budget::{LOAN_PAUSE, RECEIPT_LIFE};
 use crate::{Map, Time, Traffic};
@@ -120,12 +121,14 @@ impl Budget {
     }
 
     /// Refunds a resend, if this is its answer and the first of its request. One that took up to `prompt` has not queued.
+    /// One that took longer is refunded only if the peer is healthy, so that its disk and not its load is the cause.
     pub fn answered(
         &mut self,
         peer: NodeId,
         traffic: Traffic,
         response: &ReplicaResponse,
         prompt: Duration,
+        health: Health,
         now: Time,
     ) {
         let Some(receipt) = request_of(response).and_then(|id| self.receipts.remove(&(peer, id)))
@@ -146,8 +149,10 @@ impl Budget {
         if answers_resend {
             let refund = if now - receipt.paid <= prompt {
                 PROMPT_REFUND
-            } else {
+            } else if health == Health::Healthy {
                 SLOW_REFUND
+            } else {
+                return;
             };
             let account = self.account(peer, now);
             let refunded = account.balance.max(receipt.purpose.reserve()) + refund;
@@ -224,6 +229,7 @@ mod tests {
 
     #[test]
     fn only_a_resend_that_is_answered_first_is_refunded() {
+        use Health::{Healthy, Slow};
         use Traffic::{Hedge, Request};
         let (peer, id, start) = (NodeId::of("west-1"), Id(1), Time::default());
         let answer = ReplicaResponse::Allocated {
@@ -232,19 +238,20 @@ mod tests {
             dead: Default::default(),
             is_hot: false,
         };
-        for (answers, took, refund) in [
-            (&[Hedge][..], 30, PROMPT_REFUND),
-            (&[Hedge, Hedge], 30, PROMPT_REFUND),
-            (&[Hedge], 300, SLOW_REFUND),
-            (&[Hedge], 1000, 0.0),
-            (&[Request, Hedge], 30, 0.0),
+        for (answers, took, health, refund) in [
+            (&[Hedge][..], 30, Slow, PROMPT_REFUND),
+            (&[Hedge, Hedge], 30, Slow, PROMPT_REFUND),
+            (&[Hedge], 300, Healthy, SLOW_REFUND),
+            (&[Hedge], 300, Slow, 0.0),
+            (&[Hedge], 1000, Healthy, 0.0),
+            (&[Request, Hedge], 30, Healthy, 0.0),
         ] {
             let (mut budget, now) = (Budget::default(), start + millis(took));
             while budget.spend(peer, Purpose::Write, 600, start) {}
             budget.keep_receipt(peer, id, Purpose::Write, start);
             budget.beat(now);
             for traffic in answers {
-                budget.answered(peer, *traffic, &answer, millis(100), now);
+                budget.answered(peer, *traffic, &answer, millis(100), health, now);
             }
             let balance = budget.account(peer, now).balance;
             assert_eq!(balance, refund, "{answers:?} after {took} ms");

@@ -538,8 +538,9 @@ impl Local {
         if self.budget.has_receipts() {
             let ReplyTo { node, traffic } = replier;
             let prompt = IN_TIME.max(self.detector.distance(self.view.dc_of(node)) + LAG);
+            let health = self.health(node);
             self.budget
-                .answered(node, traffic, response, prompt, self.now);
+                .answered(node, traffic, response, prompt, health, self.now);
         }
     }
 
