@@ -167,3 +167,4 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Ctrl-C could fail an import that it was meant to finish](bug-ctrl-c-fails-an-import.md): the signal interrupted a read from Redis.
 - [A line's details could make its cart unreadable](bug-unparsable-details.md): they are now refused if a strict JSON parser would refuse them.
 - [Merging a guest's cart revived, doubled and dropped lines](bug-merge-of-a-guests-cart.md) (fixed): a merge now reads every owner, and claims the lines first.
+- [Three tests took names for mirrors](bug-tests-took-names-for-mirrors.md) (fixed): they now ask the cluster.

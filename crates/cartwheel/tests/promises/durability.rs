@@ -149,22 +149,27 @@ fn every_saved_write_survives_killing_every_node() -> Result<()> {
 #[test]
 fn a_fallback_keeps_its_hint_until_every_owner_has_it() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;
-    let (owners, fallbacks) = (["east-1", "central-1", "west-1"], ["east-2", "west-2"]);
+    let sets = crate::mirrors(&cluster)?;
+    let [owners, [other_east, _, other_west]] = sets
+        .each_ref()
+        .map(|set| set.each_ref().map(String::as_str));
+    let [east, _, _] = owners;
+    let fallbacks = [other_east, other_west];
     let keys = crate::keys_owned_by(&cluster, &owners, 10)?;
     cluster.kill_all(&cluster.names_except(&fallbacks))?;
     for key in &keys {
         assert_eq!(
-            cluster.client("east-2").add(key, "mug", 1)?.json()?["degraded"],
+            cluster.client(other_east).add(key, "mug", 1)?.json()?["degraded"],
             true
         );
     }
 
     // One owner takes the hints and dies with them. The fallbacks must not have let go.
-    cluster.restart("east-1")?;
+    cluster.restart(east)?;
     sleep(crate::LONG_ENOUGH);
-    cluster.kill_all(&["east-1", "east-2", "west-2"])?;
-    cluster.wipe("east-1")?;
-    cluster.wipe("west-2")?;
+    cluster.kill_all(&[east, other_east, other_west])?;
+    cluster.wipe(east)?;
+    cluster.wipe(other_west)?;
     cluster.restart_all(&cluster.names())?;
     expect_on_all_owners(&mut cluster, each_cart(keys, json!({"mug": 1})))
 }

@@ -45,6 +45,19 @@ fn keys(count: usize) -> impl Iterator<Item = String> + Clone {
     (0..count).map(|number| format!("key-{number}"))
 }
 
+/// Six nodes as two sets of mirrors, each with a node in the east, the center and the west. Their names do not say
+/// which are mirrors, since nodes that start slowly can take their numbers in any order.
+fn mirrors(cluster: &Cluster) -> Result<[[String; 3]; 2]> {
+    let owners = cluster.owners("carts/any")?;
+    Ok([true, false].map(|is_owner| {
+        ["east", "central", "west"].map(|dc| {
+            let mut names = cluster.names_in(dc).into_iter();
+            let name = names.find(|name| owners.contains(name) == is_owner);
+            name.expect("each data center has two nodes")
+        })
+    }))
+}
+
 /// Keys whose owners are exactly these nodes.
 fn keys_owned_by(cluster: &Cluster, owners: &[&str], count: usize) -> Result<Vec<String>> {
     let mut found = Vec::new();

@@ -9,8 +9,6 @@ use crate::{
     own_copy, spec, versions, with_leases,
 };
 
-const OWNERS: [&str; 3] = ["east-1", "central-1", "west-1"];
-
 #[test]
 fn both_sides_of_a_split_write_and_all_owners_agree_after_it() -> Result<()> {
     split_and_heal(spec(3))
@@ -127,16 +125,18 @@ fn read_on_the_small_side(spec: Spec) -> Result<()> {
 #[test]
 fn repair_alone_mends_an_owner_whose_hints_were_destroyed() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;
-    let keys = keys_owned_by(&cluster, &OWNERS, 20)?;
+    let sets = crate::mirrors(&cluster)?;
+    let [owners, [_, other_central, _]] = sets
+        .each_ref()
+        .map(|set| set.each_ref().map(String::as_str));
+    let [east, central, west] = owners;
+    let keys = keys_owned_by(&cluster, &owners, 20)?;
     // Cut off and not restarted, so that catching up plays no part.
-    cluster.cut_off(&["east-1"])?;
+    cluster.cut_off(&[east])?;
     for key in &keys {
-        cluster.client("central-2").add(key, "mug", 1)?.json()?;
+        cluster.client(other_central).add(key, "mug", 1)?.json()?;
     }
-    for (key, owner) in keys
-        .iter()
-        .flat_map(|key| [(key, "central-1"), (key, "west-1")])
-    {
+    for (key, owner) in keys.iter().flat_map(|key| [(key, central), (key, west)]) {
         cluster.wait_for("the other owners", |c| {
             ensure!(own_copy(c, owner, key)? == json!({"mug": 1}));
             Ok(())
@@ -144,10 +144,10 @@ fn repair_alone_mends_an_owner_whose_hints_were_destroyed() -> Result<()> {
     }
 
     // The coordinator and every possible fallback lose their disks, and stay down.
-    let others = cluster.names_except(&OWNERS);
+    let others = cluster.names_except(&owners);
     cluster.kill_all(&others)?;
     others.iter().try_for_each(|name| cluster.wipe(name))?;
-    assert_eq!(own_copy(&cluster, "east-1", &keys[0])?, json!({}));
+    assert_eq!(own_copy(&cluster, east, &keys[0])?, json!({}));
     cluster.heal()?;
     expect_on_all_owners(&mut cluster, each_cart(keys, json!({"mug": 1})))
 }
@@ -179,24 +179,29 @@ fn owners_come_to_agree_while_traffic_goes_on() -> Result<()> {
 #[test]
 fn a_read_repairs_owners_that_cannot_reach_each_other() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;
-    let key = keys_owned_by(&cluster, &OWNERS, 1)?.remove(0);
-    cluster.cut_off(&["east-1"])?;
+    let sets = crate::mirrors(&cluster)?;
+    let [owners, [_, other_central, _]] = sets
+        .each_ref()
+        .map(|set| set.each_ref().map(String::as_str));
+    let [east, central, west] = owners;
+    let key = keys_owned_by(&cluster, &owners, 1)?.remove(0);
+    cluster.cut_off(&[east])?;
     cluster
-        .client("east-1")
+        .client(east)
         .add(&format!("{key}?w=1"), "mug", 1)?
         .json()?;
 
-    // Only a coordinator that is no owner can now carry anything out of east-1.
-    cluster.kill_all(&["central-1", "west-1"])?;
+    // Only a coordinator that is no owner can now carry anything out of the east.
+    cluster.kill_all(&[central, west])?;
     cluster.heal()?;
-    cluster.cut_one_way(&["east-1"], &["central-1", "west-1"])?;
-    cluster.restart_all(&["central-1", "west-1"])?;
-    assert_eq!(own_copy(&cluster, "west-1", &key)?, json!({}));
+    cluster.cut_one_way(&[east], &[central, west])?;
+    cluster.restart_all(&[central, west])?;
+    assert_eq!(own_copy(&cluster, west, &key)?, json!({}));
 
-    let mut reader = cluster.client("central-2");
-    cluster.wait_for("a read to repair west-1", |cluster| {
+    let mut reader = cluster.client(other_central);
+    cluster.wait_for("a read to repair the west", |cluster| {
         reader.cart(&format!("{key}?r=3"))?.json()?;
-        ensure!(own_copy(cluster, "west-1", &key)? == json!({"mug": 1}));
+        ensure!(own_copy(cluster, west, &key)? == json!({"mug": 1}));
         Ok(())
     })
 }
