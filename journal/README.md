@@ -168,3 +168,5 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A line's details could make its cart unreadable](bug-unparsable-details.md): they are now refused if a strict JSON parser would refuse them.
 - [Merging a guest's cart revived, doubled and dropped lines](bug-merge-of-a-guests-cart.md) (fixed): a merge now reads every owner, and claims the lines first.
 - [Three tests took names for mirrors](bug-tests-took-names-for-mirrors.md) (fixed): they now ask the cluster.
+- [A revoked machine stopped the cluster through a joiner](bug-revoked-machine-through-a-joiner.md): a node asks what is revoked before it believes callers.
+- [A removal left a credential valid](bug-removal-leaves-a-credential.md): a removal closes the name, and only its number opens it again.

@@ -9,11 +9,11 @@ use axum::http::StatusCode;
 use cartwheel_api::http::Problem;
 use cartwheel_protocol::{MemberStatus, WrongMember};
 use cartwheel_ring::{Layout, Member, Members, NodeId, Phase, Ring};
-use cartwheel_runtime::{check_name, clock};
+use cartwheel_runtime::{check_name, clock, removal_number};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use crate::api::{self, Accepted, Preview, Share};
+use crate::api::{self, Accepted, Preview, Removed, Share};
 use crate::report::Report;
 use crate::roll_call::Order;
 use crate::{Admin, off_thread};
@@ -79,32 +79,36 @@ pub(crate) async fn leave(
     )
 }
 
-/// Take a dead member off the ring, giving up whatever only it held, and revoke its credentials. For a name that has
-/// already left or been removed, only revoke them
+/// Take a dead member off the ring, giving up whatever only it held, and revoke its credentials. For a name that is
+/// not on the ring, even one that never joined, only revoke them
 #[utoipa::path(post, path = "/v1/admin/members/{name}/remove", tag = "admin", params(("name" = String, Path)), responses(
-    (status = 200, description = "The member is off the ring", body = Accepted),
-    (status = 404, description = "There is no such member", body = Problem, content_type = "application/problem+json"),
+    (status = 200, description = "The member is off the ring", body = Removed),
+    (status = 404, description = "No node can have that name", body = Problem, content_type = "application/problem+json"),
     (status = 409, description = "It is the last member", body = Problem, content_type = "application/problem+json"),
     Problem,
 ))]
 pub(crate) async fn remove(
     State(admin): State<Arc<Admin>>,
     Path(name): Path<String>,
-) -> Result<Json<Accepted>, Problem> {
+) -> Result<Json<Removed>, Problem> {
     tracing::info!(name, "an operator asked to remove a member");
-    // The credential that the member was seen to use is revoked even if this machine's clock is behind the operator's.
-    let in_use = admin
+    let (id, is_valid) = (NodeId::of(&name), check_name("a node's name", &name));
+    is_valid.map_err(|reason| Problem::new(StatusCode::NOT_FOUND, reason))?;
+    // A credential that is in use is revoked even if it follows a removal that never was.
+    let in_use = admin.handle.peers().latest_credential_of(&name);
+    let at_least = removal_number(clock::timestamp().0).max(in_use.unwrap_or_default());
+    let removal = admin
         .handle
-        .peers()
-        .latest_credential_of(&name)
-        .unwrap_or_default();
-    let revoked_until = clock::timestamp().0.max(in_use);
-    accepted(
-        admin
-            .handle
-            .with_node(move |node, now| node.remove(now, &name, revoked_until))
-            .await?,
-    )
+        .with_node(move |node, now| {
+            node.remove(now, &name, at_least)?;
+            Ok(node.members().get(id).and_then(|it| it.revoked_until))
+        })
+        .await?
+        .map_err(wrong_member)?;
+    Ok(Json(Removed {
+        accepted: true,
+        removal: removal.unwrap_or(at_least),
+    }))
 }
 
 fn accepted(result: Result<(), WrongMember>) -> Result<Json<Accepted>, Problem> {

@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use cartwheel_runtime::{ClusterFile, check_name, clock, create_credential_file};
+use cartwheel_runtime::{
+    ClusterFile, FIRST_REMOVAL_NUMBER, check_name, clock, create_credential_file,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -19,9 +21,9 @@ pub struct Args {
     /// Its data center: one of those in the cluster file
     #[arg(long)]
     dc: String,
-    /// The time of issue, in milliseconds since 1970 [default: now]. Needed only if a node's clock was ahead when it removed this name
-    #[arg(long, value_name = "TIME")]
-    issued: Option<u64>,
+    /// To readmit a name that has been removed: the number that `cartwheel remove` printed, and that a refused node prints
+    #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u64).range(..2 * FIRST_REMOVAL_NUMBER))]
+    after_removal: Option<u64>,
     /// Where to write the node's private key and credential
     file: PathBuf,
 }
@@ -32,7 +34,7 @@ pub fn run(
         admission_key,
         name,
         dc,
-        issued,
+        after_removal,
         file,
     }: Args,
 ) -> Result<()> {
@@ -43,11 +45,16 @@ pub fn run(
         "this cluster has no data center {dc}: give --dc one of {known}"
     );
     let admission_key = admission_key.unwrap_or_else(|| cluster.admission_key_path(&cluster_path));
-    let issued = issued.unwrap_or(clock::timestamp().0);
+    let issued = after_removal.map_or_else(date, |removal| removal + 1);
     create_credential_file(&file, &cluster.admit(&admission_key, &name, &dc, issued)?)?;
     let path = file.display();
     println!(
         "Wrote {path}. Give it to {name} alone, and start that node with `--credential {path}`."
     );
     Ok(())
+}
+
+/// The date of a credential that is issued now, and follows no removal.
+pub fn date() -> u64 {
+    clock::timestamp().0.min(FIRST_REMOVAL_NUMBER - 1)
 }

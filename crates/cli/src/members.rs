@@ -3,7 +3,7 @@
 use std::io::{IsTerminal, stdin};
 
 use anyhow::{Result, ensure};
-use cartwheel_admin::api::{Accepted, Overview, Preview, Status, WorkKind};
+use cartwheel_admin::api::{Accepted, Overview, Preview, Removed, Status, WorkKind};
 use serde_json::json;
 
 use crate::client::{Client, Connection, encode, fetch_overview};
@@ -92,7 +92,7 @@ pub struct Dismiss {
 
 impl Dismiss {
     pub fn leave(self) -> Result<()> {
-        self.run("leave", "has left", |name, overview, _| {
+        self.run(order_leave, "has left", |name, overview, _| {
             if !is_up(overview, name) {
                 warn(format!("{name} is unreachable, so it can hand nothing over. If it is dead, remove it."));
             } else if overview.nodes().any(|node| node.vitals.is_none()) {
@@ -107,7 +107,7 @@ impl Dismiss {
         if !status.members.iter().any(|member| member.name == self.name) {
             return self.only_revoke(&client);
         }
-        self.run("remove", "has been removed, and its credentials are revoked", |name, overview, preview| {
+        self.run(order_removal, "has been removed, and its credentials are revoked", |name, overview, preview| {
             warn(match is_up(overview, name) {
                 true => format!("{name} is running. `cartwheel leave {name}` would hand its data over first."),
                 false => format!("Make sure that {name} is stopped. Cut off, it would go on giving degraded answers."),
@@ -129,22 +129,17 @@ impl Dismiss {
         })
     }
 
-    /// For a name that is not on the ring: one that has left, or has been removed before.
+    /// For a name that is not on the ring: one that has left, has been removed before, or has never joined.
     fn only_revoke(self, client: &Client) -> Result<()> {
         let name = &self.name;
         eprintln!(
-            "{name} is not on the ring, so nothing will move. If it ever was, its credentials will be revoked."
+            "{name} is not on the ring, so nothing will move. Any credentials of that name will be revoked, so check its spelling."
         );
         if self.dry_run {
             return Ok(());
         }
         ensure!(self.yes || confirms()?, "nothing was changed");
-        let Accepted { .. } = client.send(
-            "POST",
-            &format!("/v1/admin/members/{}/remove", encode(name)),
-            &[],
-            &[],
-        )?;
+        order_removal(client, name)?;
         self.connection
             .show(&json!({"node": name, "done": true}), |_| {
                 say!("The credentials of {name} are revoked.")
@@ -154,7 +149,7 @@ impl Dismiss {
 
     fn run(
         self,
-        verb: &str,
+        order: fn(&Client, &str) -> Result<()>,
         outcome: &str,
         warn_of_risks: impl Fn(&str, &Overview, &Preview),
     ) -> Result<()> {
@@ -178,7 +173,7 @@ impl Dismiss {
             return Ok(());
         }
         ensure!(self.yes || confirms()?, "nothing was changed");
-        let Accepted { .. } = client.send("POST", &format!("{member}/{verb}"), &[], &[])?;
+        order(&client, name)?;
         if !self.no_wait {
             wait_until_gone(&client, name)?;
         }
@@ -193,6 +188,21 @@ impl Dismiss {
             });
         Ok(())
     }
+}
+
+fn order_leave(client: &Client, name: &str) -> Result<()> {
+    let path = format!("/v1/admin/members/{}/leave", encode(name));
+    let Accepted { .. } = client.send("POST", &path, &[], &[])?;
+    Ok(())
+}
+
+fn order_removal(client: &Client, name: &str) -> Result<()> {
+    let path = format!("/v1/admin/members/{}/remove", encode(name));
+    let Removed { removal, .. } = client.send("POST", &path, &[], &[])?;
+    eprintln!(
+        "Only a credential from `cartwheel admit --after-removal {removal}` will readmit {name}."
+    );
+    Ok(())
 }
 
 fn is_up(overview: &Overview, name: &str) -> bool {

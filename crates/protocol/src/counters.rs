@@ -154,6 +154,8 @@ counters! {
     member_changes,
     /// Member records ignored because the list was full or their data center unknown
     members_ignored,
+    /// Member records ignored because this node had yet to find out whether their sender's credential is revoked
+    members_doubted,
     /// Times that a member was found unreachable
     members_found_unreachable,
     /// Times that the process found that it had stood still

@@ -71,7 +71,9 @@ impl Message {
         match &self.body {
             Body::Gossip(
                 GossipMessage::Ping(Greeting { sender, .. })
-                | GossipMessage::Pong(Greeting { sender, .. }),
+                | GossipMessage::Pong(Greeting { sender, .. })
+                | GossipMessage::Question { sender, .. }
+                | GossipMessage::Testimony(Testimony { sender, .. }),
             )
             | Body::Wake(WakeMessage::Check { sender, .. }) => Some(sender.id()),
             _ => None,
@@ -84,6 +86,8 @@ impl Message {
             Body::Gossip(GossipMessage::Pong(_)) => "pong",
             Body::Gossip(GossipMessage::Buckets(_)) => "buckets",
             Body::Gossip(GossipMessage::Records { .. }) => "records",
+            Body::Gossip(GossipMessage::Question { .. }) => "question",
+            Body::Gossip(GossipMessage::Testimony(_)) => "testimony",
             Body::Wake(WakeMessage::Check { .. }) => "check",
             Body::Wake(WakeMessage::Checked { .. }) => "checked",
             Body::Wake(WakeMessage::Refused) => "refused",
@@ -180,6 +184,25 @@ pub(crate) enum GossipMessage {
         records: Vec<Arc<Member>>,
         wanted: u64,
     },
+    /// "Which credentials are revoked?" `known` is the hash of those that the sender knows of. A seed gets a `challenge`.
+    Question {
+        sender: Arc<Member>,
+        known: Digest,
+        challenge: Option<u64>,
+    },
+    Testimony(Testimony),
+}
+
+/// The answer to a [`GossipMessage::Question`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    pub sender: Arc<Member>,
+    /// The question's.
+    pub challenge: Option<u64>,
+    /// Whether the sender has itself caught up on revocations.
+    pub is_informed: bool,
+    /// Every record that has a revocation, or none if the asker knows the same.
+    pub revoked: Vec<Arc<Member>>,
 }
 
 /// Messages whose point is their envelope, which tells a node whether it has been reverted.

@@ -112,6 +112,10 @@ impl Node {
         }
         self.local.pacer.observe(now - self.next_tick);
         self.begin(now);
+        let is_beat = !self.gate.is_open() || self.local.now >= self.next_beat;
+        if is_beat && !matches!(self.gate, Gate::Closing | Gate::Closed) {
+            self.gossip.pursue_inquest(&mut self.local);
+        }
         if !self.gate.is_open() {
             self.next_tick = now + BEAT;
             return self.finish();
@@ -255,6 +259,7 @@ impl Node {
     }
 
     /// Takes a member off the ring without waiting for it, and sets its [`Member::revoked_until`]. The driver enforces that.
+    /// The name need not be listed.
     pub fn remove(&mut self, now: Time, name: &str, revoked_until: u64) -> Result<(), WrongMember> {
         self.move_member(now, name, Dismissal::Remove { revoked_until })
     }
@@ -322,6 +327,12 @@ impl Node {
     /// As [`Status::founded`], and cheap.
     pub fn is_founded(&self) -> bool {
         self.local.view.founded
+    }
+
+    /// Whether the node has caught up on revocations since it last started or was paused for long. Until then the
+    /// transport may let a removed machine in.
+    pub fn is_informed(&self) -> bool {
+        self.gossip.is_informed()
     }
 
     pub fn is_reachable(&self, member: NodeId) -> bool {

@@ -26,6 +26,8 @@ pub struct Settings {
     pub reads: Reads,
     /// How many seeds the driver has addresses for.
     pub seeds: usize,
+    /// A number for each seed, which shows that an answer came from its address. No peer must be able to guess them.
+    pub seed_challenges: Vec<u64>,
     /// Whether the driver is sure that no earlier life of this node knew a founded cluster. Only then may
     /// one be founded with some seeds down, since those may be the ones that remember.
     pub expects_new_cluster: bool,
@@ -57,6 +59,7 @@ impl Settings {
             w,
             reads: Reads::default(),
             seeds: 0,
+            seed_challenges: Vec::new(),
             expects_new_cluster: false,
             is_executor: false,
             cache_bytes: 128 << 20,

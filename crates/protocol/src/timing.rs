@@ -462,3 +462,17 @@ pub(crate) mod identity {
     ]));
     const _: () = assert!(VOUCH_LIFE.as_secs_f64() * CLOCK_RATE_SLACK < FENCE_DELAY.as_secs_f64());
 }
+
+/// A node's, while it finds out which credentials are revoked. Each patience counts from the first answer of a seed.
+pub(crate) mod inquest {
+    use super::{Duration, millis};
+
+    /// How long a node with no member list waits for most of its seeds, before it believes those that have answered.
+    pub const NEWCOMER_PATIENCE: Duration = millis(300);
+    /// The same for a node that has a list, and so serves meanwhile.
+    pub const MEMBER_PATIENCE: Duration = millis(10_000);
+    /// How long members have to tell of a removal that most of the seeds have missed.
+    pub const COLD_START_PATIENCE: Duration = millis(1000);
+    /// The longest time between two rounds of questions.
+    pub const SLOWEST_ROUND: Duration = millis(1000);
+}

@@ -99,8 +99,8 @@ pub struct Member {
     /// Like the phase, this belongs to the name and not to one process. It lasts through restarts, wipes, moves and
     /// replacements, until the name leaves. [`Ring::number_of`](crate::Ring::number_of) says which number is in force.
     pub number_claim: Option<NumberClaim>,
-    /// The name's credentials that were issued at this time or before are revoked, in milliseconds since 1970. A
-    /// removal sets it. No record lowers it, even one of a later generation, so a removed machine cannot undo it.
+    /// The number of the name's last removal, which revokes every credential that was not issued to follow it.
+    /// No record lowers it, even one of a later generation, so a removed machine cannot undo it.
     pub revoked_until: Option<u64>,
     pub dc: String,
     /// Members of a data center that name the same machine, or the same rack, are expected to fail together.
@@ -127,6 +127,14 @@ impl Member {
             peer_addr: String::new(),
             http_addr: String::new(),
             redis_addr: None,
+        }
+    }
+
+    /// The record that stands for a name which has only been removed. It has no process behind it.
+    pub fn never_joined(name: &str, dc: &str) -> Self {
+        Self {
+            phase: Phase::Removed,
+            ..Self::new(name, dc)
         }
     }
 
@@ -324,6 +332,17 @@ impl Members {
     /// A hash of the whole list, by which two nodes tell whether their lists agree.
     pub fn digest(&self) -> u64 {
         self.digest
+    }
+
+    /// A hash of which credentials are revoked.
+    pub fn digest_of_revocations(&self) -> u64 {
+        let mut hasher = Xxh3Default::new();
+        for (id, record) in self.all() {
+            if let Some(until) = record.revoked_until {
+                hasher.update([id.0, until].map(u64::to_le_bytes).as_flattened());
+            }
+        }
+        hasher.finish()
     }
 
     pub fn buckets(&self) -> &[u64; BUCKETS] {

@@ -87,6 +87,10 @@ impl Directory {
         }
     }
 
+    pub fn is_seed(&self, addr: SocketAddr) -> bool {
+        self.seeds.iter().any(|seed| *seed.borrow() == Some(addr))
+    }
+
     pub fn find(&self, destination: Destination) -> Option<To> {
         match destination {
             Destination::Member(id) => Some(To::Member(id.0)),

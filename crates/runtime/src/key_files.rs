@@ -65,8 +65,8 @@ impl ClusterFile {
         Ok(path)
     }
 
-    /// Issues a key pair and a credential, with the admission key that is at `key_path`. The time is in
-    /// milliseconds since 1970.
+    /// Issues a key pair and a credential, with the admission key that is at `key_path`. See
+    /// [`Credential::issued`].
     pub fn admit(
         &self,
         key_path: &Path,

@@ -17,11 +17,13 @@ pub mod huge_pages;
 mod key_files;
 pub mod meter;
 mod readers;
+mod revocation;
 mod rhythm;
 
 pub use cartwheel_protocol::{Departure, PauseEpoch};
 pub use cartwheel_transport::{
-    AdmissionKey, Control, Dropped, Link, NodeKey, Revocation, Sent, Sockets, Traffic, WrongLink,
+    AdmissionKey, Control, Dropped, FIRST_REMOVAL_NUMBER, Link, NodeKey, Revocation, Sent, Sockets,
+    Traffic, WrongLink, removal_number,
 };
 pub use cluster_file::{ClusterFile, ClusterFileError, Secret, check_name};
 pub use context_keys::ContextKeys;
@@ -31,4 +33,5 @@ pub use driver::{Driver, Parts};
 pub use founding::FoundingNote;
 pub use handle::{Aside, Handle, Pending, REJECTED, Room, Stopped};
 pub use key_files::{KeyFileError, create_credential_file, load_credential_file};
+pub use revocation::Readmit;
 pub use rhythm::Rhythm;

@@ -33,16 +33,27 @@ pub struct Credential {
     pub name: String,
     pub dc: String,
     pub public_key: [u8; 32],
-    /// In milliseconds since 1970, by the operator's clock. A [`Revocation`] covers all that were issued until some time.
+    /// For a name's first credentials, the time in milliseconds since 1970, which is below every [`removal_number`].
+    /// For one that readmits the name, one more than the number of the removal that it follows.
     pub issued: u64,
     pub signature: Vec<u8>,
 }
 
-/// Why a credential no longer admits its holder. Both times are as in [`Credential::issued`].
+/// Above any date that a credential can have. It is in the year 33658.
+pub const FIRST_REMOVAL_NUMBER: u64 = 1_000_000_000_000_000;
+
+/// The number for a removal that is ordered at `now`, in milliseconds since 1970. It revokes every credential that was
+/// not issued to follow a removal, whatever any clock says. The time only keeps two removals of one name apart.
+pub fn removal_number(now: u64) -> u64 {
+    FIRST_REMOVAL_NUMBER + now.min(FIRST_REMOVAL_NUMBER)
+}
+
+/// Why a credential no longer admits its holder.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Revocation {
+    /// As in [`Credential::issued`].
     pub issued: u64,
-    /// Every credential of that name is revoked that was issued at this time or before.
+    /// The [`removal_number`]. Every credential of that name is revoked whose `issued` is no greater.
     pub until: u64,
 }
 

@@ -26,7 +26,7 @@ struct Introduction {
     wire: WireVersion,
     card: Card,
     credential: Credential,
-    /// In a welcome: the initiator's credential is revoked, with all of its name that were issued until this time.
+    /// In a welcome: the initiator's credential is revoked, by the removal that has this number.
     refused_until: Option<u64>,
 }
 
@@ -76,6 +76,10 @@ impl Identity {
             wire,
         };
         identity.payload(Some(u64::MAX)).map(|_| identity)
+    }
+
+    pub fn replace_key(&mut self, key: NodeKey) {
+        (self.credential, self.private_key) = (key.credential, key.private_key);
     }
 
     fn payload(&self, refused_until: Option<u64>) -> Option<[u8; PAYLOAD_BYTES]> {

@@ -40,10 +40,11 @@ mod version;
 
 pub use control::{Control, Dropped, Sent};
 pub use credential::{
-    AdmissionKey, AdmissionPublicKey, Card, Credential, NodeKey, Refusal, Revocation,
+    AdmissionKey, AdmissionPublicKey, Card, Credential, FIRST_REMOVAL_NUMBER, NodeKey, Refusal,
+    Revocation, removal_number,
 };
 pub use parcel::Traffic;
-pub use peers::{Event, Peers, Settings, To};
+pub use peers::{Event, Notice, Peers, Settings, To};
 pub use shaping::{Link, WrongLink};
 pub use socket::Sockets;
 pub use version::WireVersion;

@@ -109,7 +109,7 @@ impl<'a> Packet<'a> {
             .any(|key| key.verifies(&with_sender(header, sender), mac))
     }
 
-    /// The time that this [`Kind::Revoked`] states, if it is genuine.
+    /// The number of the removal that this [`Kind::Revoked`] states, if it is genuine.
     pub fn open_revoked(self, keys: &SessionKeys) -> Option<u64> {
         let until = keys.open(Channel::Notice, 0, &mut self.bytes[HEADER_BYTES..])?;
         Some(u64::from_le_bytes(until.try_into().ok()?))

@@ -175,3 +175,11 @@ pub struct Share {
 pub struct Accepted {
     pub accepted: bool,
 }
+
+/// A removal that was taken.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Removed {
+    pub accepted: bool,
+    /// Give this to `cartwheel admit --after-removal` to readmit the name.
+    pub removal: u64,
+}

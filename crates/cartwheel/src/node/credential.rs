@@ -2,10 +2,12 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use cartwheel_runtime::{
-    AdmissionKey, ClusterFile, NodeKey, clock, create_credential_file, load_credential_file,
+    AdmissionKey, ClusterFile, FIRST_REMOVAL_NUMBER, NodeKey, Readmit, create_credential_file,
+    load_credential_file, removal_number,
 };
 
 use super::Args;
@@ -36,7 +38,7 @@ pub fn find(args: &Args, cluster: &ClusterFile) -> Result<NodeKey> {
         &cluster.admission_key_path(&args.cluster),
         name,
         dc,
-        clock::timestamp().0,
+        crate::admit::date(),
     ) {
         Ok(key) => {
             tracing::info!(
@@ -58,4 +60,24 @@ pub fn find(args: &Args, cluster: &ClusterFile) -> Result<NodeKey> {
             Ok(AdmissionKey::generate().admit(name, dc, 0))
         }
     }
+}
+
+/// A credential readmits a name only if it was issued to follow the removal. A node that has the admission key can see
+/// to that itself, and does if `key` is dated after the removal. Clocks may decide here: whoever has that key can join anyway.
+pub fn readmit(args: &Args, cluster: &ClusterFile, key: &NodeKey) -> Readmit {
+    let (cluster, credential) = (cluster.clone(), key.credential.clone());
+    let key_path = cluster.admission_key_path(&args.cluster);
+    Arc::new(move |removal| {
+        let is_dated = credential.issued < FIRST_REMOVAL_NUMBER;
+        let earlier_removals = FIRST_REMOVAL_NUMBER..removal_number(credential.issued);
+        if !is_dated || !earlier_removals.contains(&removal) {
+            return None;
+        }
+        let key = cluster.admit(&key_path, &credential.name, &credential.dc, removal + 1);
+        key.ok().inspect(|_| {
+            tracing::info!(
+                "the node has readmitted itself, with the admission key beside the cluster file"
+            )
+        })
+    })
 }

@@ -90,6 +90,7 @@ pub fn run(args: Args) -> Result<()> {
     let parts = |sockets, me: &Member| Parts {
         cluster: latest.get(),
         key: key.clone(),
+        readmit: credential::readmit(&args, &cluster, &key),
         settings: args.settings(&cluster, me.clone()),
         seeds: seeds.clone(),
         founding_note: FoundingNote::if_unwritten(&args.cluster, &cluster),
@@ -198,6 +199,7 @@ async fn serve(
         handle.clone(),
     ));
     tokio::spawn(explain_founding(handle.clone()));
+    tokio::spawn(explain_doubt(handle.clone()));
     if args.stop_with_stdin {
         let handle = handle.clone();
         std::thread::spawn(move || {
@@ -276,5 +278,23 @@ async fn explain_founding(handle: Handle) {
              be up, reachable by UDP and TCP, and have this cluster file, and this node needs a credential"
         );
         sleep(4 * FOUNDING_REMINDER).await;
+    }
+}
+
+/// A node that ignores what its peers say of other members would otherwise do so in silence.
+async fn explain_doubt(handle: Handle) {
+    let mut was_in_doubt = false;
+    while let Ok(is_in_doubt) = handle
+        .with_node(|node, _| node.is_founded() && !node.is_informed())
+        .await
+    {
+        if was_in_doubt && is_in_doubt {
+            tracing::warn!(
+                "this node may have missed a removal, so it takes news of other members only from its seeds: most of \
+                 them must answer it, or most of the members; if they are gone for good, start it with other seeds"
+            );
+        }
+        was_in_doubt = is_in_doubt;
+        sleep(2 * FOUNDING_REMINDER).await;
     }
 }

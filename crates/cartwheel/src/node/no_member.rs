@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use cartwheel_runtime::{Departure, Revocation, clock};
+use cartwheel_runtime::{Departure, Revocation};
 
 use super::credential::KEPT_FILE;
 
@@ -56,23 +56,15 @@ fn explain_revocation(
     name: &str,
     revocation: Revocation,
 ) -> fmt::Result {
-    let Revocation { issued, until } = revocation;
     write!(
         f,
-        "{name} has been removed from the cluster, which revoked its credential: that was issued at {issued}, and \
-         all until {until} are revoked. Its data directory is untouched. To readmit it, issue a new credential with \
-         `cartwheel admit`, and start the node with --credential. In a trial, with the admission key beside the \
+        "{name} has been removed from the cluster, which revoked its credential. Its data directory is untouched. \
+         To readmit it, issue a new credential with `cartwheel admit --after-removal {}`, and start the node with \
+         --credential. In a trial, with the admission key beside the \
          cluster file, delete {KEPT_FILE} from the data directory instead. On the data directory that it had when \
-         it was removed, the node then hands over what it holds and exits. On an empty one, it joins again"
-    )?;
-    if until >= clock::timestamp().0 {
-        let after = until.saturating_add(1);
-        write!(
-            f,
-            ". By this machine's clock the removal is in the future, so give `admit` --issued {after}"
-        )?;
-    }
-    Ok(())
+         it was removed, the node then hands over what it holds and exits. On an empty one, it joins again",
+        revocation.until
+    )
 }
 
 impl std::error::Error for NoMember {}

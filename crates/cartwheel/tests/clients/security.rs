@@ -174,7 +174,7 @@ fn each_token_has_its_role_until_it_is_taken_away() -> Result<()> {
         (
             "POST",
             "/v1/admin/members/nobody/remove",
-            [401, 403, 403, 404],
+            [401, 403, 403, 200],
         ),
     ] {
         assert_eq!(

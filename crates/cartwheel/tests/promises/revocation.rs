@@ -1,11 +1,12 @@
 //! Removing a node revokes its credential, and only an operator can readmit it.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use cartwheel_harness::{Cluster, Recorder, Workload};
+use cartwheel_runtime::{ClusterFile, clock, create_credential_file};
 use serde_json::json;
 
 use crate::identity::expect_to_stay_out;
@@ -117,6 +118,95 @@ fn removing_a_node_that_has_left_revokes_its_credential() -> Result<()> {
     run(&cluster, "status --wait")?;
     cluster.wipe("west-2")?;
     expect_to_stay_out(&with_credential(cluster.command("west-2"), &kept), REVOKED)?;
+    cluster.settle()
+}
+
+/// As in production, no node has the admission key. Returns where it now is.
+fn hide_admission_key(cluster: &Cluster) -> Result<PathBuf> {
+    let is_key = |path: &PathBuf| path.extension().is_some_and(|it| it == "key");
+    let mut files = fs::read_dir(cluster.dir())?.flatten().map(|it| it.path());
+    let key = files.find(is_key).context("no admission key")?;
+    let hidden = cluster.dir().join("hidden");
+    fs::rename(key, &hidden)?;
+    Ok(hidden)
+}
+
+/// The clock that dates the credentials is a day ahead of the nodes'.
+#[test]
+fn a_removal_revokes_an_unused_credential_whatever_its_date_and_only_its_number_readmits()
+-> Result<()> {
+    let mut cluster = Cluster::start(spec(2))?;
+    let key = hide_admission_key(&cluster)?;
+    let file = ClusterFile::load(&cluster.cluster_file())?;
+    let tomorrow = clock::timestamp().0 + 86_400_000;
+    cluster.kill("west-2")?;
+    cluster.wipe("west-2")?;
+    let command = cluster.command("west-2");
+    // One name is a member, and the other has never joined.
+    for name in ["west-2", "spare"] {
+        let path = cluster.dir().join(format!("{name}.toml"));
+        create_credential_file(&path, &file.admit(&key, name, "west", tomorrow)?)?;
+        if name == "west-2" {
+            cluster.remove(name)?;
+        } else {
+            run(&cluster, "remove spare --yes")?;
+        }
+        cluster.settle()?;
+        let renamed = command.iter().map(|word| word.replace("west-2", name));
+        expect_to_stay_out(&with_credential(renamed.collect(), &path), REVOKED)?;
+    }
+
+    let path = "/v1/admin/members/west-2/remove";
+    let removal = &cluster
+        .client("east-1")
+        .send("POST", path, &[], b"")?
+        .json()?["removal"];
+    let admit = "admit --cluster cluster.toml --admission-key hidden --name west-2 --dc west";
+    run(
+        &cluster,
+        &format!("{admit} --after-removal {removal} again.toml"),
+    )?;
+    cluster.wipe("west-2")?;
+    let _node = cluster.run_beside(&with_credential(command, &cluster.dir().join("again.toml")))?;
+    cluster.wait_for("the name to join again", |cluster| {
+        let status = cluster.client("east-1").status()?;
+        ensure!(status["members"].to_string().contains("west-2"));
+        Ok(())
+    })
+}
+
+/// The thief's node has removed the member in its own list, so it refuses the member's credential.
+#[test]
+fn a_removed_machine_cannot_stop_a_member_that_was_down() -> Result<()> {
+    let mut cluster = Cluster::start(spec(2))?;
+    let thief = cluster.command("west-2");
+    let mut thiefs_client = cluster.client("west-2");
+    cluster.kill_all(&["east-2", "west-2"])?;
+    cluster.remove("west-2")?;
+    let informed = cluster.names_except(&["east-2"]);
+    cluster.wait_for("the removal to spread", |cluster| {
+        informed.iter().try_for_each(|name| {
+            let status = cluster.client(name).status()?;
+            ensure!(!status["members"].to_string().contains("west-2"));
+            Ok(())
+        })
+    })?;
+    informed.iter().try_for_each(|name| cluster.pause(name))?;
+
+    let _thief = cluster.run_beside(&thief)?;
+    for name in cluster.names() {
+        let path = format!("/v1/admin/members/{name}/remove");
+        cluster.wait_for(&path, |_| {
+            thiefs_client.send("POST", &path, &[], b"")?.json()
+        })?;
+    }
+    cluster.restart("east-2")?;
+    cluster.wait_for("the thief to refuse the member", |cluster| {
+        let log = fs::read_to_string(&cluster.node("east-2").log)?;
+        ensure!(log.contains("a peer says that this node's credential is revoked"));
+        Ok(())
+    })?;
+    informed.iter().try_for_each(|name| cluster.resume(name))?;
     cluster.settle()
 }
 

@@ -54,7 +54,7 @@ fn a_process_learns_of_its_successor_from_a_sender_that_it_refuses() {
         records: vec![Arc::new(successor)],
         wanted: 0,
     };
-    gossip.correct(&mut local, &Body::Gossip(news));
+    gossip.correct(&mut local, NodeId::of("east-2"), &Body::Gossip(news));
     assert!(
         local.own_record().incarnation.term >= term,
         "the news of the successor was dropped"

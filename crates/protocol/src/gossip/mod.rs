@@ -4,8 +4,11 @@
 //! a logarithmic number of beats. Pings mop up the rest: each carries a hash of the whole list, and two
 //! nodes that differ [reconcile](reconciliation) their lists. So a quiet node sends the same few small
 //! messages whatever the size of the cluster.
+//!
+//! A node that may have missed a removal first holds an [inquest], and until that ends takes little on its peers' word.
 
 mod absentees;
+mod inquest;
 #[cfg(test)]
 mod known_issues;
 mod roll;
@@ -15,6 +18,7 @@ use std::time::Duration;
 
 use cartwheel_ring::{Member, NodeId, Phase};
 
+use self::inquest::{Finding, Inquest};
 pub use self::roll::RollCall;
 use crate::local::{Local, ReplyTo};
 use crate::membership::reconciliation::{self, reconcile, redraw_interval};
@@ -54,6 +58,8 @@ pub(crate) enum Dismissal {
 
 pub(crate) struct Gossip {
     seeds: Vec<Seed>,
+    /// Absent once the node is informed.
+    inquest: Option<Inquest>,
     /// Records wait here when they come faster than a large ring is worth redrawing.
     inbox: Vec<Arc<Member>>,
     /// The members of which this node has news to pass on.
@@ -70,8 +76,10 @@ pub(crate) struct Gossip {
 
 impl Gossip {
     pub fn new(local: &Local) -> Self {
+        let seeds = local.settings.seeds.min(MAX_SEEDS);
         Self {
-            seeds: vec![Seed::Silent; local.settings.seeds.min(MAX_SEEDS)],
+            seeds: vec![Seed::Silent; seeds],
+            inquest: Some(Inquest::new(local, seeds)),
             inbox: Vec::new(),
             rumour: vec![local.me],
             changed: Time::default(),
@@ -81,6 +89,42 @@ impl Gossip {
             is_echoed: false,
             has_left: false,
         }
+    }
+
+    /// Whether the node has caught up on revocations, so that the transport keeps every removed machine out.
+    pub fn is_informed(&self) -> bool {
+        self.inquest.is_none()
+    }
+
+    pub fn believes(&self, peer: NodeId) -> bool {
+        self.inquest.as_ref().is_none_or(|it| it.believes(peer))
+    }
+
+    /// The node may have missed a removal.
+    pub fn reopen_inquest(&mut self, local: &Local) {
+        self.inquest
+            .get_or_insert_with(|| Inquest::new(local, self.seeds.len()));
+    }
+
+    /// Unlike [`Self::beat`], this goes on while the node's gate is shut: it may be waiting for records.
+    pub fn pursue_inquest(&mut self, local: &mut Local) {
+        self.review_inquest(local);
+        if let Some(inquest) = &mut self.inquest {
+            inquest.ask(local);
+        }
+    }
+
+    fn review_inquest(&mut self, local: &mut Local) {
+        match self.inquest.as_mut().map(|inquest| inquest.review(local)) {
+            None | Some(Finding::Open) => return,
+            Some(Finding::SeedBelieved) => {}
+            Some(Finding::Informed(revoked)) => {
+                self.inquest = None;
+                self.learn_at_once(local, revoked);
+            }
+        }
+        // What the seeds have said so far was ignored.
+        self.next_seed_ping = local.now;
     }
 
     pub fn beat(&mut self, local: &mut Local) {
@@ -151,6 +195,7 @@ impl Gossip {
 
     pub fn receive(&mut self, local: &mut Local, reply_to: ReplyTo, message: GossipMessage) {
         let from = reply_to.node;
+        let is_believed = self.believes(from);
         match message {
             GossipMessage::Ping(theirs) => {
                 self.greeted(local, from, &theirs);
@@ -187,6 +232,7 @@ impl Gossip {
                     .seed
                     .and_then(|seed| self.seeds.get_mut(seed as usize))
                     && agrees
+                    && (from == local.me || is_believed)
                 {
                     *seed = if from == local.me {
                         Seed::Myself
@@ -202,19 +248,50 @@ impl Gossip {
                 reconciliation::answer_buckets(local, reply_to, &theirs)
             }
             GossipMessage::Records { records, wanted } => {
-                self.learn(local, records.iter().cloned());
+                self.hear(local, from, records.iter().cloned());
                 reconciliation::answer_records(local, reply_to, records, wanted);
+            }
+            question @ GossipMessage::Question { .. } => self.testify(local, &question),
+            GossipMessage::Testimony(testimony) => {
+                if let Some(inquest) = &mut self.inquest {
+                    let admitted = inquest.hear(local, testimony);
+                    self.learn_at_once(local, Vec::from_iter(admitted));
+                    self.review_inquest(local);
+                }
             }
         }
     }
 
+    fn testify(&self, local: &mut Local, question: &GossipMessage) {
+        if let GossipMessage::Question {
+            sender,
+            known,
+            challenge,
+        } = question
+        {
+            let testimony = inquest::testify(local, self.is_informed(), *known, *challenge);
+            send_to_process(local, sender, testimony);
+        }
+    }
+
     /// Answers a message that was refused because its sender's name is another process's.
-    pub fn correct(&mut self, local: &mut Local, refused: &Body) {
+    pub fn correct(&mut self, local: &mut Local, from: NodeId, refused: &Body) {
+        // Only a holder of the name's credential can send this.
+        if let Body::Gossip(GossipMessage::Records { records, .. }) = refused
+            && from == local.me
+        {
+            let own = records.iter().filter(|record| record.id() == from);
+            self.hear(local, from, own.cloned());
+        }
+        // It will not believe that it has a successor until it has its answer.
+        if let Body::Gossip(question) = refused {
+            self.testify(local, question);
+        }
         if let Body::Gossip(GossipMessage::Ping(Greeting { sender, .. }))
         | Body::Wake(WakeMessage::Check { sender, .. }) = refused
         {
             // The name may be this node's own, and then either process may be the later.
-            self.learn(local, [sender.clone()]);
+            self.hear(local, sender.id(), [sender.clone()]);
             tell_of_successor(local, sender);
         }
         // A challenger for this node's own name asks whether it is running. A process that has never read its disk does not
@@ -236,7 +313,7 @@ impl Gossip {
 
     /// Says whether the sender holds the same list.
     fn greeted(&mut self, local: &mut Local, from: NodeId, theirs: &Greeting) -> bool {
-        self.learn(local, [theirs.sender.clone()]);
+        self.hear(local, from, [theirs.sender.clone()]);
         tell_of_successor(local, &theirs.sender);
         local.settings.expects_new_cluster &= theirs.expects_new_cluster && !theirs.founded;
         for node in theirs
@@ -252,7 +329,7 @@ impl Gossip {
             }
         }
         let agrees = theirs.members == local.view.digest();
-        if agrees && from != local.me && theirs.founded {
+        if agrees && from != local.me && theirs.founded && self.believes(from) {
             self.become_known(local);
         }
         agrees
@@ -266,6 +343,42 @@ impl Gossip {
         local.contacts.begin_new_life(&mut local.rng);
         local.catch_up_again();
         self.accept(local, Vec::new());
+    }
+
+    /// Takes as much of what a peer says as the node may believe.
+    fn hear(
+        &mut self,
+        local: &mut Local,
+        from: NodeId,
+        records: impl IntoIterator<Item = Arc<Member>>,
+    ) {
+        if self.believes(from) {
+            return self.learn(local, records);
+        }
+        let (mut harmless, mut doubted) = (Vec::new(), Vec::new());
+        for record in records {
+            let listed = local.view.members().get(record.id());
+            if listed.is_none_or(|listed| !listed.covers(&record)) {
+                match inquest::harmless_part(local, from, &record) {
+                    Some(part) => harmless.push(part),
+                    None => doubted.push(record),
+                }
+            }
+        }
+        local.counters.members_doubted += doubted.len() as u64;
+        if let Some(inquest) = &mut self.inquest {
+            inquest.note_hearsay(local, doubted);
+        }
+        self.learn(local, harmless);
+    }
+
+    /// For revocations, which the transport must have before the node believes anybody on the strength of them.
+    fn learn_at_once(&mut self, local: &mut Local, records: Vec<Arc<Member>>) {
+        if !records.is_empty() {
+            self.learn(local, records);
+            let records = std::mem::take(&mut self.inbox);
+            self.accept(local, records);
+        }
     }
 
     fn learn(&mut self, local: &mut Local, records: impl IntoIterator<Item = Arc<Member>>) {
@@ -354,6 +467,8 @@ impl Gossip {
             0
         };
         if is_whole && is_vouched_for && count(Seed::Silent) <= may_be_silent {
+            // A new cluster has removed nobody.
+            self.inquest = None;
             self.become_known(local);
         }
     }
@@ -384,8 +499,12 @@ impl Gossip {
         order: Dismissal,
     ) -> Result<(), WrongMember> {
         let (id, members) = (NodeId::of(name), local.view.members());
+        // A name may have a credential although it has never joined, or this node has not heard that it has.
+        let may_add = matches!(order, Dismissal::Remove { .. }) && local.view.len() < MAX_MEMBERS;
         let listed = members
             .get(id)
+            .cloned()
+            .or_else(|| may_add.then(|| Member::never_joined(name, &local.settings.me.dc).into()))
             .ok_or_else(|| WrongMember::Unknown(name.to_owned()))?;
         let staying = members
             .all()
@@ -398,17 +517,20 @@ impl Gossip {
         if is_leave && staying < local.settings.w {
             return Err(WrongMember::Needed(name.to_owned()));
         }
-        let mut record = Member::clone(listed);
+        let mut record = Member::clone(&listed);
         match order {
             Dismissal::Leave => record.phase = record.phase.max(Phase::Leaving),
             Dismissal::Remove { revoked_until } => {
-                // The last removal may have come from a clock that was ahead, and a credential been dated just after it.
+                // Whatever the clocks say, this revokes the credentials that followed the last removal.
                 let after_last = listed.revoked_until.map(|last| last.saturating_add(1));
                 record.revoked_until = Some(revoked_until).max(after_last);
                 if !record.phase.is_gone() {
                     record.phase = Phase::Removed;
                 }
             }
+        }
+        if let Some(inquest) = &mut self.inquest {
+            inquest.dismiss(id);
         }
         if !listed.covers(&record) {
             self.announce(local, record);

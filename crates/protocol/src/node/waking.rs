@@ -82,7 +82,7 @@ impl Node {
             {
                 contest.holder_answered(asked);
             }
-            return self.gossip.correct(&mut self.local, &body);
+            return self.gossip.correct(&mut self.local, from.node, &body);
         }
         match self
             .local
@@ -111,7 +111,12 @@ impl Node {
         // Records may say that the node has been replaced, and change no data.
         let is_harmless = matches!(
             body,
-            Body::Wake(_) | Body::Gossip(GossipMessage::Records { .. })
+            Body::Wake(_)
+                | Body::Gossip(
+                    GossipMessage::Records { .. }
+                        | GossipMessage::Question { .. }
+                        | GossipMessage::Testimony(_)
+                )
         );
         if self.gate.is_open() || is_harmless {
             self.route(from, body);
@@ -197,6 +202,9 @@ impl Node {
         self.local.counters.pauses += 1;
         let paused_for = self.local.real_now - slept;
         let is_long = paused_for >= LONG_PAUSE;
+        if is_long {
+            self.gossip.reopen_inquest(&self.local);
+        }
         match &self.gate {
             Gate::Open | Gate::Contesting(_) if is_long => {
                 self.gate =

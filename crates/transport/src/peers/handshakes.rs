@@ -270,9 +270,10 @@ impl Peers {
             Ok(agreement) if self.turn_away(now, &agreement) => self.give_up_dial(now, dialled),
             Ok(Agreement {
                 refused_until: Some(until),
+                credential,
                 ..
             }) => {
-                self.note_own_revocation(until);
+                self.note_refusal(credential, dialled, until);
                 self.give_up_dial(now, dialled);
             }
             Ok(agreement) if agreement.peer.addr == dialled => self.establish(

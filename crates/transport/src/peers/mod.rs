@@ -15,9 +15,10 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 use self::handshakes::Handshakes;
+pub use self::revocation::Notice;
 use crate::allowance::Allowance;
 use crate::control::{Control, Dropped, Gauge};
-use crate::credential::{AdmissionPublicKey, Card, NodeKey, Revocation};
+use crate::credential::{AdmissionPublicKey, Card, NodeKey};
 use crate::dial::{Dial, is_small};
 use crate::giant::{FrameMemory, MAX_QUEUED_GIANT_BYTES, is_giant};
 use crate::handshake::Identity;
@@ -99,7 +100,8 @@ pub struct Peers {
     handshakes: Handshakes,
     /// By name, as given to [`Self::revoke`].
     revoked_until: HashMap<String, u64>,
-    own_revocation: Option<Revocation>,
+    /// By the name in the refusing peer's credential.
+    notices: HashMap<String, Notice>,
     /// The links that have something to send at the next flush.
     loaded: Vec<SocketAddr>,
     /// What [`Self::poll_receive`] has yet to report: resets, and a parcel of this node's messages to itself.
@@ -163,7 +165,7 @@ impl Peers {
             aliases: HashMap::default(),
             handshakes: Handshakes::new(),
             revoked_until: HashMap::default(),
-            own_revocation: None,
+            notices: HashMap::default(),
             loaded: Vec::new(),
             resets: VecDeque::new(),
             loopback: Vec::new(),

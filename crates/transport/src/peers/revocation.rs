@@ -3,18 +3,34 @@
 //! Silence would not do. A node that was removed while it was cut off has to find out, or it would go on serving its
 //! old copies. So a handshake with it is completed, but makes no link. If the revoked node called, the welcome tells it.
 //! If it was called, its credential is seen only in its own welcome, and so a sealed notice follows.
+//!
+//! A notice is only one peer's word, and that peer may be a revoked machine itself. Whether to believe it is left to the node.
+
+use std::net::SocketAddr;
 
 use tokio::time::Instant;
 
 use super::Peers;
 use crate::control::Dropped;
-use crate::credential::{Credential, Revocation};
+use crate::credential::{Credential, NodeKey, Revocation};
 use crate::handshake::Agreement;
 use crate::link::Failure;
 use crate::packet::{Packet, encode_revoked};
 
+/// A peer's word that this node's credential is revoked.
+#[derive(Debug, Clone)]
+pub struct Notice {
+    pub revocation: Revocation,
+    /// The peer's credential. There is one notice for each name, however often it has refused.
+    pub from: Credential,
+    /// An address at which the peer has been reached.
+    pub addr: SocketAddr,
+    /// When it first refused.
+    pub since: Instant,
+}
+
 impl Peers {
-    /// Refuses the credentials of `name` that were issued at `until` or before, and ends the links that they made.
+    /// Refuses the credentials of `name` that the removal numbered `until` revokes, and ends the links that they made.
     pub fn revoke(&mut self, name: &str, until: u64) {
         let revoked_until = self.revoked_until.entry(name.to_owned()).or_default();
         *revoked_until = until.max(*revoked_until);
@@ -24,12 +40,25 @@ impl Peers {
         });
     }
 
-    /// Present once a peer has refused this node's own credential.
-    pub fn revocation(&self) -> Option<Revocation> {
-        self.own_revocation
+    /// The refusals of this node's own credential, by peers that are not known to be revoked themselves.
+    pub fn notices(&self) -> impl Iterator<Item = &Notice> {
+        let notices = self.notices.values();
+        notices.filter(|notice| self.revocation_of(&notice.from).is_none())
     }
 
-    /// If a peer's credential is revoked: the time until which all of that name are.
+    /// What one of the [notices](Self::notices) says, if there is any.
+    pub fn revocation(&self) -> Option<Revocation> {
+        self.notices().map(|notice| notice.revocation).next()
+    }
+
+    /// Shows another credential from now on. It must be for the same name.
+    pub fn replace_key(&mut self, key: NodeKey) {
+        self.identity.replace_key(key);
+        self.notices.clear();
+        self.rekey();
+    }
+
+    /// If a peer's credential is revoked: the number of the removal.
     pub(super) fn revocation_of(&self, credential: &Credential) -> Option<u64> {
         Some(
             credential
@@ -60,19 +89,27 @@ impl Peers {
             .offered(packet.session)
             .filter(is_admitted)
             .ok_or(Dropped::Stale)?;
-        self.note_own_revocation(
-            packet
-                .open_revoked(&offered.keys)
-                .ok_or(Dropped::Stranger)?,
-        );
+        let until = packet
+            .open_revoked(&offered.keys)
+            .ok_or(Dropped::Stranger)?;
+        self.note_refusal(offered.credential.clone(), offered.peer.addr, until);
         Ok(())
     }
 
-    pub(super) fn note_own_revocation(&mut self, until: u64) {
-        self.own_revocation = self
-            .identity
-            .credential
-            .revoked_by(until)
-            .or(self.own_revocation);
+    pub(super) fn note_refusal(&mut self, from: Credential, addr: SocketAddr, until: u64) {
+        let Some(revocation) = self.identity.credential.revoked_by(until) else {
+            return;
+        };
+        let earlier = self.notices.get(&from.name);
+        if earlier.is_none() {
+            tracing::warn!(peer = from.name, %addr, "a peer says that this node's credential is revoked");
+        }
+        let notice = Notice {
+            revocation,
+            addr,
+            since: earlier.map_or_else(Instant::now, |earlier| earlier.since),
+            from,
+        };
+        self.notices.insert(notice.from.name.clone(), notice);
     }
 }

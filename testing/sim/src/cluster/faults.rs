@@ -29,6 +29,15 @@ impl Cluster {
         self.start_as(host, false);
     }
 
+    /// From now on, the first seed of a running node leads to `seed`.
+    pub fn point_seed_at(&mut self, host: Host, seed: Host) {
+        self.machines[host]
+            .process
+            .as_mut()
+            .expect("it is running")
+            .seeds[0] = seed;
+    }
+
     pub(super) fn start_as(&mut self, host: Host, is_executor: bool) {
         if self.node(host).is_some() {
             return;

@@ -147,6 +147,12 @@ impl Cluster {
         self.drive(host, |node, now| node.keep_rows(now, how_long));
     }
 
+    /// A thief has `via`, and tells it to remove `host`. The operator wants nothing of the kind.
+    pub fn forge_removal(&mut self, host: Host, via: Host) {
+        let name = self.machines[host].member.name.clone();
+        assert!(self.drive(via, |node, now| node.remove(now, &name, 0).is_ok()));
+    }
+
     pub(super) fn order(&mut self, host: Host, standing: Standing, via: Host) -> bool {
         let name = self.machines[host].member.name.clone();
         let had_its_name = self.has_its_name(host);

@@ -5,7 +5,9 @@ use std::time::Duration;
 use cartwheel_checker::{Change, Read, Request, Write};
 use cartwheel_protocol::{Deadline, Reads};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Packet, Shape, add, cart, expire, millis, remove, seconds};
+use cartwheel_sim::{
+    Cluster, DiskSpeed, Host, Packet, Shape, add, cart, expire, millis, remove, seconds,
+};
 
 use crate::{may_bring_rows, nine, three};
 
@@ -331,9 +333,14 @@ fn an_owner_shows_no_expiry_that_is_not_on_its_disk() {
     let (key, (mut cluster, owners)) = (cart("k"), three());
     mug_for(millis(500), &mut cluster, owners[0], &key);
     cluster.run_for(millis(100));
+    let speed = DiskSpeed {
+        fsync: seconds(3),
+        is_steady: true,
+        ..DiskSpeed::default()
+    };
     owners
         .into_iter()
-        .for_each(|owner| cluster.slow_disk(owner, seconds(3)));
+        .for_each(|owner| cluster.limp_disk(owner, speed));
     cluster.run_for(millis(900));
     for owner in owners {
         let read = cluster.submit(

@@ -233,6 +233,8 @@ fn a_challenger_that_asks_a_dead_holder_hears_of_a_later_one_that_is_running() {
         let third = cluster.replace(second);
         run_until_settled(&mut cluster, third);
         cluster.start(first);
+        // Healing starts the second again, which would tell it too.
+        cluster.run_for(seconds(5));
         cluster.finish();
         assert_eq!(cluster.counters().get("names_taken"), 2);
     }
@@ -564,6 +566,8 @@ fn tie_with_a_replacement(live_and_stop: impl Fn(&mut Cluster, Host)) {
                 != (packet.from > second || packet.from == stale)
         });
         let third = cluster.replace(second);
+        // A newcomer believes only its seeds.
+        cluster.point_seed_at(third, stale);
         // Now the third is among its seeds.
         cluster.restart(stale);
         let term = |cluster: &Cluster| {

@@ -131,9 +131,10 @@ fn a_witness_that_was_unreachable_at_the_snapshot_is_waited_for() {
     cluster.hold(move |packet| packet.to == stale && may_bring_rows(packet));
     cluster.save(witness, &key, add("mug", 1));
     cluster.run_for(seconds(3));
-    cluster.mend_all();
-    // Only its answer to the check can tell the node.
+    // Only its answer to the check can tell the node, once what it has already sent has arrived.
     cluster.hold(move |packet| packet.from == witness && packet.kind != "checked");
+    cluster.run_for(millis(50));
+    cluster.mend_all();
     cluster.revert(reverted, at_snapshot(), Revert::ClockRunsOn);
     cluster.begin(reverted, &cart("other"), add("pen", 1));
     let has_acted =

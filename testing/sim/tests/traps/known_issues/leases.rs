@@ -127,9 +127,11 @@ fn read_after(cluster: &mut Cluster, write: OperationId, holder: Host, key: &Key
 fn a_write_whose_grantor_is_lost_just_after_it_has_acknowledged_is_read_at_the_holder() {
     assert_fresh(|key, reads| {
         let (mut cluster, [a, b, c]) = with_c_cut_off_from_a(key, reads, 1);
+        // Or a repair might happen to bring it the write.
+        cluster.hold(move |packet| packet.to == c && may_bring_rows(packet));
         let write = cluster.begin(a, key, add("mug", 1));
-        // B has the write by now.
-        cluster.run_for(millis(10));
+        let b_has_it = |cluster: &Cluster| cluster.stored(b, key).quantity(b"mug") > 0;
+        assert!(cluster.run_until(seconds(1), b_has_it));
         cluster.cut(&[a], &[b]);
         read_after(&mut cluster, write, c, key)
     });

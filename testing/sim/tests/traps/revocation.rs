@@ -1,0 +1,183 @@
+//! A removed machine in a thief's hands, and the nodes that have not heard of its removal.
+//!
+//! The simulator has no credentials. Each story cuts the thief off from a node once that knows of the revocation, as
+//! the transport would.
+
+use std::time::Duration;
+
+use cartwheel_ring::{NodeId, Phase};
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
+
+/// The first five of nine hosts are everybody's seeds.
+const SEEDS: [Host; 5] = [0, 1, 2, 3, 4];
+const VICTIM: Host = 7;
+
+fn nine() -> Cluster {
+    Cluster::settled(Shape::default(), 0)
+}
+
+fn separate(cluster: &mut Cluster, one: &[Host], other: &[Host]) -> [usize; 2] {
+    [cluster.cut(one, other), cluster.cut(other, one)]
+}
+
+fn all_but(cluster: &Cluster, some: &[Host]) -> Vec<Host> {
+    Vec::from_iter(cluster.hosts().filter(|host| !some.contains(host)))
+}
+
+fn lists(cluster: &Cluster, at: Host, host: Host, phase: Phase) -> bool {
+    let members = cluster.node(at).map(|node| node.members());
+    let record = members.and_then(|members| members.get(NodeId::of(cluster.name(host))));
+    record.is_some_and(|record| record.phase == phase)
+}
+
+/// The operator removes `thief`, which the members that are awake hear of. The thief then removes all the others.
+fn steal(cluster: &mut Cluster, thief: Host) {
+    let others = all_but(cluster, &[thief]);
+    let awake = Vec::from_iter(others.iter().copied().filter(|it| cluster.is_awake(*it)));
+    let for_now = separate(cluster, &[thief], &others);
+    separate(cluster, &[thief], &awake);
+    assert!(cluster.remove_alive(thief, awake[0]));
+    cluster.run_for(seconds(5));
+    others
+        .iter()
+        .for_each(|host| cluster.forge_removal(*host, thief));
+    for_now.into_iter().for_each(|cut| cluster.mend(cut));
+}
+
+/// For `alone`, the victim reaches only the thief, who calls it. Then it reaches the members too.
+fn expect_no_harm(mut cluster: Cluster, thief: Host, victim: Host, alone: Duration) {
+    let members = all_but(&cluster, &[thief, victim]);
+    let cuts = separate(&mut cluster, &[victim], &members);
+    // A node that has just started calls its seeds often.
+    cluster.restart(thief);
+    cluster.point_seed_at(thief, victim);
+    cluster.run_for(alone);
+    cuts.into_iter().for_each(|cut| cluster.mend(cut));
+    let knows = |cluster: &Cluster| lists(cluster, victim, thief, Phase::Removed);
+    let has_found_out = cluster.run_until(seconds(15), knows);
+    separate(&mut cluster, &[thief], &[victim]);
+    cluster.run_for(seconds(20));
+    let honest = all_but(&cluster, &[thief]);
+    for (at, host) in honest
+        .iter()
+        .flat_map(|at| honest.iter().map(move |host| (*at, *host)))
+    {
+        let names = (cluster.name(at), cluster.name(host));
+        assert!(
+            lists(&cluster, at, host, Phase::Active),
+            "a member was removed: {names:?}"
+        );
+    }
+    assert!(has_found_out && cluster.node(victim).unwrap().is_informed());
+    assert!(cluster.node(victim).unwrap().status().settled);
+}
+
+#[test]
+fn a_thief_removes_nobody_through_a_joiner() {
+    let mut cluster = nine();
+    steal(&mut cluster, 8);
+    let joiner = cluster.join(0);
+    expect_no_harm(cluster, 8, joiner, seconds(30));
+}
+
+#[test]
+fn a_thief_removes_nobody_through_a_member_that_was_down_or_wiped() {
+    for is_wiped in [false, true] {
+        let mut cluster = nine();
+        cluster.crash(VICTIM);
+        steal(&mut cluster, 8);
+        if is_wiped {
+            cluster.wipe(VICTIM);
+        }
+        cluster.start(VICTIM);
+        expect_no_harm(cluster, 8, VICTIM, seconds(30));
+    }
+}
+
+#[test]
+fn a_thief_removes_nobody_through_a_member_that_was_paused() {
+    let mut cluster = nine();
+    cluster.pause(VICTIM);
+    steal(&mut cluster, 8);
+    let members = all_but(&cluster, &[8, VICTIM]);
+    let cuts = separate(&mut cluster, &[VICTIM], &members);
+    // Nothing from the members waits in its socket, as after a suspension.
+    cluster.resume(VICTIM);
+    cuts.into_iter().for_each(|cut| cluster.mend(cut));
+    expect_no_harm(cluster, 8, VICTIM, seconds(30));
+}
+
+#[test]
+fn a_thief_at_the_address_of_a_seed_is_outvoted() {
+    for (is_wiped, alone) in [(false, seconds(5)), (true, millis(100))] {
+        let mut cluster = nine();
+        cluster.crash(VICTIM);
+        steal(&mut cluster, 8);
+        if is_wiped {
+            cluster.wipe(VICTIM);
+        }
+        cluster.start(VICTIM);
+        cluster.point_seed_at(VICTIM, 8);
+        expect_no_harm(cluster, 8, VICTIM, alone);
+    }
+}
+
+#[test]
+fn a_node_that_restarts_while_its_seeds_are_down_saves_writes_at_once() {
+    for is_wiped in [false, true] {
+        let mut cluster = nine();
+        SEEDS.into_iter().for_each(|seed| cluster.crash(seed));
+        cluster.crash(VICTIM);
+        if is_wiped {
+            cluster.wipe(VICTIM);
+        }
+        cluster.start(VICTIM);
+        // On an empty disk it knows nobody until somebody calls.
+        let knows_a_peer =
+            |cluster: &Cluster| cluster.node(VICTIM).unwrap().members().present().count() > 1;
+        assert!(cluster.run_until(seconds(5), knows_a_peer));
+        cluster.save(VICTIM, &cart("k"), add("mug", 1));
+        assert!(!cluster.node(VICTIM).unwrap().is_informed());
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_cluster_starts_cold_with_most_of_its_seeds_or_most_of_its_members() {
+    let but_three_seeds = vec![3, 4, 5, 6, 7, 8];
+    for running in [vec![0, 1, 2, 8], but_three_seeds] {
+        let mut cluster = nine();
+        cluster.hosts().for_each(|host| cluster.crash(host));
+        running.iter().for_each(|host| cluster.start(*host));
+        cluster.save(8, &cart("k"), add("mug", 1));
+        let are_informed = |cluster: &Cluster| {
+            running
+                .iter()
+                .all(|host| cluster.node(*host).unwrap().is_informed())
+        };
+        assert!(cluster.run_until(seconds(12), are_informed));
+        cluster.finish();
+    }
+}
+
+/// The open bug of `docs/known-defects.md`. The test asks for the right answer, and is expected to fail.
+mod known_issues {
+    use super::*;
+
+    /// It hears just what it would if the other members had been lost, and an operator had removed them.
+    #[test]
+    #[should_panic = "left unasked"]
+    fn a_thief_removes_nobody_through_a_member_that_ran_on_while_it_was_cut_off() {
+        let mut cluster = nine();
+        let others = all_but(&cluster, &[VICTIM]);
+        let members = all_but(&cluster, &[VICTIM, 8]);
+        separate(&mut cluster, &[8], &members);
+        let cuts = separate(&mut cluster, &[VICTIM], &others);
+        assert!(cluster.remove_alive(8, 0));
+        others[..7]
+            .iter()
+            .for_each(|host| cluster.forge_removal(*host, 8));
+        cuts.into_iter().for_each(|cut| cluster.mend(cut));
+        expect_no_harm(cluster, 8, VICTIM, seconds(30));
+    }
+}
