@@ -88,7 +88,13 @@ impl DiskHealth {
     pub fn found_overdue(&mut self, sent: Time, now: Time) {
         if self.answered_to <= sent {
             self.learnt = now;
-            if self.delay.is_none_or(|delay| delay.duration() < now - sent) {
+            // A slow disk's next fsync is as often as not a little slower than its last. To forget its time for that
+            // would have every waiting write sent again at once, just before their answers come.
+            let is_news = |delay: WriteDelay| match delay {
+                WriteDelay::Took(took) if !delay.is_prompt() => took + took / 4 < now - sent,
+                _ => delay.duration() < now - sent,
+            };
+            if self.delay.is_none_or(is_news) {
                 self.delay = Some(WriteDelay::AtLeast(now - sent));
             }
         }
