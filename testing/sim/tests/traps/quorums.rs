@@ -34,17 +34,25 @@ fn a_failed_sync_is_never_tried_again_into_an_acknowledgement() {
 
 #[test]
 fn a_node_that_confirms_twice_counts_once() {
-    let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
-    cluster.crash(c);
-    cluster.fill_disk(a);
-    cluster.set_weather(Weather {
-        duplication: 1.0,
-        ..Weather::default()
-    });
-    let write = cluster.begin(a, &key, add("mug", 1));
-    cluster.wait(write);
-    assert_eq!(cluster.says(write), "refused");
-    cluster.finish();
+    // The second copy of a message comes at a random time, which may be after the answer.
+    for seed in 0..8 {
+        let shape = Shape {
+            nodes_per_dc: 1,
+            partitions: 32,
+            ..Shape::default()
+        };
+        let (key, mut cluster, [a, c]) = (cart("k"), Cluster::settled(shape, seed), [0, 2]);
+        cluster.crash(c);
+        cluster.fill_disk(a);
+        cluster.set_weather(Weather {
+            duplication: 1.0,
+            ..Weather::default()
+        });
+        let write = cluster.begin(a, &key, add("mug", 1));
+        cluster.wait(write);
+        assert_eq!(cluster.says(write), "refused");
+        cluster.finish();
+    }
 }
 
 #[test]
