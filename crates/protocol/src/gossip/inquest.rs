@@ -51,6 +51,8 @@ pub(super) enum Finding {
 /// Its times are on the driver's clock, since it goes on while the node's gate is shut.
 pub(super) struct Inquest {
     began: Time,
+    /// As [`Settings::expects_new_cluster`](crate::Settings) was at the start.
+    is_surely_new: bool,
     next_round: Time,
     /// Who has answered at each seed's address. That may be this node.
     seeds: Vec<Option<NodeId>>,
@@ -66,6 +68,7 @@ impl Inquest {
     pub fn new(local: &Local, seeds: usize) -> Self {
         Self {
             began: local.real_now,
+            is_surely_new: local.settings.expects_new_cluster,
             next_round: local.real_now,
             seeds: vec![None; seeds],
             first_seed_answered: None,
@@ -217,7 +220,18 @@ impl Inquest {
             && (!local.view.founded || other_members == 0)
             && !local.name.is_unread();
 
-        if has_informed_seed || has_most_seeds || has_most_members || has_nobody_to_ask {
+        // Others may found a new cluster with half of its seeds, and those must then believe them.
+        let is_founding_seed = self.is_surely_new
+            && !local.view.founded
+            && own_seeds > 0
+            && 2 * (credible_seeds + own_seeds) >= self.seeds.len();
+
+        if is_founding_seed
+            || has_informed_seed
+            || has_most_seeds
+            || has_most_members
+            || has_nobody_to_ask
+        {
             let revoked = credible
                 .iter()
                 .flat_map(|node| self.answers[node].revoked.values());
