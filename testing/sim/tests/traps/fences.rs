@@ -275,8 +275,13 @@ fn a_replaced_node_makes_no_quorum_for_a_coordinator_that_has_not_heard() {
             packet.traffic == Traffic::Gossip && is_of_pair(packet.to) && !is_of_pair(packet.from);
         is_news || (packet.to == b && matches!(packet.kind, "store" | "mend" | "fetched" | "give"))
     });
-    cluster.replace(a);
+    let successor = cluster.replace(a);
+    // Its contest and its catching up add up to about five seconds.
     cluster.run_for(seconds(5));
+    assert!(cluster.run_until(millis(500), |cluster| {
+        let status = cluster.node(successor).unwrap().status();
+        status.catching_up < status.owned_partitions
+    }));
     let seen = cluster.read(c, &key);
     let removal = cluster.save(c, &key, remove(seen, "mug"));
     assert_eq!(cluster.says(removal), "saved");
