@@ -41,6 +41,8 @@ fn steal(cluster: &mut Cluster, thief: Host) {
     others
         .iter()
         .for_each(|host| cluster.forge_removal(*host, thief));
+    // For them to reach its disk.
+    cluster.run_for(seconds(1));
     for_now.into_iter().for_each(|cut| cluster.mend(cut));
 }
 
@@ -50,6 +52,7 @@ fn expect_no_harm(mut cluster: Cluster, thief: Host, victim: Host, alone: Durati
     let cuts = separate(&mut cluster, &[victim], &members);
     // A node that has just started calls its seeds often.
     cluster.restart(thief);
+    assert!(lists(&cluster, thief, members[0], Phase::Removed));
     cluster.point_seed_at(thief, victim);
     cluster.run_for(alone);
     cuts.into_iter().for_each(|cut| cluster.mend(cut));
@@ -177,6 +180,7 @@ mod known_issues {
         others[..7]
             .iter()
             .for_each(|host| cluster.forge_removal(*host, 8));
+        cluster.run_for(seconds(1));
         cuts.into_iter().for_each(|cut| cluster.mend(cut));
         expect_no_harm(cluster, 8, VICTIM, seconds(30));
     }
