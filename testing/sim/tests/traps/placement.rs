@@ -211,7 +211,7 @@ fn three_hundred_founders_have_their_numbers_in_seconds_for_a_few_copies_of_the_
     }
     // A record takes about 90 bytes.
     let copies = list_bytes_per_node(&cluster) / (300 * 90);
-    assert!(copies <= 8, "each node sent {copies} copies of the list");
+    assert!(copies <= 6, "each node sent {copies} copies of the list");
 }
 
 #[test]
