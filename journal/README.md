@@ -144,7 +144,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [One token can slow the others, and a readable credential is accepted](bug-one-token-stalls-others.md) (open).
 - [Expired carts can outstay `--erase-within`](bug-sweep-outlasts-erasure.md) (open).
 - [Some writes are refused or late with W nodes in reach](bug-writes-refused-with-w-in-reach.md) (open).
-- [Large writes hang when TCP fails and UDP works](bug-large-writes-hang-without-tcp.md) (open).
+- [Large writes hung when TCP failed and UDP worked](bug-large-writes-hang-without-tcp.md) (fixed for a closed port and a firewall, and open for a path that drops large packets).
 - [One dead member keeps new owners from voting](bug-dead-member-stops-new-owners.md) (open).
 - [Membership can get stuck](bug-membership-gets-stuck.md) (open).
 - [A starved node may never catch up](bug-slow-node-never-catches-up.md) (open).

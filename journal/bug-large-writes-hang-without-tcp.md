@@ -1,6 +1,6 @@
-# Large writes hang when TCP fails and UDP works
+# Large writes hung when TCP failed and UDP worked
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: fixed, but open for a path that drops TCP's large packets.*
 
 ## How it showed
 
@@ -14,11 +14,28 @@ can be made (`transport/src/peers/receive.rs`).
 
 ## Fix
 
-None has been made yet.
+Each end of a connection sends an empty record at the start, and after 20 s of quiet. So a firewall does not forget it, and each end knows whether it has ever worked.
+
+If a link ends without its connection having worked, the next link to that peer sends every message by stream until one has. A peer without TCP so falls silent.
+It counts as unreachable, as the runbook says, and writes go to other nodes or are refused.
+
+What is left is a path on which a connection is made and small records pass, while full packets vanish. The protocol cannot tell that from a slow link, for which
+a write must wait. A first record as large as the largest packet would show it, at the price of up to 9 KB on every connection. We have not tried that.
 
 ## Tests
 
-These are expected to fail:
-
 - `a_large_message_gets_through_a_firewall_that_forgets_idle_connections`
-- `a_large_write_through_a_node_without_tcp_is_answered`
+- `a_peer_without_tcp_falls_silent_until_a_connection_can_be_made`
+
+This one is expected to fail: `a_large_write_through_a_node_whose_tcp_drops_large_packets_is_answered`.
+
+## Cost
+
+- A node without TCP used to serve small requests, between resets of its links. It now serves none that needs a peer.
+- An idle connection carries 28 bytes each way every 20 s. With links to 600 peers, a node sends 30 to 60 such records a second.
+- A cut that lasts over 20 s now ends idle links too, so they are made again after it.
+
+## Attempts that failed
+
+At first a link in doubt sent no datagram at all. Behind a proxy that accepts connections and leads nowhere, it then never learnt that the peer had given the link up.
+It now sends an empty one with its messages.

@@ -30,6 +30,8 @@ pub(crate) struct Dial {
     pub initiation: Option<Initiation>,
     pub hellos: u32,
     pub next_hello: Instant,
+    /// The last link to this address never had a working connection.
+    pub doubts_tcp: bool,
     /// Of the last link to this address.
     round_trip: Duration,
     /// The messages that would be datagrams, and those for streams.
@@ -72,6 +74,7 @@ impl Dial {
             initiation: None,
             hellos: 0,
             next_hello,
+            doubts_tcp: false,
             round_trip,
             small: Queue::default(),
             large: Queue::default(),

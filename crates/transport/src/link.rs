@@ -72,6 +72,9 @@ pub(crate) struct Link {
     others_bytes: usize,
     /// Whether to send a datagram at the next flush even if there is no message for it.
     owes_datagram: bool,
+    /// The last link to this peer never had a working connection. Until this one has, even small messages go by stream.
+    /// A peer without TCP so falls silent, and the node does not wait for it to take a large message.
+    pub doubts_tcp: bool,
     /// The parcels for the streams' next frames, by class.
     frames: [Vec<u8>; CLASSES.len()],
     /// By channel.
@@ -106,6 +109,7 @@ impl Link {
             others_bytes: 0,
             // The responder waits for this before it uses the session.
             owes_datagram: agreement.is_initiator,
+            doubts_tcp: false,
             frames: Default::default(),
             connections: Default::default(),
             flows: [Flow::dialled(now, route.shape); 2],
@@ -123,6 +127,11 @@ impl Link {
 
     pub fn round_trip(&self) -> Duration {
         self.liveness.round_trip()
+    }
+
+    pub fn has_had_tcp(&self) -> bool {
+        let foreground = &self.connections[Channel::Foreground as usize];
+        foreground.as_ref().is_some_and(Connection::has_worked)
     }
 
     pub fn has_expired(&self, now: Instant) -> bool {
@@ -152,7 +161,10 @@ impl Link {
             MAX_PREFIX_BYTES + message.len(),
             self.path.limit() - OVERHEAD_BYTES,
         );
-        if traffic.needs_stream() || bytes > room {
+        self.doubts_tcp = self.doubts_tcp && !self.has_had_tcp();
+        // If the peer has given this link up, only a datagram will find that out.
+        self.owes_datagram |= self.doubts_tcp;
+        if traffic.needs_stream() || bytes > room || self.doubts_tcp {
             return self.send_by_stream(traffic, message, outlet);
         }
         if self.parcel.len() + bytes > room {

@@ -9,10 +9,15 @@
 //! A frame is a parcel of one class's messages. The classes take turns. A small frame is one record, and has a
 //! `frame_length` of zero. A large frame is cut into records, so that other classes' small frames can pass it. Only
 //! one large frame is under way on a connection, so a reader never waits for memory while it holds some.
+//!
+//! An empty record is no frame. Each end begins with one, which shows the other that the connection works, and sends
+//! one whenever it has been quiet for a while.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -40,6 +45,8 @@ const LARGEST_SMALL_FRAME_BYTES: usize = 128 << 10;
 const PIECE_BYTES: usize = 32 << 10;
 /// A large frame whose connection yields no byte for this long gives its memory back. One that is only slow does not.
 const LONGEST_STALL: Duration = Duration::from_secs(60);
+/// An idle connection carries an empty record this often, so that a firewall does not forget it.
+const LONGEST_QUIET: Duration = Duration::from_secs(20);
 /// The kernel takes no more than this ahead of what it can send, so that the classes' turns mean something.
 const UNSENT_BYTES: u32 = 64 << 10;
 
@@ -114,6 +121,8 @@ pub(crate) struct Connection {
 struct Outbox {
     queues: Mutex<Queues>,
     is_filled: Notify,
+    /// Whether a record has come from the peer. To have connected shows less, since a proxy may accept for it.
+    has_heard: AtomicBool,
 }
 
 #[derive(Default)]
@@ -154,6 +163,7 @@ impl Connection {
         let outbox = Arc::new(Outbox {
             queues,
             is_filled: Notify::new(),
+            has_heard: AtomicBool::new(false),
         });
         let (awaited, accepted) = oneshot::channel();
         let (surroundings, its_outbox) = (surroundings.clone(), outbox.clone());
@@ -184,6 +194,10 @@ impl Connection {
             task: task.abort_handle(),
             awaited: peer.is_none().then_some(awaited),
         }
+    }
+
+    pub fn has_worked(&self) -> bool {
+        self.outbox.has_heard.load(Relaxed)
     }
 
     pub fn queues(&self) -> MutexGuard<'_, Queues> {
@@ -456,6 +470,11 @@ async fn serve(
         let mut reading = BufReader::with_capacity(4 << 10, reading);
         loop {
             let frame = reader.next(&mut reading).await?;
+            outbox.has_heard.store(true, Relaxed);
+            // An empty record is not passed on, or it would keep an idle link from ending.
+            if frame.parcel.is_empty() && reader.large.is_none() {
+                continue;
+            }
             let arrival = Arrival::Record { session, frame };
             surroundings
                 .arrivals
@@ -475,9 +494,12 @@ async fn write(
     mut records: Records,
     outbox: &Outbox,
 ) -> io::Result<std::convert::Infallible> {
-    let mut kernels_patience = Duration::ZERO;
+    let (mut kernels_patience, mut owes_record) = (Duration::ZERO, true);
     loop {
         let mut out = Vec::new();
+        if std::mem::take(&mut owes_record) {
+            records.seal(&[], 0, &mut out);
+        }
         let patience = {
             let mut queues = outbox.queues();
             while out.len() < PIECE_BYTES && queues.write_record(&mut records, &mut out) {}
@@ -487,7 +509,11 @@ async fn write(
             SockRef::from(socket.as_ref()).set_tcp_user_timeout(Some(patience))?;
         }
         match out.is_empty() {
-            true => outbox.is_filled.notified().await,
+            true => {
+                owes_record = timeout(LONGEST_QUIET, outbox.is_filled.notified())
+                    .await
+                    .is_err()
+            }
             false => socket.write_all(&out).await?,
         }
     }

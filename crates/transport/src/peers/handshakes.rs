@@ -326,6 +326,7 @@ impl Peers {
         self.sessions.insert(agreement.id, addr);
         let route = self.route_to(&agreement.peer);
         let mut link = Link::new(agreement, peer, route, round_trip, &self.outlet);
+        link.doubts_tcp = self.dials.get(&addr).is_some_and(|dial| dial.doubts_tcp);
         link.is_loaded = true;
         self.loaded.push(addr);
         self.links.insert(addr, Box::new(link));

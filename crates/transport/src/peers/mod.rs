@@ -320,8 +320,9 @@ impl Peers {
         tracing::debug!(peer = link.agreement.peer.name, %addr, ?failure, "a link was reset");
         self.sessions.remove(&link.agreement.id);
         self.report_reset(link.peer);
-        self.dials
-            .insert(addr, Dial::new(Instant::now(), link.round_trip()));
+        let mut dial = Dial::new(Instant::now(), link.round_trip());
+        dial.doubts_tcp = !link.has_had_tcp();
+        self.dials.insert(addr, dial);
         for (traffic, message) in parcel::messages(&link.parcel) {
             self.send_without_link(addr, Some(link.peer), traffic, message);
         }

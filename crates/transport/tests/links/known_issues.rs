@@ -7,42 +7,6 @@ use tokio::time::{Instant, sleep};
 
 use crate::network::{LONG_ENOUGH, Node, pair};
 
-/// Small messages keep the link up by UDP, while a firewall forgets its idle connection. Five minutes is usual for that.
-#[tokio::test]
-#[should_panic = "the large message is stuck"]
-async fn a_large_message_gets_through_a_firewall_that_forgets_idle_connections() {
-    const FORGETS_AFTER: Duration = Duration::from_secs(30);
-    let (mut a, mut b) = pair().await;
-    for node in [&a, &b] {
-        node.way().forgets_after = Some(FORGETS_AFTER);
-    }
-    let is_large = |node: &Node| node.received.iter().any(|it| it.bytes.len() == 4096);
-    a.send(b.id, Traffic::Request, &[1; 4096]);
-    a.run_with(&mut b, is_large).await;
-    b.received.clear();
-    let connections = a.way().connections.len() + b.way().connections.len();
-
-    let began = Instant::now();
-    while began.elapsed() < FORGETS_AFTER + Duration::from_secs(1) {
-        a.send(b.id, Traffic::Gossip, b"ping");
-        b.send(a.id, Traffic::Gossip, b"ping");
-        a.turn().await;
-        b.turn().await;
-        sleep(Duration::from_millis(50)).await;
-    }
-    assert_eq!(
-        a.way().connections.len() + b.way().connections.len(),
-        connections
-    );
-    a.send(b.id, Traffic::Request, &[1; 4096]);
-    let began = Instant::now();
-    while began.elapsed() < Duration::from_secs(2) {
-        a.turn().await;
-        b.turn().await;
-    }
-    assert!(is_large(&b), "the large message is stuck");
-}
-
 /// Someone who can watch one hello, and has no key, shows it to another member. The welcome that results is genuine, and
 /// the caller concludes that the address it called stands for that other node. That lasts for a minute.
 #[tokio::test]

@@ -37,6 +37,8 @@ pub struct Way {
     pub hides_closing: bool,
     /// A connection that has been idle for so long carries nothing more, as behind a firewall.
     pub forgets_after: Option<Duration>,
+    /// New connections lead nowhere, as when the port is open only for UDP.
+    pub drops_connections: bool,
     /// All that has been sent to the node, by datagram and on each connection.
     pub datagrams: Vec<Vec<u8>>,
     pub connections: Vec<Vec<u8>>,
@@ -263,6 +265,9 @@ async fn relay_connections(tcp: TcpListener, to: SocketAddr, way: Arc<Mutex<Way>
         };
         let way = way.clone();
         tokio::spawn(async move {
+            if way.lock().unwrap().drops_connections {
+                std::future::pending().await
+            }
             sleep(delay).await;
             let Ok(mut far) = TcpStream::connect(to).await else {
                 return;

@@ -1,9 +1,9 @@
-//! Paths that are narrow or long.
+//! Paths that are narrow or long, or have a firewall.
 
 use std::time::Duration;
 
 use cartwheel_transport::Traffic;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::network::{LONG_ENOUGH, Node, Received, pair};
 
@@ -154,5 +154,82 @@ async fn a_request_over_a_narrow_path_is_answered_within_two_seconds() {
                 is_narrow
             );
         }
+    }
+}
+
+/// Small messages keep the link up by UDP, while a firewall forgets its idle connection. Five minutes is usual for that.
+#[tokio::test]
+async fn a_large_message_gets_through_a_firewall_that_forgets_idle_connections() {
+    const FORGETS_AFTER: Duration = Duration::from_secs(30);
+    let (mut a, mut b) = pair().await;
+    for node in [&a, &b] {
+        node.way().forgets_after = Some(FORGETS_AFTER);
+    }
+    let is_large = |node: &Node| node.received.iter().any(|it| it.bytes.len() == 4096);
+    a.send(b.id, Traffic::Request, &[1; 4096]);
+    a.run_with(&mut b, is_large).await;
+    b.received.clear();
+    let connections = a.way().connections.len() + b.way().connections.len();
+
+    let began = Instant::now();
+    while began.elapsed() < FORGETS_AFTER + Duration::from_secs(1) {
+        a.send(b.id, Traffic::Gossip, b"ping");
+        b.send(a.id, Traffic::Gossip, b"ping");
+        a.turn().await;
+        b.turn().await;
+        sleep(Duration::from_millis(50)).await;
+    }
+    assert_eq!(
+        a.way().connections.len() + b.way().connections.len(),
+        connections
+    );
+    a.send(b.id, Traffic::Request, &[1; 4096]);
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(2) {
+        a.turn().await;
+        b.turn().await;
+    }
+    assert!(is_large(&b), "the large message is stuck");
+}
+
+/// The node would otherwise take the peer for reachable, and wait without end for it to confirm a large write.
+#[tokio::test]
+async fn a_peer_without_tcp_falls_silent_until_a_connection_can_be_made() {
+    let (mut a, mut b) = pair().await;
+    for node in [&a, &b] {
+        node.way().drops_connections = true;
+    }
+    // Each fresh link is a chance for datagrams to get through, so the silence must last for a whole link's life.
+    let (deadline, mut resets_when_heard) = (Instant::now() + LONG_ENOUGH, 0);
+    while a.resets.len().min(b.resets.len()) < resets_when_heard + 3 {
+        assert!(Instant::now() < deadline, "the peer is still heard");
+        a.send(b.id, Traffic::Gossip, b"ping");
+        b.send(a.id, Traffic::Gossip, b"ping");
+        a.turn().await;
+        b.turn().await;
+        if a.received.drain(..).count() + b.received.drain(..).count() > 0 {
+            resets_when_heard = a.resets.len().min(b.resets.len());
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+
+    for node in [&a, &b] {
+        node.way().drops_connections = false;
+    }
+    let deadline = Instant::now() + LONG_ENOUGH;
+    while b.received.is_empty() {
+        assert!(Instant::now() < deadline, "the peer is never heard again");
+        a.send(b.id, Traffic::Gossip, b"ping");
+        a.turn().await;
+        b.turn().await;
+    }
+    // Small messages are datagrams again.
+    let is_carrier = |datagram: &Vec<u8>| (300..400).contains(&datagram.len());
+    b.way().datagrams.clear();
+    while !b.way().datagrams.iter().any(is_carrier) {
+        assert!(Instant::now() < deadline, "all still goes by stream");
+        a.send(b.id, Traffic::Gossip, &[7; 300]);
+        a.turn().await;
+        b.turn().await;
     }
 }

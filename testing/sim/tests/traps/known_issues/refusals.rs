@@ -94,10 +94,10 @@ fn mirrors_that_join_together_vote_although_a_stranger_is_dead() {
     );
 }
 
-/// Its peer port is open for UDP and not for TCP, so none of its large messages arrives. A refusal would do.
+/// Its TCP connections are made, but carry only small packets, so none of its large messages arrives. A refusal would do.
 #[test]
 #[should_panic = "the write has no answer"]
-fn a_large_write_through_a_node_without_tcp_is_answered() {
+fn a_large_write_through_a_node_whose_tcp_drops_large_packets_is_answered() {
     let mut cluster = cluster_of(2);
     cluster.hold(|packet| (packet.from == A || packet.to == A) && packet.bytes.len() > 1500);
     let write = cluster.begin(A, &object("k"), put(None, &"x".repeat(4096)));
