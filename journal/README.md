@@ -170,3 +170,4 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Three tests took names for mirrors](bug-tests-took-names-for-mirrors.md) (fixed): they now ask the cluster.
 - [A revoked machine stopped the cluster through a joiner](bug-revoked-machine-through-a-joiner.md): a node asks what is revoked before it believes callers.
 - [A removal left a credential valid](bug-removal-leaves-a-credential.md): a removal closes the name, and only its number opens it again.
+- [A close behind a full socket is not seen](bug-close-behind-a-full-socket.md) (open): TCP delivers it after commands that the node has no room for.

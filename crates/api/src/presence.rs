@@ -5,15 +5,18 @@
 //! the connection between the two. If the connection is still open, the read ended before the client gave up. The
 //! write then removes only what was there in time, however late it is stored.
 //!
-//! A connection that is half closed looks the same as one that is closed, and is treated the same.
+//! A connection that is half closed looks the same as one that is closed, and is treated the same. So a write that
+//! only adds is let through, as one that needs no read is: it can take nothing from the cart.
 
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use cartwheel_causal::{Change, Row};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+use crate::fields;
 use crate::limits::{Client, Rejection};
 use crate::store::Failure;
 
@@ -58,6 +61,20 @@ impl Client {
             self.presence.has_dropped_a_write.store(true, Relaxed);
         }
         self.ensure_nothing_dropped()
+    }
+
+    /// Like [`Self::ensure_present`], but lets through changes that only add to what was read.
+    pub fn ensure_may_write(&self, read: &Row, changes: &[Change]) -> Result<(), Failure> {
+        let only_adds = |change: &Change| match change {
+            Change::Add { .. } => true,
+            Change::Set { field, .. } => fields::is_item(field) && read.line(field).is_none(),
+            _ => false,
+        };
+        if changes.iter().all(only_adds) {
+            self.ensure_nothing_dropped()
+        } else {
+            self.ensure_present()
+        }
     }
 
     /// Call before a pipeline's write that needs no read. It must not be made without the writes before it.

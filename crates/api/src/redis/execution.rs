@@ -109,7 +109,7 @@ impl Execution<'_> {
             .iter()
             .any(|change| matches!(change, Change::Set { .. } | Change::Add { .. }));
         if makes_a_row || !(changes.is_empty() || read.is_empty()) {
-            self.environment.client.ensure_present()?;
+            self.environment.client.ensure_may_write(read, &changes)?;
             self.write(Write {
                 context: Some(Context::of(read)),
                 ..Write::of(key, Edit::Cart(changes))

@@ -48,6 +48,8 @@ fn wait_until_dropped(cluster: &mut Cluster, expected: usize) -> Result<()> {
 
 /// Sends a command and half closes, as `nc` does. Gives all that comes back.
 fn send_like_nc(mut redis: Redis, command: &str, key: &str) -> Result<String> {
+    // Corked, so that the command and the end of the stream arrive together.
+    SockRef::from(redis.0.get_ref()).set_tcp_cork(true)?;
     send(&mut redis, command, key)?;
     redis.0.get_ref().shutdown(Shutdown::Write)?;
     let mut replies = String::new();
@@ -143,7 +145,9 @@ fn a_request_that_was_held_up_by_other_nodes_spares_what_was_added_since() -> Re
         "DELETE /v1/carts/KEY/deadline HTTP/1.1\r\n\r\n",
         "POST /v1/carts/shopper/merge-from/KEY HTTP/1.1\r\n\r\n",
     ];
-    const OTHER_COMMANDS: [&str; 5] = [
+    const OTHER_COMMANDS: [&str; 7] = [
+        "HSET KEY pen 1 mug 1",
+        "HDEL KEY mug\r\nHSET KEY pen 1",
         TRANSACTION,
         "EXPIRE KEY 0",
         "SET KEY text",
@@ -317,8 +321,8 @@ fn a_command_needs_no_word_from_its_client() -> Result<()> {
 
 #[test]
 fn a_client_that_half_closes_may_add_and_read_unless_the_node_was_paused_meanwhile() -> Result<()> {
-    const TYPED: &str = "HINCRBY KEY mug 2\r\nHLEN KEY\r\nHINCRBY KEY mug 1";
-    const REPLIES: &str = ":2\r\n:1\r\n:3\r\n";
+    const TYPED: &str = "HMSET KEY mug 2\r\nHSET KEY pen 1\r\nHLEN KEY\r\nHINCRBY KEY mug 1";
+    const REPLIES: &str = "+OK\r\n:1\r\n:2\r\n:3\r\n";
     let mut cluster = one_node(&[])?;
     assert_eq!(send_like_nc(redis(&cluster)?, TYPED, "before")?, REPLIES);
 
