@@ -12,14 +12,28 @@ It trusted strict reads and listings, which ask only owners. A degraded write ma
 
 ## Fix
 
-Before it lists anything, an export waits until it has seen every member with a working disk, no hints and no partition moving out: `cli/src/transfer/settling.rs`. Each need be seen so only once, since such rows
-go only to owners. After 20 s with no progress it fails, and names the members. A member that owns every partition may be away, since it is nobody's fallback.
+If no member holds hints or is moving out, and none that could be a fallback is away, an export goes ahead. Otherwise it asks for a round of settling: `protocol/src/background/settling.rs`. Each node syncs
+once from every other owner of its partitions, hands its other rows once to each of their owners, and says whom it still waits for. A saved write is on W members. So if fewer than W are away, and the
+others wait only for those, every owner that is here has every saved write. Fewer than R must be away too, so that they make no quorum if they come back. With more away, or after 20 s with no progress,
+the export fails and names the members.
 
 ## Tests
 
-`a_transfer_fails_while_saved_writes_may_be_out_of_reach`.
+`a_transfer_fails_while_saved_writes_may_be_out_of_reach`, `a_transfer_goes_on_without_one_member_and_misses_no_saved_write`, and the stories in `traps/settling.rs`, each with a planted bug.
 
 ## Cost
 
-In a cluster of more than N nodes, one dead member stops every export until it is back or removed. It may be the fallback of a write that only one owner has. And the hints that wait for it never drain, so
-their count cannot show that the other owners have them. `--allow-unsettled` gives the old behaviour, and the report then says that writes may be missing.
+Two dead members stop every export until one is back or removed. `--allow-unsettled` gives the old behaviour, and the report then says that writes may be missing.
+A round costs about as much as one of repair, at the same pace. There is a new order between nodes, and a token that may only read can ask for it. A member that does not know the order counts as away.
+
+With one member away, what it alone has is missed: a write at `w=1`, or one whose other disk was lost before repair had copied it.
+
+## Attempts that failed
+
+The first fix waited until it had seen every member with no hints. Hints for a dead member never drain, so one dead member stopped every export, and among 600 one is always dead.
+
+## Independent attack
+
+That refusal was the finding, and the round replaced it. Merely to allow one absent member is not enough: without the syncs between owners, the test's export had 174 of 300 carts.
+
+Twelve nodes were then tried under writes, with one dead, just after a cut in which 3,001 carts had been saved. Two exports at once each had all 8,001 carts. With a second node dead, an export failed and named both.

@@ -21,3 +21,7 @@ It never reads its wall clock. Each node tells its time in the overview, and the
 ## Cost
 
 One overview a minute, and one `TIME` for each batch with a deadline. A node's vitals have a new field, `clock`, which an import needs.
+
+## Independent attack
+
+The first case was run again, and no longer shows. Reading the fix found nothing more.

@@ -21,3 +21,7 @@ The one function that copies keys keeps the set of those that were refused. A ke
 ## Cost
 
 Memory for the names of refused keys. The import stops at a million.
+
+## Independent attack
+
+The first case was run again, and no longer shows. Reading the fix found nothing more.

@@ -24,3 +24,7 @@ It has not been run against a real 7.4.
 ## Cost
 
 A replica can no longer be the source. `--follow` needs the right to run `INFO`, and fails at a `SWAPDB` of any two databases. With Redis 7.4, each batch takes one more round trip.
+
+## Independent attack
+
+The first case was run again, and no longer shows. Reading the fix found nothing more. No Redis 7.4 was at hand, so the deadlines of fields are still tested only through a proxy.

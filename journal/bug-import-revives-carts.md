@@ -22,4 +22,10 @@ It also waits at its start, for what an earlier import may have left.
 
 ## Cost
 
-As for an export, one dead member of a large cluster stops an import, unless it is given `--allow-unsettled`. If any write was doubtful, the switch takes a second or so longer, and fails if the cluster does not settle.
+As for an export, two dead members stop an import, unless it is given `--allow-unsettled`. If any write was doubtful, the switch takes a second or so longer, and fails if the cluster does not settle.
+
+## Independent attack
+
+The first case no longer shows. With one of six members dead, an import that deleted 300 carts left none to come back with it.
+
+One doubt is left, from reading. An attempt that got no answer may be on the absent member alone. Only its idempotency key ties it to the retry, and that is promised for an absence of up to an hour.

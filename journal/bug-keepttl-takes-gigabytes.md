@@ -22,3 +22,8 @@ After the first such command the draft shows nothing of the row that was read, a
 ## Cost
 
 None.
+
+## Independent attack
+
+Transactions of 1,000 commands mixed `KEEPTTL` with `GETDEL`, `EXPIRE` and `HSET` on a full cart, or lowered a line that had 15,000 adds. None raised the node's peak memory.
+A thousand `HGETALL`s took 70 MiB, and were refused as they should be.

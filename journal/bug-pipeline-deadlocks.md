@@ -30,3 +30,7 @@ A client that reads nothing until it has sent all is still cut off if its replie
 ## Attempts that failed
 
 The first fix still hung on 150 `HMGET`s of 150 KB. Each such reply was charged for all that was unsent when it ended, so the same bytes counted many times. It is now charged only for what no other permit covers.
+
+## Independent attack
+
+Clients sent whole pipelines at the same time: 4 and then 8 with 25 MB each way, and 24 with 10 MB. All were answered rightly, within 9 s.

@@ -32,3 +32,7 @@ That test, run 24 times, eight at once on two cores.
 ## Cost
 
 None.
+
+## Independent attack
+
+The new test was compared with the old. It opens at least the same 300 connections, has the same bounds and patience, and asserts two things more.

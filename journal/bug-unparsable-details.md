@@ -21,3 +21,8 @@ Details are parsed in full, and may have 60 levels, so that an answer stays with
 ## Cost
 
 A read over HTTP goes through each line's details twice, where it did once.
+
+## Independent attack
+
+An integer of 400 digits, a number just beyond the largest float, and half of a surrogate pair before an ordinary escape are all refused. Repeated names, `\u0000` and numbers that round to zero are
+taken, as common parsers take them.

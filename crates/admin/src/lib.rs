@@ -106,6 +106,7 @@ pub fn start(
         .routes(routes!(replicas::cart_replicas))
         .routes(routes!(replicas::object_replicas))
         .routes(routes!(orders::start_repair))
+        .routes(routes!(orders::settle))
         .routes(routes!(orders::retune))
         .routes(routes!(orders::prepare_backup))
         .routes(routes!(orders::back_up))

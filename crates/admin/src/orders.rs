@@ -1,17 +1,18 @@
 //! The endpoints that tell nodes to do something other than change the ring.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use cartwheel_api::http::Problem;
-use cartwheel_runtime::Link;
+use cartwheel_runtime::{Link, Stopped};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::Admin;
-use crate::api::{Accepted, Backup, Outcomes, Pacing, Prepared, Retune};
+use crate::api::{Accepted, Backup, Outcomes, Pacing, Prepared, Retune, Settling};
 use crate::backup::{Attempt, check_backup_name};
 use crate::roll_call::Order;
 
@@ -22,6 +23,41 @@ pub(crate) async fn start_repair(
     State(admin): State<Arc<Admin>>,
 ) -> Result<Json<Outcomes<Accepted>>, Problem> {
     Ok(Json(admin.call_roll(Order::Repair).await?.into()))
+}
+
+#[derive(Clone, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Recency {
+    /// Writes that were saved in the last so many milliseconds do not matter. Give the time since the first request.
+    #[serde(default)]
+    within_ms: i64,
+}
+
+/// Have every member bring saved writes to their owners now. Repeat the request to see whom each still waits for
+// A GET, since it changes nothing that a client can read, and an export needs only the read role.
+#[utoipa::path(get, path = "/v1/admin/settling", tag = "admin", params(Recency),
+    responses((status = 200, description = "How far each member has got", body = Outcomes<Settling>), Problem))]
+pub(crate) async fn settle(
+    State(admin): State<Arc<Admin>>,
+    Query(recency): Query<Recency>,
+) -> Result<Json<Outcomes<Settling>>, Problem> {
+    Ok(Json(admin.call_roll(Order::Settle(recency)).await?.into()))
+}
+
+impl Admin {
+    pub(crate) async fn settle(&self, recency: Recency) -> Result<Settling, Stopped> {
+        let awaited = self.handle.with_node(move |node, now| {
+            let awaited =
+                node.settle(now, Duration::from_millis(recency.within_ms.max(0) as u64))?;
+            let named = |(id, member): (_, &Arc<cartwheel_ring::Member>)| {
+                Some((member.name.clone(), *awaited.get(&id)?))
+            };
+            Some(node.members().present().filter_map(named).collect())
+        });
+        Ok(Settling {
+            awaited: awaited.await?,
+        })
+    }
 }
 
 /// Change the pacing of background work on every member, until it restarts

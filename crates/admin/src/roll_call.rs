@@ -21,6 +21,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::Admin;
 use crate::api::{Accepted, Outcome, Outcomes, Retune};
 use crate::backup::Attempt;
+use crate::orders::Recency;
 
 /// Together about as long as the failure detector waits: an overloaded node is slow, not gone.
 const ROUNDS: u32 = 6;
@@ -31,6 +32,7 @@ pub(crate) enum Order {
     Report,
     History,
     Repair,
+    Settle(Recency),
     Retune(Retune),
     PrepareBackup,
     Backup(Attempt),
@@ -188,6 +190,7 @@ impl Admin {
                 self.handle.with_node(|node, _| node.start_repair()).await?;
                 to_raw_value(&Accepted { accepted: true })
             }
+            Order::Settle(recency) => to_raw_value(&self.settle(recency).await?),
             Order::Retune(retune) => {
                 let pacing = self
                     .handle

@@ -2,6 +2,7 @@
 
 mod waking;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cartwheel_disk::{Batch, Disk, FinishedRead, Read};
@@ -267,6 +268,12 @@ impl Node {
     /// Compares trees with every other replica now, not at the usual interval.
     pub fn start_repair(&mut self) {
         self.background.start_repair();
+    }
+
+    /// Brings the writes that were saved more than `within` ago to all of their owners that are in reach. Gives the peers
+    /// that this node still waits for, each with a number of partitions, or nothing if it has no disk or has yet to join.
+    pub fn settle(&mut self, now: Time, within: Duration) -> Option<BTreeMap<NodeId, usize>> {
+        self.background.settle(&mut self.local, now, within)
     }
 
     /// Goes on handing rows off, but deletes none for this long from now. A row that moved while a backup was being made

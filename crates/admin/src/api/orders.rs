@@ -1,5 +1,6 @@
 //! What an operator can ask for, and what comes of it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,14 @@ pub struct Outcomes<T> {
 pub struct Outcome<T> {
     pub node: String,
     pub outcome: T,
+}
+
+/// How far a member has got in bringing saved writes to their owners.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Settling {
+    /// The members that it has yet to sync from or hand rows to, each with a number of partitions. Null if its disk has
+    /// failed, or if it has yet to join.
+    pub awaited: Option<BTreeMap<String, usize>>,
 }
 
 /// How fast a node takes in replay, repair and moves.

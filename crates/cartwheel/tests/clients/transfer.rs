@@ -514,6 +514,36 @@ fn a_transfer_fails_while_saved_writes_may_be_out_of_reach() -> Result<()> {
 }
 
 #[test]
+fn a_transfer_goes_on_without_one_member_and_misses_no_saved_write() -> Result<()> {
+    const CARTS: usize = 300;
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        // So that nothing but the transfer brings the writes to their owners.
+        node_args: vec!["--repair-interval=3600".into()],
+        ..Spec::new(BINARY)
+    })?;
+    cluster.cut_off(&EAST)?;
+    for key in 0..CARTS {
+        let mut east = cluster.client(NODE);
+        cluster.wait_for("an add", |_| east.add(&key.to_string(), "mug", 1)?.json())?;
+    }
+    // That leaves one copy of each cart, on its owner or on a fallback. The fallback's hints can never drain.
+    cluster.kill("east-2")?;
+    cluster.heal()?;
+    let west = format!("--addr={}", cluster.node("west-1").http_addr);
+    let exported = run(&cluster, &["export", "out", &west])?;
+    assert_eq!(exported, json!({"records": CARTS, "changed_since": 0}));
+
+    let deletes = (0..CARTS).map(|key| format!("{{\"cart\":\"{key}\"}}\n"));
+    fs::write(cluster.dir().join("in"), String::from_iter(deletes))?;
+    run(&cluster, &["import", "in", &west])?;
+    cluster.restart("east-2")?;
+    cluster.settle()?;
+    assert_eq!(run(&cluster, &["export", "none", &west])?["records"], 0);
+    Ok(())
+}
+
+#[test]
 fn writes_that_an_import_left_behind_a_cut_bring_no_cart_back() -> Result<()> {
     const CARTS: usize = 3000;
     let mut cluster = six_nodes()?;

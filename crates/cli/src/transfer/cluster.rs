@@ -39,7 +39,7 @@ pub struct ClusterOptions {
     /// How many requests to have under way at once. Lower it to spare a busy cluster
     #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=1000))]
     parallel: u16,
-    /// Go on although members are away or hold hints. Writes that only they have are missed, and may appear later
+    /// Go on however many members are away. Writes that only they have are missed, and may appear later
     #[arg(long)]
     pub allow_unsettled: bool,
     #[command(flatten)]
@@ -134,7 +134,12 @@ impl Cluster {
         if self.allows_unsettled {
             return Ok(());
         }
-        settling::wait_until_settled(|| self.insist(fetch_overview))
+        settling::wait_until_settled(&self.insist(fetch_overview)?, |began| {
+            self.insist(|node| {
+                let within = began.elapsed().as_millis();
+                node.get(&format!("/v1/admin/settling?within_ms={within}"))
+            })
+        })
     }
 
     /// Waits until reads show what this transfer's doubtful writes did. Gives their keys, to be compared again.

@@ -1,61 +1,52 @@
 //! Waiting until strict reads show every write that has been saved so far.
 //!
-//! A degraded write lies on fallbacks, where a read may not find it. An export would leave it out. An import would not
-//! replace it, and it would come back later. So each member must be seen with no rows that belong to others. They need
-//! not all be so at once, since such rows only ever go to owners.
+//! A degraded write may be on fallbacks and on one owner or none, where a read does not find it. An export would leave it
+//! out. An import would not replace it, and it would come back later. So unless nothing lies on a fallback, the members
+//! are told to bring all that they have to its owners. A saved write is on W members, so fewer than W may be away.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use cartwheel_admin::api::{Node, Overview};
-
-use crate::text::count;
+use cartwheel_admin::api::{Node, Outcome, Outcomes, Overview, Settling};
 
 /// The wait fails when it has made no progress for this long.
 const PATIENCE: Duration = Duration::from_secs(20);
 const PAUSE: Duration = Duration::from_millis(100);
-const NAMES_SHOWN: usize = 10;
+const REASONS_SHOWN: usize = 10;
 
-/// A member that may hold writes which no read would show.
-struct Obstacle {
-    why: String,
-    /// Its hints, and its partitions that are moving out.
-    backlog: u64,
-}
-
-pub fn wait_until_settled(fetch_overview: impl Fn() -> Result<Overview>) -> Result<()> {
-    let (mut cleared, mut last_progress) = (HashSet::new(), Instant::now());
-    let (mut least, mut has_said) = (None, false);
+/// `settle` is given the moment at which the wait began.
+pub fn wait_until_settled(
+    overview: &Overview,
+    settle: impl Fn(Instant) -> Result<Outcomes<Settling>>,
+) -> Result<()> {
+    if overview.nodes().all(|node| hides_nothing(node, overview)) {
+        return Ok(());
+    }
+    // Those that are away may come back at any time, and must not then make a read's quorum by themselves.
+    let most_away = overview.shape.w.min(overview.shape.r) - 1;
+    let began = Instant::now();
+    let (mut work_left, mut last_progress, mut has_said) = (HashMap::new(), began, false);
     loop {
-        let overview = fetch_overview()?;
-        let mut obstacles = Vec::new();
-        for node in overview.nodes() {
-            match obstacle_in(node, &overview) {
-                None => _ = cleared.insert(node.name.clone()),
-                Some(obstacle) if !cleared.contains(&node.name) => obstacles.push(obstacle),
-                Some(_) => {}
-            }
-        }
-        if obstacles.is_empty() {
+        let members = settle(began)?;
+        let reasons = obstacles(&members, most_away);
+        if reasons.is_empty() {
             return Ok(());
         }
-        // A member that comes back may bring a backlog, and that is progress too.
-        let left = (
-            obstacles.len(),
-            obstacles.iter().filter(|it| it.backlog == 0).count(),
-            obstacles.iter().map(|it| it.backlog).sum::<u64>(),
-        );
-        if least.is_none_or(|least| left < least) {
-            (least, last_progress) = (Some(left), Instant::now());
+        for Outcome { node, outcome } in members.nodes {
+            let Some(awaited) = outcome.awaited else {
+                continue;
+            };
+            let left: usize = awaited.values().sum();
+            if work_left.insert(node, left).is_none_or(|was| left < was) {
+                last_progress = Instant::now();
+            }
         }
-        let reasons = Vec::from_iter(obstacles.iter().take(NAMES_SHOWN).map(|it| &*it.why));
         ensure!(
             last_progress.elapsed() < PATIENCE,
-            "{} of the members may hold saved writes that reads cannot see:\n  {}\nBring back or remove those that are \
-             away, and see `cartwheel status --wait` settle. Or accept that such writes are missed, with --allow-unsettled",
-            count(obstacles.len()),
-            reasons.join("\n  ")
+            "some members may hold saved writes that reads cannot see:\n  {}\nAt most {most_away} may be away, so bring \
+             back or remove the rest. Or accept that such writes are missed, with --allow-unsettled",
+            reasons[..reasons.len().min(REASONS_SHOWN)].join("\n  ")
         );
         if !std::mem::replace(&mut has_said, true) {
             eprintln!("Waiting for the cluster to settle: {}", reasons[0]);
@@ -64,21 +55,34 @@ pub fn wait_until_settled(fetch_overview: impl Fn() -> Result<Overview>) -> Resu
     }
 }
 
-fn obstacle_in(node: &Node, overview: &Overview) -> Option<Obstacle> {
-    let obstacle = |what: &str, backlog| {
-        let why = format!("{} {what}", node.name);
-        Some(Obstacle { why, backlog })
-    };
-    let vitals = match &node.vitals {
-        Some(vitals) if !vitals.founded => return obstacle("has yet to join the cluster", 0),
-        Some(vitals) if vitals.disk_works => vitals,
+fn hides_nothing(node: &Node, overview: &Overview) -> bool {
+    match &node.vitals {
+        Some(vitals) if !vitals.founded => false,
+        Some(vitals) if vitals.disk_works => vitals.backlog.hints + vitals.backlog.moving_out == 0,
         // An owner of everything is nobody's fallback, and strict reads allow for owners that are away.
-        _ if node.partitions == overview.shape.partitions => return None,
-        Some(_) => return obstacle("has a failed disk", 0),
-        None => return obstacle("is unreachable", 0),
-    };
-    match vitals.backlog.hints + vitals.backlog.moving_out {
-        0 => None,
-        backlog => obstacle("has rows to hand over", backlog),
+        _ => node.partitions == overview.shape.partitions,
     }
+}
+
+/// Why some saved write may still be out of sight.
+fn obstacles(members: &Outcomes<Settling>, most_away: usize) -> Vec<String> {
+    let unreachable = members
+        .unreachable
+        .iter()
+        .map(|name| (name, "is unreachable"));
+    let unfit = members
+        .nodes
+        .iter()
+        .filter(|it| it.outcome.awaited.is_none());
+    let unfit = unfit.map(|it| (&it.node, "has a failed disk, or has yet to join"));
+    let away = BTreeMap::from_iter(unreachable.chain(unfit));
+    if away.len() > most_away {
+        return Vec::from_iter(away.iter().map(|(name, why)| format!("{name} {why}")));
+    }
+    let waits = |Outcome { node, outcome }: &Outcome<Settling>| {
+        let mut awaited = outcome.awaited.as_ref()?.keys();
+        let peer = awaited.find(|peer| !away.contains_key(peer))?;
+        Some(format!("{node} is waiting for {peer}"))
+    };
+    members.nodes.iter().filter_map(waits).collect()
 }

@@ -28,6 +28,7 @@ use cartwheel_ring::{Key, Layout, NodeId, Owners, Partition};
 use smallvec::SmallVec;
 
 use super::pending_request::PendingRequest;
+use crate::Time;
 use crate::local::Local;
 use crate::message::{HandoffStep, Id, RepairMessage, Verdict};
 use crate::pacing::pacer::cost;
@@ -84,6 +85,7 @@ struct Recipient {
 }
 
 pub(super) struct Handoff {
+    pub began: Time,
     partition: Partition,
     owners: Owners,
     recipients: Vec<Recipient>,
@@ -123,6 +125,7 @@ impl Handoff {
             local.partitions.begin_sharing(partition);
         }
         let mut handoff = Self {
+            began: local.now,
             is_to_all_keepers,
             may_release,
             partition,

@@ -18,15 +18,20 @@ mod pending_request;
 mod record_delivery;
 mod repair;
 mod serve;
+mod settling;
 mod sweep;
 mod syncs;
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use self::{
     catch_up::CatchUp, handoffs::Handoffs, record_delivery::RecordDelivery, repair::Repair,
-    sweep::Sweeper, syncs::Syncs,
+    settling::Settling, sweep::Sweeper, syncs::Syncs,
 };
 use cartwheel_ring::{Key, NodeId};
 
+use crate::Time;
 use crate::local::{Local, ReplyTo};
 use crate::message::{Id, RepairMessage};
 use crate::pacing::{links, markers};
@@ -40,6 +45,7 @@ pub(crate) struct Background {
     catch_up: CatchUp,
     repair: Repair,
     handoffs: Handoffs,
+    settling: Settling,
     records: RecordDelivery,
     sweeper: Sweeper,
 }
@@ -57,6 +63,7 @@ impl Background {
             self.catch_up.beat(local, &mut self.syncs);
             self.repair.beat(local, &mut self.syncs);
             lease_syncs::begin(local, &mut self.syncs);
+            self.settling.beat(local, &mut self.syncs);
             self.handoffs.beat(local);
             self.records.beat(local);
         }
@@ -203,6 +210,18 @@ impl Background {
 
     pub fn start_repair(&mut self) {
         self.repair.start_now();
+    }
+
+    pub fn settle(
+        &mut self,
+        local: &mut Local,
+        now: Time,
+        within: Duration,
+    ) -> Option<BTreeMap<NodeId, usize>> {
+        (self.is_ready(local) && local.view.founded).then(|| {
+            self.settling
+                .awaited(local, &mut self.handoffs, now, within)
+        })
     }
 
     pub fn syncing(&self) -> usize {

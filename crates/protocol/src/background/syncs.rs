@@ -46,6 +46,8 @@ pub(super) enum Purpose {
     Inquiry,
     /// So that a lease from the peer covers the partitions.
     Lease,
+    /// For a round of [settling](super::settling).
+    Settling,
 }
 
 /// What a peer says of itself and a partition, when it is asked to compare.
@@ -112,6 +114,8 @@ pub(super) struct Syncs {
     /// How many comparisons and partitions are unfinished with each peer, not counting those that have stepped aside.
     open: Map<(NodeId, Purpose), usize>,
     finished: Vec<Synced>,
+    /// Those that were for a round of settling.
+    settled: Vec<Synced>,
 }
 
 impl Syncs {
@@ -140,7 +144,7 @@ impl Syncs {
             .map(|&partition| (partition, local.store.root(partition)))
             .collect();
         let lens = match purpose {
-            Purpose::CatchUp | Purpose::Inquiry | Purpose::Lease => Lens::Whole,
+            Purpose::CatchUp | Purpose::Inquiry | Purpose::Lease | Purpose::Settling => Lens::Whole,
             Purpose::Repair => Lens::Short {
                 salt: local.rng.u8(..),
             },
@@ -301,12 +305,17 @@ impl Syncs {
                 Purpose::CatchUp if root == sent || root == Print::EMPTY => {
                     self.finished.push(synced)
                 }
-                Purpose::Lease if theirs.readiness < Readiness::Quorum || epoch.is_none() => {}
+                Purpose::Lease | Purpose::Settling
+                    if theirs.readiness < Readiness::Quorum || epoch.is_none() => {}
                 Purpose::Lease if root == sent || root == Print::EMPTY => {
                     lease_syncs::credit(local, synced)
                 }
+                Purpose::Settling if root == sent || root == Print::EMPTY => {
+                    self.settled.push(synced)
+                }
                 Purpose::Repair if root == sent || !is_fit(theirs) || !is_fit(own) => {}
-                Purpose::CatchUp | Purpose::Lease if self.awaits_large_rows(purpose, &synced) => {}
+                Purpose::CatchUp | Purpose::Lease | Purpose::Settling
+                    if self.awaits_large_rows(purpose, &synced) => {}
                 _ => {
                     *self.open.entry((peer, purpose)).or_default() += 1;
                     self.queues[usize::from(purpose != Purpose::CatchUp)].push_back((
@@ -549,6 +558,7 @@ impl Syncs {
         local.counters.syncs_abandoned += u64::from(step != Step::Finished);
         match job.purpose {
             Some(Purpose::CatchUp) if step == Step::Finished => self.finished.push(job.synced),
+            Some(Purpose::Settling) if step == Step::Finished => self.settled.push(job.synced),
             Some(Purpose::Lease) if step == Step::Finished => {
                 lease_syncs::credit(local, job.synced)
             }
@@ -567,6 +577,10 @@ impl Syncs {
 
     pub fn take_finished(&mut self) -> Vec<Synced> {
         std::mem::take(&mut self.finished)
+    }
+
+    pub fn take_settled(&mut self) -> Vec<Synced> {
+        std::mem::take(&mut self.settled)
     }
 
     /// Partitions queued or being synced.

@@ -153,6 +153,12 @@ impl Cluster {
         assert!(self.drive(via, |node, now| node.remove(now, &name, 0).is_ok()));
     }
 
+    /// Asks a node what an import or export does. Gives the number of peers that it still waits for.
+    pub fn peers_awaited(&mut self, host: Host, within: Duration) -> usize {
+        let awaited = self.drive(host, |node, now| node.settle(now, within));
+        awaited.expect("it has joined, and has a disk").len()
+    }
+
     pub(super) fn order(&mut self, host: Host, standing: Standing, via: Host) -> bool {
         let name = self.machines[host].member.name.clone();
         let had_its_name = self.has_its_name(host);
