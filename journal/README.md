@@ -171,3 +171,5 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A revoked machine stopped the cluster through a joiner](bug-revoked-machine-through-a-joiner.md): a node asks what is revoked before it believes callers.
 - [A removal left a credential valid](bug-removal-leaves-a-credential.md): a removal closes the name, and only its number opens it again.
 - [A close behind a full socket is not seen](bug-close-behind-a-full-socket.md) (open): TCP delivers it after commands that the node has no room for.
+- [Paying for a large row stopped the repair of other keys](bug-arrears-stop-repair.md) (fixed): a sync steps aside while it waits, and hints are paid by instalments too.
+- [Values that replaced nothing grew a row without bound](bug-values-pile-up.md) (fixed): their number has a bound of its own.

@@ -26,3 +26,9 @@ trimmed, since [that once lost saved data](old-details.md).
 
 A client that repeats its details on every add can fill a cart, and further adds with details are then refused. An add without
 them is not. A cart that already holds many copies may be over its limit after the upgrade. Nothing is taken out of it.
+
+## Independent attack
+
+- **Found:** quantities and empty values [still piled up](bug-values-pile-up.md).
+- The two tables and the judge follow the new rule exactly, and one table has gained a case. The judge now allows a refusal for equal copies, which is the fix.
+  The fixture's timestamp keeps a second copy from being taken for the first.

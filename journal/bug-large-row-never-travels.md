@@ -56,3 +56,17 @@ together first need the same memory as one message, and a mechanism for each kin
 
 At first a large row also waited while a comparison for catching up was under way with its peer. Those are made four times a second,
 in step with the timeouts, so one peer's row could miss its turn every time. A planted bug that went uncaught showed it.
+
+## Independent attack
+
+- **Found:** a sync that waited for arrears, and a large hint, each [stopped the repair of other keys](bug-arrears-stop-repair.md).
+- The first reproductions now end in refusals, so they make no giant. One of 96 MB was made on real processes, by filling three sides of a split.
+  All three copies agreed 20 s after the heal. A wiped node then caught up in 9 s while eight clients read that cart, and every read was answered.
+  No node took more than 950 MB. Rows near 1 GB were not tried.
+- Reading showed no way to vote without a row that was passed over: a shortfall and the peer's run are carried into the sync for large rows, and its
+  count is tied to the member list.
+- Only a peer that has a session can announce a giant. That reserves up to 4 GiB of addresses, one such frame at a time, and memory is used only
+  as its bytes come. A peer that sends one slowly delays other giants.
+- `a_node_that_lacks_a_row_is_catching_up_even_while_it_holds_hints` now tests what `cartwheel status` shows.
+- The changed test of the transport keeps its message of 64 MiB, and asks for delivery where it asked for the loss that was the bug. Nothing now
+  tests the refusal of a message of 4 GiB.

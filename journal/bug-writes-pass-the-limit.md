@@ -44,3 +44,9 @@ In `testing/sim/tests/traps/full_carts.rs`, with four planted bugs:
 - In a burst of writes that together pass the limit, later ones wait, up to 2 s more for each MiB of excess. They are then judged against the earlier
   ones. So concurrent sets of one field, whose values are all kept, can be refused where all used to slip in.
 - The messages `Allocate` and `Allocated` have changed. The disk format has not.
+
+## Independent attack
+
+No refusal of an add to a cart with room was found. In `a_hot_cart_takes_ordinary_adds_while_large_writes_are_promised_room_and_lost`, seven
+coordinators make 1,400 adds while more than the limit is promised to writes that do not come. Each is saved within 2 s, at a limit of 100 KB.
+The three planted bugs whose places were rewritten plant the same faults as before.

@@ -12,7 +12,8 @@ use cartwheel_api::http::Problem;
 use cartwheel_ring::{Layout, Member, NodeId, Phase, Ring};
 
 use crate::api::{
-    Backlog, Datacenter, Health, HotKey, Level, Load, Node, Overview, Shape, State, WorkKind,
+    Backlog, Datacenter, Health, HotKey, Level, Load, Node, Overview, Shape, State, Vitals,
+    WorkKind,
 };
 use crate::forecast::Forecast;
 use crate::report::{HOT_KEYS, Recent, Report};
@@ -159,9 +160,12 @@ fn summarise(
 }
 
 fn state(member: &Member, report: Option<&Report>) -> State {
-    let Some(Report { vitals, .. }) = report else {
-        return State::Unreachable;
-    };
+    report.map_or(State::Unreachable, |it| {
+        state_of_reachable(member, &it.vitals)
+    })
+}
+
+fn state_of_reachable(member: &Member, vitals: &Vitals) -> State {
     match &vitals.backlog {
         _ if !vitals.disk_works => State::DiskFailed,
         _ if member.phase == Phase::Leaving => State::Leaving,
@@ -195,4 +199,31 @@ fn hot_keys<'a>(reports: impl Iterator<Item = &'a Report>) -> Vec<HotKey> {
     hot.sort_by(|a, b| b.per_second.total_cmp(&a.per_second));
     hot.truncate(HOT_KEYS);
     hot
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+    use crate::api::{Done, Pacing};
+
+    /// Holding hints counts as healthy, and some node always does so while another is down.
+    #[test]
+    fn a_node_that_lacks_a_row_is_catching_up_even_while_it_holds_hints() {
+        for (lacks_rows, expected) in [(false, State::HoldingHints), (true, State::CatchingUp)] {
+            let vitals = json!({
+                "version": "", "uptime_seconds": 1, "founded": true, "settled": false, "lacks_rows": lacks_rows,
+                "disk_works": true, "rows": 0, "disk_bytes": 0, "pace_bytes_per_second": 0,
+                "backlog": Backlog { hints: 1, ..Backlog::default() },
+                "done": Done::default(),
+                "pacing": Pacing::from(cartwheel_protocol::Pacing::default()),
+            });
+            let vitals = serde_json::from_value(vitals).unwrap();
+            assert_eq!(
+                state_of_reachable(&Member::new("a1", "a"), &vitals),
+                expected
+            );
+        }
+    }
 }

@@ -615,6 +615,8 @@ pub(crate) enum HandoffStep {
     Survey {
         stretches: Vec<(HashRange, Digest)>,
         unhashed: u16,
+        /// The chunk has a large row, which waits until the owner has paid for earlier ones.
+        is_large: bool,
     },
     /// Which of these rows would add something to the owner's? They are in order, with no names.
     Offer {

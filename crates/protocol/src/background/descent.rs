@@ -11,6 +11,7 @@ use cartwheel_causal::Row;
 use cartwheel_disk::Urgency;
 use cartwheel_ring::{NodeId, Partition};
 
+use super::large_rows::is_in_arrears;
 use super::pending_request::{PendingRequest, likely_reply_bytes};
 use super::serve::{MAX_NAMED, MAX_SCANNED};
 use crate::Traffic;
@@ -89,6 +90,8 @@ pub(super) enum Step {
     Finished,
     /// It has done what it could, and there is something that it could not fetch.
     FellShort,
+    /// It is for large rows, and must wait until earlier ones are paid for.
+    InArrears,
     Abandoned,
 }
 
@@ -210,12 +213,10 @@ impl Descent {
                 false => Step::Finished,
             };
         }
-        if !local.store.has_room() || !local.pacer.has_credit() {
-            return Step::UnderWay;
+        if self.takes_large_rows() && is_in_arrears(local, peer) {
+            return Step::InArrears;
         }
-        let dc = local.view.dc_of(peer);
-        if self.takes_large_rows() && (local.pacer.is_in_arrears() || local.links.is_in_arrears(dc))
-        {
+        if !local.store.has_room() || !local.pacer.has_credit() {
             return Step::UnderWay;
         }
 
@@ -252,7 +253,7 @@ impl Descent {
                 branches,
             })
         } else {
-            let most_bytes = local.links.largest_load(dc);
+            let most_bytes = local.links.largest_load(local.view.dc_of(peer));
             PendingRequest::send(local, peer, |id| RepairMessage::Fetch {
                 id,
                 partition,

@@ -184,10 +184,7 @@ impl Handoff {
     }
 
     pub fn tick(&mut self, local: &mut Local) -> Result<Step, StoreUnavailable> {
-        let has_large_row = self
-            .chunk
-            .iter()
-            .any(|held| held.row.len() > LARGE_ROW_BYTES);
+        let has_large_row = self.has_large_row();
         for Recipient { node, pending, .. } in &mut self.recipients {
             // The next handoff begins with the rows that have come since.
             if has_large_row && pending.as_ref().is_some_and(|it| it.is_hopeless(local)) {
@@ -263,6 +260,7 @@ impl Handoff {
                 let ask = HandoffStep::Survey {
                     stretches: Vec::new(),
                     unhashed: 0,
+                    is_large: false,
                 };
                 self.send(local, index, Stage::Pausing(stretches, rest), ask);
             }
@@ -325,6 +323,11 @@ impl Handoff {
         } else {
             Step::UnderWay
         })
+    }
+
+    fn has_large_row(&self) -> bool {
+        let is_large = |held: &Held| held.row.len() > LARGE_ROW_BYTES;
+        self.chunk.iter().any(is_large)
     }
 
     fn is_at_end(&self) -> bool {
@@ -415,6 +418,7 @@ impl Handoff {
         let survey = HandoffStep::Survey {
             stretches,
             unhashed: unhashed.len() as u16,
+            is_large: self.has_large_row(),
         };
         recipients.for_each(|index| self.send(local, index, Stage::Surveying, survey.clone()));
     }

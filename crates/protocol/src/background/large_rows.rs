@@ -2,7 +2,8 @@
 //!
 //! A large row fills its peer's stream for as long as it takes, and over a bad link it may never arrive. So a sync that
 //! is waiting for one steps aside: further syncs with the peer can begin, and bring other keys and other votes. It
-//! counts toward a vote or a lease only when its large rows have come.
+//! counts toward a vote or a lease only when its large rows have come. It steps aside again whenever it must wait for
+//! arrears to be paid, since the other syncs of its partition, and so their peers' next rounds, wait for it.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -23,6 +24,11 @@ const AFTER_START: Duration = ACKNOWLEDGEMENT_LIFE.saturating_add(millis(1000));
 const MAX_CONSIDERED: usize = 64;
 
 type Place = (NodeId, Partition, Option<Purpose>);
+
+/// Whether a further large row from `peer` must wait until earlier ones are paid for.
+pub(super) fn is_in_arrears(local: &Local, peer: NodeId) -> bool {
+    local.pacer.is_in_arrears() || local.links.is_in_arrears(local.view.dc_of(peer))
+}
 
 #[derive(Default)]
 pub(super) struct LargeRowSyncs {
@@ -76,7 +82,7 @@ impl LargeRowSyncs {
             let (&place, _) = later.chain(&self.waiting).next()?;
             let (peer, partition, _) = place;
             self.last_considered = Some(place);
-            if may_go_on(Source { partition, peer }) {
+            if !is_in_arrears(local, peer) && may_go_on(Source { partition, peer }) {
                 return self.waiting.remove(&place);
             }
         }

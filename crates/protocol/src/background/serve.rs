@@ -185,9 +185,13 @@ pub(super) fn take_over(
     let verdict = match step {
         _ if !is_ready => Verdict::NotReady,
         HandoffStep::Survey { .. } if !has_credit_for_peer(local) => Verdict::Busy,
+        HandoffStep::Survey { is_large: true, .. } if !local.pacer.can_be_handed_large_row() => {
+            Verdict::Busy
+        }
         HandoffStep::Survey {
             stretches,
             unhashed,
+            ..
         } if stretches.len() <= MAX_NAMED => {
             let (before, mut differing, mut rows) =
                 (local.store.rows_scanned(), Vec::new(), Vec::new());
@@ -244,7 +248,7 @@ pub(super) fn take_over(
                     .zip(&rows)
                     .map(|(parcel, row)| local.keep(parcel, row)),
             )?;
-            local.pacer.spend(cost::of_keeping(&parcels));
+            local.pacer.spend_on_load(cost::of_keeping(&parcels));
             Verdict::Kept
         }
         HandoffStep::Survey { .. } | HandoffStep::Offer { .. } => return Ok(()),

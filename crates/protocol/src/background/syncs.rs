@@ -530,6 +530,9 @@ impl Syncs {
         let Some((job, descent)) = self.descents.remove(&source) else {
             return;
         };
+        if step == Step::InArrears {
+            return self.large.add(job, descent);
+        }
         if !descent.takes_large_rows() {
             self.close_job(local, &job);
         }

@@ -15,12 +15,17 @@
 //!   waits a moment and starts over.
 //! - A write that the read shows to take the cart over its [`ceiling`] gets no benefit from an owner that is out of
 //!   reach. It is refused if no other owner has its record.
+//!
+//! A value that replaces nothing is kept beside the others, and may be empty, or a quantity, which a full cart accepts.
+//! So their number has a bound of its own, [`most_surplus_values`]. A write that passes it is treated as over the ceiling.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cartwheel_causal::{Allocation, Context, Lane, Line, Need, Plan, Row, Span, whole_number};
+use cartwheel_causal::{
+    Allocation, Context, LINE_BYTES, Lane, Line, Need, Plan, Row, Span, whole_number,
+};
 use cartwheel_ring::NodeId;
 use smallvec::SmallVec;
 
@@ -40,6 +45,11 @@ fn leeway(local: &Local) -> u64 {
 
 fn ceiling(local: &Local) -> usize {
     4 * leeway(local) as usize
+}
+
+/// As many as would reach the ceiling, if each counted as a line.
+pub(crate) fn most_surplus_values(local: &Local) -> usize {
+    ceiling(local) / LINE_BYTES
 }
 
 /// How far one write has got with the check.
@@ -162,11 +172,14 @@ impl SizeChecks {
             false => batch.undecided_up_to(local),
         };
         for mut writer in std::mem::take(&mut batch.writers) {
-            if !overflows(cart, &writer.plan, writer.context.as_ref(), limit) {
+            let is_piling_up = piles_up(cart, &writer, most_surplus_values(local));
+            if !is_piling_up && !overflows(cart, &writer.plan, writer.context.as_ref(), limit) {
                 writer.size_check = SizeCheck::Passed { up_to };
                 fitting.push(writer);
             } else if writer.request.is_some() {
-                match overflows(cart, &writer.plan, writer.context.as_ref(), ceiling(local)) {
+                match is_piling_up
+                    || overflows(cart, &writer.plan, writer.context.as_ref(), ceiling(local))
+                {
                     true => far_over.push(writer),
                     false => keyed.push(writer),
                 }
@@ -315,6 +328,7 @@ fn refuse(local: &mut Local, writer: &Writer) {
 struct MeasuredCart<'a> {
     row: &'a Row,
     bytes: usize,
+    surplus_values: usize,
 }
 
 impl<'a> MeasuredCart<'a> {
@@ -322,6 +336,7 @@ impl<'a> MeasuredCart<'a> {
         Self {
             row,
             bytes: row.cart_bytes(),
+            surplus_values: row.surplus_values(),
         }
     }
 }
@@ -346,6 +361,21 @@ fn overflows(cart: MeasuredCart, plan: &Plan, context: Option<&Context>, limit: 
         line.field == DEADLINE || (cart.row.has_line(line.field) && is_number)
     };
     !delta.lines().all(is_quantity_edit) && is_overflow(cart.row.merge(&delta).cart_bytes())
+}
+
+/// Whether a write would add to the surplus values of a cart that may have no more. A deadline is always accepted.
+fn piles_up(cart: MeasuredCart, writer: &Writer, most: usize) -> bool {
+    let Some(context) = writer
+        .context
+        .as_ref()
+        .filter(|_| cart.surplus_values >= most)
+    else {
+        return false;
+    };
+    let needs = Vec::from_iter(writer.plan.needs());
+    let delta = writer.plan.delta(Some(context), &unissued_dots(&needs));
+    !delta.lines().all(|line| line.field == DEADLINE)
+        && cart.row.merge(&delta).surplus_values() > cart.surplus_values
 }
 
 /// Dots to try a write out with, in a lane that no actor has.

@@ -119,8 +119,9 @@ impl Links {
         }
     }
 
-    pub(crate) fn is_in_arrears(&mut self, dc: usize) -> bool {
-        self.capped(dc).is_some_and(|link| link.arrears.are_owed())
+    pub(crate) fn is_in_arrears(&self, dc: usize) -> bool {
+        let is_owing = |link: &Link| link.arrears.are_owed();
+        dc != self.own_dc && self.share.is_some() && self.links.get(dc).is_some_and(is_owing)
     }
 
     fn capped(&mut self, dc: usize) -> Option<&mut Link> {

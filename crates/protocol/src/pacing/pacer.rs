@@ -147,7 +147,12 @@ impl Pacer {
         self.pacing.enabled && self.arrears.are_owed()
     }
 
-    /// As [`Self::spend`], for rows that this node has asked for. A large one leaves it in [arrears](super::arrears).
+    /// This node fetches a large row as soon as its arrears are paid, so a peer that has one to hand over may come sooner.
+    pub fn can_be_handed_large_row(&self) -> bool {
+        !self.pacing.enabled || self.arrears.are_nearly_paid()
+    }
+
+    /// As [`Self::spend`], for rows that this node has fetched or been handed. A large one leaves it in [arrears](super::arrears).
     pub fn spend_on_load(&mut self, bytes: i64) {
         if self.pacing.enabled {
             self.credit -= self.arrears.incur(bytes);

@@ -11,6 +11,7 @@ use super::Replica;
 use super::grant_window::GrantWindows;
 use super::promised::Promise;
 use crate::Map;
+use crate::coordinator::most_surplus_values;
 use crate::idempotency::IdempotencyRecord;
 use crate::issuer::{Issued, Requester};
 use crate::local::{Local, ReplyTo};
@@ -66,6 +67,7 @@ pub(super) fn allocate(
             let mut sources = sources(writes, records);
             let growth = if key.space() == Space::Cart && !is_blind {
                 let (promised, limit) = (promises.bytes(key, &row), local.settings.max_cart_bytes);
+                hold_back_surplus(&row, writes, &mut sources, most_surplus_values(local));
                 hold_back_growth(&row, promised, writes, &mut sources, limit)
             } else {
                 0
@@ -216,6 +218,26 @@ fn sources(writes: &[Wanted], all_recorded: Records) -> SmallVec<[Source; 1]> {
     sources
 }
 
+/// Withholds new dots from each unchecked write, if `cart` has as many surplus values as it may.
+fn hold_back_surplus(cart: &Row, writes: &[Wanted], sources: &mut [Source], most: usize) {
+    if cart.cart_bytes_at_most() < most * LINE_BYTES || cart.surplus_values() < most {
+        return;
+    }
+    let fullness = Fullness {
+        stored: saturate(cart.cart_bytes()),
+        promised: 0,
+    };
+    for (write, source) in writes.iter().zip(sources) {
+        if matches!(source, Source::New) && write.checked_up_to.is_none() {
+            *source = Source::MayBeFull(fullness);
+        }
+    }
+}
+
+fn saturate(bytes: usize) -> u32 {
+    u32::try_from(bytes).unwrap_or(u32::MAX)
+}
+
 /// Withholds new dots from each unchecked write that could take `cart` past the limit, and from each checked one whose
 /// check is out of date. It counts the growth that is `promised` already, and the writes before it. Returns the most that
 /// the other writes can add.
@@ -237,7 +259,6 @@ fn hold_back_growth(
         return most_growth;
     }
     let cart_bytes = LazyCell::new(|| cart.cart_bytes());
-    let saturate = |bytes: usize| u32::try_from(bytes).unwrap_or(u32::MAX);
     let mut granted_growth = 0;
     for (write, source) in writes
         .iter()

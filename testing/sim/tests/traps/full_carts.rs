@@ -384,3 +384,66 @@ fn over_the_ceiling_a_retry_is_put_to_every_owner_in_reach() {
         cluster.finish();
     }
 }
+
+/// Each write has the same old context, so it replaces nothing. Its values have few bytes or none.
+#[test]
+fn values_that_replace_nothing_do_not_pile_up_without_end() {
+    for value in ["", "7"] {
+        let shape = Shape {
+            max_cart_bytes: REAL_LIMIT,
+            audit: false,
+            ..Shape::default()
+        };
+        let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+        let assigning = |seen| Write {
+            changes: Vec::from_iter(
+                (0..1000).map(|it| Change::Assign(it.to_string(), value.into())),
+            ),
+            ..remove(seen, "")
+        };
+        let old = cluster.read(0, &key);
+        for number in 0..20 {
+            // After a first value for each line, writes are accepted until there is one more for each 24 bytes of the ceiling.
+            let expected = if number < 18 { "saved" } else { "cartfull" };
+            assert_eq!(answer_to(&mut cluster, 0, &key, assigning(old)), expected);
+        }
+        cluster.save(0, &key, add("mug", 1));
+        let fresh = cluster.read(0, &key);
+        cluster.save(0, &key, assigning(fresh));
+        cluster.save(0, &key, assigning(old));
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_hot_cart_takes_ordinary_adds_while_large_writes_are_promised_room_and_lost() {
+    let (key, mut cluster) = (cart("k"), cluster_with_real_limit(3));
+    let (others, lost): (Vec<Host>, Vec<Host>) = cluster
+        .hosts()
+        .partition(|host| cluster.dc(*host) != 0 || cluster.owners(&key).contains(host));
+    let senders = lost.clone();
+    cluster.hold(move |packet| packet.kind == "store" && senders.contains(&packet.from));
+    for host in lost {
+        cluster.begin(host, &key, large_add(0));
+        cluster.run_for(millis(20));
+    }
+    let mut adds = Vec::new();
+    for number in 0..200 {
+        for &host in &others {
+            let item = format!("{:0100}", (number + host) % 100);
+            adds.push((cluster.now(), cluster.begin(host, &key, add(&item, 1))));
+        }
+        cluster.run_for(millis(20));
+        for (began, add) in &adds {
+            let is_late = cluster.now() - *began > seconds(2);
+            assert!(
+                !is_late || cluster.says(*add) == "saved",
+                "{}",
+                cluster.says(*add)
+            );
+        }
+    }
+    cluster.finish();
+    assert!(adds.iter().all(|(_, add)| cluster.says(*add) == "saved"));
+    assert!(cluster.counters().get("size_checks_repeated") > 0);
+}

@@ -153,3 +153,77 @@ fn paying_for_a_large_row_stops_no_other_background_work() {
         cluster.finish();
     }
 }
+
+/// A row of 8 MB costs 80 s of it, and the down payment 20 s.
+fn slow_pace() -> Pacing {
+    Pacing {
+        floor_bytes_per_second: 100_000,
+        ceiling_bytes_per_second: 100_000,
+        ..Pacing::default()
+    }
+}
+
+/// Whether repair brings `host` some writes that it misses, within three rounds.
+fn is_repaired(cluster: &mut Cluster, host: Host, keys: &[Key]) -> bool {
+    cluster.hold(move |packet| packet.to == host && packet.kind == "store");
+    let through = cluster.hosts().find(|it| *it != host).unwrap();
+    add_to_all(cluster, through, keys, "pen");
+    cluster.run_until(seconds(30), |it| all_have(it, host, keys, "pen"))
+}
+
+#[test]
+fn repair_goes_on_while_a_second_large_row_waits_for_the_first_to_be_paid_for() {
+    let (key, pacing) = (cart("k"), slow_pace());
+    let large = [key.clone(), beside(&key, NEIGHBOURS)];
+    let mut cluster = Cluster::settled(Shape { pacing, ..shape(1) }, 0);
+    cluster.hold(|packet| packet.to == 2 && (is_large(packet) || packet.kind == "store"));
+    for key in &large {
+        cluster.save(0, key, add_megabytes(8));
+    }
+    cluster.restart(0);
+    cluster.hold(|packet| packet.to == 2 && packet.kind == "store");
+    let fetched = |cluster: &Cluster| cluster.node(2).unwrap().counters().fetched_bytes;
+    assert!(cluster.run_until(seconds(60), |it| fetched(it) > 1 << 20));
+    cluster.run_for(seconds(40));
+    assert!(is_repaired(&mut cluster, 2, &others(&key)));
+    assert!(fetched(&cluster) < 9_000_000, "the pace was exceeded");
+    cluster.finish();
+}
+
+#[test]
+fn paying_for_large_hints_stops_no_other_background_work() {
+    let (key, pacing) = (cart("k"), slow_pace());
+    let large = [key.clone(), beside(&key, NEIGHBOURS)];
+    let mut cluster = Cluster::settled(Shape { pacing, ..shape(2) }, 0);
+    let (owners, fallback) = (cluster.owners(&key), cluster.strangers(&key)[0]);
+    cluster.isolate(&owners);
+    cluster.run_for(seconds(10));
+    for key in &large {
+        cluster.save(fallback, key, add_megabytes(8));
+    }
+    for stranger in cluster.strangers(&key) {
+        match stranger == fallback {
+            true => cluster.restart(stranger),
+            false => cluster.crash(stranger),
+        }
+    }
+    cluster.mend_all();
+    let count = |cluster: &Cluster| {
+        let has = |key: &&Key| !cluster.stored(owners[0], key).is_empty();
+        large.iter().filter(has).count()
+    };
+    for _ in 0..60 {
+        if count(&cluster) == 0 {
+            cluster.run_for(seconds(1));
+        }
+    }
+    let arrived = cluster.now();
+    cluster.run_for(seconds(25));
+    let neighbours = Vec::from_iter((0..NEIGHBOURS).map(|number| beside(&key, number)));
+    assert!(is_repaired(&mut cluster, owners[0], &neighbours));
+    cluster.run_for(seconds(55).saturating_sub(cluster.now() - arrived));
+    assert_eq!(count(&cluster), 1, "the pace was exceeded");
+    cluster.run_for(seconds(60));
+    assert_eq!(count(&cluster), 2);
+    cluster.finish();
+}
