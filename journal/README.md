@@ -173,3 +173,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A close behind a full socket is not seen](bug-close-behind-a-full-socket.md) (open): TCP delivers it after commands that the node has no room for.
 - [Paying for a large row stopped the repair of other keys](bug-arrears-stop-repair.md) (fixed): a sync steps aside while it waits, and hints are paid by instalments too.
 - [Values that replaced nothing grew a row without bound](bug-values-pile-up.md) (fixed): their number has a bound of its own.
+- [Expiry destroyed carts whose renewal was saved](bug-renewals-were-lost.md) (fixed): a cart is now hidden at its deadline, and destroyed only when no renewal can turn up.
+- [An emptied cart or a plain `SET` took another write's deadline](bug-deadline-of-another-write.md) (fixed): a deadline counts only while something that was seen under it is left.
+- [One machine's wrong clock expired carts](bug-one-machines-clock.md) (fixed): clocks and notes count by machine.
+- [Expired sessions came back, and overwritten strings showed again](bug-sessions-came-back.md) (fixed): a Redis write now carries the time of two clocks.
+- [A line can outlive its cart's deadline](bug-line-outlives-its-cart.md) (open).

@@ -123,6 +123,7 @@ impl Page {
             ("outstanding_keys", "Keys with dots that this node has issued and its own row does not show", status.outstanding_keys as u64),
             ("unconfirmed_records", "Writes whose idempotency records are not yet known to be safe on the owners", status.unconfirmed_records as u64),
             ("undelivered_partitions", "Partitions with idempotency records that this node must deliver", status.undelivered_partitions as u64),
+            ("expiry_wait_seconds", "How long the first expired cart has been waiting to be destroyed", status.erasure_wait.as_secs()),
         ] {
             self.gauge(&format!("cartwheel_{name}"), help).is(value);
         }

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use cartwheel_protocol::{Clocks, Deadline, Timestamp};
+use cartwheel_protocol::{Clocks, Deadline, Found, RENEWAL_GRACE, Timestamp};
 use cartwheel_runtime::clock;
+
+use crate::store::Failure;
 
 /// A deadline that a client has asked for, in milliseconds.
 #[derive(Debug, Clone, Copy)]
@@ -59,6 +61,63 @@ impl Now {
     }
 }
 
+/// Fails if a renewal of the deadline that a read found, saved `elapsed` after that read began, may have come too late to
+/// stop the cart from being destroyed.
+pub fn check_renewal(found: &Found, elapsed: Duration) -> Result<(), Failure> {
+    let Some(Deadline::At(deadline)) = Deadline::of(&found.decoded) else {
+        return Ok(());
+    };
+    let clocks = found.moment.clocks;
+    let began = clocks.map_or_else(clock::timestamp, |clocks| clocks.earliest);
+    let left = Duration::from_millis(deadline.0.saturating_sub(began.0));
+    match elapsed < left.saturating_add(RENEWAL_GRACE) {
+        true => Ok(()),
+        false => Err(Failure::RenewedLate),
+    }
+}
+
 fn millis_of(time: Timestamp) -> i64 {
     time.0.try_into().unwrap_or(i64::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use cartwheel_causal::{Allocation, Lane, Plan, Span};
+    use cartwheel_protocol::Moment;
+
+    use super::*;
+
+    #[test]
+    fn a_renewal_is_confirmed_only_if_it_was_saved_before_its_cart_could_be_destroyed() {
+        let (mut moment, now) = (Moment::default(), Timestamp(1000));
+        moment.clocks = Some(Clocks {
+            earliest: now,
+            latest: now,
+            agree: true,
+        });
+        let dot = Span {
+            lane: Lane(1),
+            start: 0,
+            end: 1,
+        };
+        let allocation = Allocation {
+            spans: [dot].into(),
+            timestamp: now,
+        };
+        let row =
+            Plan::of([moment.assigning(Deadline::At(Timestamp(1500)))]).delta(None, &allocation);
+        let found = Found {
+            row: row.encode().into(),
+            decoded: Arc::new(row),
+            values: Vec::new(),
+            next: None,
+            degraded: false,
+            moment,
+        };
+        let is_confirmed =
+            |millis| check_renewal(&found, RENEWAL_GRACE + Duration::from_millis(millis)).is_ok();
+        assert!(is_confirmed(499) && !is_confirmed(500));
+    }
 }

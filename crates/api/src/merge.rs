@@ -4,7 +4,7 @@
 //! on a read that lacks a write. Any one owner may be alone in having a degraded write. So every read of the guest's cart
 //! is a strict read of all its owners, and the merge is refused if one is out of reach.
 
-use cartwheel_causal::{Attempt, Change, Context, Row, Step};
+use cartwheel_causal::{Attempt, Change, Row, Step};
 use cartwheel_protocol::{DEADLINE, Edit, Found, Read, Refusal, Reply, Request, Write};
 use cartwheel_ring::Key;
 
@@ -60,8 +60,7 @@ struct Carts {
 struct Move {
     graft: Row,
     clearing: Row,
-    /// The guest's deadline, if the move leaves nothing for it to end.
-    deadline: Option<Context>,
+
     _permit: Option<MemoryPermit>,
 }
 
@@ -106,23 +105,20 @@ impl Merge {
                 return Err(failure);
             }
         };
-        let write = |key: &Key, context, changes| Write {
-            context,
+        let write = |key: &Key, delta: Row| Write {
             w: self.w,
-            ..Write::of(key.clone(), Edit::Cart(changes))
+            ..Write::of(key.clone(), Edit::Cart(vec![Change::Graft(delta.into())]))
         };
         let mut merged = Merged::default();
         if !planned.graft.is_empty() {
-            let changes = vec![Change::Graft(planned.graft.into())];
             let saved = store
-                .write(client, write(&self.cart, None, changes))
+                .write(client, write(&self.cart, planned.graft))
                 .await?;
             merged.token = Some(store.receipt(&self.cart, &saved).0);
             merged.degraded = saved.degraded;
         }
         if !planned.clearing.is_empty() {
-            let changes = vec![Change::Clear, Change::Graft(planned.clearing.into())];
-            let write = write(&self.guest, planned.deadline, changes);
+            let write = write(&self.guest, planned.clearing);
             merged.degraded |= store.write(client, write).await?.degraded;
         }
         Ok(merged)
@@ -153,7 +149,6 @@ impl Merge {
                         check_room(&shopper.decoded, &graft, limit)?;
                     }
                     return Ok(Move {
-                        deadline: deadline_if_emptied(guest, &clearing),
                         graft,
                         clearing,
                         _permit: carts._permit,
@@ -258,14 +253,6 @@ fn check_movable(guest: &Row) -> Result<(), Wrong> {
         ));
     }
     Ok(())
-}
-
-/// A cart that loses its last line loses its deadline too. This is the context of expiry's fields, and of no line.
-fn deadline_if_emptied(guest: &Row, clearing: &Row) -> Option<Context> {
-    let fields = guest.lines().map(|line| line.field);
-    let records = fields.filter(|field| *field > fields::STRING);
-    let is_emptied = guest.key_type().is_some() && guest.merge(clearing).key_type().is_none();
-    is_emptied.then(|| Context::of(&guest.only_fields(records)))
 }
 
 /// A graft that the cart already has does not grow it, so a retry is never refused.

@@ -36,6 +36,10 @@ pub enum Failure {
         "the write was dropped, because the connection was closed or half closed; keep it open until the answer comes"
     )]
     Abandoned,
+    #[error(
+        "the write was saved, but so long after the old deadline that the key may have expired first; read it to find out"
+    )]
+    RenewedLate,
 }
 
 pub struct Store {

@@ -32,7 +32,7 @@ pub enum Change {
     Remove { field: Field },
     /// Takes out all that the context saw.
     Clear,
-    /// A delta that needs no dots from an issuer. Only an [`Attempt`](crate::Attempt) at a merge makes one.
+    /// A delta that needs no dots from an issuer. Only an [`Attempt`](crate::Attempt) at a merge, or an expiry, makes one.
     Graft(Box<Row>),
 }
 

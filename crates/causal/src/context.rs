@@ -75,9 +75,19 @@ impl Context {
             .is_some()
     }
 
-    /// How many fields have something live or superseded.
-    pub fn field_count(&self) -> usize {
-        self.0.labels.len()
+    /// As [`Row::last_field`], except that a long name is known by its hash.
+    pub fn last_field(&self) -> Option<&[u8]> {
+        self.0.last_field()
+    }
+
+    /// The context of a client who has seen nothing in these fields.
+    #[must_use]
+    pub fn without_fields<'a>(&self, fields: impl IntoIterator<Item = &'a [u8]>) -> Self {
+        let state_of = |field| self.0.labels.state_of(Label::units(&short_name(field)));
+        let mut states = Vec::from_iter(fields.into_iter().filter_map(state_of));
+        states.sort_unstable();
+        let is_kept = |run: &Run| states.binary_search(&run.state).is_err();
+        Self(self.0.rewrite(|run| Some(run).filter(is_kept)))
     }
 
     pub fn run_count(&self) -> usize {

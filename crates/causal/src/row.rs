@@ -194,6 +194,48 @@ impl Row {
         })
     }
 
+    /// Every dot that the row has seen, all as dead.
+    #[must_use]
+    pub fn seen(&self) -> Self {
+        self.rewrite(|run| Some(Run { state: DEAD, ..run }))
+    }
+
+    /// Every dot that the row has seen, all as superseded in one field.
+    #[must_use]
+    pub fn superseded_in(&self, field: &[u8]) -> Self {
+        let runs = self.runs.iter().map(|run| Run { state: 0, ..*run });
+        Self::tidy(Labels::one(Label::superseded(field)), runs.collect())
+    }
+
+    /// This row, with those of its live dots that `dots` has seen superseded, each in its own field.
+    #[must_use]
+    pub fn superseding_each(&self, dots: &Self) -> Self {
+        let mut parts = vec![self.clone()];
+        overlay(&self.runs, &dots.runs, |span, mine, theirs| {
+            let label = mine
+                .filter(|_| theirs.is_some())
+                .and_then(|it| self.labels.get(it));
+            parts.extend(label.map(|label| Self::superseding(label.field, span)));
+        });
+        Self::merge_all(&mut parts)
+    }
+
+    /// The live assignments to a field, each with its dots.
+    pub fn assignments(
+        &self,
+        field: &[u8],
+    ) -> impl Iterator<Item = (Span, Assignment<'_>)> + use<'_> {
+        let states = self.labels.states_of(field);
+        let runs = if states.is_empty() {
+            &[][..]
+        } else {
+            &self.runs
+        };
+        runs.iter()
+            .filter(move |run| states.contains(&run.state))
+            .filter_map(|run| Some((run.span, self.labels.get(run.state)?.assignment()?)))
+    }
+
     /// All the dead dots, and the others in `from..until`. A page must keep every dead dot,
     /// because any of them may be an ancestor of a version on it.
     #[must_use]

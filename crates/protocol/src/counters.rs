@@ -50,7 +50,7 @@ counters! {
     size_checks_repeated,
     /// Grants of dots that later writes to their cart were not judged against, because too many were awaited
     promises_not_noted,
-    /// Expiries that this node saved. Two nodes may each save that of one cart
+    /// Expired carts that this node destroyed. Two nodes may each destroy the same one
     expiries,
     /// Those of them that left some line, because it was written after the deadline or not known to be older
     partial_expiries,

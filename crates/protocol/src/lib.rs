@@ -57,7 +57,10 @@ use cartwheel_ring::Map;
 
 pub use cartwheel_causal::Timestamp;
 pub use counters::Counters;
-pub use expiry::{Clocks, DEADLINE, Deadline, Evidence};
+pub use expiry::{
+    Clocks, DEADLINE, Deadline, Evidence, Moment, RENEWAL_GRACE, falls_due, is_expiry_field,
+    may_have_expired, unexpired,
+};
 pub use gossip::RollCall;
 pub use identity::{Departure, PauseDetector, PauseEpoch};
 pub use listing::{List, Listed, ListedKey, Place};

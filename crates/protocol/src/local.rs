@@ -9,14 +9,16 @@ use cartwheel_ring::{Key, Member, NodeId, Owners, Partition, Phase};
 use smallvec::SmallVec;
 
 use crate::budget::{Budget, Purpose};
-use crate::expiry::{Agreement, Evidence, WallClock, Witness};
+use crate::expiry::{
+    self, Agreement, Asked, Clearance, Evidence, Handover, Horizon, Machine, WallClock, Witness,
+};
 use crate::health::{DiskHealth, FailureDetector, Health};
 use crate::idempotency::{IdempotencyId, IdempotencyRecord, Twins};
 use crate::identity::{Contacts, Name, StoredName};
 use crate::issuer::Issuer;
 use crate::leases::Leases;
 use crate::membership::View;
-use crate::message::{Body, Id, ReplicaResponse};
+use crate::message::{Body, ForExpiry, Id, ReplicaResponse};
 use crate::pacing::{Links, Markers, Pacer};
 use crate::readiness::PartitionStates;
 use crate::store::{Hold, Merged, Parcel, Recovered, Store, StoreUnavailable, read_all};
@@ -66,6 +68,7 @@ pub(crate) struct Local {
     pub real_now: Time,
     pub wall_clock: WallClock,
     pub agreement: Agreement,
+    pub horizon: Horizon,
     /// Changes whenever the disk is opened or dropped. Nothing learnt about it outlives that.
     pub run: Id,
     pub run_began: Time,
@@ -130,6 +133,7 @@ impl Local {
             real_now: now,
             wall_clock: WallClock::default(),
             agreement: Agreement::default(),
+            horizon: Horizon::default(),
             run: Id(0),
             run_began: now,
             memory_begins: None,
@@ -172,6 +176,11 @@ impl Local {
             .is_some_and(|name| name.cluster_id != self.settings.cluster_id)
         {
             stored.forget_addresses();
+        }
+        if (stored.name.as_ref())
+            .is_some_and(|name| name.record.machine != self.settings.me.machine)
+        {
+            self.store.distrust_notes();
         }
         self.view.merge(&self.settings.layout, stored.members);
 
@@ -306,6 +315,7 @@ impl Local {
                     .is_none_or(|listed| self.settings.layout.may_move_partitions(listed, record));
             if listed.is_some_and(|listed| fences(record, listed)) {
                 self.fenced_at = self.now;
+                self.horizon.doubt(self.now);
             }
         }
         let ring_before = self.view.ring().clone();
@@ -316,6 +326,7 @@ impl Local {
                 self.detector.forget(record.id());
                 self.budget.forget(record.id());
                 self.markers.forget(record.id());
+                self.horizon.forget(record.id());
             }
         }
         if !news.is_empty() && self.store.is_open() {
@@ -365,15 +376,65 @@ impl Local {
         key: &Key,
         evidence: Evidence,
     ) -> Result<Option<Box<Witness>>, StoreUnavailable> {
-        let note = match evidence {
+        let notes = match evidence {
             Evidence::None => return Ok(None),
-            Evidence::ClocksAndNotes if self.store.is_open() => self.store.note(key)?,
-            _ => None,
+            _ if self.store.is_open() => self.store.notes(key)?,
+            _ => Vec::new(),
         };
-        Ok(Some(Box::new(Witness {
-            clock: self.own_clock(),
-            note,
-        })))
+        let (clock, run) = (self.own_clock(), self.run);
+        Ok(Some(Box::new(Witness { clock, run, notes })))
+    }
+
+    pub fn machine_of(&self, node: NodeId) -> Option<Machine> {
+        Machine::of(self.view.members(), node)
+    }
+
+    pub fn clocks_needed(&self) -> usize {
+        expiry::clocks_needed(&self.view, self.settings.layout.replicas())
+    }
+
+    /// How far this node has got with the rows that it holds for others. `None` if it cannot read its disk.
+    pub fn handover(&self) -> Option<Handover> {
+        let known = self
+            .horizon
+            .own_done_before
+            .filter(|(run, _)| *run == self.run);
+        let done_before = known.map_or(Time::default(), |(_, time)| time);
+        self.store.is_open().then(|| Handover {
+            run: self.run,
+            now: self.now,
+            done_before: Some(done_before).filter(|_| !self.partitions.strays().is_empty()),
+        })
+    }
+
+    /// Takes in a member's clock, and how far it has got with handing over.
+    pub fn hear_for_expiry(&mut self, from: NodeId, asked: Option<Asked>, news: &ForExpiry) {
+        let (Some(own), Some(theirs)) = (self.machine_of(self.me), self.machine_of(from)) else {
+            return;
+        };
+        let (own, theirs) = ((own, self.own_clock()), (theirs, news.clock));
+        self.agreement
+            .heard(own, theirs, self.clocks_needed(), self.now);
+        if let Some(handover) = news.handover.filter(|_| self.view.is_present(from)) {
+            self.horizon.heard(from, asked, handover, self.now);
+        }
+    }
+
+    /// What a sweep may destroy of a key with these owners.
+    pub fn clearance(&self, owners: &[NodeId]) -> Clearance {
+        if !self.view.founded {
+            return Clearance::default();
+        }
+        let (members, spare) = (self.view.present(), self.settings.w - 1);
+        let may_leave_out =
+            |member| self.is_down(member) && !self.is_needed_to_destroy(member, owners);
+        self.horizon
+            .clearance(members, owners, spare, may_leave_out)
+    }
+
+    /// Whether a member may have the only copy of a renewal, however long ago it was cleared.
+    pub fn is_needed_to_destroy(&self, member: NodeId, owners: &[NodeId]) -> bool {
+        owners.contains(&member) && self.view.len() > owners.len()
     }
 
     /// Whether this node should treat itself as it would a slow peer.

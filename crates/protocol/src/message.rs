@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub(crate) use self::list::{KeysHeld, ListRequest, ListResponse, LiveKey};
-use crate::expiry::{Evidence, Witness};
+use crate::expiry::{Evidence, Handover, Witness};
 use crate::idempotency::{IdempotencyRecord, KeyedRequest, RecordReport, Twins};
 use crate::identity::Envelope;
 use crate::leases::{Holders, LeaseMessage};
@@ -29,7 +29,7 @@ use crate::store::{
 };
 use crate::{Time, Traffic};
 
-pub const WIRE_VERSION: u8 = 5;
+pub const WIRE_VERSION: u8 = 6;
 /// The oldest [`WIRE_VERSION`] that may share a cluster with this build. It may be lower than this build's own only if
 /// every change since is a new last variant, and the protocols keep their promises while older peers drop those unread.
 /// `scripts/upgrade` tests that.
@@ -71,7 +71,7 @@ impl Message {
         match &self.body {
             Body::Gossip(
                 GossipMessage::Ping(Greeting { sender, .. })
-                | GossipMessage::Pong(Greeting { sender, .. })
+                | GossipMessage::Pong(Greeting { sender, .. }, _)
                 | GossipMessage::Question { sender, .. }
                 | GossipMessage::Testimony(Testimony { sender, .. }),
             )
@@ -83,7 +83,7 @@ impl Message {
     message_kinds! {
         match body {
             Body::Gossip(GossipMessage::Ping(_)) => "ping",
-            Body::Gossip(GossipMessage::Pong(_)) => "pong",
+            Body::Gossip(GossipMessage::Pong(..)) => "pong",
             Body::Gossip(GossipMessage::Buckets(_)) => "buckets",
             Body::Gossip(GossipMessage::Records { .. }) => "records",
             Body::Gossip(GossipMessage::Question { .. }) => "question",
@@ -167,7 +167,7 @@ impl Body {
             Self::Background(chore) => chore.is_reply(),
             _ => matches!(
                 self,
-                Self::Response(_) | Self::Gossip(GossipMessage::Pong(_))
+                Self::Response(_) | Self::Gossip(GossipMessage::Pong(..))
             ),
         }
     }
@@ -176,7 +176,7 @@ impl Body {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum GossipMessage {
     Ping(Greeting),
-    Pong(Greeting),
+    Pong(Greeting, ForExpiry),
     /// "Our lists differ; these are the hashes of my buckets."
     Buckets(Vec<Digest>),
     /// `wanted` has a bit for each bucket whose records the sender would like in return.
@@ -231,9 +231,19 @@ pub(crate) struct Greeting {
     pub expects_new_cluster: bool,
     /// A few members that the sender cannot reach, for the receiver to check for itself.
     pub unreachable: Vec<NodeId>,
-    /// A pong repeats these two from its ping.
+    /// A pong repeats these three from its ping.
     pub sent: Time,
+    /// This had truly come when the ping was sent.
+    pub agreed: Timestamp,
     pub seed: Option<u32>,
+}
+
+/// What a pong tells its asker's sweep.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct ForExpiry {
+    pub clock: Timestamp,
+    /// `None` from a node that cannot read its disk.
+    pub handover: Option<Handover>,
 }
 
 /// To a replica, on behalf of a client.

@@ -9,7 +9,7 @@ use cartwheel_ring::Key;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::expiry::{DEADLINE, is_involved};
+use crate::expiry::{REPORTED_FIELDS, is_involved};
 use crate::local::Local;
 use crate::readiness::Readiness;
 use crate::store::{Digest, StoreUnavailable};
@@ -33,7 +33,12 @@ pub(crate) fn report(
         return Ok(None);
     }
     // The deadline tells the writer whether these quantities may have expired.
-    let deadline_in = |row: &Row| is_involved(row).then_some(DEADLINE);
+    let deadline_in = |row: &Row| {
+        is_involved(row)
+            .then_some(REPORTED_FIELDS)
+            .into_iter()
+            .flatten()
+    };
     let only_fields = |row: &Row| {
         row.only_fields(
             fields

@@ -10,7 +10,7 @@ use cartwheel_causal::{Change, Context, PageCursor, Row, Timestamp};
 use cartwheel_ring::{Key, NodeId};
 use serde::Serialize;
 
-use crate::{Clocks, Evidence, List, Listed};
+use crate::{Evidence, List, Listed, Moment};
 
 /// The driver's name for a request. Its top bit must not be set. Every request gets exactly one [`Reply`] with its ticket, unless it is abandoned.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -71,7 +71,7 @@ pub struct Read {
     pub page: PageCursor,
     /// The largest copy that the client has memory for. A larger one ends the read with [`Reply::TooLarge`].
     pub max_bytes: usize,
-    /// Whether to fill in [`Found::clocks`].
+    /// Whether to fill in [`Moment::clocks`].
     pub evidence: Evidence,
 }
 
@@ -101,7 +101,7 @@ pub struct Write {
     pub idempotency_key: Option<Bytes>,
     /// Whether to fill in [`Saved::known`].
     pub report: bool,
-    /// The driver fills it in, if the write [assigns](Self::assigns) anything.
+    /// The driver fills it in, if the write [assigns](Self::assigns) anything and its client has left it at 0.
     pub timestamp: Timestamp,
 }
 
@@ -167,17 +167,24 @@ pub enum Reply {
 pub struct Found {
     /// The encoded row. For an object it covers this page's versions and no other live one.
     pub row: Bytes,
-    /// The same row, which has a cart's lines, and gives the context.
+    /// The same row, which has a cart's lines, and gives the context. Lines that have expired are superseded in it.
     pub decoded: Arc<Row>,
     /// An object's versions on this page.
     pub values: Vec<Bytes>,
     pub next: Option<PageCursor>,
     pub degraded: bool,
-    /// The time, if the read asked for it and reached two clocks.
-    pub clocks: Option<Clocks>,
+    pub moment: Moment,
 }
 
 impl Found {
+    /// Puts a cart as expiry leaves it in place of the cart as it is stored.
+    pub(crate) fn show(&mut self, row: Row, moment: Moment) {
+        if row != *self.decoded {
+            (self.row, self.decoded) = (row.encode().into(), Arc::new(row));
+        }
+        self.moment = moment;
+    }
+
     /// What [`Read::max_bytes`] limits.
     pub fn bytes(&self) -> usize {
         self.row.len() + self.values.iter().map(Bytes::len).sum::<usize>()

@@ -61,6 +61,8 @@ pub struct Status {
     pub unconfirmed_records: usize,
     /// Partitions with idempotency records that this node must deliver, whether their owners are in reach or not.
     pub undelivered_partitions: usize,
+    /// How long the first expired cart has been waiting to be destroyed.
+    pub erasure_wait: Duration,
 }
 
 #[derive(Debug, Clone)]
@@ -126,6 +128,7 @@ pub(crate) fn of(
         outstanding_keys: local.issuer.outstanding_keys(),
         unconfirmed_records: local.store.awaiting().len(),
         undelivered_partitions: local.store.overdue().len(),
+        erasure_wait: background.erasure_wait(local),
     };
     for partition in local.settings.layout.all_partitions() {
         let (state, rows) = (

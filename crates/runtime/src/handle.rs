@@ -90,6 +90,7 @@ impl Room<'_> {
     pub fn submit_as_of(self, since: Time, mut request: Request) -> Pending {
         if let Request::Write(write) = &mut request
             && write.assigns()
+            && write.timestamp.0 == 0
         {
             write.timestamp = clock::timestamp();
         }

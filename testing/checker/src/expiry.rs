@@ -122,6 +122,7 @@ pub(crate) fn check_cart(
                 if let Some(earlier) = shown_expired.filter(|earlier| earlier.end <= view.start)
                     && is_majority
                     && !may_be_lost(earlier)
+                    && !cart.may_be_undone(earlier, view)
                 {
                     let detail = format!(
                         "{item} is back, though read {:?} showed it expired",
@@ -251,6 +252,18 @@ impl<'h> Cart<'h> {
                 .is_none_or(|lost| lost > end)
     }
 
+    /// Whether a write was saved, degraded or not, and one of its disks is left.
+    fn survives(&self, write: &Operation) -> bool {
+        let (Request::Write(Write { w, .. }), Outcome::Saved { .. }) =
+            (&write.request, &write.outcome)
+        else {
+            return false;
+        };
+        self.excuses
+            .may_be_lost_at(write.start, write.end, *w)
+            .is_none()
+    }
+
     fn must_reflect(&self, view: &View, write: &Operation) -> bool {
         write.end <= view.start && self.binds(write, view.r, view.end)
     }
@@ -277,7 +290,22 @@ impl<'h> Cart<'h> {
             .is_some_and(|context| self.must_reflect(&context, earlier))
     }
 
-    /// A removal passes on what its context knew to be gone, unless a majority knew that already.
+    /// Whether a write may have turned up between two views that moved or dropped a deadline in time. Its own read
+    /// cannot have been one that had to show the expiry.
+    fn may_be_undone(&self, expired: &View, later: &View) -> bool {
+        self.writes.iter().any(|write| {
+            let knew = |context: View| {
+                context.r > self.history.setup.n / 2 && context.start >= expired.end
+            };
+            write.start <= later.end
+                && changes_of(write).iter().any(may_end_deadline)
+                && !self.must_reflect(expired, write)
+                && !self.context_of(write).and_then(view_of).is_some_and(knew)
+        })
+    }
+
+    /// A removal passes on what its context knew to be gone, unless a majority knew that already. It also ends what an
+    /// expiry had hidden from its context.
     fn may_be_removed(&self, item: &str, add: &Operation, view: &View) -> bool {
         self.writes.iter().any(|write| {
             let context = self.context_of(write).and_then(view_of);
@@ -285,7 +313,9 @@ impl<'h> Cart<'h> {
                 && changes_of(write).iter().any(|change| removes(change, item))
                 && self.may_have_seen(write, add)
                 && context.is_none_or(|context| {
-                    context.shows(item) || context.r <= self.history.setup.n / 2
+                    context.shows(item)
+                        || context.r <= self.history.setup.n / 2
+                        || self.explain_expiry(item, add, &context).is_ok()
                 })
         })
     }
@@ -357,12 +387,14 @@ impl<'h> Cart<'h> {
     }
 
     /// Whether a write that was saved before the deadline replaced it, or set a later one that nothing can have replaced.
+    /// In the final copies that holds wherever the write was saved.
     fn is_moved_in_time(&self, deadline: &Deadline, add: &Operation, view: &View) -> bool {
         let error = self.history.setup.clock_error.unwrap_or(0);
         let majority = self.history.setup.n / 2 + 1;
         let is_in_time = |write: &Operation| {
             write.end.saturating_add(error) < deadline.earliest
-                && self.binds(write, majority, view.end)
+                && (self.binds(write, majority, view.end)
+                    || (view.read.is_none() && self.survives(write)))
         };
         let replaces = |write: &&Operation| {
             changes_of(write)
@@ -373,7 +405,7 @@ impl<'h> Cart<'h> {
         };
         // While the item is there, the cart is not empty, and so no read drops the later deadline.
         let outlasts = |later: &Deadline| {
-            later.earliest.saturating_sub(error) > view.end
+            (later.earliest == Time::MAX || later.earliest.saturating_sub(error) > view.end)
                 && is_in_time(later.write)
                 && add.end <= later.write.start
                 && !self.may_be_replaced(later.write, view)
@@ -382,15 +414,9 @@ impl<'h> Cart<'h> {
     }
 
     fn may_be_replaced(&self, deadline: &Operation, view: &View) -> bool {
-        let replaces = |change: &Change| {
-            matches!(
-                change,
-                Change::Expire(_) | Change::Clear | Change::Remove(_) | Change::Set(_, 0)
-            )
-        };
         self.writes.iter().any(|write| {
             write.start <= view.end
-                && changes_of(write).iter().any(replaces)
+                && changes_of(write).iter().any(may_end_deadline)
                 && self.may_have_seen(write, deadline)
         })
     }
@@ -444,6 +470,13 @@ fn lifetime_of(operation: &Operation) -> Option<Option<Time>> {
             Change::Expire(lifetime) => Some(*lifetime),
             _ => lifetime,
         })
+}
+
+fn may_end_deadline(change: &Change) -> bool {
+    matches!(
+        change,
+        Change::Expire(_) | Change::Clear | Change::Remove(_) | Change::Set(_, 0)
+    )
 }
 
 fn removes(change: &Change, item: &str) -> bool {

@@ -14,7 +14,9 @@ use bytes::Bytes;
 use cartwheel_causal::{Dot, Field, Plan, Row, Span};
 use cartwheel_checker::{OperationId, Time};
 use cartwheel_disk::Disk;
-use cartwheel_protocol::{DEADLINE, Edit, Found, Read, Reply, Request, Saved, StoredCopy, Write};
+use cartwheel_protocol::{
+    DEADLINE, Edit, Found, Read, Reply, Request, Saved, StoredCopy, Write, is_expiry_field,
+};
 use cartwheel_ring::{Key, Layout, Space};
 
 use crate::Host;
@@ -416,11 +418,12 @@ impl Account {
         self.expires_from.is_some_and(|from| from <= now)
     }
 
-    /// Those of the dots that were ever live, apart from deadlines. The store ends a deadline by itself when it finds
+    /// Those of the dots that were ever live, apart from expiry's records. The store ends a deadline by itself when it finds
     /// the cart empty, and when it starts to count a lifetime.
     fn lines_among(&self, dots: &Row) -> Row {
         let live = self.ever_live.without(&self.ever_live.without(dots));
-        live.without(&live.only_fields([DEADLINE].into_iter()))
+        let fields = live.lines().map(|line| line.field);
+        live.without(&live.only_fields(fields.filter(|field| is_expiry_field(field))))
     }
 
     /// A dot that no write ever used may be declared dead, and a twin ends when its alias does.

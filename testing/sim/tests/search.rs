@@ -1,7 +1,7 @@
 //! Random search, as CI runs it.
 
 use cartwheel_sim::search::{
-    FIRST_EXPIRY_SEED, FIRST_FULL_CART_SEED, FIRST_LARGE_SEED, run, search,
+    FIRST_EXPIRY_SEED, FIRST_FULL_CART_SEED, FIRST_LARGE_SEED, FIRST_RENEWAL_SEED, run, search,
 };
 
 #[test]
@@ -100,6 +100,17 @@ fn carts_with_deadlines_keep_the_promises_while_one_clock_is_wrong() {
             "the search no longer reaches {path}\n{report}"
         );
     }
+}
+
+#[test]
+fn renewals_that_are_saved_across_cuts_hold() {
+    let report = search(
+        FIRST_RENEWAL_SEED..FIRST_RENEWAL_SEED + 400,
+        cartwheel_sim::cores(),
+        |_| false,
+    );
+    let failures: Vec<String> = report.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 #[test]

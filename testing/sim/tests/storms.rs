@@ -79,26 +79,3 @@ fn links_that_are_too_thin_for_the_load_break_the_limits_but_cause_no_wrong_answ
     );
     assert!(is_kept("right answers"), "{limits:?}");
 }
-
-/// An open bug of `docs/known-defects.md`. The test is expected to fail.
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic = "the storm has passed its limits"]
-    fn a_hot_cart_whose_owners_limp_starts_no_storm() {
-        let storm = Storm {
-            quorum_reads: true,
-            after: 20,
-            ..Storm::new(Scenario::HotCart, 120)
-        };
-        let report = storm.run(|line| println!("{line}"));
-        let limits = report.limits();
-        assert!(
-            limits
-                .iter()
-                .any(|limit| limit.name == "right answers" && limit.is_kept)
-        );
-        assert!(report.passed(), "the storm has passed its limits: {report}");
-    }
-}

@@ -94,7 +94,7 @@ impl<'a> Cart<'a> {
             details: BTreeMap::new(),
             concurrent_details: BTreeMap::new(),
             strings: Vec::new(),
-            expires_at: Now(found.clocks).expiry_of(Deadline::of(&found.decoded)),
+            expires_at: Now(found.moment.clocks).expiry_of(Deadline::of(&found.decoded)),
             context: store.context(key, found),
             degraded: found.degraded,
         };

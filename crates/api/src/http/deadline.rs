@@ -3,6 +3,7 @@
 //! Like Redis's `EXPIRE`, each request is a read followed by a write with that read's context. Both can be repeated.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::Json;
 use axum::extract::{Request, State};
@@ -17,7 +18,7 @@ use super::extract::{self, Query, key_in};
 use super::parameters::{KeyPath, WriteQuery};
 use super::{Problem, Reservation};
 use crate::check::Wrong;
-use crate::lifetime::{Now, When};
+use crate::lifetime::{Now, When, check_renewal};
 use crate::listener::Shared;
 
 /// When a cart is to expire. A time that has passed deletes it.
@@ -35,13 +36,13 @@ enum NewDeadline {
 /// The cart's deadline is saved.
 #[derive(Serialize, ToSchema)]
 pub struct DeadlineReceipt {
-    /// The cart was empty, so nothing was written: an empty cart has no deadline.
+    /// The cart was empty, and an empty cart has no deadline. If it has lines and a sooner deadline out of sight, that is moved.
     empty: bool,
     /// Milliseconds since 1970. Absent if the cart does not expire, or has just been deleted.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     expires_at: Option<i64>,
-    /// For `after`, on a read of the cart. Absent if nothing was written.
+    /// For `after`, on a read of the cart. Absent if the cart was empty.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     token: Option<String>,
@@ -115,8 +116,9 @@ async fn replace_deadline(
         strict: query.strict == Some(true),
         ..Read::of(key.clone())
     };
+    let began = Instant::now();
     let found = reservation.read(store, read).await?;
-    let (row, now) = (&*found.decoded, Now(found.clocks));
+    let (row, now) = (&*found.decoded, Now(found.moment.clocks));
     let empty = row.key_type().is_none();
     let mut receipt = DeadlineReceipt {
         empty,
@@ -124,19 +126,25 @@ async fn replace_deadline(
         token: None,
         degraded: found.degraded,
     };
+    let deadline = when.map_or(Some(Deadline::Never), |when| now.deadline(when));
+    if empty && deadline.is_none() {
+        return Ok(Json(receipt));
+    }
+    let change = deadline.map_or(Change::Clear, |deadline| found.moment.assigning(deadline));
+    let write = Write {
+        context: Some(Context::of(row)),
+        w: query.w,
+        ..Write::of(key.clone(), Edit::Cart(vec![change]))
+    };
+    reservation.client().ensure_present()?;
+    let saved = store.write(reservation.client(), write).await?;
+    if deadline.is_some() {
+        check_renewal(&found, began.elapsed())?;
+    }
+    receipt.degraded |= saved.degraded;
     if !empty {
-        let deadline = when.map_or(Some(Deadline::Never), |when| now.deadline(when));
-        let edit = Edit::Cart(vec![deadline.map_or(Change::Clear, Deadline::assigning)]);
-        let write = Write {
-            context: Some(Context::of(row)),
-            w: query.w,
-            ..Write::of(key.clone(), edit)
-        };
-        reservation.client().ensure_present()?;
-        let saved = store.write(reservation.client(), write).await?;
         receipt.expires_at = now.expiry_of(deadline);
         receipt.token = Some(store.receipt(&key, &saved).0);
-        receipt.degraded |= saved.degraded;
     }
     Ok(Json(receipt))
 }

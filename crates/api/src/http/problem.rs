@@ -73,6 +73,7 @@ impl From<Failure> for Problem {
             | Failure::CannotList
             | Failure::MayBeStale
             | Failure::ReadStopped
+            | Failure::RenewedLate
             | Failure::WriteStopped => StatusCode::SERVICE_UNAVAILABLE,
         };
         Self::new(status, failure)

@@ -1,7 +1,7 @@
 //! Commands that are one request to the node, as nearly all are, and the shapes of their replies.
 
 use cartwheel_causal::{Field, Line, Value, whole_number};
-use cartwheel_protocol::{self as node, Deadline, Found, Request, Saved};
+use cartwheel_protocol::{self as node, Found, Request, Saved};
 use cartwheel_ring::{Key, Space};
 use cartwheel_runtime::{Stopped, clock};
 
@@ -104,9 +104,9 @@ pub fn quantity_after_add(saved: &Saved, field: &[u8]) -> i64 {
         .map_or(0, number)
 }
 
-/// Whether the quantities that an add was told of belong to a cart that is past its deadline, by this node's clock.
+/// Whether the quantities that an add was told of belong to a cart that has expired or is past its deadline, by this node's clock.
 pub fn may_have_expired(saved: &Saved) -> bool {
-    matches!(saved.known.as_deref().and_then(Deadline::of), Some(Deadline::At(time)) if time < clock::timestamp())
+    (saved.known.as_deref()).is_some_and(|known| node::may_have_expired(known, clock::timestamp()))
 }
 
 /// Whether the field's value and the units added to it come to more than a number can show.

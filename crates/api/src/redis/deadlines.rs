@@ -43,6 +43,11 @@ pub struct Conditions {
 }
 
 impl Conditions {
+    /// Whether the command would move a deadline that is sooner.
+    pub fn may_lengthen(self) -> bool {
+        !self.has_none && !self.is_earlier
+    }
+
     /// `old` is `None` for a key that never expires.
     pub fn allow(self, old: Option<i64>, new: i64) -> bool {
         match old {

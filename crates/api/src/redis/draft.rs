@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cartwheel_causal::{CannotLower, Change, Field, Lowering, Plan, Row, Value, whole_number};
-use cartwheel_protocol::{DEADLINE, Deadline, Found};
+use cartwheel_protocol::{DEADLINE, Deadline, Found, Moment, is_expiry_field};
 
 use super::deadlines::{Conditions, Scale};
 use super::reply::Reply;
@@ -121,17 +121,9 @@ impl Step {
         matches!(self, Self::Expire { conditions, .. } if *conditions == Conditions::default())
     }
 
+    /// A write does, because what it saves must expire with the key if it was made in time, and not otherwise.
     pub fn needs_the_time(&self) -> bool {
-        matches!(
-            self,
-            Self::Expire { .. }
-                | Self::ShowDeadline(_)
-                | Self::TouchString(Ok(NewDeadline::Is(_)))
-                | Self::SetString(SetString {
-                    deadline: NewDeadline::Is(_),
-                    ..
-                })
-        )
+        matches!(self, Self::ShowDeadline(_)) || self.changes() > 0
     }
 
     pub fn as_add(&self) -> Option<(&Field, u32)> {
@@ -151,6 +143,11 @@ pub struct Draft<'a> {
     is_read_gone: bool,
     line_count: usize,
     deadline: Option<Deadline>,
+    /// The key had a deadline when a command emptied it, and no command has filled it again.
+    was_emptied: bool,
+    /// A deadline that was given while the key seemed not to exist.
+    unseen_renewal: Option<Deadline>,
+    moment: &'a Moment,
     now: Now,
     pub changes: Vec<Change>,
     /// What those changes come to, which a lowering must know.
@@ -163,7 +160,7 @@ pub struct Draft<'a> {
 impl<'a> Draft<'a> {
     pub fn new(found: &'a Found, max_reply_bytes: usize) -> Self {
         let read = &*found.decoded;
-        let (deadline, now) = (Deadline::of(read), Now(found.clocks));
+        let (deadline, now) = (Deadline::of(read), Now(found.moment.clocks));
         let (overlay, changes, plan) = Default::default();
         let line_count = read.line_count();
         Self {
@@ -172,6 +169,9 @@ impl<'a> Draft<'a> {
             is_read_gone: false,
             line_count,
             deadline,
+            was_emptied: false,
+            unseen_renewal: None,
+            moment: &found.moment,
             now,
             changes,
             plan,
@@ -182,10 +182,33 @@ impl<'a> Draft<'a> {
 
     /// Writes one command's reply. As in Redis, a command that fails changes nothing, and later ones go on.
     pub fn take(&mut self, step: &Step, reply: &mut Reply) -> Result<(), ReplyTooLarge> {
-        self.drop_deadline_if_empty(step);
         self.apply(step, reply)?;
-        self.drop_deadline_if_empty(step);
+        if !self.exists() {
+            self.was_emptied |= self.deadline.take().is_some();
+        } else if std::mem::take(&mut self.was_emptied) && self.deadline.is_none() {
+            // The node cannot tell from the changes that the key was empty for a moment.
+            self.record(Change::Remove {
+                field: DEADLINE.into(),
+            });
+        }
         Ok(())
+    }
+
+    /// Adds what depends on all of the commands together.
+    pub fn finish(&mut self) {
+        if let Some(deadline) = self.unseen_renewal.filter(|_| !self.exists()) {
+            self.record(self.moment.assigning(deadline));
+        } else if self.deadline.is_some()
+            && !self.changes.is_empty()
+            && self.plan.assigned(DEADLINE).is_none()
+        {
+            self.record(self.moment.sighting());
+        }
+    }
+
+    /// Whether the commands move the deadline of what was read.
+    pub fn renews(&self) -> bool {
+        !self.plan.clears() && self.plan.assigned(DEADLINE).is_some()
     }
 
     fn apply(&mut self, step: &Step, reply: &mut Reply) -> Result<(), ReplyTooLarge> {
@@ -212,7 +235,7 @@ impl<'a> Draft<'a> {
             }
             Step::TouchString(deadline) => {
                 View::String.show(self, reply, self.max_reply_bytes)?;
-                match deadline.as_ref().ok().filter(|_| self.string().is_some()) {
+                match deadline.as_ref().ok().filter(|_| !self.is_only_a_hash()) {
                     Some(NewDeadline::Is(when)) => self.expire(*when),
                     Some(NewDeadline::None) => self.persist(),
                     Some(NewDeadline::Unchanged) | None => {}
@@ -222,7 +245,7 @@ impl<'a> Draft<'a> {
                 let goes_ahead =
                     self.exists() && conditions.allow(self.expiry(), self.now.time_of(*when));
                 reply.flag(goes_ahead);
-                if goes_ahead {
+                if goes_ahead || (!self.exists() && conditions.may_lengthen()) {
                     self.expire(*when);
                 }
             }
@@ -284,8 +307,11 @@ impl<'a> Draft<'a> {
                 _ => self.clear(),
             }
             self.assign(&fields::STRING.into(), &set.stored);
-            if let NewDeadline::Is(when) = set.deadline {
-                self.expire(when);
+            match set.deadline {
+                NewDeadline::Is(when) => self.expire(when),
+                // With only its own clock's word for when it was made, it could pass for an earlier `SET`, and expire with a later one.
+                _ if self.now.0.is_none() && self.deadline.is_none() => self.persist(),
+                _ => {}
             }
         }
         Ok(())
@@ -315,28 +341,23 @@ impl<'a> Draft<'a> {
     fn expire(&mut self, when: When) {
         match self.now.deadline(when) {
             Some(deadline) => self.assign_deadline(deadline),
-            None => self.clear(),
+            None if self.exists() => self.clear(),
+            None => {}
         }
     }
 
     /// It writes even if the key seems never to expire: a deadline may have been given where the read could not see it.
     fn persist(&mut self) {
-        if self.exists() {
-            self.assign_deadline(Deadline::Never);
-        }
+        self.assign_deadline(Deadline::Never);
     }
 
+    /// A key that seems not to exist may be on the other side of a cut, with a deadline that this one is to lengthen.
     fn assign_deadline(&mut self, deadline: Deadline) {
-        self.deadline = Some(deadline);
-        self.record(deadline.assigning());
-    }
-
-    fn drop_deadline_if_empty(&mut self, step: &Step) {
-        if self.deadline.is_some() && step.changes() > 0 && !self.exists() {
-            self.deadline = None;
-            self.record(Change::Remove {
-                field: DEADLINE.into(),
-            });
+        if self.exists() {
+            self.deadline = Some(deadline);
+            self.record(self.moment.assigning(deadline));
+        } else {
+            self.unseen_renewal = Some(deadline);
         }
     }
 
@@ -348,7 +369,7 @@ impl<'a> Draft<'a> {
             .flat_map(|row| row.lines())
             .map(|line| Field::from(line.field));
         let fields: Vec<Field> = read.chain(self.overlay.keys().cloned()).collect();
-        for field in fields.into_iter().filter(|field| **field != *DEADLINE) {
+        for field in fields.into_iter().filter(|field| !is_expiry_field(field)) {
             self.record(Change::Remove { field });
         }
         self.show_no_fields();
@@ -400,7 +421,7 @@ impl<'a> Draft<'a> {
 
     fn clear(&mut self) {
         self.show_no_fields();
-        self.deadline = None;
+        (self.deadline, self.was_emptied, self.unseen_renewal) = (None, false, None);
         self.record(Change::Clear);
     }
 

@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::sync::{Arc, Mutex};
 use std::task::Poll;
 
-use cartwheel_causal::{Change, Context, Row};
+use cartwheel_causal::{Change, Context};
 use cartwheel_protocol::{self as node, Edit, Found, Read, Saved, Write};
 use cartwheel_ring::Key;
 use cartwheel_runtime::Stopped;
@@ -102,9 +102,10 @@ impl Execution<'_> {
     pub async fn write_over(
         &self,
         key: Key,
-        read: &Row,
+        found: &Found,
         changes: Vec<Change>,
     ) -> Result<(), Failure> {
+        let read = &*found.decoded;
         let makes_a_row = changes
             .iter()
             .any(|change| matches!(change, Change::Set { .. } | Change::Add { .. }));
@@ -112,6 +113,8 @@ impl Execution<'_> {
             self.environment.client.ensure_may_write(read, &changes)?;
             self.write(Write {
                 context: Some(Context::of(read)),
+                // Of concurrent values the latest is shown, and no one clock is to say which that is.
+                timestamp: found.moment.clocks.map(|it| it.latest).unwrap_or_default(),
                 ..Write::of(key, Edit::Cart(changes))
             })
             .await?;
@@ -126,7 +129,7 @@ impl Execution<'_> {
             && add.token.live_beyond(&found.decoded).is_empty()
             && let Some(known) = &add.known
         {
-            add.known = Some(Arc::new(known.merge(&found.decoded.dead())));
+            add.known = Some(Arc::new(known.merge(&found.decoded.ended())));
         }
     }
 

@@ -1,7 +1,7 @@
 //! The commands that take a key of either type: `DEL`, `UNLINK`, `EXISTS` and `TYPE`.
 
 use cartwheel_causal::Change;
-use cartwheel_protocol::Read;
+use cartwheel_protocol::{Evidence, Read};
 use cartwheel_ring::{Key, Space};
 
 use super::commands::{Args, Parsed, Work, each, show, step};
@@ -35,13 +35,16 @@ impl Counting {
     pub async fn run(self, key: Key, execution: Execution<'_>, turn: Turn) -> Result<i64, Failure> {
         turn.come().await;
         let mut read = Read::of(key.clone());
-        if let Self::Exists(freshness) = self {
-            freshness.apply(&mut read);
+        match self {
+            Self::Exists(freshness) => freshness.apply(&mut read),
+            Self::Delete => read.evidence = Evidence::Clocks,
         }
         let snapshot = execution.read(read).await.map_err(freshness::explain)?;
         let row = &*snapshot.found.decoded;
         if let Self::Delete = self {
-            execution.write_over(key, row, vec![Change::Clear]).await?;
+            execution
+                .write_over(key, &snapshot.found, vec![Change::Clear])
+                .await?;
         }
         Ok(row.exists().into())
     }

@@ -110,7 +110,9 @@ impl Reply {
             | Failure::Abandoned
             | Failure::Inexact(Inexact::Contested)
             | Failure::Refused(Refusal::IdempotencyKeyReused | Refusal::CartFull { .. }) => "ERR",
-            Failure::Refused(Refusal::Unconfirmed { .. }) | Failure::WriteStopped => "UNCONFIRMED",
+            Failure::Refused(Refusal::Unconfirmed { .. })
+            | Failure::WriteStopped
+            | Failure::RenewedLate => "UNCONFIRMED",
             Failure::Refused(Refusal::Unavailable | Refusal::OnlyDegraded)
             | Failure::Inexact(_)
             | Failure::CannotList

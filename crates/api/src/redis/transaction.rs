@@ -4,6 +4,8 @@
 //! or not at all. That is all that is promised: other clients' writes merge with it and are not kept out. A
 //! transaction that only adds needs no read, as `HINCRBY` needs none.
 
+use std::time::Instant;
+
 use cartwheel_causal::{Change, Field};
 use cartwheel_protocol::{Edit, Evidence, Read, Request, Write};
 use cartwheel_ring::Key;
@@ -19,6 +21,7 @@ use super::syntax;
 use super::view::ReplyTooLarge;
 use crate::auth::Role;
 use crate::check::{MAX_CHANGES, MAX_REQUEST_BYTES, Wrong};
+use crate::lifetime::check_renewal;
 use crate::limits::{MemoryPermit, SMALL_ROW_BYTES};
 use crate::store::Failure;
 
@@ -211,12 +214,12 @@ impl Batch {
         // The read's memory is for the reply too, so a reply that is larger asks for a larger read.
         let mut room = None;
         loop {
+            let began = Instant::now();
             let snapshot = execution
                 .read_expecting(read.clone(), room)
                 .await
                 .map_err(freshness::explain)?;
             let may_show = !snapshot.found.degraded || self.freshness == Freshness::Waived;
-            let row = &*snapshot.found.decoded;
             let max_bytes = 2 * room.unwrap_or(SMALL_ROW_BYTES).max(snapshot.found.bytes());
             let (mut draft, mut replies) = (
                 Draft::new(&snapshot.found, max_bytes),
@@ -227,12 +230,19 @@ impl Batch {
                 .await
             {
                 Ok(()) => {
+                    draft.finish();
+                    let renews = draft.renews();
                     let Draft {
                         changes,
                         replaced_versions,
                         ..
                     } = draft;
-                    execution.write_over(self.key, row, changes).await?;
+                    execution
+                        .write_over(self.key, &snapshot.found, changes)
+                        .await?;
+                    if renews {
+                        check_renewal(&snapshot.found, began.elapsed())?;
+                    }
                     limits.count_replaced_versions(replaced_versions);
                     *reply = replies;
                     // A short reply must not keep a large row's memory while it waits for earlier replies.

@@ -172,7 +172,7 @@ fn emptying_a_cart_over_http_drops_its_deadline() -> Result<()> {
         ":1, :-1"
     );
 
-    // This removal has not seen the deadline, so the read that finds the cart empty drops that.
+    // This removal has not seen the deadline, which then has nothing left to count for.
     let context = http.cart("k")?.json()?["context"].clone();
     redis.call("EXPIRE k 6000")?;
     http.change("k", &context, remove("tea"))?.json()?;
@@ -209,14 +209,92 @@ fn a_session_that_is_refreshed_again_and_again_stays_small() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn persist_beats_a_deadline_that_was_given_on_the_other_side_of_a_cut() -> Result<()> {
-    let mut cluster = Cluster::start(Spec {
+/// Six nodes, with a connection on each side of a cut that is yet to be made.
+fn east_and_west() -> Result<(Cluster, Redis, Redis)> {
+    let cluster = Cluster::start(Spec {
         nodes_per_dc: 2,
         ..Spec::new(BINARY)
     })?;
-    let mut east = Redis::connect(cluster.node("east-1").redis_addr)?;
-    let mut west = Redis::connect(cluster.node("west-1").redis_addr)?;
+    let east = Redis::connect(cluster.node("east-1").redis_addr)?;
+    let west = Redis::connect(cluster.node("west-1").redis_addr)?;
+    Ok((cluster, east, west))
+}
+
+#[test]
+fn a_deadline_for_a_key_that_is_missing_or_was_emptied_is_not_the_next_keys() -> Result<()> {
+    let cluster = three_nodes()?;
+    let mut redis = redis(&cluster)?;
+    for before in [
+        &["EXPIRE k 6000"][..],
+        &["GETEX k EX 6000"],
+        &["HSET k mug 1", "EXPIRE k 6000", "HDEL k mug"],
+        &["MULTI", "EXPIRE k 6000", "HSET k pen 1", "EXEC"],
+        &[
+            "HSET k mug 1",
+            "EXPIRE k 6000",
+            "MULTI",
+            "HDEL k mug",
+            "HSET k pen 1",
+            "EXEC",
+        ],
+    ] {
+        redis.pipeline(before)?;
+        let commands = [
+            "HINCRBY k tea 1",
+            "HSET k pot 1",
+            "HDEL k pot",
+            "TTL k",
+            "EXPIRE k 1000",
+            "EXPIRE k 2000 GT",
+            "DEL k",
+        ];
+        assert_eq!(
+            replies(&mut redis, &commands)?,
+            ":1, :1, :1, :-1, :1, :1, :1",
+            "after {before:?}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn commands_on_keys_that_are_out_of_sight_keep_them_and_their_own_values() -> Result<()> {
+    let (mut cluster, mut east, mut west) = east_and_west()?;
+    cluster.cut_off(&cluster.names_in("west"))?;
+    west.pipeline(&[
+        "SET a v EX 1000",
+        "SET b v EX 1000",
+        "SET c v EX 1000",
+        "SET d brief EX 1000",
+    ])?;
+    assert_eq!(
+        replies(
+            &mut east,
+            &[
+                "EXPIRE a 9000",
+                "GETEX b EX 9000",
+                "PERSIST c",
+                "SET d kept"
+            ]
+        )?,
+        ":0, $-1, :0, +OK"
+    );
+    cluster.heal()?;
+    cluster.settle()?;
+    for key in ["a", "b"] {
+        let ttl: i64 = east.say(&format!("TTL {key}"))?[1..].parse()?;
+        assert!(ttl > 8000, "{key} has {ttl} s to live");
+    }
+    assert_eq!(
+        replies(&mut east, &["TTL c", "GET d", "TTL d"])?,
+        ":-1, kept, :-1"
+    );
+    Ok(())
+}
+
+#[test]
+fn persist_beats_a_deadline_that_was_given_on_the_other_side_of_a_cut() -> Result<()> {
+    let (mut cluster, mut east, mut west) = east_and_west()?;
     east.say("HSET ada mug 1")?;
     cluster.settle()?;
     cluster.cut_off(&cluster.names_in("east"))?;

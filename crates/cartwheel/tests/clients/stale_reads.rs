@@ -54,7 +54,11 @@ fn a_redis_read_that_would_be_degraded_fails_unless_its_connection_said_readonly
     assert_eq!(west.say("READONLY")?, "+OK");
     assert_eq!(west.say("HGETALL cart")?, "[mug 1]");
     for (read, reply) in reads.iter().zip(west.pipeline(&reads)?) {
-        ensure!(!reply.to_string().starts_with('-'), "{read}: {reply}");
+        // This is a renewal too, of a key that may be out of sight, and the west has no second node to save it on.
+        match read.starts_with("GETEX") {
+            true => assert_has(&reply, "-UNCONFIRMED"),
+            false => ensure!(!reply.to_string().starts_with('-'), "{read}: {reply}"),
+        }
     }
     assert_eq!(west.say("READWRITE")?, "+OK");
     assert_has(west.say("HGETALL cart")?, "-TRYAGAIN");

@@ -89,6 +89,7 @@ pub(super) struct Handoff {
     partition: Partition,
     owners: Owners,
     recipients: Vec<Recipient>,
+    began: Time,
     is_to_all_keepers: bool,
     /// Whether the recipients' copies are enough without this node's.
     may_release: bool,
@@ -152,6 +153,12 @@ impl Handoff {
 
     pub fn partition(&self) -> Partition {
         self.partition
+    }
+
+    /// When it began, if it is to a majority of the owners.
+    pub fn began_for_majority(&self) -> Option<Time> {
+        let owners = self.recipients().filter(|node| self.owners.contains(node));
+        (owners.count() > self.owners.len() / 2).then_some(self.began)
     }
 
     pub fn is_to_all_keepers(&self) -> bool {

@@ -66,6 +66,7 @@ impl Background {
             self.settling.beat(local, &mut self.syncs);
             self.handoffs.beat(local);
             self.records.beat(local);
+            self.sweeper.beat(local);
         }
     }
 
@@ -222,6 +223,10 @@ impl Background {
             self.settling
                 .awaited(local, &mut self.handoffs, now, within)
         })
+    }
+
+    pub fn erasure_wait(&self, local: &Local) -> Duration {
+        self.sweeper.wait(local)
     }
 
     pub fn syncing(&self) -> usize {

@@ -1,6 +1,7 @@
-//! Finding the carts that have fallen due and that no client reads.
+//! Finding the carts that have fallen due, to have them destroyed.
 //!
-//! A sweep walks the index of deadlines, and has the coordinator read each cart that is due. The read does the rest. So
+//! A sweep walks the index of deadlines, and has the coordinator read each cart that was due before the
+//! [horizon](crate::expiry). The read does the rest. So
 //! that a cart is read once and not N times, it is left to one of its owners. The others take it on when that owner is
 //! down, or when a sweep of theirs passed it a while ago and it is still there.
 
@@ -8,21 +9,26 @@ use std::time::Duration;
 
 use cartwheel_causal::Timestamp;
 use cartwheel_disk::Urgency;
-use cartwheel_ring::Key;
+use cartwheel_ring::{Key, NodeId};
 
 use crate::Time;
+use crate::expiry::Asked;
 use crate::local::Local;
+use crate::membership::ping;
+use crate::message::ForExpiry;
 use crate::pacing::pacer::cost;
 use crate::readiness::Readiness;
 use crate::store::{Due, DueCursor, Hold, StoreUnavailable, read_all};
+use crate::time::millis;
 
 /// The most entries that one tick looks at.
 const ENTRIES_PER_STEP: usize = 32;
 /// How long a cart is left to another owner.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Carts that cannot expire yet are met by every sweep. So a sweep is followed by a rest of this many times its length,
-/// up to [`PATIENCE`].
+/// from [`LEAST_REST`] up to [`PATIENCE`].
 const REST_FACTOR: u32 = 3;
+const LEAST_REST: Duration = Duration::from_millis(500);
 
 /// The background work of sweeping.
 pub(super) struct Sweeper {
@@ -33,6 +39,10 @@ pub(super) struct Sweeper {
     overdue: Timestamp,
     /// What `overdue` becomes next.
     passed: Option<Passed>,
+    /// Entries before this are due.
+    horizon: Timestamp,
+    /// Counts the members that have had their turn to be pinged.
+    turn: usize,
 }
 
 /// One walk through the entries that are due.
@@ -58,6 +68,8 @@ impl Default for Sweeper {
             rests_until,
             overdue: Timestamp(0),
             passed: None,
+            horizon: Timestamp(0),
+            turn: 0,
         }
     }
 }
@@ -65,6 +77,43 @@ impl Default for Sweeper {
 impl Sweeper {
     pub fn is_idle(&self) -> bool {
         self.sweep.is_none()
+    }
+
+    /// Moves the horizon on. Any pong helps with that, but random pings are slow to reach every member of a large
+    /// cluster. So members that are in the way are pinged in turn, one at each beat, which no member gets more of than it sends.
+    pub fn beat(&mut self, local: &mut Local) {
+        let (sent, agreed) = (local.now, local.agreement.time);
+        let (clock, handover) = (local.own_clock(), local.handover());
+        local.hear_for_expiry(
+            local.me,
+            Some(Asked { sent, agreed }),
+            &ForExpiry { clock, handover },
+        );
+        let Some(earliest) = earliest_due(local, self.sweep.as_ref()) else {
+            return;
+        };
+        // Deadlines that have no time yet are due at 0, and need no horizon.
+        self.horizon = local.clearance(&[]).horizon.max(Timestamp(1));
+        let members = local.view.present();
+        self.turn = self.turn.wrapping_add(1);
+        let place = self.turn.wrapping_add(local.me.0 as usize) % members.len().max(1);
+        if let Some(&member) = members.get(place)
+            && member != local.me
+            && !local.is_down(member)
+            && !local.detector.is_awaited(member)
+            && (earliest < agreed || !local.horizon.can_spare(member))
+        {
+            ping(local, member);
+        }
+    }
+
+    /// How long the first cart that is due has been waiting.
+    pub fn wait(&self, local: &Local) -> Duration {
+        let earliest = earliest_due(local, self.sweep.as_ref());
+        let since = earliest
+            .map(|due| if due.0 == 0 { self.horizon } else { due })
+            .filter(|since| since.0 > 1);
+        millis(since.map_or(0, |since| local.agreement.time.0.saturating_sub(since.0)))
     }
 
     /// Gives the store back the entries that an unfinished sweep had taken on.
@@ -81,7 +130,7 @@ impl Sweeper {
                 return Vec::new();
             };
             local.store.date_salvage(local.own_clock());
-            if earliest >= local.own_clock() || local.now < self.rests_until {
+            if earliest >= self.horizon || local.now < self.rests_until {
                 return Vec::new();
             }
             if let Some(passed) = self
@@ -105,13 +154,14 @@ impl Sweeper {
             return Vec::new();
         };
         // A step that was cold is run again at a later tick.
-        let Ok(Step { keys, is_last }) =
-            local.attempt(&mut self.hold, |local| sweep.step(local, self.overdue))
-        else {
+        let Ok(Step { keys, is_last }) = local.attempt(&mut self.hold, |local| {
+            sweep.step(local, self.horizon, self.overdue)
+        }) else {
             return Vec::new();
         };
         if is_last {
-            self.rests_until = local.now + (REST_FACTOR * (local.now - sweep.began)).min(PATIENCE);
+            self.rests_until =
+                local.now + (REST_FACTOR * (local.now - sweep.began)).clamp(LEAST_REST, PATIENCE);
             self.passed.get_or_insert(Passed {
                 ended: local.now,
                 reached: Timestamp(sweep.reached.0 + 1),
@@ -122,6 +172,11 @@ impl Sweeper {
     }
 }
 
+fn earliest_due(local: &Local, sweep: Option<&Sweep>) -> Option<Timestamp> {
+    let stored = local.store.earliest_due();
+    stored.into_iter().chain(sweep.map(|it| it.reached)).min()
+}
+
 /// What one step of a sweep has found.
 struct Step {
     keys: Vec<Key>,
@@ -129,23 +184,23 @@ struct Step {
 }
 
 impl Sweep {
-    fn step(&mut self, local: &mut Local, overdue: Timestamp) -> Result<Step, StoreUnavailable> {
+    fn step(
+        &mut self,
+        local: &mut Local,
+        horizon: Timestamp,
+        overdue: Timestamp,
+    ) -> Result<Step, StoreUnavailable> {
         let entries = local.store.due_from(&self.next, ENTRIES_PER_STEP)?;
         let (mut chosen, mut last, mut is_last) =
             (Vec::new(), None, entries.len() < ENTRIES_PER_STEP);
         for due in &entries {
-            if due.time >= local.own_clock() {
+            if due.time >= horizon {
                 is_last = true;
                 break;
             }
             last = Some(due);
             if is_to_sweep(local, due, overdue) {
                 chosen.push(due);
-                // Only this node's clock says that the rest are due. Reading one cart tells it what the others say.
-                if due.time >= local.agreement.0 {
-                    is_last = true;
-                    break;
-                }
             }
         }
         let keys = read_all(chosen.iter().map(|due| local.store.key_of_due(due)))?;
@@ -174,8 +229,11 @@ fn is_to_sweep(local: &Local, due: &Due, overdue: Timestamp) -> bool {
         .skip(partition.index() % owners.len().max(1))
         .take(owners.len());
     let up = || in_turn.clone().filter(|owner| !local.is_down(**owner));
+    let is_awaited =
+        |owner: &NodeId| local.is_down(*owner) && local.is_needed_to_destroy(*owner, &owners);
     state.is_owner
         && state.readiness == Readiness::Quorum
         && up().count() > owners.len() / 2
+        && (due.time.0 == 0 || !owners.iter().any(is_awaited))
         && (due.time < overdue || up().next() == Some(&local.me))
 }

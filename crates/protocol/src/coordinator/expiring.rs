@@ -57,14 +57,9 @@ impl Expiries {
         &mut self,
         question: &Question,
         readers: SmallVec<[Reader; 1]>,
-        found: &Found,
+        found: Found,
         ending: Ending,
     ) -> Progress {
-        let found = Found {
-            row: ending.row.encode().into(),
-            decoded: ending.row.clone(),
-            ..found.clone()
-        };
         self.arriving.push((
             Held {
                 question: question.clone(),
@@ -84,13 +79,18 @@ impl Expiries {
     pub fn sweep(&mut self, local: &mut Local, convoys: &mut ReadConvoys, key: Key) {
         if self.swept_keys.insert(key.clone(), ()).is_none() {
             local.counters.carts_swept += 1;
-            let (ticket, r) = (own_ticket(local), Some(sweep_quorum(local)));
+            let owners = local.owners_of(&key);
+            let voters = owners
+                .iter()
+                .filter(|owner| !local.is_down(**owner))
+                .count();
+            let (ticket, r) = (own_ticket(local), Some(majority(local, voters)));
             self.sweeps.insert(ticket, key.clone());
             // A degraded answer would expire nothing, so it waits for owners that are slow.
             let read = Read {
                 r,
                 strict: true,
-                evidence: Evidence::ClocksAndNotes,
+                evidence: Evidence::Sweep,
                 ..Read::of(key)
             };
             Readers::join(local, convoys, Asker::Client(ticket), read);
@@ -112,7 +112,7 @@ impl Expiries {
                 convoys,
                 ticket,
                 Write {
-                    context: Some(context),
+                    context,
                     w,
                     ..write
                 },
@@ -163,17 +163,9 @@ impl Expiries {
     }
 }
 
-/// The cluster's own quorum, if that is a majority of the owners.
+/// A quorum, if that is a majority of the owners.
 fn majority(local: &Local, quorum: usize) -> usize {
     quorum.max(local.settings.layout.replicas() / 2 + 1)
-}
-
-/// A majority of the owners, so that a sweep goes on without the rest. It is more only if the cluster's R is more and
-/// its W is so small that a majority could miss the write that moved a deadline.
-fn sweep_quorum(local: &Local) -> usize {
-    let settings = &local.settings;
-    let meets_every_write = (settings.layout.replicas() + 1).saturating_sub(settings.w);
-    majority(local, settings.r.min(meets_every_write))
 }
 
 fn own_ticket(local: &mut Local) -> Ticket {

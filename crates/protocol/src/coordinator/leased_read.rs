@@ -7,7 +7,7 @@ use cartwheel_ring::Space;
 
 use super::read::quorum::{self, Tally};
 use crate::local::Local;
-use crate::{Evidence, Found, Read, expiry};
+use crate::{Evidence, Found, Moment, Read, expiry};
 
 /// The answer, if the read is of a cart that is in memory and has no deadline, and the node's leases make up its quorum.
 pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
@@ -39,6 +39,6 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
         values: Vec::new(),
         next: None,
         degraded: false,
-        clocks: None,
+        moment: Moment::default(),
     })
 }

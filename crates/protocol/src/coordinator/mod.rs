@@ -161,7 +161,7 @@ impl Coordinator {
                 witness,
             } => {
                 if let Some(readers) = self.reads.get_mut(&id) {
-                    readers.reading.witnessed(from, witness);
+                    readers.reading.witnessed(local, from, witness);
                     readers.reading.found(local, replier, vote, page);
                     if readers.advance(
                         local,

@@ -51,7 +51,7 @@ impl Question {
     pub fn for_expiry(&self, r: usize) -> Self {
         Self {
             r: self.r.max(Some(r)),
-            evidence: Evidence::ClocksAndNotes,
+            evidence: Evidence::Clocks,
             ..self.clone()
         }
     }
@@ -214,22 +214,18 @@ impl Readers {
             // No sound replica sends such a page. The same question would get the same answer, for ever.
             outcome = Err(Refusal::Unavailable);
         }
-        if let Ok(found) = &outcome
-            && expiry::is_involved(&found.decoded)
+        if let Ok(found) = &mut outcome
+            && (expiry::is_involved(&found.decoded) || self.convoy.route.evidence != Evidence::None)
         {
-            let is_sweep = self
-                .convoy
-                .riders
-                .iter()
-                .all(|reader| reader.ticket().is_some_and(Ticket::is_own));
             let (question, readers) = (&self.convoy.route, &mut self.convoy.riders);
-            match self.reading.judge_expiry(local, found, is_sweep) {
-                Verdict::Show => {}
+            match self.reading.judge_expiry(local, found) {
+                Verdict::Show(row, moment) => found.show(row, moment),
                 Verdict::ReadAgain => {
                     return Expiries::read_again(local, convoys, question, take(readers));
                 }
-                Verdict::SaveFirst(ending) => {
-                    return expiries.save_first(question, take(readers), found, ending);
+                Verdict::SaveFirst(ending, row, moment) => {
+                    found.show(row, moment);
+                    return expiries.save_first(question, take(readers), found.clone(), ending);
                 }
             }
         }

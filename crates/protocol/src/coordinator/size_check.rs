@@ -36,7 +36,7 @@ use crate::message::{Fullness, Id};
 use crate::timing::write::{
     AWAIT_RECORD_FOR, CHECK_SIZE_UNTIL_AGE, MICROS_PER_BYTE, RECHECK_SIZE_AFTER,
 };
-use crate::{DEADLINE, Read, Refusal, Reply, Time};
+use crate::{Read, Refusal, Reply, Time, is_expiry_field};
 
 /// How much other writes may grow a cart before a check of it is out of date. Small writes seldom come to so much.
 fn leeway(local: &Local) -> u64 {
@@ -358,7 +358,7 @@ fn overflows(cart: MeasuredCart, plan: &Plan, context: Option<&Context>, limit: 
             .assignments
             .iter()
             .all(|it| whole_number(it.value).is_some());
-        line.field == DEADLINE || (cart.row.has_line(line.field) && is_number)
+        is_expiry_field(line.field) || (cart.row.has_line(line.field) && is_number)
     };
     !delta.lines().all(is_quantity_edit) && is_overflow(cart.row.merge(&delta).cart_bytes())
 }
@@ -495,7 +495,7 @@ mod tests {
             ),
             (
                 "a deadline",
-                vec![crate::Deadline::Never.assigning()],
+                vec![crate::Moment::default().assigning(crate::Deadline::Never)],
                 fresh,
                 10,
                 false,

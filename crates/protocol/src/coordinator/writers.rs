@@ -14,7 +14,7 @@ use crate::idempotency::{IdempotencyId, IdempotencyRecord, KeyedRequest};
 use crate::local::Local;
 use crate::message::Wanted;
 use crate::store::{Digest, Parcel};
-use crate::{Edit, Saved, Ticket, Write, expiry};
+use crate::{DEADLINE, Edit, Saved, Ticket, Write, expiry};
 
 pub(super) type WriteConvoys = Convoys<Destination, Writer>;
 
@@ -86,16 +86,29 @@ impl Writer {
             ),
             Edit::Delete => (Plan::of([Change::Clear]), None),
         };
-        let needs: SmallVec<_> = plan.needs().collect();
-        if let Some(context) = context.as_ref().filter(|_| needs.is_empty()) {
-            expiry::drop_if_emptied(&mut plan, context);
+        if let Some(context) = &context {
+            expiry::prepare(&mut plan, context);
         }
+        let needs: SmallVec<[Need; 1]> = plan.needs().collect();
+        // The read that checks a cart's size may itself have to save an expiry first.
+        let size_check = match needs
+            .iter()
+            .all(|need| expiry::is_expiry_field(&need.field))
+        {
+            true => SizeCheck::Passed { up_to: u64::MAX },
+            false => SizeCheck::NotBegun,
+        };
+        // A sweep counts on every saved renewal being on the cluster's W nodes.
+        let w = match plan.assigned(DEADLINE) {
+            Some(_) => w.max(Some(local.settings.w)),
+            None => w,
+        };
         let mut writer = Self {
             ticket,
             report,
             // A write with no new dots is the same delta at every attempt, so it needs no record.
             request: request.filter(|_| !needs.is_empty()),
-            size_check: SizeCheck::NotBegun,
+            size_check,
             plan,
             value,
             context,
@@ -110,9 +123,7 @@ impl Writer {
             stored_on: None,
         };
         if !writer.needs_dots() {
-            writer.delta = writer
-                .plan
-                .delta(writer.context.as_ref(), &writer.allocation);
+            writer.delta = expiry::delta(&writer.plan, writer.context.as_ref(), &writer.allocation);
         }
         writer.join(
             local,
@@ -168,8 +179,8 @@ impl Writer {
 
     /// Takes dots that it [can use](Self::can_use), and makes its delta.
     pub fn take_dots(&mut self, allocation: Allocation, issuers_dead: Option<Arc<Row>>) {
-        expiry::cover(&mut self.plan, self.context.as_ref(), &allocation);
-        self.delta = self.plan.delta(self.context.as_ref(), &allocation);
+        expiry::complete(&mut self.plan, self.context.as_ref(), &allocation);
+        self.delta = expiry::delta(&self.plan, self.context.as_ref(), &allocation);
         self.needs.clear();
         self.allocation = allocation;
         self.issuers_dead = issuers_dead;

@@ -5,6 +5,8 @@
 //! another without end, ask any two or three owners, and may be cut short at any step. The wrong clock may say
 //! anything each time that it is read.
 //!
+//! Only hiding is modelled here: a line is "dead" once a saved record hides it, and the mark stands for that record.
+//!
 //! Each rule is then dropped in turn, and the search must find the promise that it was keeping.
 
 use std::collections::{HashSet, VecDeque};

@@ -20,10 +20,11 @@ use cartwheel_ring::{Member, NodeId, Phase};
 
 use self::inquest::{Finding, Inquest};
 pub use self::roll::RollCall;
+use crate::expiry::Asked;
 use crate::local::{Local, ReplyTo};
 use crate::membership::reconciliation::{self, reconcile, redraw_interval};
 use crate::membership::{MAX_UNREACHABLE_NAMED, check_on, greeting, ping, probe, random_members};
-use crate::message::{Body, GossipMessage, Greeting, WakeMessage};
+use crate::message::{Body, ForExpiry, GossipMessage, Greeting, WakeMessage};
 use crate::time::millis;
 use crate::timing::identity::CALL_ON_ABSENTEES;
 use crate::{Destination, Message, Output, Time, Traffic, WrongMember};
@@ -201,7 +202,12 @@ impl Gossip {
                 self.greeted(local, from, &theirs);
                 // Ahead of the pong, which then finds that the two lists agree.
                 reconciliation::send_missed_changes(local, from, theirs.members);
-                let pong = GossipMessage::Pong(greeting(local, theirs.sent, theirs.seed));
+                let mine = Greeting {
+                    agreed: theirs.agreed,
+                    ..greeting(local, theirs.sent, theirs.seed)
+                };
+                let (clock, handover) = (local.own_clock(), local.handover());
+                let pong = GossipMessage::Pong(mine, ForExpiry { clock, handover });
                 if theirs.sender.phase.is_gone() {
                     // It will exit on the strength of this, and this node may be the only one that knows.
                     local.reply_when_durable(
@@ -219,11 +225,14 @@ impl Gossip {
                     ping(local, from);
                 }
             }
-            GossipMessage::Pong(theirs) => {
+            GossipMessage::Pong(theirs, news) => {
                 local
                     .detector
                     .ping_answered(from, local.now - theirs.sent, local.now);
                 let agrees = self.greeted(local, from, &theirs);
+                let (sent, agreed) = (theirs.sent, theirs.agreed);
+                let asked = Some(Asked { sent, agreed }).filter(|_| agrees && sent <= local.now);
+                local.hear_for_expiry(from, asked, &news);
                 // Only a reply to a ping that was sent with the present list, and so with its own record.
                 let is_current = agrees && theirs.sent >= self.changed;
                 self.is_echoed |=

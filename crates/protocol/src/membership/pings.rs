@@ -62,6 +62,7 @@ pub(crate) fn greeting(local: &mut Local, sent: Time, seed: Option<u32>) -> Gree
         expects_new_cluster,
         unreachable,
         sent,
+        agreed: local.agreement.time,
         seed,
     }
 }

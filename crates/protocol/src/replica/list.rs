@@ -9,7 +9,7 @@ use crate::local::Local;
 use crate::message::{KeysHeld, ListRequest, ListResponse, LiveKey};
 use crate::readiness::Readiness;
 use crate::store::{Scanned, StoreUnavailable};
-use crate::{Deadline, List, Place};
+use crate::{List, Place, may_have_expired};
 
 /// A row counts once toward the limit, and once more for each so many bytes of its name and of its contents.
 const NAME_BYTES_A_ROW: usize = 64;
@@ -50,7 +50,7 @@ fn collect_keys(
     partitions: &[Partition],
     readiness: Readiness,
 ) -> Result<KeysHeld, StoreUnavailable> {
-    let now = local.own_clock();
+    let now = local.own_clock().max(local.agreement.time);
     let mut rows_left = usize::from(request.limit).clamp(1, List::MAX_LIMIT);
     let (mut held, mut all_scanned) = (
         KeysHeld {
@@ -101,11 +101,7 @@ fn live_key(scanned: Scanned, space: Space, now: Timestamp) -> Option<LiveKey> {
         return None;
     }
     let key_type = match Row::decode(scanned.encoded) {
-        Ok(row) => {
-            let may_have_expired =
-                matches!(Deadline::of(&row), Some(Deadline::At(time)) if time < now);
-            Some(row.key_type()?).filter(|_| !may_have_expired)
-        }
+        Ok(row) => Some(row.key_type()?).filter(|_| !may_have_expired(&row, now)),
         // The read will find the damage.
         Err(_) => None,
     };

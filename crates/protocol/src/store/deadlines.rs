@@ -1,4 +1,4 @@
-//! The index of deadlines: one entry for each row that has one, in the order in which they fall due.
+//! The index of deadlines: an entry for each time at which a row falls due, in the order of those times.
 //!
 //! An entry changes in the same batch as its row. Its value is the owner's [note](crate::expiry), so a note that is lost
 //! vouches for nothing.
@@ -9,9 +9,9 @@ use bytes::Bytes;
 use cartwheel_causal::{Row, Timestamp};
 use cartwheel_ring::{Key, Layout};
 
-use super::{Store, StoreUnavailable, layout};
+use super::{Store, StoreUnavailable, layout, read_all};
 use crate::Map;
-use crate::expiry::{Note, StoredNote, falls_due, has_expired, note_after_merge};
+use crate::expiry::{Note, StoredNote, falls_due, note_after_merge, shown_expiries};
 
 /// Stored in front of a note's dots, which may be none. A note of the whole copy is stored as no bytes.
 const DOTS: u8 = 1;
@@ -35,7 +35,8 @@ pub(super) struct DeadlineIndex {
     stored: Option<Timestamp>,
     /// The carts whose expiry is not yet on the disk, each with the batch that has it.
     unsynced_expiries: Map<Key, u64>,
-    /// When the disk was last salvaged. An entry may then have gone back to before its note was taken.
+    /// When the disk was last salvaged, or moved to another machine. An entry may then have gone back to before its note
+    /// was taken, or the note be the word of another clock.
     salvaged: Option<Timestamp>,
 }
 
@@ -53,7 +54,7 @@ impl DeadlineIndex {
 }
 
 impl Store {
-    /// Moves a row's entry as a merge changes the row. If it fails it has changed nothing.
+    /// Moves a row's entries as a merge changes the row. If it fails it has changed nothing.
     pub(super) fn index_merge(
         &mut self,
         key: &Key,
@@ -61,15 +62,21 @@ impl Store {
         new: &Row,
         clock: impl FnOnce() -> Timestamp,
     ) -> Result<(), StoreUnavailable> {
-        let (old_due, due) = (falls_due(old), falls_due(new));
-        let old_note = |old_due| Ok(self.stored_note(key, old_due)?.dots(old));
-        let note = due
-            .map(|due| note_after_merge(clock(), old_due, due, old_note))
-            .transpose()?;
-        if old_due != due || matches!(note, Some(StoredNote::Dots(_))) {
-            self.move_entry(key, old_due, due.zip(note));
+        let (old_dues, dues, clock) = (falls_due(old), falls_due(new), clock());
+        let mut notes = Vec::with_capacity(dues.len());
+        for &due in &dues {
+            let old_note = |old_due| Ok(self.stored_note(key, old_due)?.dots(old));
+            notes.push((due, note_after_merge(clock, &old_dues, due, old_note)?));
         }
-        if has_expired(new) && !old.covers(&new.dead()) {
+        for old_due in old_dues.iter().filter(|due| !dues.contains(due)) {
+            self.drop_entry(key, *old_due);
+        }
+        for (due, note) in notes {
+            if !old_dues.contains(&due) || matches!(note, StoredNote::Dots(_)) {
+                self.put_entry(key, due, note);
+            }
+        }
+        if shown_expiries(new).is_some_and(|expiries| !old.covers(&expiries)) {
             self.deadlines
                 .unsynced_expiries
                 .insert(self.layout.nameless(key), self.staging.filling_batch());
@@ -88,30 +95,26 @@ impl Store {
                 .contains_key(&self.nameless(key))
     }
 
-    /// Drops the entry of a row that is being released.
+    /// Drops the entries of a row that is being released.
     pub(super) fn index_release(&mut self, key: &Key, row: &Row) {
-        self.move_entry(key, falls_due(row), None);
+        for due in falls_due(row) {
+            self.drop_entry(key, due);
+        }
     }
 
-    fn move_entry(
-        &mut self,
-        key: &Key,
-        old_due: Option<Timestamp>,
-        new: Option<(Timestamp, StoredNote)>,
-    ) {
-        if let Some(old_due) = old_due {
-            self.staging
-                .set(layout::deadline(&self.layout, old_due, key), None);
-        }
-        if let Some((due, note)) = new {
-            let value = match note {
-                StoredNote::WholeCopy => Bytes::new(),
-                StoredNote::Dots(dots) => [&[DOTS][..], &dots.encode()].concat().into(),
-            };
-            self.staging
-                .set(layout::deadline(&self.layout, due, key), Some(value));
-            self.deadlines.filling = self.deadlines.filling.into_iter().chain([due]).min();
-        }
+    fn drop_entry(&mut self, key: &Key, due: Timestamp) {
+        self.staging
+            .set(layout::deadline(&self.layout, due, key), None);
+    }
+
+    fn put_entry(&mut self, key: &Key, due: Timestamp, note: StoredNote) {
+        let value = match note {
+            StoredNote::WholeCopy => Bytes::new(),
+            StoredNote::Dots(dots) => [&[DOTS][..], &dots.encode()].concat().into(),
+        };
+        self.staging
+            .set(layout::deadline(&self.layout, due, key), Some(value));
+        self.deadlines.filling = self.deadlines.filling.into_iter().chain([due]).min();
     }
 
     fn stored_note(&mut self, key: &Key, due: Timestamp) -> Result<StoredNote, StoreUnavailable> {
@@ -121,22 +124,20 @@ impl Store {
                 .get(&layout::deadline(&self.layout, due, key))?
                 .as_deref()
             {
-                Some([]) if self.deadlines.salvaged < Some(due) => StoredNote::WholeCopy,
+                _ if self.deadlines.salvaged >= Some(due) => StoredNote::empty(),
+                Some([]) => StoredNote::WholeCopy,
                 Some([DOTS, dots @ ..]) => StoredNote::Dots(Row::decode(dots).unwrap_or_default()),
                 _ => StoredNote::empty(),
             },
         )
     }
 
-    /// `None` if this node's copy has no deadline.
-    pub fn note(&mut self, key: &Key) -> Result<Option<Note>, StoreUnavailable> {
+    /// One for each time at which this node's copy falls due.
+    pub fn notes(&mut self, key: &Key) -> Result<Vec<Note>, StoreUnavailable> {
         let row = self.row(key)?;
-        let Some(due) = falls_due(&row) else {
-            return Ok(None);
-        };
-        Ok(Some(Note {
-            by: due,
-            dots: self.stored_note(key, due)?.dots(&row),
+        read_all(falls_due(&row).into_iter().map(|by| {
+            let dots = self.stored_note(key, by)?.dots(&row);
+            Ok(Note { by, dots })
         }))
     }
 
@@ -165,10 +166,9 @@ impl Store {
     /// The key of an entry's cart, with its name. An entry that is not its row's, as a salvage can leave, is dropped.
     pub fn key_of_due(&mut self, Due { time, key }: &Due) -> Result<Option<Key>, StoreUnavailable> {
         let named = self.with_name(key)?;
-        let is_current = falls_due(&*self.row(key)?) == Some(*time);
+        let is_current = falls_due(&*self.row(key)?).contains(time);
         if !is_current {
-            self.staging
-                .set(layout::deadline(&self.layout, *time, key), None);
+            self.drop_entry(key, *time);
         }
         Ok(is_current.then_some(named))
     }
@@ -213,10 +213,17 @@ impl Store {
             .due_from(&DueCursor::at(Timestamp(0)), 1)?
             .pop()
             .map(|due| due.time);
-        if is_salvaged && self.deadlines.stored.is_some() {
-            self.put_salvaged(UNDATED);
+        if is_salvaged {
+            self.distrust_notes();
         }
         Ok(())
+    }
+
+    /// From now on this disk vouches for nothing that has fallen due by now.
+    pub fn distrust_notes(&mut self) {
+        if self.deadlines.stored.is_some() {
+            self.put_salvaged(UNDATED);
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 //! ```text
 //! 'a'                                          1, until the leaves that an audit grew are all stored
 //! 'd' due:8 partition:2 hash:12                a cart that falls due then, and the owner's note of it
-//! 'e'                                          when the disk was last salvaged, if it had deadlines then
+//! 'e'                                          when the disk was last salvaged or moved, if it had deadlines then
 //! 'f'                                          1, once the cluster is known to be founded
 //! 'g'                                          the disk's age, which tells the generation of idempotency records
 //! 'h' partition:2                              in what role this node has held idempotency records there

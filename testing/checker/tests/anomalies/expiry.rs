@@ -67,6 +67,30 @@ fn a_deadline_that_was_moved_in_time_takes_nothing() {
 }
 
 #[test]
+fn a_degraded_renewal_holds_in_the_end_and_may_bring_back_what_was_shown_as_expired() {
+    let mut script = mug_for_ten_seconds();
+    expire(&mut script, "mug", None);
+    script.history.operations.last_mut().unwrap().outcome = DEGRADED;
+    script.wait(10);
+    script.read("");
+    assert_eq!(script.if_read("mug"), []);
+    assert_eq!(
+        (script.if_left(&["mug"; 3]), script.if_left(&[""; 3])),
+        (vec![], vec![ExpiredEarly])
+    );
+}
+
+#[test]
+fn a_deadline_that_is_given_after_an_expiry_brings_nothing_back() {
+    let mut script = mug_for_ten_seconds();
+    script.wait(10);
+    script.read("");
+    expire(&mut script, "", None);
+    script.history.operations.last_mut().unwrap().outcome = DEGRADED;
+    assert_eq!(script.if_read("mug"), [Revived]);
+}
+
+#[test]
 fn of_concurrent_deadlines_the_later_counts() {
     let mut script = mug_for_ten_seconds();
     script.edit(1, Change::Expire(None));

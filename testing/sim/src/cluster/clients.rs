@@ -12,7 +12,7 @@ use cartwheel_checker::{
     self as history, Change, Concurrent, Contents, Listing, Operation, OperationId, Outcome,
 };
 use cartwheel_protocol::{
-    Clocks, Deadline, Edit, Evidence, Found, List, Listed, Read, Refusal, Reply, Request, Ticket,
+    Deadline, Edit, Evidence, Found, List, Listed, Moment, Read, Refusal, Reply, Request, Ticket,
     Write,
 };
 use cartwheel_ring::{Key, Space};
@@ -50,7 +50,7 @@ struct Call {
     context: Option<String>,
     /// What a read found, for a lowering to work from.
     row: Option<Arc<Row>>,
-    clocks: Option<Clocks>,
+    moment: Moment,
     token: Option<String>,
     next_page: Option<PageCursor>,
 }
@@ -150,8 +150,8 @@ impl Cluster {
         (call.context, call.token) = (None, None);
     }
 
-    pub(super) fn clocks_of(&self, read: OperationId) -> Option<Clocks> {
-        self.clients.calls[read as usize].clocks
+    pub(super) fn moment_of(&self, read: OperationId) -> &Moment {
+        &self.clients.calls[read as usize].moment
     }
 
     /// The client stops waiting. The node does not know.
@@ -284,7 +284,8 @@ impl Cluster {
                     edit(
                         &write.changes,
                         write.context.and_then(|id| call(id).row.as_deref()),
-                        self.deadline_of(request),
+                        (write.context.zip(self.deadline_of(request)))
+                            .map(|(read, deadline)| call(read).moment.assigning(deadline)),
                     ),
                 )
             }),
@@ -317,7 +318,7 @@ impl Cluster {
                     Some(signer.sign_context(key, &Context::of(&found.decoded))),
                     found.next.clone(),
                 );
-                (call.row, call.clocks) = (Some(found.decoded.clone()), found.clocks);
+                (call.row, call.moment) = (Some(found.decoded.clone()), found.moment.clone());
                 let contents = contents(asked.key(), found);
                 let listing = listing(asked.key(), &found.decoded);
                 Outcome::Shown {
@@ -383,7 +384,7 @@ impl Cluster {
 }
 
 /// `read` is the row behind the write's context, if that is a read's.
-fn edit(changes: &[Change], read: Option<&Row>, deadline: Option<Deadline>) -> Edit {
+fn edit(changes: &[Change], read: Option<&Row>, deadline: Option<causal::Change>) -> Edit {
     let item = |name: &String| Field::from_slice(name.as_bytes());
     let mut cart = Vec::new();
     for change in changes {
@@ -409,7 +410,7 @@ fn edit(changes: &[Change], read: Option<&Row>, deadline: Option<Deadline>) -> E
             Change::Set(name, 0) | Change::Remove(name) => {
                 causal::Change::Remove { field: item(name) }
             }
-            Change::Expire(_) => deadline.expect("a deadline is the last change").assigning(),
+            Change::Expire(_) => deadline.clone().expect("a deadline is the last change"),
             Change::Clear => causal::Change::Clear,
         });
     }

@@ -1,9 +1,10 @@
 //! Wall clocks, of which one may be wrong, and the carts that have deadlines.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cartwheel_checker::{self as history, Change, FaultKind, OperationId};
-use cartwheel_protocol::{Deadline, Timestamp};
+use cartwheel_protocol::{Deadline, Timestamp, falls_due};
 use cartwheel_ring::Key;
 
 use super::{Cluster, Host};
@@ -17,19 +18,25 @@ const NEAR: Duration = seconds(30);
 /// The one machine of a run whose wall clock may be wrong.
 pub(super) struct WrongClock {
     host: Host,
+    /// If nodes share machines, the clock stays with the machine. Otherwise it goes with its host to any new address.
+    machine: Option<String>,
     ahead_by_millis: i64,
     fault: Option<usize>,
 }
 
 impl Cluster {
-    /// Sets a wall clock ahead or behind, or with 0 puts it right. No other machine's may be set in the same run.
+    /// Sets the wall clock of a host's machine ahead or behind, or with 0 puts it right. No other machine's may be set in
+    /// the same run.
     pub fn set_wall_clock(&mut self, host: Host, ahead_by_millis: i64) {
         trace!(
             self,
             "{}'s WALL CLOCK IS OFF by {ahead_by_millis} ms",
             self.name(host)
         );
+        let is_shared = self.shape.nodes_per_machine > 1;
+        let mut machine = is_shared.then(|| self.machines[host].member.machine.clone());
         if let Some(earlier) = self.wrong_clock.take() {
+            machine = earlier.machine;
             assert_eq!(earlier.host, host, "only one clock may be wrong");
             self.end_fault(earlier.fault);
         }
@@ -43,13 +50,20 @@ impl Cluster {
         });
         self.wrong_clock = Some(WrongClock {
             host,
+            machine,
             ahead_by_millis,
             fault,
         });
     }
 
     pub(super) fn wall_clock(&self, host: Host) -> Duration {
-        let wrong = self.wrong_clock.as_ref().filter(|wrong| wrong.host == host);
+        let wrong = self
+            .wrong_clock
+            .as_ref()
+            .filter(|wrong| match &wrong.machine {
+                Some(machine) => *machine == self.machines[host].member.machine,
+                None => wrong.host == host,
+            });
         let micros = ORIGIN.as_micros() as u64 + self.now.as_micros();
         Duration::from_micros(
             micros.saturating_add_signed(wrong.map_or(0, |wrong| 1000 * wrong.ahead_by_millis)),
@@ -72,25 +86,42 @@ impl Cluster {
         let Change::Expire(lifetime) = write.changes.last()? else {
             return None;
         };
-        let clocks = self.clocks_of(write.context.expect("a deadline has a read's context"));
+        let clocks = self
+            .moment_of(write.context.expect("a deadline has a read's context"))
+            .clocks;
         Some(lifetime.map_or(Deadline::Never, |lifetime| {
             Deadline::after(Duration::from_nanos(lifetime), clocks)
         }))
     }
 
     /// With no reads to help, every cart whose deadline is near must be swept from every owner, as long as a majority
-    /// of its owners remains. With R=3 and W=1 it needs all three, since any one may have the only copy of a later deadline.
+    /// of its owners remains.
     pub(super) fn await_sweeps(&mut self, patience: Duration) {
         let (until, near) = (
             self.now + patience,
             ORIGIN + Duration::from_micros(self.now.as_micros()) + NEAR,
         );
+        // Nobody can tell which of two clocks is the wrong one, so a lifetime that has no time yet gets none until they agree.
+        let running = self.hosts().filter(|host| self.node(*host).is_some());
+        let machines = BTreeSet::from_iter(running.map(|host| &self.machines[host].member.machine));
+        let is_undated = |key: &Key| {
+            let mut copies = self
+                .owners(key)
+                .into_iter()
+                .map(|owner| self.stored(owner, key));
+            copies.any(|copy| falls_due(&copy).contains(&Timestamp(0)))
+        };
+        if let Some(WrongClock { host, .. }) = self.wrong_clock
+            && machines.len() < 3
+            && self.ledger.keys().iter().any(is_undated)
+        {
+            self.set_wall_clock(host, 0);
+        }
         let is_due = |cluster: &Self, key: &Key| {
-            let due = |owner| Deadline::of(&cluster.stored(owner, key))?.falls_due();
+            let due = |owner| falls_due(&cluster.stored(owner, key)).first().copied();
             let owners = cluster.owners(key);
             let n = cluster.layout.replicas();
             owners.len() > n / 2
-                && (owners.len() >= cluster.shape.r || owners.len() + cluster.shape.w > n)
                 && owners
                     .into_iter()
                     .filter_map(due)

@@ -11,7 +11,7 @@ use cartwheel_checker::{Change, OperationId, Outcome, Read, Request, Write};
 use cartwheel_ring::Key;
 
 use super::{World, pick};
-use crate::{any_duration, any_number, cart, millis, seconds};
+use crate::{Host, any_duration, any_number, cart, millis, seconds};
 
 /// The operations under way on carts that have deadlines.
 #[derive(Default)]
@@ -22,8 +22,16 @@ pub struct Expiring {
 
 struct Call {
     key: Key,
-    /// It is a read, and a write with its context is to follow.
-    is_for_a_write: bool,
+    purpose: Purpose,
+}
+
+/// What is to follow a read, with its context.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Nothing,
+    AnyWrite,
+    /// Through the same node.
+    Renewal(Host),
 }
 
 impl World {
@@ -49,6 +57,68 @@ impl World {
         }
     }
 
+    /// A few nodes are cut off for longer than a sweep needs, and most renewals go through them.
+    pub(super) fn plan_renewals(&mut self, length: Duration) {
+        let mut side = Vec::from_iter(self.cluster.hosts());
+        self.rng.shuffle(&mut side);
+        if self.rng.bool() {
+            let dc = self.cluster.dc(side[0]);
+            side.retain(|host| self.cluster.dc(*host) == dc);
+        }
+        side.truncate(self.rng.usize(2..=4));
+        let (begins, cut) = (self.any_time_in(length / 3), side.clone());
+        let lasts = any_duration(&mut self.rng, seconds(1), length);
+        self.after(begins, move |world| {
+            let cuts = world.cluster.isolate(&cut);
+            world.after(lasts, move |world| {
+                cuts.into_iter().for_each(|cut| world.cluster.mend(cut))
+            });
+        });
+        for number in 0..self.rng.usize(4..=10) {
+            let key = cart(&format!("{{{number}}}renewed"));
+            let mut at = self.any_time_in(begins + millis(500));
+            for turn in 0..self.rng.usize(2..8) {
+                let host = match turn > 0 && self.rng.u8(..4) > 0 {
+                    true => pick(&mut self.rng, &side),
+                    false => self.rng.usize(self.cluster.hosts()),
+                };
+                let (key, read) = (
+                    key.clone(),
+                    Read {
+                        r: self.cluster.shape().r as u8,
+                        ..Read::default()
+                    },
+                );
+                self.after(at, move |world| {
+                    let id = world.cluster.submit_timed_read(host, &key, read);
+                    let purpose = Purpose::Renewal(host);
+                    world.expiring.calls.insert(id, Call { key, purpose });
+                });
+                at += self.any_time_in(seconds(3));
+            }
+            for _ in 0..self.rng.usize(..8) {
+                let (at, key) = (self.any_time_in(length), key.clone());
+                self.after(at, move |world| world.shop_with_deadlines(key));
+            }
+        }
+    }
+
+    fn renew(&mut self, host: Host, key: Key, read: OperationId, is_empty: bool) {
+        let lifetime = Some(millis(self.rng.u64(1000..4000)).as_nanos() as u64);
+        let mut changes = vec![Change::Expire(lifetime.filter(|_| self.rng.u8(..4) > 0))];
+        if self.rng.u8(..4) < if is_empty { 3 } else { 1 } {
+            changes.insert(0, self.new_item());
+        }
+        let write = Write {
+            w: self.cluster.shape().w as u8,
+            context: Some(read),
+            changes,
+            ..Write::default()
+        };
+        let (id, purpose) = (self.cluster.begin(host, &key, write), Purpose::Nothing);
+        self.expiring.calls.insert(id, Call { key, purpose });
+    }
+
     fn shop_with_deadlines(&mut self, key: Key) {
         let Some(host) = self.any_coordinator(&key) else {
             return;
@@ -57,7 +127,7 @@ impl World {
             r: self.any_quorum(self.cluster.shape().r),
             ..Read::default()
         };
-        let (id, is_for_a_write) = match self.rng.u8(..8) {
+        let (id, purpose) = match self.rng.u8(..8) {
             0..3 => {
                 let (w, changes) = (self.cluster.shape().w as u8, vec![self.new_item()]);
                 let id = self.cluster.submit(
@@ -70,18 +140,18 @@ impl World {
                     }),
                 );
                 self.ambush(host, &key);
-                (id, false)
+                (id, Purpose::Nothing)
             }
-            3..6 => (self.cluster.submit(host, &key, Request::Read(read)), false),
-            _ => (self.cluster.submit_timed_read(host, &key, read), true),
+            3..6 => (
+                self.cluster.submit(host, &key, Request::Read(read)),
+                Purpose::Nothing,
+            ),
+            _ => (
+                self.cluster.submit_timed_read(host, &key, read),
+                Purpose::AnyWrite,
+            ),
         };
-        self.expiring.calls.insert(
-            id,
-            Call {
-                key,
-                is_for_a_write,
-            },
-        );
+        self.expiring.calls.insert(id, Call { key, purpose });
     }
 
     fn new_item(&mut self) -> Change {
@@ -91,18 +161,21 @@ impl World {
 
     /// Says whether the operation was one of these shoppers'.
     pub(super) fn react_with_deadlines(&mut self, id: OperationId) -> bool {
-        let Some(Call {
-            key,
-            is_for_a_write,
-        }) = self.expiring.calls.remove(&id)
-        else {
+        let Some(Call { key, purpose }) = self.expiring.calls.remove(&id) else {
             return false;
         };
-        let Some(Outcome::Shown { contents, .. }) =
-            self.cluster.outcome(id).filter(|_| is_for_a_write).cloned()
+        let Some(Outcome::Shown { contents, .. }) = self
+            .cluster
+            .outcome(id)
+            .filter(|_| purpose != Purpose::Nothing)
+            .cloned()
         else {
             return true;
         };
+        if let Purpose::Renewal(host) = purpose {
+            self.renew(host, key, id, contents.is_empty());
+            return true;
+        }
         let lifetime =
             millis(any_duration(&mut self.rng, millis(5), seconds(4)).as_millis() as u64);
         let expire = Change::Expire(Some(lifetime.as_nanos() as u64));
@@ -126,7 +199,7 @@ impl World {
                 id,
                 Call {
                     key: key.clone(),
-                    is_for_a_write: false,
+                    purpose: Purpose::Nothing,
                 },
             );
             self.ambush(host, &key);

@@ -39,6 +39,10 @@ pub const FIRST_FULL_CART_SEED: u64 = 2_000_000_000_000;
 /// Seeds from here on have the usual limit again, and also carts with deadlines and one wrong wall clock.
 pub const FIRST_EXPIRY_SEED: u64 = 3_000_000_000_000;
 
+/// Seeds from here on also keep carts alive: renewals follow each other through cuts, are made where the cart cannot be seen, and
+/// are often for good, so that the final copies show whether they held.
+pub const FIRST_RENEWAL_SEED: u64 = 4_000_000_000_000;
+
 /// What one seed reached.
 pub struct Run {
     pub faults: Tally,
@@ -213,6 +217,9 @@ impl World {
         world.plan_shopping(length);
         if seed >= FIRST_EXPIRY_SEED {
             world.plan_expiry(length);
+        }
+        if seed >= FIRST_RENEWAL_SEED {
+            world.plan_renewals(length);
         }
         world
     }

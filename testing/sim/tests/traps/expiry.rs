@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cartwheel_checker::{Change, Read, Request, Write};
-use cartwheel_protocol::{Deadline, Reads};
+use cartwheel_protocol::{Deadline, Reads, unexpired};
 use cartwheel_ring::Key;
 use cartwheel_sim::{
     Cluster, DiskSpeed, Host, Packet, Shape, add, cart, expire, millis, remove, seconds,
@@ -14,7 +14,7 @@ use crate::{may_bring_rows, nine, three};
 const DAY: i64 = 86_400_000;
 
 /// Puts a mug in a cart, and has the cart expire.
-fn mug_for(lifetime: Duration, cluster: &mut Cluster, via: Host, key: &Key) {
+pub fn mug_for(lifetime: Duration, cluster: &mut Cluster, via: Host, key: &Key) {
     cluster.save(via, key, add("mug", 1));
     let read = cluster.read_time(via, key);
     cluster.save(via, key, expire(read, Some(lifetime)));
@@ -24,7 +24,12 @@ fn is_read(packet: &Packet) -> bool {
     packet.kind == "read"
 }
 
-fn has_mug(cluster: &Cluster, host: Host, key: &Key) -> bool {
+/// Whether a host's disk says that the mug has expired.
+fn hides_mug(cluster: &Cluster, host: Host, key: &Key) -> bool {
+    unexpired(&cluster.stored(host, key)).quantity(b"mug") == 0
+}
+
+pub fn has_mug(cluster: &Cluster, host: Host, key: &Key) -> bool {
     cluster.stored(host, key).quantity(b"mug") > 0
 }
 
@@ -259,7 +264,7 @@ fn a_read_that_finds_an_expiry_on_one_owner_saves_it_before_it_shows_it() {
             ..Read::default()
         }),
     );
-    assert!(cluster.run_until(seconds(1), |cluster| !has_mug(cluster, a, &key)));
+    assert!(cluster.run_until(seconds(1), |cluster| hides_mug(cluster, a, &key)));
     cluster.crash(first);
 
     allow_only(&mut cluster, second, vec![a, b], vec![a, b]);
@@ -306,7 +311,7 @@ fn half_expired_under_leases(key: &Key, reached: &[usize]) -> (Cluster, [Host; 3
         }),
     );
     assert!(cluster.run_until(seconds(1), |cluster| {
-        reached.iter().all(|owner| !has_mug(cluster, *owner, key))
+        reached.iter().all(|owner| hides_mug(cluster, *owner, key))
     }));
     cluster.crash(first);
     // From now on only the first owner's requests get through.
@@ -352,7 +357,11 @@ fn an_owner_shows_no_expiry_that_is_not_on_its_disk() {
             }),
         );
         cluster.run_for(millis(200));
-        assert!(owners.iter().all(|owner| has_mug(&cluster, *owner, &key)));
+        assert!(
+            owners
+                .iter()
+                .all(|owner| !hides_mug(&cluster, *owner, &key))
+        );
         assert_eq!(cluster.says(read), "waiting");
     }
     cluster.finish();
@@ -385,6 +394,36 @@ fn each_cart_is_swept_by_one_of_its_owners() {
         (counters.get("carts_swept"), counters.get("expiries")),
         (30, 30)
     );
+    cluster.finish();
+}
+
+#[test]
+fn other_owners_leave_a_cart_alone_while_its_sweep_is_slow() {
+    let shape = Shape {
+        nodes_per_dc: 1,
+        round_trips: [millis(150); 3],
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    (0..60).for_each(|number| mug_for(seconds(5), &mut cluster, 0, &cart(&number.to_string())));
+    cluster.run_for(seconds(30));
+    assert_eq!(cluster.counters().get("carts_swept"), 60);
+    cluster.finish();
+}
+
+#[test]
+fn other_owners_take_over_from_one_whose_horizon_has_stopped() {
+    let (mut cluster, hosts @ [a, ..]) = three();
+    let keys: Vec<Key> = (0..30).map(|number| cart(&number.to_string())).collect();
+    keys.iter()
+        .for_each(|key| mug_for(seconds(5), &mut cluster, a, key));
+    cluster.hold(move |packet| packet.kind == "ping" && packet.from == a);
+    cluster.run_for(seconds(50));
+    assert!(
+        keys.iter()
+            .all(|key| hosts.iter().all(|host| !has_mug(&cluster, *host, key)))
+    );
+    cluster.release();
     cluster.finish();
 }
 
@@ -422,6 +461,22 @@ fn a_deadline_that_overtakes_its_carts_lines_is_kept() {
     cluster.save(b, &key, expire(read, Some(seconds(10))));
     assert_eq!(cluster.shows(b, &key), "nothing");
     assert!(Deadline::of(&cluster.stored(b, &key)).is_some());
+    cluster.finish();
+}
+
+#[test]
+fn a_deadline_waits_for_lines_that_are_only_on_a_node_that_is_down() {
+    let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
+    cluster.run_for(seconds(10));
+    cluster.store_only_on_coordinator(a, &key, add("mug", 1));
+    let read = cluster.read_time(a, &key);
+    cluster.crash(a);
+    cluster.mend_all();
+    cluster.save(b, &key, expire(read, Some(seconds(60))));
+    cluster.run_for(seconds(30));
+    cluster.start(a);
+    cluster.run_for(seconds(40));
+    assert_eq!(cluster.shows(a, &key), "nothing");
     cluster.finish();
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cartwheel_protocol::{List, Listed, Place, Refusal};
+use cartwheel_protocol::{List, Listed, Place, RENEWAL_GRACE, Refusal};
 use cartwheel_ring::{Key, Partition, Space};
 use cartwheel_sim::{
     Cluster, Host, Shape, Weather, add, cart, expire, millis, object, put, remove, seconds,
@@ -105,7 +105,8 @@ fn a_listing_doubts_a_key_whose_deadline_has_passed_though_one_clock_is_slow() {
     assert_eq!(listed(&mut cluster, a).unwrap(), "brief?, lasting");
     cluster.release();
     assert_eq!(cluster.shows(b, &cart("brief")), "nothing");
-    cluster.run_for(seconds(1));
+    // It stays in doubt for as long as it is only hidden.
+    cluster.run_for(RENEWAL_GRACE + seconds(2));
     assert_eq!(listed(&mut cluster, a).unwrap(), "lasting");
     cluster.finish();
 }

@@ -19,7 +19,7 @@ use self::quorum::{Tally, Verdict};
 pub(super) use self::repair::ReadRepairs;
 use crate::backoff::Backoff;
 use crate::budget::Purpose;
-use crate::expiry::{self, Evidence, Findings, Witness, Witnesses};
+use crate::expiry::{self, Clearance, Evidence, Findings, Witness, Witnesses};
 use crate::health::{Health, Wait};
 use crate::local::{Local, ReplyTo};
 use crate::membership::{probe, watch};
@@ -27,11 +27,15 @@ use crate::message::{Id, ReplicaRequest, Vote};
 use crate::readiness::Readiness;
 use crate::store::{Digest, Page, PageStart, Parcel};
 use crate::timing::BUDGET_PAUSE;
-use crate::timing::read::{ASK_AGAIN_AFTER, LONGEST_RESEND_PAUSE, RECHECK, TOKEN_PATIENCE};
-use crate::{Found, Read, Reads, Refusal, Time, Traffic};
+use crate::timing::read::{
+    ASK_AGAIN_AFTER, DEGRADE_AFTER, LONGEST_RESEND_PAUSE, RECHECK, TOKEN_PATIENCE,
+};
+use crate::{Found, Moment, Read, Reads, Refusal, Time, Traffic};
 
 /// How far down each data center's preference list to look for a previous owner.
 const PREVIOUS_OWNERS_ASKED: usize = 4;
+/// And for a clock.
+const CLOCKS_SOUGHT: usize = 16;
 
 /// A replica that the read has been put to.
 struct Asked {
@@ -76,6 +80,8 @@ pub(super) struct Reading {
     witnesses: Witnesses,
     /// The time that two clocks were known to have reached before the read began.
     agreed_before: Timestamp,
+    /// What a sweep could destroy when it began.
+    clearance: Option<Box<Clearance>>,
 }
 
 impl Reading {
@@ -105,17 +111,21 @@ impl Reading {
             has_vouched_vote: false,
             leased_votes: 0,
             witnesses: Witnesses::default(),
-            agreed_before: local.agreement.0,
+            agreed_before: local.agreement.time,
+            clearance: None,
         };
         // Any node has a clock, though it may have no copy.
         if reading.read.evidence != Evidence::None {
-            reading.witnesses.add(
+            let (clock, run, notes) = (local.own_clock(), local.run, Vec::new());
+            reading.witnesses = Witnesses::needing(local.clocks_needed());
+            reading.witnessed(
+                local,
                 local.me,
-                Box::new(Witness {
-                    clock: local.own_clock(),
-                    note: None,
-                }),
+                Some(Box::new(Witness { clock, run, notes })),
             );
+        }
+        if reading.read.evidence == Evidence::Sweep {
+            reading.clearance = Some(Box::new(local.clearance(&reading.owners)));
         }
         let start = PageStart {
             from: reading.read.page.from,
@@ -130,7 +140,7 @@ impl Reading {
             && let Ok(row) = local.store.decode(&reading.read.key, &page.row)
             && let Ok(witness) = local.witness(&reading.read.key, reading.read.evidence)
         {
-            reading.witnessed(local.me, witness);
+            reading.witnessed(local, local.me, witness);
             reading.merged = Some(row);
             reading.has_vouched_vote =
                 state.readiness == Readiness::Quorum && local.is_vouched_for(&reading.owners);
@@ -192,7 +202,7 @@ impl Reading {
                 .detector
                 .timed(from, Wait::Network, local.now - asked.sent, local.now);
         }
-        if readiness < Readiness::Quorum {
+        if readiness < Readiness::Quorum && self.owners.contains(&from) {
             local.detector.found_catching_up(from, local.now);
         }
         let copy = match page {
@@ -230,14 +240,26 @@ impl Reading {
         }
     }
 
-    pub fn witnessed(&mut self, from: NodeId, witness: Option<Box<Witness>>) {
-        witness
-            .into_iter()
-            .for_each(|witness| self.witnesses.add(from, witness));
+    pub fn witnessed(&mut self, local: &Local, from: NodeId, witness: Option<Box<Witness>>) {
+        if let Some(witness) = witness
+            && let Some(machine) = local.machine_of(from)
+        {
+            self.witnesses.add(from, machine, witness);
+        }
+    }
+
+    /// The time before which the read has seen every saved renewal.
+    fn horizon(&self) -> Option<Timestamp> {
+        let has_voted = |(node, run): &(NodeId, Option<Id>)| {
+            let is_vote = |it: &Asked| it.node == *node && it.readiness == Readiness::Quorum;
+            self.asked.iter().any(is_vote) && self.witnesses.run_of(*node) == *run
+        };
+        let Clearance { horizon, voters } = self.clearance.as_deref()?;
+        voters.iter().all(has_voted).then_some(*horizon)
     }
 
     /// What is to be done about the deadline, if any, in what the read has found.
-    pub fn judge_expiry(&self, local: &Local, found: &Found, is_sweep: bool) -> expiry::Verdict {
+    pub fn judge_expiry(&self, local: &Local, found: &Found) -> expiry::Verdict {
         let differing = self.copies.iter().filter(|_| self.copies.len() > 1);
         let copies: Vec<Row> = differing
             .filter_map(|copy| Row::decode(&copy.row).ok())
@@ -250,7 +272,6 @@ impl Reading {
         expiry::judge(&Findings {
             row: &found.decoded,
             copies: &copies,
-            owners: self.owners.len(),
             is_degraded: found.degraded,
             is_majority: votes > self.owners.len() / 2,
             missed_a_holder: local.settings.reads == Reads::Local && votes < self.owners.len(),
@@ -258,7 +279,8 @@ impl Reading {
             witnesses: &self.witnesses,
             own_clock: local.own_clock(),
             agreed_before: self.agreed_before,
-            is_sweep,
+            clocks: found.moment.clocks,
+            horizon: self.horizon().unwrap_or_default(),
         })
     }
 
@@ -303,9 +325,10 @@ impl Reading {
             .for_each(|asked| asked.is_late |= asked.is_awaited && local.now >= asked.due);
         self.wake = local.now + BUDGET_PAUSE;
         self.ask_owners(local, &tally);
-        let lacks_clock = tally.wants_witness && self.witnesses.clocks(self.owners.len()).is_none();
-        if (!tally.has_copy || lacks_clock) && !self.expects_reply(local) {
+        if !tally.has_copy && !self.expects_reply(local) {
             self.ask_previous_owners(local);
+        } else if self.wants_clock(local) && !self.expects_reply(local) {
+            self.ask_for_clock(local);
         }
         tally.expects_reply = self.expects_reply(local);
         tally.may_get_reply = self
@@ -367,17 +390,27 @@ impl Reading {
             has_copy: !self.copies.is_empty(),
             has_tokens: after.is_empty()
                 || self.merged.as_ref().is_some_and(|row| row.covers(after)),
-            wants_witness: self.read.evidence != Evidence::None
-                && self.merged.as_ref().is_none_or(|row| {
-                    expiry::wants_another_witness(
-                        row,
-                        self.read.evidence,
-                        &self.witnesses,
-                        self.owners.len(),
-                    )
-                }),
+            wants_witness: self.wants_clock(local) || self.wants_note(local),
             ..Tally::default()
         }
+    }
+
+    /// Whether the read goes by the time, and has no two clocks that settle it.
+    fn wants_clock(&self, local: &Local) -> bool {
+        let age = local.now - self.began;
+        self.read.evidence != Evidence::None
+            && (self.witnesses.clocks(age)).is_none_or(|clocks| !clocks.are_close(age))
+    }
+
+    fn wants_note(&self, local: &Local) -> bool {
+        self.read.evidence != Evidence::None
+            && (self
+                .merged
+                .as_ref()
+                .zip(self.witnesses.clocks(local.now - self.began)))
+            .is_some_and(|(row, clocks)| {
+                expiry::wants_another_witness(row, &self.witnesses, clocks)
+            })
     }
 
     fn expects_reply(&self, local: &Local) -> bool {
@@ -464,6 +497,24 @@ impl Reading {
             .collect();
         for node in &nodes {
             self.ask(local, *node, Traffic::Request);
+        }
+    }
+
+    /// The owners have not settled the time, so the nearest member on another machine is asked.
+    fn ask_for_clock(&mut self, local: &mut Local) {
+        let (partition, ring) = (local.partition_of(&self.read.key), local.view.ring());
+        let likely = (0..local.settings.layout.datacenters.len())
+            .flat_map(|dc| ring.preference_list(dc, partition).take(CLOCKS_SOUGHT));
+        let is_of_use = |node: &NodeId| {
+            !local.is_down(*node)
+                && self.asked.iter().all(|asked| asked.node != *node)
+                && (local.machine_of(*node)).is_some_and(|it| !self.witnesses.has_heard(it))
+        };
+        let best = likely
+            .filter(is_of_use)
+            .min_by_key(|node| (local.health(*node), local.distance(*node)));
+        if let Some(node) = best.filter(|_| local.now - self.began < DEGRADE_AFTER) {
+            self.ask(local, node, Traffic::Request);
         }
     }
 
@@ -575,9 +626,9 @@ impl Reading {
         };
         let (mut found, values) = answer(&self.read, merged, whole.clone(), &self.copies, degraded);
         if self.read.evidence != Evidence::None {
-            found.clocks = self.witnesses.clocks(self.owners.len());
-            found
-                .clocks
+            let clocks = self.witnesses.clocks(local.now - self.began);
+            found.moment = Moment::at(clocks);
+            clocks
                 .into_iter()
                 .for_each(|clocks| local.agreement.update(clocks));
         }

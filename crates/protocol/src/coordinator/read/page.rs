@@ -7,7 +7,7 @@ use cartwheel_causal::{Dot, Row};
 use cartwheel_ring::Space;
 
 use crate::store::Page;
-use crate::{Found, Read};
+use crate::{Found, Moment, Read};
 
 /// The answer, from the merged row in both its forms and the replicas' pages, with the dot of each value.
 ///
@@ -29,7 +29,7 @@ pub(in crate::coordinator) fn answer(
                 values: Vec::new(),
                 next: None,
                 degraded,
-                clocks: None,
+                moment: Moment::default(),
             },
             Vec::new(),
         );
@@ -67,7 +67,7 @@ pub(in crate::coordinator) fn answer(
             values: bare,
             next: next.map(|until| whole.cursor_after(&read.page, until)),
             degraded,
-            clocks: None,
+            moment: Moment::default(),
         },
         values,
     )

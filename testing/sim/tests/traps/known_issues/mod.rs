@@ -5,6 +5,7 @@
 
 mod bounds;
 mod changes;
+mod expiry;
 mod leases;
 mod refusals;
 mod reverts;

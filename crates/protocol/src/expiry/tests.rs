@@ -1,0 +1,143 @@
+//! Strings with deadlines, which the simulator's shoppers do not write.
+
+use cartwheel_causal::{
+    Allocation, Change, Context, Lane, Plan, Row, STRING_FIELD, Span, Timestamp, Value,
+};
+
+use super::records::DEADLINE;
+use super::timeline::Timeline;
+use super::{Clocks, Deadline, Moment, complete, delta, falls_due, prepare};
+
+/// The write that a client makes at `now`, after reading `copy`. Its dots are in a lane of their own.
+fn write(copy: &Row, now: u64, changes: impl FnOnce(&Moment) -> Vec<Change>) -> Row {
+    let timestamp = Timestamp(now);
+    let timeline = Timeline::at(copy, timestamp, &|_| Row::default());
+    let (earliest, latest, agree) = (timestamp, timestamp, true);
+    let moment = timeline.moment(Some(Clocks {
+        earliest,
+        latest,
+        agree,
+    }));
+    let (mut plan, context) = (Plan::of(changes(&moment)), Context::of(&timeline.shown()));
+    prepare(&mut plan, &context);
+    let dot = |start| Span {
+        lane: Lane(now),
+        start,
+        end: start + 1,
+    };
+    let spans = (0..plan.needs().count() as u64).map(dot).collect();
+    let allocation = Allocation { spans, timestamp };
+    complete(&mut plan, Some(&context), &allocation);
+    copy.merge(&delta(&plan, Some(&context), &allocation))
+}
+
+fn assign(field: &[u8], value: &'static str) -> Change {
+    Change::Set {
+        field: field.into(),
+        value: value.into(),
+    }
+}
+
+fn set(copy: &Row, now: u64, value: &'static str, deadline: Option<u64>) -> Row {
+    write(copy, now, |moment| {
+        let deadline = deadline.map(|time| moment.assigning(Deadline::At(Timestamp(time))));
+        [Change::Clear, assign(STRING_FIELD, value)]
+            .into_iter()
+            .chain(deadline)
+            .collect()
+    })
+}
+
+fn set_keeping_deadline(copy: &Row, now: u64, value: &'static str) -> Row {
+    write(copy, now, |moment| {
+        vec![assign(STRING_FIELD, value), moment.sighting()]
+    })
+}
+
+/// What `GET` shows at `now`, if the owners' notes have `noted`.
+fn get(row: &Row, now: u64, noted: &Row) -> Option<String> {
+    let shown = Timeline::at(row, Timestamp(now), &|_| noted.seen()).shown();
+    let Value::Bytes(value) = shown.line(STRING_FIELD)?.value() else {
+        return None;
+    };
+    Some(String::from_utf8_lossy(value).into())
+}
+
+#[test]
+fn a_plain_set_takes_no_deadline_from_an_earlier_one_that_it_could_not_see() {
+    let nothing = Row::default();
+    let both = set(&nothing, 1, "brief", Some(10)).merge(&set(&nothing, 2, "kept", None));
+    assert_eq!(get(&both, 11, &both).as_deref(), Some("kept"));
+    let shown = Timeline::at(&both, Timestamp(3), &|_| Row::default()).shown();
+    assert_eq!(Deadline::of(&shown), None);
+}
+
+#[test]
+fn an_earlier_set_does_not_show_again_when_a_later_one_expires() {
+    let nothing = Row::default();
+    let both = set(&nothing, 1, "earlier", None).merge(&set(&nothing, 2, "later", Some(10)));
+    assert_eq!(get(&both, 9, &nothing).as_deref(), Some("later"));
+    assert_eq!(get(&both, 11, &nothing), None);
+}
+
+#[test]
+fn a_change_that_no_owner_saw_in_time_expires_only_if_it_was_made_in_time() {
+    let (nothing, session) = (Row::default(), set(&Row::default(), 1, "ada", Some(10)));
+    assert_eq!(
+        get(&set_keeping_deadline(&session, 9, "admin"), 12, &nothing),
+        None
+    );
+    let late = set_keeping_deadline(&session, 11, "admin");
+    assert_eq!(get(&late, 12, &nothing).as_deref(), Some("admin"));
+}
+
+#[test]
+fn a_change_keeps_the_deadline_of_a_renewal_beside_it() {
+    let session = set(&Row::default(), 1, "ada", Some(10));
+    let renewed = write(&session, 2, |moment| {
+        vec![moment.assigning(Deadline::At(Timestamp(20)))]
+    });
+    let both = renewed.merge(&set_keeping_deadline(&session, 3, "admin"));
+    assert_eq!(get(&both, 19, &both).as_deref(), Some("admin"));
+    assert_eq!(get(&both, 21, &Row::default()), None);
+}
+
+#[test]
+fn destroying_a_key_leaves_nothing_live() {
+    let session = set_keeping_deadline(&set(&Row::default(), 1, "ada", Some(10)), 2, "admin");
+    let deleted = write(&session, 11, |_| vec![Change::Clear]);
+    for row in [session, deleted] {
+        assert_eq!(falls_due(&row), [Timestamp(10)]);
+        let destruction = |time| Timeline::as_of(&row, time, &|_| Row::default()).destruction(time);
+        assert_eq!(destruction(Timestamp(10)), None);
+        let left = row.merge(&destruction(Timestamp(11)).unwrap());
+        assert_eq!((left.live_spans().count(), falls_due(&left)), (0, vec![]));
+    }
+}
+
+#[test]
+fn a_deadline_in_the_form_of_earlier_versions_still_passes_at_its_time() {
+    let value = write(&Row::default(), 1, |_| vec![assign(STRING_FIELD, "ada")]);
+    let old = (Deadline::At(Timestamp(10)), value.seen());
+    let old = postcard::to_extend(&old, vec![b'd']).unwrap().into();
+
+    let dot = Span {
+        lane: Lane(3),
+        start: 0,
+        end: 1,
+    };
+    let allocation = Allocation {
+        spans: [dot].into(),
+        timestamp: Timestamp(3),
+    };
+    let row = value.merge(
+        &Plan::of([Change::Set {
+            field: DEADLINE.into(),
+            value: old,
+        }])
+        .delta(None, &allocation),
+    );
+    assert_eq!(falls_due(&row), [Timestamp(10)]);
+    assert_eq!(get(&row, 10, &row).as_deref(), Some("ada"));
+    assert_eq!(get(&row, 11, &row), None);
+}

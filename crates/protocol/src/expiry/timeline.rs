@@ -1,0 +1,375 @@
+//! Which of a cart's lines have expired. It depends only on the row, the time and the owners' notes.
+//!
+//! Each deadline is a stretch of time, and stretches that touch form one **spell**. The cart expires at the end of each
+//! spell. So a renewal that turns up late undoes an expiry just by being merged, if it was made in time:
+//!
+//! ```text
+//! first deadline    |────────|                 mug
+//! a new cart                     |────────|    pen     the mug has expired
+//! a late renewal          |──────────────────────|     one spell: both live
+//! ```
+//!
+//! A spell counts only while the cart still has something that was seen under it. So a cart that was emptied takes no
+//! deadline from before, even one that the removal did not see. A deadline that was given to a cart out of sight was
+//! seen with nothing, so it can lengthen a spell and cannot make one count.
+
+use cartwheel_causal::{Assignment, Row, STRING_FIELD, Span, Timestamp, is_item};
+
+use super::records::{
+    DEADLINE, DESTROYED, FIELDS, IDLE, Lapse, Lifetime, PAST, Pin, Record, Sighting,
+    is_expiry_field, is_involved,
+};
+use super::{Clocks, Deadline, Moment};
+
+/// While nothing can be destroyed, a cart may expire again and again. It keeps the records of this many spells, and the
+/// later ones hide what the earlier ones did.
+const MOST_PAST_SPELLS: usize = 8;
+
+/// A cart's records, as they stand at one time.
+pub(super) struct Timeline<'a> {
+    row: &'a Row,
+    /// In order.
+    spells: Vec<Spell>,
+    sightings: Vec<(Span, Sighting)>,
+    pins: Vec<(Span, Pin)>,
+    lapses: Vec<(Span, Lapse)>,
+    /// The dots that the spells which are over have taken.
+    hidden: Row,
+}
+
+/// Deadlines that follow each other without a break.
+struct Spell {
+    since: Timestamp,
+    until: Deadline,
+    lifetimes: Vec<(Span, Lifetime)>,
+    state: State,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum State {
+    /// The cart has nothing that was seen under it.
+    Idle,
+    Running,
+    Over,
+}
+
+/// The times at which a sweep has something to do to a stored copy, in order.
+pub fn falls_due(copy: &Row) -> Vec<Timestamp> {
+    if !is_involved(copy) {
+        return Vec::new();
+    }
+    let timeline = Timeline::at(copy, Timestamp(0), &|_| Row::default());
+    let mut times = Vec::from_iter(timeline.spells.iter().filter_map(Spell::falls_due));
+    if timeline.spells.is_empty() && !timeline.spent_records(&Row::default()).is_empty() {
+        times.push(Timestamp(0));
+    }
+    times.sort_unstable();
+    times.dedup();
+    times
+}
+
+/// A stored copy, less what it shows to have expired without any clock's help.
+pub fn unexpired(copy: &Row) -> Row {
+    Timeline::at(copy, Timestamp(0), &|_| Row::default()).shown()
+}
+
+impl<'a> Timeline<'a> {
+    /// Every time before `now` has truly passed. `noted_by` gives the dots that the notes show to have come by a time.
+    pub fn at(row: &'a Row, now: Timestamp, noted_by: &dyn Fn(Timestamp) -> Row) -> Self {
+        // A lapse shows that its time has passed, and so does a deadline that was given after it.
+        let after_lapses = Lapse::all_in(row).map(|(_, it)| Timestamp(it.time.0.saturating_add(1)));
+        let beginnings = spells_of(row).into_iter().skip(1).map(|spell| spell.since);
+        let now = after_lapses.chain(beginnings).fold(now, Ord::max);
+        Self::as_of(row, now, noted_by)
+    }
+
+    /// The same, as if no time after `now` had passed.
+    pub fn as_of(row: &'a Row, now: Timestamp, noted_by: &dyn Fn(Timestamp) -> Row) -> Self {
+        let mut timeline = Self {
+            row,
+            spells: spells_of(row),
+            sightings: Sighting::all_in(row).collect(),
+            pins: Pin::all_in(row).collect(),
+            lapses: Lapse::all_in(row).collect(),
+            hidden: Row::default(),
+        };
+        for place in 0..timeline.spells.len() {
+            let (spell, later) = (&timeline.spells[place], &timeline.spells[place + 1..]);
+            if !timeline.counts(spell) {
+                continue;
+            }
+            let end = spell.until.time().filter(|end| *end < now);
+            if let Some(end) = end {
+                // A later deadline's writer was shown these, and was told that they would live.
+                let renewed = union(later.iter().map(Spell::covered));
+                let taken = timeline.taken_by(spell, end, noted_by(end));
+                timeline.hidden = timeline.hidden.merge(&taken.without(&renewed));
+            }
+            timeline.spells[place].state = end.map_or(State::Running, |_| State::Over);
+        }
+        timeline
+    }
+
+    /// Whether the cart has, or is about to receive, something that was seen under the spell.
+    fn counts(&self, spell: &Spell) -> bool {
+        // A pin says nothing of a deadline that has been renewed since.
+        let is_pinned = |(dots, lifetime): &(Span, Lifetime)| {
+            let mut pins = self.pins.iter();
+            lifetime.until == spell.until && pins.any(|(_, pin)| meets(&pin.deadlines, *dots))
+        };
+        let seen = self.seen_under(spell);
+        let makes_a_key = |field: &[u8]| is_item(field) || field == STRING_FIELD;
+        !seen.without(self.row).is_empty()
+            || !common(&seen, &self.in_shown(makes_a_key)).is_empty()
+            || spell.lifetimes.iter().any(is_pinned)
+    }
+
+    fn seen_under(&self, spell: &Spell) -> Row {
+        let sighted = self.sightings.iter().map(|(_, it)| it.covered.clone());
+        union(sighted.chain([spell.covered()]))
+    }
+
+    /// The dots, live or superseded, of the fields that have something to show. Hidden dots are left out.
+    fn in_shown_lines(&self) -> Row {
+        self.in_shown(|field| !is_expiry_field(field))
+    }
+
+    fn in_shown(&self, is_wanted: impl Fn(&[u8]) -> bool) -> Row {
+        let shown = self.row.without(&self.hidden);
+        let fields = shown.lines().map(|line| line.field);
+        let lines = shown.only_fields(fields.filter(|field| is_wanted(field)));
+        lines.seen().without(&lines.dead())
+    }
+
+    /// The dots that are known to have come before the end of a spell, and to be under it.
+    fn taken_by(&self, spell: &Spell, end: Timestamp, noted: Row) -> Row {
+        let sightings = self.sightings.iter().map(|(_, sighting)| sighting);
+        let sighted = sightings.filter(|it| it.by.is_some_and(|by| by <= end));
+        let lapses = self.lapses.iter().filter(|(_, lapse)| lapse.time <= end);
+        let known = (spell.lifetimes.iter().map(|(_, it)| &it.hidden))
+            .chain(sighted.map(|sighting| &sighting.covered))
+            .chain(lapses.map(|(_, lapse)| &lapse.hidden));
+        let mut taken = union(known.cloned().chain([spell.covered()]));
+
+        // A plain `SET` drops the deadline, so a string that was not seen under this one is not its to take.
+        let strings = || self.row.assignments(STRING_FIELD);
+        let plain = Row::killing(strings().map(|(dots, _)| dots)).without(&self.seen_under(spell));
+        taken = taken.merge(&match spell.is_old() {
+            true => noted,
+            false => noted.without(&plain),
+        });
+        // But an earlier one, which that `SET` could not see and so could not replace, must not show again.
+        let is_taken = |(dots, _): &(Span, Assignment)| meets(&taken, *dots);
+        let latest = strings().filter(is_taken).map(|(_, it)| it).max();
+        if spell.lifetimes.iter().all(|(_, it)| it.is_ordered) {
+            let earlier = strings().filter(|(_, string)| Some(*string) < latest);
+            taken = taken.merge(&Row::killing(earlier.map(|(dots, _)| dots)));
+        }
+        let records = self.row.only_fields(FIELDS.into_iter());
+        taken.without(&records)
+    }
+
+    fn ends(&self) -> impl DoubleEndedIterator<Item = Timestamp> {
+        let over = self.spells.iter().filter(|it| it.state == State::Over);
+        over.filter_map(|spell| spell.until.time())
+    }
+
+    /// The last deadline that has passed.
+    pub fn last_end(&self) -> Option<Timestamp> {
+        self.ends().next_back()
+    }
+
+    /// The record that would make the last expiry hold for every reader, unless the row has one.
+    pub fn missing_lapse(&self) -> Option<Lapse> {
+        let time = self.last_end()?;
+        let hidden = self.hidden.clone();
+        let is_missing = self.lapses.iter().all(|(_, lapse)| lapse.time != time);
+        is_missing.then_some(Lapse { time, hidden })
+    }
+
+    /// Whether the last deadline that has passed may have taken more lines than are known.
+    pub fn has_survivors(&self) -> bool {
+        self.last_end().is_some() && !self.in_shown_lines().is_empty()
+    }
+
+    /// The spell whose deadline a read shows. There is none if the latest string was set without one.
+    fn running(&self) -> Option<&Spell> {
+        let spell = self.spells.last().filter(|it| it.state == State::Running)?;
+        let strings = self.row.assignments(STRING_FIELD);
+        let latest = (strings.filter(|(dots, _)| !meets(&self.hidden, *dots)))
+            .max_by_key(|(_, string)| *string);
+        let is_under_it = |(dots, _)| spell.is_old() || meets(&self.seen_under(spell), dots);
+        latest.is_none_or(is_under_it).then_some(spell)
+    }
+
+    /// The dots of the deadlines that ended by `time`, and of the other records about them.
+    fn records_until(&self, time: Timestamp) -> Vec<Span> {
+        let is_past = |it: &&Spell| it.state == State::Over && it.until <= Deadline::At(time);
+        let lapses = self.lapses.iter().filter(|(_, lapse)| lapse.time <= time);
+        let sightings =
+            (self.sightings.iter()).filter(|(_, it)| it.by.is_some_and(|by| by <= time));
+        (self.spells.iter().filter(is_past).flat_map(Spell::dots))
+            .chain(lapses.map(|(dots, _)| *dots))
+            .chain(sightings.map(|(dots, _)| *dots))
+            .collect()
+    }
+
+    /// The row as a client is to see it.
+    ///
+    /// Hidden lines are shown as superseded. So a write that replaces or removes their field ends them for good, and no
+    /// other write touches them. The only live deadlines are those that count.
+    pub fn shown(&self) -> Row {
+        let running = self.running().into_iter().flat_map(Spell::dots);
+        let deadlines = self.row.only_fields([DEADLINE].into_iter());
+        let past = self.last_end().map(|end| self.records_until(end));
+        let forgotten = self.ends().nth_back(MOST_PAST_SPELLS);
+        let forgotten = forgotten.map(|end| self.records_until(end));
+        let idle = match Row::killing(running) {
+            running if running.is_empty() => deadlines.without(&deadlines.dead()),
+            running => Row::killing(deadlines.live_spans()).without(&running),
+        };
+        Row::merge_all(&mut [
+            self.row.superseding_each(&self.hidden),
+            idle.superseded_in(IDLE),
+            Row::killing(past.unwrap_or_default()).superseded_in(PAST),
+            Row::killing(forgotten.unwrap_or_default()),
+        ])
+    }
+
+    /// What a write with the context of [`Self::shown`] goes by.
+    pub fn moment(&self, clocks: Option<Clocks>) -> Moment {
+        let now = Deadline::At(clocks.map_or(Timestamp(0), |clocks| clocks.earliest));
+        let lasts = |spell: &&Spell| match spell.state {
+            State::Idle => now <= spell.until,
+            State::Running => true,
+            State::Over => false,
+        };
+
+        Moment {
+            clocks,
+            since: self.spells.last().filter(lasts).map(|spell| spell.since),
+            lapsed: self.last_end(),
+            shown: self.in_shown_lines(),
+            hidden: self.hidden.clone(),
+        }
+    }
+
+    /// The write that destroys what is hidden, and drops the idle deadlines that were given before `horizon`. The
+    /// timeline must be [that of](Self::as_of) `horizon`.
+    pub fn destruction(&self, horizon: Timestamp) -> Option<Row> {
+        let is_spent = |spell: &&Spell| match spell.state {
+            State::Idle => spell.falls_due().is_some_and(|due| due < horizon) && spell.is_dated(),
+            State::Running => false,
+            State::Over => true,
+        };
+        let is_over = |spell: &&Spell| spell.state == State::Over;
+        let over = Row::killing(self.spells.iter().filter(is_over).flat_map(Spell::dots));
+        let spent = Row::killing(self.spells.iter().filter(is_spent).flat_map(Spell::dots));
+        let mut dead = self.hidden.merge(&self.spent_records(&spent));
+        if self.last_end().is_some() && self.row.merge(&dead).key_type().is_none() {
+            // What was superseded still has the name of its field.
+            dead = dead.merge(&self.row.ended());
+        }
+        let dead = dead.merge(&self.row.dead()).without(&over);
+        let delta = dead.merge(&over.superseded_in(DESTROYED));
+        (!self.row.covers(&delta)).then_some(delta)
+    }
+
+    /// The dots of the records that mean nothing once these deadlines have gone, theirs included.
+    fn spent_records(&self, deadlines: &Row) -> Row {
+        let left = Row::killing(self.spells.iter().flat_map(Spell::dots)).without(deadlines);
+        let pins = (self.pins.iter()).filter(|(_, pin)| common(&pin.deadlines, &left).is_empty());
+        let mut spent = Vec::from_iter(pins.map(|(dots, _)| *dots));
+        if left.is_empty() {
+            spent.extend(self.sightings.iter().map(|(dots, _)| *dots));
+            spent.extend(self.lapses.iter().map(|(dots, _)| *dots));
+        } else if let Some(end) = self.last_end() {
+            spent.extend(self.records_until(end));
+        }
+        Row::killing(spent).merge(deadlines)
+    }
+
+    /// The write that gives a time to the deadlines that were given without one, as a change and the dots that it replaces.
+    pub fn dating(&self, clocks: Clocks) -> Option<(Lifetime, Row)> {
+        let spell = self.spells.iter().find(|spell| !spell.is_dated())?;
+        let lifetimes = || spell.lifetimes.iter().map(|(_, lifetime)| lifetime);
+        let as_time = |lifetime: &Lifetime| match lifetime.until {
+            Deadline::After(duration) => Deadline::after(duration, Some(clocks)),
+            other => other,
+        };
+        let lifetime = Lifetime {
+            since: spell.since,
+            until: lifetimes().map(as_time).max()?,
+            covered: spell.covered(),
+            hidden: union(lifetimes().map(|lifetime| lifetime.hidden.clone())),
+            given: Some(clocks.latest),
+            is_ordered: lifetimes().all(|lifetime| lifetime.is_ordered),
+            is_old: false,
+        };
+        Some((lifetime, Row::killing(spell.dots())))
+    }
+}
+
+impl Spell {
+    fn dots(&self) -> impl Iterator<Item = Span> {
+        self.lifetimes.iter().map(|(dots, _)| *dots)
+    }
+
+    fn covered(&self) -> Row {
+        union(self.lifetimes.iter().map(|(_, it)| it.covered.clone()))
+    }
+
+    fn is_old(&self) -> bool {
+        self.lifetimes.iter().any(|(_, lifetime)| lifetime.is_old)
+    }
+
+    /// Whether a sweep knows all the times that it needs.
+    fn is_dated(&self) -> bool {
+        let is_given = |(_, lifetime): &(Span, Lifetime)| lifetime.given.is_some();
+        !matches!(self.until, Deadline::After(_))
+            && (self.state != State::Idle || self.lifetimes.iter().all(is_given))
+    }
+
+    /// An idle spell is kept until every deadline that it may have been meant to lengthen has turned up.
+    fn falls_due(&self) -> Option<Timestamp> {
+        match self.state {
+            _ if !self.is_dated() => Some(Timestamp(0)),
+            State::Idle => self.lifetimes.iter().filter_map(|(_, it)| it.given).max(),
+            State::Running | State::Over => self.until.time(),
+        }
+    }
+}
+
+fn spells_of(row: &Row) -> Vec<Spell> {
+    let mut lifetimes = Vec::from_iter(Lifetime::all_in(row));
+    lifetimes.sort_by_key(|(_, lifetime)| lifetime.since);
+    let mut spells = Vec::<Spell>::new();
+    for (dots, lifetime) in lifetimes {
+        let Lifetime { since, until, .. } = lifetime;
+        match spells.last_mut() {
+            Some(spell) if Deadline::At(since) <= spell.until => {
+                spell.until = spell.until.max(until);
+                spell.lifetimes.push((dots, lifetime));
+            }
+            _ => spells.push(Spell {
+                since,
+                until,
+                lifetimes: vec![(dots, lifetime)],
+                state: State::Idle,
+            }),
+        }
+    }
+    spells
+}
+
+fn union(sets: impl Iterator<Item = Row>) -> Row {
+    Row::merge_all(&mut Vec::from_iter(sets.map(|set| set.dead())))
+}
+
+fn common(a: &Row, b: &Row) -> Row {
+    a.without(&a.without(b))
+}
+
+fn meets(set: &Row, dots: Span) -> bool {
+    !common(&Row::killing([dots]), set).is_empty()
+}

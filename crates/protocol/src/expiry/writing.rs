@@ -1,0 +1,139 @@
+//! What a client's write adds to a cart's [records](super::records).
+
+use cartwheel_causal::{Allocation, Change, Context, Plan, Row, Timestamp};
+
+use super::records::{
+    DEADLINE, FIELDS, IDLE, LAPSE, Lifetime, PAST, Pin, Record, SIGHTING, Sighting, is_expiry_field,
+};
+use super::{Clocks, Deadline};
+
+/// When a read was made, and what it knew of the cart's past. A write with that read's context goes by it.
+#[derive(Debug, Clone, Default)]
+pub struct Moment {
+    /// The time, if the read asked for it and reached the clocks of two machines.
+    pub clocks: Option<Clocks>,
+    /// Since when the cart has lived under its present deadline, if it has one.
+    pub(super) since: Option<Timestamp>,
+    /// The last deadline that has passed.
+    pub(super) lapsed: Option<Timestamp>,
+    /// The dots of the lines that the read showed.
+    pub(super) shown: Row,
+    /// Those that have certainly expired.
+    pub(super) hidden: Row,
+}
+
+impl Moment {
+    pub(crate) fn at(clocks: Option<Clocks>) -> Self {
+        Self {
+            clocks,
+            ..Self::default()
+        }
+    }
+
+    /// The change that gives the cart this deadline, in place of those that the read saw. If the read showed no lines
+    /// and the write makes none, it can only lengthen a deadline that is out of sight.
+    pub fn assigning(&self, deadline: Deadline) -> Change {
+        // With no clocks it may be in time for any deadline that it has not seen pass.
+        let now = self.clocks.map_or(Timestamp(0), |clocks| clocks.earliest);
+        let after_lapse = self.lapsed.map(|time| Timestamp(time.0.saturating_add(1)));
+        let agreed = self.clocks.filter(|clocks| clocks.agree);
+        Lifetime {
+            since: self.since.unwrap_or(now.max(after_lapse.unwrap_or(now))),
+            until: deadline,
+            covered: self.shown.clone(),
+            hidden: self.hidden.clone(),
+            given: agreed.map(|clocks| clocks.latest),
+            is_ordered: agreed.is_some(),
+            is_old: false,
+        }
+        .assigning()
+    }
+
+    /// The change that puts a write under the deadline that the read showed, wherever that write is saved.
+    pub fn sighting(&self) -> Change {
+        Sighting {
+            by: self.clocks.map(|clocks| clocks.latest),
+            covered: Row::default(),
+        }
+        .assigning()
+    }
+}
+
+/// Adds the records that a write needs, before it asks for dots.
+pub(crate) fn prepare(plan: &mut Plan, context: &Context) {
+    if !context.last_field().is_some_and(is_expiry_field) {
+        return;
+    }
+    let removes = plan.removed_fields().any(|field| !is_expiry_field(field));
+    if plan.assigned(DEADLINE).is_some() {
+        for field in [IDLE, LAPSE] {
+            plan.push(Change::Remove {
+                field: field.into(),
+            });
+        }
+    } else if removes
+        && context.has_field(DEADLINE)
+        && plan.assigned(SIGHTING).is_none()
+        && leaves_a_line(plan, context)
+    {
+        plan.push(Sighting::default().assigning());
+    }
+    if (removes || plan.clears()) && context.has_field(PAST) {
+        let others = context.without_fields([PAST]).dots();
+        let deadlines = context.dots().without(&others).seen();
+        plan.push(Pin { deadlines }.assigning());
+    }
+}
+
+/// Whether the cart keeps its deadline and a line, as far as the writer knows.
+fn leaves_a_line(plan: &Plan, context: &Context) -> bool {
+    let removed = || plan.removed_fields().map(|field| &field[..]);
+    let rest = context.without_fields(removed().chain(FIELDS));
+    !plan.clears()
+        && removed().all(|field| field != DEADLINE)
+        && (rest.last_field().is_some() || plan.needs().next().is_some())
+}
+
+/// Once a write has its dots, makes its deadline or sighting cover whatever the writer will know to be live.
+pub(crate) fn complete(plan: &mut Plan, context: Option<&Context>, allocation: &Allocation) {
+    let lifetime = plan.assigned(DEADLINE).and_then(|it| Lifetime::decode(it));
+    let sighting = plan.assigned(SIGHTING).and_then(|it| Sighting::decode(it));
+    if lifetime.is_none() && sighting.is_none() {
+        return;
+    }
+    let written = plan.delta(context, allocation);
+    let records = Row::killing(written.only_fields(FIELDS.into_iter()).live_spans());
+    let made = Row::killing(written.live_spans()).without(&records);
+    let left_of = |seen: Row| seen.without(&written).merge(&made);
+    if let Some(lifetime) = lifetime {
+        let covered = left_of(lifetime.covered.clone());
+        plan.push(
+            Lifetime {
+                covered,
+                ..lifetime
+            }
+            .assigning(),
+        );
+    }
+    if let Some(sighting) = sighting {
+        let seen = context.map(|context| context.without_fields(FIELDS).dots().seen());
+        let covered = left_of(seen.unwrap_or_default());
+        plan.push(
+            Sighting {
+                covered,
+                ..sighting
+            }
+            .assigning(),
+        );
+    }
+}
+
+/// The write as a row. Even a clear spares the records of past expiries, since they also hide lines that it has not seen.
+pub(crate) fn delta(plan: &Plan, context: Option<&Context>, allocation: &Allocation) -> Row {
+    match context {
+        Some(context) if plan.clears() && context.has_field(PAST) => {
+            plan.delta(Some(&context.without_fields([PAST])), allocation)
+        }
+        _ => plan.delta(context, allocation),
+    }
+}

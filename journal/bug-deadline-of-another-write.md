@@ -1,0 +1,36 @@
+# An emptied cart or a plain `SET` took another write's deadline
+
+*2027-01-05. Status: fixed.*
+
+## How it showed
+
+None of this needed a fault. A shop read a cart, renewed its deadline, and cleared it with the read's context. The shopper's next cart then expired at that deadline, and if there was no next cart,
+the name stayed on disk until then. And `SET k kept` expired with a concurrent `SET k brief EX 12`.
+
+## Cause
+
+A deadline belonged to the key. Only a removal that had seen it could end it, or a read that happened to come while the cart was empty.
+
+## Fix
+
+A deadline now counts only while the cart still has something that was *seen under it*. That is what its writer was shown, and what later writes have added to that with a **sighting**. A removal
+that knows of the deadline and leaves a line writes one, and so does every Redis command that reads first. So no write has to see a deadline in order to drop it, and no read has to come in time.
+A string is taken only by a deadline that it was seen under. The sweep drops a deadline that no longer counts, and the name goes with it.
+
+A removal of lines that have already expired would make their deadline stop counting, and so bring back the lines that it had not seen. It therefore leaves a **pin**, and even a clear spares that deadline.
+
+## Tests
+
+`a_cart_that_is_emptied_while_its_deadline_is_renewed_passes_that_deadline_to_no_later_cart`, `a_plain_set_takes_no_deadline_from_an_earlier_one_that_it_could_not_see`,
+`a_cart_keeps_its_deadline_when_every_line_that_it_had_then_is_removed`, `a_removal_after_the_deadline_brings_back_no_line_that_it_could_not_see` and
+`a_deadline_for_a_key_that_is_missing_or_was_emptied_is_not_the_next_keys`.
+
+## Cost
+
+- A removal from a cart that has a deadline needs a dot, so it may take a round trip more.
+- If writes that know nothing of a deadline remove every line that it covered, the rest of the cart loses it, although the cart may never have been empty. The store cannot tell, and keeps the data.
+- A `DEL` still cannot end a line that is out of its reach. If that line has a deadline, the cart keeps both, and later adds come under it.
+
+## What else was considered
+
+Reading the cart after every removal narrows the race, and does nothing across a cut. Having every clear leave a dated record would make each checkout cost a dot and a sweep, and would keep deleted names on disk through an outage.
