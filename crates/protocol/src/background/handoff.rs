@@ -89,7 +89,6 @@ pub(super) struct Handoff {
     partition: Partition,
     owners: Owners,
     recipients: Vec<Recipient>,
-    began: Time,
     is_to_all_keepers: bool,
     /// Whether the recipients' copies are enough without this node's.
     may_release: bool,

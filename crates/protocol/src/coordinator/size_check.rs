@@ -374,7 +374,7 @@ fn piles_up(cart: MeasuredCart, writer: &Writer, most: usize) -> bool {
     };
     let needs = Vec::from_iter(writer.plan.needs());
     let delta = writer.plan.delta(Some(context), &unissued_dots(&needs));
-    !delta.lines().all(|line| line.field == DEADLINE)
+    !delta.lines().all(|line| is_expiry_field(line.field))
         && cart.row.merge(&delta).surplus_values() > cart.surplus_values
 }
 
