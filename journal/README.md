@@ -178,3 +178,5 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [One machine's wrong clock expired carts](bug-one-machines-clock.md) (fixed): clocks and notes count by machine.
 - [Expired sessions came back, and overwritten strings showed again](bug-sessions-came-back.md) (fixed): a Redis write now carries the time of two clocks.
 - [A line can outlive its cart's deadline](bug-line-outlives-its-cart.md) (open).
+- [Wrong bytes for a while cost a node its rows for good](bug-wrong-bytes-for-a-while.md) (fixed): what a salvage cannot read is kept, and taken back when it can be.
+- [A backup lacked rows that a voter had yet to sync](bug-backup-before-sync.md) (fixed): a node now syncs what it has before it makes its copy.

@@ -33,3 +33,9 @@ joined since, the command fails until the dead node is back or removed. The copi
 ## Attempts that failed
 
 We looked for a way to doubt only empty disks, so that a plain restart would cost nothing. But an old disk looks like any restart, and only the dead owner could tell them apart.
+
+## Independent attack
+
+- A voter's copy could lack rows that it had yet to sync. [That is fixed](bug-backup-before-sync.md).
+- A process that was removed or replaced is not asked. A write is missed only if all W of its nodes are such, or have lost their disks, and nothing in the cluster shows that. The statement now says so.
+- The tests of an outage had stopped checking degraded writes, which they had checked whenever fewer than W nodes were in doubt. They do so again. The new unit tests cover every case of the old.

@@ -24,3 +24,7 @@ report that no node let a row go.
 ## Cost
 
 Hints and moved partitions stay on their old nodes for as long as the copy takes, and are compared with the owners' again.
+
+## Independent attack
+
+By reading: two backups at once, and one that outlasts the 30 s. Each shows in the count of rows let go, so the backup claims less. On real processes, a backup with one node dead and rows moving restores every degraded write too.

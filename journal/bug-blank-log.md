@@ -25,3 +25,7 @@ Losing only the last records still looks like a power cut. The disk is then an o
 ## Cost
 
 One page in each file. Old data directories are read as before, unless a power cut left one of their files with no record: that costs one salvage.
+
+## Independent attack
+
+By reading: old data directories, and a power cut while a file is blanked. Nothing was found. A log with a gap is now [kept and read again](bug-wrong-bytes-for-a-while.md).

@@ -23,7 +23,7 @@ salvaged does not until it has synced with every other owner. So two owners neve
 
 ## Tests
 
-`crates/cartwheel/tests/promises/failing_reads.rs` has five, on real processes whose reads fail: the only copy, a whole device, two owners at once,
+`crates/cartwheel/tests/promises/failing_reads.rs` tests it on real processes whose reads fail: the only copy, a whole device, two owners at once,
 an owner that has restarted, and one bad sector among sound owners.
 
 ## Cost
@@ -36,3 +36,12 @@ an owner that has restarted, and one bad sector among sound owners.
 ## Attempts that failed
 
 The first rule asked only that the other owners be up, and not on empty disks. But one that has restarted may be on an old disk, and the sector may then hold the last copy of a write.
+
+## Independent attack
+
+- Wrong bytes in place of an error still lost rows, and a sector that was given up was never read again. [Both are fixed](bug-wrong-bytes-for-a-while.md).
+- The other owners had to vote in *all* their partitions, so a dead member that shared none with this node could keep it waiting. Now only the shared ones count:
+  `a_bad_sector_does_not_wait_for_votes_in_other_partitions`.
+- A node of three that starts on a disk that it cannot read serves from the others, and one with a bad sector in its log mends itself. Both held, and are now tests.
+- The test of a sector that is given up lost no row, because the log made up for the table. It now writes over the log first. The reading of pages has a unit test again.
+- If another owner restarts before the sector is given up, each still waits for the other until an operator acts, and strict reads of their partitions fail. We left that: the other choice can give a wrong answer.

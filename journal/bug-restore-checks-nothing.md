@@ -23,3 +23,7 @@ of files, so it works on older backups too. A node whose copy fails makes none. 
 ## Cost
 
 A backup on the data's own file system took a moment, and now reads all the data once, at a low priority. At the scrub's 2 ms of CPU for each MiB, that would be 100 s for 50 GB.
+
+## Independent attack
+
+By reading: a manifest cut short, a damaged index, and a copy made during a salvage. The first and last are refused, and the second costs no entry. Nothing was found.

@@ -23,3 +23,7 @@ A flush stores the flag as it stands. Only a commit clears it.
 ## Cost
 
 None.
+
+## Independent attack
+
+We reran the case on real processes, and read every path that writes the flag: a flush before the first commit, a backup, and an audit that fails halfway. Nothing was found.

@@ -24,3 +24,7 @@ another owner, it is fetched again with the row.
 ## Cost
 
 That check reads each object's values twice.
+
+## Independent attack
+
+We reran the case on real processes, and no deleted contents were left. The old files of a salvage [now stay longer](bug-wrong-bytes-for-a-while.md), which delays erasure while another owner is down.

@@ -59,6 +59,7 @@ A damaged identity file cannot be checked against itself, so its hash is also th
   for real data. Table format 6 would prevent this, but its checksums depend on the footer, so we would lose every
   truncated table. Log records are salted against the same trick.
 - Damage together with a crash while RocksDB is deleting a compaction's inputs can bring back older versions.
+- Wrong bytes may be right again later, so the old files [are kept and read again](bug-wrong-bytes-for-a-while.md).
 - A read that fails is not damage. A node [gives a sector up](bug-failing-reads.md) only if the other owners are sound.
 - A power cut during a flush, together with a gap in the log, also costs the commits before the gap, because the
   unfinished table claims to hold them.

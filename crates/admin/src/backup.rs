@@ -22,6 +22,7 @@ pub const COVERAGE_FILE: &str = "coverage.txt";
 const COVERAGE_PATIENCE: Duration = Duration::from_millis(350);
 /// So that a backup which is abandoned holds up no handoff for long.
 const ROWS_KEPT_FOR: Duration = Duration::from_secs(30);
+pub(crate) const DISK_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// An order is repeated to see how far it has got. The number tells that from a later backup of the
 /// same name, which must not be answered with the old copy.
@@ -69,6 +70,8 @@ impl Admin {
 
     async fn save(&self, attempt: &Attempt) -> anyhow::Result<Backup> {
         let path = std::path::absolute(self.backup_dir.join(&attempt.name).join(&self.name))?;
+        // The node votes as soon as it has merged rows. The copy has only what is synced.
+        self.wait_for_sync().await?;
         let (storage, target) = (self.handle.storage().clone(), path.clone());
         let id = format!("{:x}", attempt.number);
         let (copied, mut copying) = oneshot::channel::<()>();
@@ -105,6 +108,25 @@ impl Admin {
             path: path.display().to_string(),
             holdings,
         })
+    }
+
+    /// Waits until all that the node has changed so far is synced, or its disk has failed. Returns how often that has failed.
+    pub(crate) async fn wait_for_sync(&self) -> Result<u64, Stopped> {
+        let (batch, failures_before) = (self.handle)
+            .with_node(|node, _| (node.awaited_batch(), node.counters().disk_failures))
+            .await?;
+        loop {
+            let (is_synced, failures) = (self.handle)
+                .with_node(move |node, _| {
+                    let is_synced = batch.is_none_or(|batch| node.is_synced(batch));
+                    (is_synced, node.counters().disk_failures)
+                })
+                .await?;
+            if is_synced || failures != failures_before {
+                return Ok(failures);
+            }
+            tokio::time::sleep(DISK_POLL_INTERVAL).await;
+        }
     }
 
     pub(crate) async fn prepare_backup(&self) -> Result<Prepared, Stopped> {

@@ -1,4 +1,4 @@
-//! Decides when a disk may do without sectors that it cannot read, and when it may delete them.
+//! Decides when a disk may do without sectors that it cannot read.
 //!
 //! Reads that fail may work again, so the disk by itself only waits. Whatever it gives up must be on another node, and
 //! only the other owners can say whether they have caught up. Two that cannot read theirs both go on waiting.
@@ -6,16 +6,34 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cartwheel_ring::NodeId;
+use cartwheel_protocol::Node;
+use cartwheel_ring::{NodeId, Partition};
 use cartwheel_runtime::Stopped;
+use serde::{Deserialize, Serialize};
 
 use crate::Admin;
-use crate::report::Report;
 use crate::roll_call::Order;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// Each question goes to every member.
 const REST_AFTER_ASKING: Duration = Duration::from_secs(4);
+
+/// Where a node votes, and under which member list.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Votes {
+    members_digest: u64,
+    /// In order.
+    partitions: Vec<u16>,
+}
+
+impl Votes {
+    pub fn of(node: &Node) -> Self {
+        Self {
+            members_digest: node.members().digest(),
+            partitions: node.voting_partitions().map(|it| it.0).collect(),
+        }
+    }
+}
 
 impl Admin {
     /// Runs for as long as the node does.
@@ -26,7 +44,6 @@ impl Admin {
         let storage = self.handle.storage().clone();
         loop {
             tokio::time::sleep(INTERVAL).await;
-            let originals = storage.kept_originals();
             if storage.unreadable_for().is_some_and(|it| it >= patience) {
                 if self.other_owners_vote().await? {
                     storage.give_up_bad_sectors();
@@ -37,50 +54,35 @@ impl Admin {
                          in the runbook"
                     );
                 }
-            } else if originals.is_empty() || !self.has_caught_up().await? {
-                continue;
-            } else if self.other_owners_vote().await? {
-                let storage = storage.clone();
-                let delete = move || storage.delete_originals(&originals);
-                if let Ok(Err(error)) = tokio::task::spawn_blocking(delete).await {
-                    tracing::warn!(%error, "cannot delete the original of a salvaged disk");
-                }
+                tokio::time::sleep(REST_AFTER_ASKING).await;
             }
-            tokio::time::sleep(REST_AFTER_ASKING).await;
         }
     }
 
-    /// After a salvage, that takes a sync with every other owner.
-    async fn has_caught_up(&self) -> Result<bool, Stopped> {
-        let status = self.handle.with_node(|node, _| node.status()).await?;
-        Ok(status.founded && status.disk_works && status.catching_up == 0)
-    }
-
-    /// Whether writes are saved on other nodes too, and each of this node's partitions has all its other owners, voting.
+    /// Whether writes are saved on other nodes too, and each of this node's partitions has all its other owners, voting in it.
     /// One that is only up may have come back on an old disk, and be waiting for what is in the bad sectors.
-    async fn other_owners_vote(self: &Arc<Self>) -> Result<bool, Stopped> {
+    pub(crate) async fn other_owners_vote(self: &Arc<Self>) -> Result<bool, Stopped> {
         if self.handle.cluster().w < 2 {
             return Ok(false);
         }
-        let roll = self.call_roll::<Report>(Order::Report).await?;
+        let roll = self.call_roll::<Votes>(Order::Votes).await?;
         self.handle
             .with_node(move |node, _| {
-                let shared: Vec<_> = (node.layout().all_partitions())
-                    .map(|partition| node.ring().owners(partition))
-                    .filter(|owners| owners.contains(&node.id()))
-                    .collect();
-                let votes = |report: &Report| {
-                    let vitals = &report.vitals;
-                    report.members_digest == node.members().digest()
-                        && vitals.founded
-                        && vitals.disk_works
-                        && vitals.backlog.catching_up == 0
+                let digest = node.members().digest();
+                let votes = |id: &NodeId, partition: Partition| {
+                    roll.replies.get(id).is_some_and(|votes| {
+                        votes.members_digest == digest
+                            && votes.partitions.binary_search(&partition.0).is_ok()
+                    })
                 };
-                let is_sound =
-                    |id: &NodeId| *id == node.id() || roll.replies.get(id).is_some_and(votes);
+                let shared: Vec<_> = (node.layout().all_partitions())
+                    .map(|partition| (partition, node.ring().owners(partition)))
+                    .filter(|(_, owners)| owners.contains(&node.id()))
+                    .collect();
                 !shared.is_empty()
-                    && shared.iter().all(|owners| {
-                        owners.len() == node.layout().replicas() && owners.iter().all(is_sound)
+                    && shared.iter().all(|(partition, owners)| {
+                        owners.len() == node.layout().replicas()
+                            && (owners.iter()).all(|id| *id == node.id() || votes(id, *partition))
                     })
             })
             .await

@@ -13,6 +13,7 @@ mod history;
 mod members;
 mod metrics;
 mod orders;
+mod originals;
 mod overview;
 mod replicas;
 mod report;
@@ -95,6 +96,7 @@ pub fn start(
     tokio::spawn(admin.clone().keep_history());
     let patience = Duration::from_secs(options.bad_sector_after);
     tokio::spawn(admin.clone().mind_bad_sectors(patience));
+    tokio::spawn(admin.clone().mind_originals());
     OpenApiRouter::new()
         .routes(routes!(metrics::metrics))
         .routes(routes!(members::status))

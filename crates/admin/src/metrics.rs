@@ -341,7 +341,7 @@ impl Page {
         }
         self.gauge(
             "cartwheel_disk_kept_originals",
-            "Folders that were salvaged around bad sectors, and are not erased until the node has caught up",
+            "Folders that a salvage could not read in full, which are not erased until the node has caught up",
         )
         .is(admin.handle.storage().kept_originals().len() as u64);
         self.counter(

@@ -21,6 +21,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::Admin;
 use crate::api::{Accepted, Outcome, Outcomes, Retune};
 use crate::backup::Attempt;
+use crate::bad_sectors::Votes;
 use crate::orders::Recency;
 
 /// Together about as long as the failure detector waits: an overloaded node is slow, not gone.
@@ -34,6 +35,7 @@ pub(crate) enum Order {
     Repair,
     Settle(Recency),
     Retune(Retune),
+    Votes,
     PrepareBackup,
     Backup(Attempt),
     NoteCoverage { attempt: Attempt, text: String },
@@ -202,6 +204,7 @@ impl Admin {
                 tracing::info!(?pacing, "retuned by an operator");
                 to_raw_value(&crate::api::Pacing::from(pacing))
             }
+            Order::Votes => to_raw_value(&self.handle.with_node(|node, _| Votes::of(node)).await?),
             Order::PrepareBackup => to_raw_value(&self.prepare_backup().await?),
             Order::NoteCoverage { attempt, text } => {
                 to_raw_value(&self.note_coverage(attempt, text).await)

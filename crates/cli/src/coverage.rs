@@ -114,7 +114,8 @@ impl Coverage {
         let mut lines = vec![match self.covers {
             Covers::EveryWrite => {
                 return format!(
-                    "This backup holds every write that was saved at {w} or more nodes before it began."
+                    "This backup holds every write that was saved at {w} or more nodes before it began, unless all of \
+                     those had since lost their disks, or been removed or replaced."
                 );
             }
             Covers::WritesNotDegraded => format!(

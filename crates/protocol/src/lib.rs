@@ -73,5 +73,5 @@ pub use settings::{
     DEFAULT_MAX_CART_BYTES, HIGHEST_MAX_CART_BYTES, Pacing, Reads, Settings, quorums,
 };
 pub use status::{MemberStatus, Status, WrongMember};
-pub use store::{Recovered, Recovery, StoredCarts, StoredCopy};
+pub use store::{OldDisk, OldRows, Recovered, Recovery, StoredCarts, StoredCopy};
 pub use time::Time;

@@ -22,8 +22,8 @@ use crate::replica::{self, Replica};
 use crate::store::{Hold, StoreUnavailable};
 use crate::time::millis;
 use crate::{
-    Counters, Message, Output, Pacing, Recovered, Recovery, Request, Settings, Status, Ticket,
-    Time, Traffic, WrongMember, leases, status,
+    Counters, Message, OldRows, Output, Pacing, Recovered, Recovery, Request, Settings, Status,
+    Ticket, Time, Traffic, WrongMember, leases, status,
 };
 
 /// How often timers are looked at while requests are under way, while only background work is, and
@@ -223,6 +223,31 @@ impl Node {
         self.parked = Parked::default();
         self.local.open_disk(disk);
         self.finish();
+    }
+
+    /// Merges rows from a disk that this node once had, as it would a peer's. False if some must wait, for the device or for
+    /// room: call it again.
+    pub fn take_back(&mut self, now: Time, rows: &mut OldRows) -> bool {
+        self.begin(now);
+        let OldRows { unmerged, hold } = rows;
+        if self.gate.is_open() && self.local.store.has_room_for_bulk() {
+            _ = self.local.attempt(hold, |local| {
+                unmerged.retain(|(parcel, row)| local.keep(parcel, row).is_err());
+                unmerged.is_empty().then_some(()).ok_or(StoreUnavailable)
+            });
+        }
+        self.finish();
+        unmerged.is_empty()
+    }
+
+    /// The number of the batch that will hold the latest change, unless that is synced already.
+    pub fn awaited_batch(&self) -> Option<u64> {
+        self.local.store.awaited_batch()
+    }
+
+    /// The numbers start over when the disk fails.
+    pub fn is_synced(&self, batch: u64) -> bool {
+        self.local.store.is_durable(batch)
     }
 
     /// Whether the driver should hold new requests back for now. It must keep delivering messages.

@@ -17,6 +17,7 @@ mod engine;
 mod files;
 mod key_order;
 mod log;
+mod original;
 mod salvage;
 mod scrub;
 mod sectors;
@@ -27,6 +28,7 @@ mod verify;
 
 pub use directory::{Identity, OpenError, RESTORED_AS, check_format, mark_restored, restored_as};
 pub use engine::{Options, Stats};
+pub use original::Reread;
 pub use scrub::Scrubbed;
 pub use storage::{BackupError, Storage};
 pub use verify::verify;

@@ -292,6 +292,8 @@ pub struct Contents {
     known_flushed: u64,
     cut_short: bool,
     has_unreadable_file: bool,
+    /// With the empty ones.
+    readable_records: usize,
 }
 
 pub struct Record {
@@ -319,6 +321,7 @@ impl Contents {
         let has_unreadable_file =
             (0..files.len()).any(|file| records.iter().all(|record| record.file != file));
         let known_flushed = records.iter().map(|it| it.flushed).max().unwrap_or(0);
+        let readable_records = records.len();
         // The empty record on a file's first page must not pass for the commit whose number it has.
         records.retain(|record| record.number > record.flushed);
         records.sort_by_key(|record| record.number);
@@ -328,7 +331,17 @@ impl Contents {
             known_flushed,
             cut_short,
             has_unreadable_file,
+            readable_records,
         })
+    }
+
+    pub fn readable_records(&self) -> usize {
+        self.readable_records
+    }
+
+    /// Whether both files are there, with no record in either.
+    pub fn is_noise(&self) -> bool {
+        self.files.len() == 2 && !self.cut_short && self.readable_records == 0
     }
 
     /// The commits that tables holding everything up to `flushed` lack, or what is wrong with them.

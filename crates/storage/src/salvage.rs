@@ -11,11 +11,10 @@
 //! The damaged folder is set aside, and only read, until the new one is whole. After a crash the
 //! salvage starts over. So it needs room for a second copy.
 //!
-//! A read that fails stops the salvage, unless it was told of that [bad sector](BadSectors). If it was told of any,
-//! the damaged folder is not deleted afterwards, but kept as an *original*.
+//! A read that fails stops the salvage, unless it was told of that [bad sector](BadSectors). If anything that may have held
+//! entries was not read, the damaged folder is not deleted afterwards, but kept as an [original](crate::original).
 
 use std::cmp::Reverse;
-use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -27,15 +26,16 @@ use crate::buffer::{Buffer, Change};
 use crate::engine::{Engine, Options, Unflushed};
 use crate::files::{self, failed};
 use crate::log::{Contents, is_log};
+use crate::original::{Flaws, LOG, put_away};
 use crate::sectors::BadSectors;
-use crate::table_file::{Block, Entry};
+use crate::table_file::{Block, Entry, data_end};
 use crate::tables::{MARK_KEY, Mark, Tables};
 
 /// How much of each table is in memory during the merge.
 const RUN_BYTES: usize = 32 << 10;
 
-/// A file in a damaged folder, which says that some of it was not read. It also ends the name of an original.
-const UNREAD: &str = "unread";
+/// No file is named, since none is worth reading by itself before the next attempt.
+const UNSTEADY: &str = "the device gives other bytes each time that it is read";
 
 /// Opens the engine in `folder`, which is created if there is none and salvaged if it is damaged.
 pub fn open(
@@ -49,7 +49,7 @@ pub fn open(
     if exists(folder)? {
         // Whoever gave the folder its name may have died before syncing that.
         files::sync_name(folder)
-            .and_then(|()| put_away(folder))
+            .and_then(|()| put_away(&damaged, folder))
             .map_err(failed)?;
         match Engine::open(folder, options, unflushed.last_commit) {
             Err(DiskError::Damaged(how)) => set_aside(folder, &how)?,
@@ -59,14 +59,15 @@ pub fn open(
         set_aside(folder, "the engine's folder is gone")?;
     }
     if exists(&damaged)? {
-        if bad.len() > 0 {
-            let note = damaged.join(UNREAD);
-            File::create(&note)
-                .and_then(|_| files::sync_name(&note))
-                .map_err(failed)?;
-        }
-        rebuild(&damaged, folder, options, unflushed, bad)?;
-        put_away(folder).map_err(failed)?;
+        let note = |flaws: Flaws| {
+            // Until the new engine is in place, starting over costs only time.
+            if flaws.have_lessened(&damaged).map_err(failed)? {
+                return Err(DiskError::Unreadable(UNSTEADY.into()));
+            }
+            flaws.note_in(&damaged).map_err(failed)
+        };
+        rebuild(&damaged, folder, options, unflushed, bad, note)?;
+        put_away(&damaged, folder).map_err(failed)?;
     } else {
         Engine::create(folder, options, |_| Ok(Mark::default()))?;
     }
@@ -87,26 +88,6 @@ fn aside(folder: &Path) -> PathBuf {
     folder.with_added_extension("damaged")
 }
 
-/// Deletes the damaged folder that `folder` has replaced, if there is one and all of it was read.
-fn put_away(folder: &Path) -> io::Result<()> {
-    let damaged = aside(folder);
-    if !damaged.join(UNREAD).try_exists()? {
-        return files::remove_folder(&damaged);
-    }
-    let kept = folder.with_added_extension(format!("{UNREAD}-{:016x}", rand::random::<u64>()));
-    tracing::warn!(
-        folder = %kept.display(),
-        "the files with bad sectors are kept until the node has caught up"
-    );
-    files::rename(&damaged, &kept)
-}
-
-/// The folders that were salvaged around bad sectors.
-pub fn originals(folder: &Path) -> io::Result<Vec<PathBuf>> {
-    let ending = format!(".{UNREAD}-");
-    files::list(files::parent_of(folder), |name| name.contains(&ending))
-}
-
 /// Fails if the file that a [`DiskError::Unreadable`] named still cannot be read from end to end. Opening the engine
 /// would not show that, since it reads little.
 pub fn read_again(folder: &Path, complaint: &str) -> Result<(), DiskError> {
@@ -117,11 +98,14 @@ pub fn read_again(folder: &Path, complaint: &str) -> Result<(), DiskError> {
         .map_err(failed)
 }
 
-/// Among the files that hold entries.
 pub fn find_bad_sectors(folder: &Path) -> Result<Option<BadSectors>, DiskError> {
-    present_files(folder, |name| is_table(name) || is_log(name))
+    files_with_entries(folder)
         .and_then(|paths| BadSectors::find(&paths))
         .map_err(failed)
+}
+
+pub fn files_with_entries(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    present_files(folder, |name| is_table(name) || is_log(name))
 }
 
 /// The engine's files, whether or not they have been set aside.
@@ -138,19 +122,33 @@ fn is_table(name: &str) -> bool {
     name.ends_with(".sst")
 }
 
-fn rebuild(
+/// `note` is told what could not be read, before `folder` appears.
+pub fn rebuild(
     damaged: &Path,
     folder: &Path,
     options: &Options,
     unflushed: &Unflushed,
     bad: &BadSectors,
+    note: impl FnOnce(Flaws) -> Result<(), DiskError>,
 ) -> Result<(), DiskError> {
     Engine::create(folder, options, |tables| {
         let paths = files::list(damaged, is_table).map_err(failed)?;
         check_room(damaged, &paths)?;
-        let flushed = copy_tables(&paths, tables, options, bad)?;
+        let mut flaws = Flaws::default();
+        let flushed = copy_tables(&paths, tables, options, bad, &mut flaws)?;
 
         let log = Contents::read(damaged, bad).map_err(failed)?;
+        let has_no_sound_block =
+            flaws.0.len() == paths.len() && flaws.0.values().all(|sound| *sound == 0);
+        if has_no_sound_block && log.is_noise() {
+            return Err(DiskError::Unreadable(
+                "no file reads as it was written: mend the device, or replace it".into(),
+            ));
+        }
+        // A bad sector at the end of the log leaves no gap.
+        if log.unbroken_after(flushed).is_err() || bad.len() > 0 {
+            flaws.0.insert(LOG.into(), log.readable_records());
+        }
         let records = log.worth_salvaging(flushed);
         let mut buffer = Buffer::default();
         let changes = records
@@ -159,6 +157,7 @@ fn rebuild(
             .chain(unflushed.changes.changes());
         changes.for_each(|change| buffer.apply(change));
         tables.flush(&buffer, None)?;
+        note(flaws)?;
 
         tracing::warn!(
             tables = paths.len(),
@@ -196,10 +195,11 @@ fn copy_tables(
     tables: &Tables,
     options: &Options,
     bad: &BadSectors,
+    flaws: &mut Flaws,
 ) -> Result<u64, DiskError> {
     let sources: Vec<_> = paths
         .iter()
-        .map(|path| readable_entries(path, bad))
+        .map(|path| readable_entries(path, bad, flaws))
         .try_collect()
         .map_err(failed)?;
     let merged = sources.into_iter().kmerge_by(|a, b| match (a, b) {
@@ -214,7 +214,7 @@ fn copy_tables(
             key,
             value: Some(value),
             ..
-        } = entry.map_err(failed)?
+        } = entry?
         else {
             continue;
         };
@@ -235,27 +235,47 @@ fn copy_tables(
 }
 
 /// Finds a table's sound blocks now, and reads them again, a run at a time, as the merge asks.
-fn readable_entries(
-    path: &Path,
-    bad: &BadSectors,
-) -> io::Result<impl Iterator<Item = io::Result<Entry>>> {
+fn readable_entries<'a>(
+    path: &'a Path,
+    bad: &'a BadSectors,
+    flaws: &mut Flaws,
+) -> io::Result<impl Iterator<Item = Result<Entry, DiskError>> + use<'a>> {
     let bytes = bad.read(path)?;
-    let join = |run: Range<usize>, next: Range<usize>| {
-        if next.end - run.start <= RUN_BYTES {
-            Ok(run.start..next.end)
+    let join = |run: Run, next: Run| {
+        if next.place.end - run.place.start <= RUN_BYTES {
+            Ok(Run {
+                place: run.place.start..next.place.end,
+                sound: run.sound + next.sound,
+            })
         } else {
             Err((run, next))
         }
     };
     let runs: Vec<_> = Block::all_in(&bytes)
-        .map(|(place, _)| place)
+        .map(|(place, block)| Run {
+            place,
+            sound: block.bytes,
+        })
         .coalesce(join)
         .collect();
-    let read = move |run| {
-        let bytes = bad.read_range(path, run)?;
-        Ok(Block::all_in(&bytes)
-            .flat_map(|(_, block)| block.entries())
-            .collect_vec())
+    let sound = runs.iter().map(|run| run.sound).sum();
+    if !data_end(path, bytes.len()).is_ok_and(|end| end == Some(sound)) {
+        let name = path.file_name().unwrap_or_default();
+        flaws.0.insert(name.to_string_lossy().into(), sound);
+    }
+    let read = move |run: Run| {
+        let bytes = bad.read_range(path, run.place).map_err(failed)?;
+        let blocks = Block::all_in(&bytes).map(|(_, block)| block).collect_vec();
+        if blocks.iter().map(|block| block.bytes).sum::<usize>() < run.sound {
+            return Err(DiskError::Unreadable(UNSTEADY.into()));
+        }
+        Ok(blocks.iter().flat_map(Block::entries).collect_vec())
     };
     Ok(runs.into_iter().map(read).flatten_ok())
+}
+
+/// A part of a table, and how many of its bytes are in sound blocks.
+struct Run {
+    place: Range<usize>,
+    sound: usize,
 }

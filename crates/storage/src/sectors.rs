@@ -11,6 +11,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{Advice, fadvise};
 use rustix::io::Errno;
 
 use crate::files::PAGE;
@@ -32,34 +33,52 @@ pub struct BadSectors(BTreeSet<(OsString, usize)>);
 impl BadSectors {
     /// The pages of these files that fail. `None` if they are too many to be bad sectors.
     pub fn find(paths: &[PathBuf]) -> io::Result<Option<Self>> {
+        let (bad, pages) = Self::search(paths)?;
+        Ok((bad.len() <= MAX_BAD_PAGES.min(pages / 2)).then_some(bad))
+    }
+
+    /// The pages of these files that fail. If they are too many, that is an error as soon as the files are read.
+    pub fn all_in(paths: &[PathBuf]) -> io::Result<Self> {
+        Ok(Self::search(paths)?.0)
+    }
+
+    /// It stops once there are too many, and also says how many pages the files have.
+    fn search(paths: &[PathBuf]) -> io::Result<(Self, usize)> {
         let (mut bad, mut pages) = (BTreeSet::new(), 0);
         for path in paths {
             let file = File::open(path)?;
             let size = file.metadata()?.len() as usize;
             pages += size.div_ceil(PAGE);
-            let read = read_pages(&file, 0..size, |page| {
-                bad.insert(place(path, page));
-                bad.len() <= MAX_BAD_PAGES
-            })?;
+            let read = read_pages(
+                |bytes, at| file.read_at(bytes, at),
+                0..size,
+                |page| {
+                    bad.insert(place(path, page));
+                    bad.len() <= MAX_BAD_PAGES
+                },
+            )?;
             if read.is_err() {
-                return Ok(None);
+                break;
             }
         }
-        Ok((2 * bad.len() <= pages).then_some(Self(bad)))
+        Ok((Self(bad), pages))
     }
 
     pub fn len(&self) -> usize {
         self.0.len()
     }
 
+    /// Asks the device itself, since wrong bytes would stay in the page cache.
     pub fn read(&self, path: &Path) -> io::Result<Vec<u8>> {
+        _ = fadvise(File::open(path)?, 0, None, Advice::DontNeed);
         self.read_range(path, 0..fs::metadata(path)?.len() as usize)
     }
 
     /// Returns less than was asked for only if the file ends.
     pub fn read_range(&self, path: &Path, range: Range<usize>) -> io::Result<Vec<u8>> {
         let is_bad = |page| self.0.contains(&place(path, page));
-        read_pages(&File::open(path)?, range, is_bad)?.map_err(|offset| {
+        let file = File::open(path)?;
+        read_pages(|bytes, at| file.read_at(bytes, at), range, is_bad)?.map_err(|offset| {
             let path = path.into();
             io::Error::other(Unreadable { path, offset })
         })
@@ -77,7 +96,7 @@ fn place(path: &Path, page: usize) -> (OsString, usize) {
 
 /// The bytes, or the offset of a page that failed and may not be skipped.
 fn read_pages(
-    file: &File,
+    mut read_at: impl FnMut(&mut [u8], u64) -> io::Result<usize>,
     range: Range<usize>,
     mut may_skip: impl FnMut(usize) -> bool,
 ) -> io::Result<Result<Vec<u8>, usize>> {
@@ -88,7 +107,7 @@ fn read_pages(
         let end_of_page = bytes.len().min(filled + PAGE - offset % PAGE);
         // A long read that fails does not say where.
         let end = if has_failed { end_of_page } else { bytes.len() };
-        match file.read_at(&mut bytes[filled..end], offset as u64) {
+        match read_at(&mut bytes[filled..end], offset as u64) {
             Ok(0) => bytes.truncate(filled),
             Ok(count) => filled += count,
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
@@ -99,4 +118,29 @@ fn read_pages(
         }
     }
     Ok(Ok(bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Reads three pages of ones, of which the second fails so many times.
+    fn read(mut failures: u32, may_skip: bool) -> Result<Vec<u8>, usize> {
+        let read_at = |bytes: &mut [u8], offset| {
+            if offset == PAGE as u64 && failures > 0 {
+                failures -= 1;
+                return Err(Errno::IO.into());
+            }
+            bytes[..PAGE].fill(1);
+            Ok(PAGE)
+        };
+        read_pages(read_at, 0..3 * PAGE, |page| page == 1 && may_skip).unwrap()
+    }
+
+    #[test]
+    fn only_a_page_that_was_given_up_and_still_fails_is_skipped() {
+        assert!(read(u32::MAX, true) == Ok([[1; PAGE], [0; PAGE], [1; PAGE]].concat()));
+        assert!(read(1, true) == Ok(vec![1; 3 * PAGE]));
+        assert!(read(u32::MAX, false) == Err(PAGE));
+    }
 }

@@ -12,6 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::directory::{Directory, Identity, OpenError};
 use crate::engine::{Engine, Options, Stats, Unflushed};
 use crate::files::{build_folder, failed, remove_folder};
+use crate::original::{self, Reread};
 use crate::salvage;
 use crate::scrub::{Scrub, Scrubbed};
 use crate::sectors::BadSectors;
@@ -146,7 +147,7 @@ impl Storage {
             trouble.unreadable_since.get_or_insert_with(Instant::now);
         }
         let engine = opened?;
-        let originals = salvage::originals(&self.0.directory.engine()).map_err(failed)?;
+        let originals = original::list(&self.0.directory.engine()).map_err(failed)?;
         *closed = Closed::default();
         *self.0.trouble.lock() = Trouble {
             originals,
@@ -198,18 +199,24 @@ impl Storage {
         trouble.may_give_up = trouble.unreadable_since.is_some();
     }
 
-    /// The folders that were salvaged without their bad sectors. They stay until [`Self::delete_originals`], whatever
+    /// The folders that a salvage could not read in full. Each stays until [`Self::delete_original`], whatever
     /// [`Options::erase_within`] says.
     pub fn kept_originals(&self) -> Vec<PathBuf> {
-        self.0.trouble.lock().originals.clone()
+        let mut originals = self.0.trouble.lock().originals.clone();
+        // An operator may have deleted one.
+        originals.retain(|original| !matches!(original.try_exists(), Ok(false)));
+        originals
     }
 
-    /// Deletes some of the [`Self::kept_originals`].
-    pub fn delete_originals(&self, originals: &[PathBuf]) -> Result<(), DiskError> {
-        for original in originals {
-            remove_folder(original).map_err(failed)?;
-            (self.0.trouble.lock().originals).retain(|kept| kept != original);
-        }
+    /// Salvages one of the [`Self::kept_originals`] once more, if more of it can be read than before.
+    pub fn read_again(&self, original: &Path) -> Result<Option<Reread>, DiskError> {
+        Reread::of(original, &self.0.options)
+    }
+
+    /// Deletes one of the [`Self::kept_originals`].
+    pub fn delete_original(&self, original: &Path) -> Result<(), DiskError> {
+        remove_folder(original).map_err(failed)?;
+        (self.0.trouble.lock().originals).retain(|kept| kept != original);
         Ok(())
     }
 

@@ -156,7 +156,7 @@ impl Cluster {
         self.node(name).process()?.limit_file_size(Some(0))
     }
 
-    /// Allows [`Self::hang_reads`] and [`Self::fail_reads`] from a node's next start.
+    /// Allows [`Self::hang_reads`], [`Self::fail_reads`] and [`Self::hang_syncs`] from a node's next start.
     pub fn rig_reads(&mut self, name: &str) -> Result<()> {
         let (source, library) = (
             self.dir().join("rigged_reads.c"),
@@ -169,7 +169,10 @@ impl Cluster {
             .status()?;
         ensure!(built.success(), "cc failed");
         let (switch, failing) = (self.hang_switch(name), self.fail_switch(name));
+        let (garbling, syncs) = (self.garble_switch(name), self.sync_switch(name));
         self.launcher.node_mut(name).environment.extend([
+            format!("GARBLE_READS={}", garbling.display()),
+            format!("HANG_SYNCS={}", syncs.display()),
             format!("LD_PRELOAD={}", library.display()),
             format!("HANG_READS={}", switch.display()),
             format!("FAIL_READS={}", failing.display()),
@@ -197,6 +200,26 @@ impl Cluster {
         Ok(fs::rename(draft, self.fail_switch(name))?)
     }
 
+    /// As [`Self::fail_reads`], but those reads give zeros and no error.
+    pub fn garble_reads(&mut self, name: &str, only: Option<(&Path, u64)>) -> Result<()> {
+        fs::write(self.garble_switch(name), "")?;
+        self.fail_reads(name, only)
+    }
+
+    /// No sync of a rigged node's log ends, until its disk is mended.
+    pub fn hang_syncs(&mut self, name: &str) -> Result<()> {
+        self.begin(FaultKind::DiskFailing(name.into()));
+        Ok(fs::write(self.sync_switch(name), "")?)
+    }
+
+    fn garble_switch(&self, name: &str) -> PathBuf {
+        self.dir().join(format!("{name}.garble"))
+    }
+
+    fn sync_switch(&self, name: &str) -> PathBuf {
+        self.dir().join(format!("{name}.sync"))
+    }
+
     fn fail_switch(&self, name: &str) -> PathBuf {
         self.dir().join(format!("{name}.fail"))
     }
@@ -205,12 +228,14 @@ impl Cluster {
         self.dir().join(format!("{name}.hang"))
     }
 
-    /// Undoes `fill_disk`, `fail_disk`, `hang_reads` and `fail_reads`.
+    /// Undoes `fill_disk`, `fail_disk`, and whatever was done to a rigged node.
     pub fn mend_disk(&mut self, name: &str) -> Result<()> {
         for file in [
             self.node(name).data_dir.join(FILLER),
             self.hang_switch(name),
             self.fail_switch(name),
+            self.garble_switch(name),
+            self.sync_switch(name),
         ] {
             if file.exists() {
                 fs::remove_file(file)?;

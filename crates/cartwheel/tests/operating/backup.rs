@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
@@ -354,4 +355,42 @@ fn a_damaged_copy_is_neither_made_nor_restored_without_a_word() -> Result<()> {
     expect_in(&said, "may lack writes");
     assert!(!said.contains("holds every write") && target.exists());
     cluster.check_alive()
+}
+
+/// A node that has caught up votes at once, and the backup then counts on its copy.
+#[test]
+fn a_copy_holds_the_rows_that_its_node_had_yet_to_sync() -> Result<()> {
+    let mut cluster = Cluster::start(spec(1))?;
+    cluster.rig_reads("west-1")?;
+    cluster.kill("west-1")?;
+    cluster.restart("west-1")?;
+    cluster.settle()?;
+    cluster.hang_syncs("west-1")?;
+    // The second waits behind a batch that is in flight.
+    for cart in ["first", "unsynced-cart"] {
+        cluster.client("west-1").add(cart, "mug", 1)?.json()?;
+        cluster.wait_for("the row to be merged", |cluster| {
+            let copies = cluster
+                .client("west-1")
+                .replicas(&format!("carts/{cart}"))?;
+            ensure!(copies.contains(&("west-1".into(), json!({"mug": 1}))));
+            Ok(())
+        })?;
+    }
+    let mut backup = cartwheel(&cluster, "backup slow")
+        .stdout(Stdio::null())
+        .spawn()?;
+    let copy_of = |name| cluster.node(name).data_dir.join("backups/slow").join(name);
+    let (east, west) = (copy_of("east-1"), copy_of("west-1"));
+    cluster.wait_for("another node's copy", |_| Ok(fs::metadata(&east)?))?;
+    cluster.mend_disk("west-1")?;
+    backup.wait()?;
+    cluster.wait_for("the copy", |_| Ok(fs::metadata(&west)?))?;
+
+    let holds_the_cart = |(path, _): &(PathBuf, u64)| {
+        let is_the_cart = |bytes: &[u8]| bytes == b"unsynced-cart";
+        path.starts_with(&west) && fs::read(path).unwrap().windows(13).any(is_the_cart)
+    };
+    assert!(cluster.files("west-1")?.iter().any(holds_the_cart));
+    Ok(())
 }

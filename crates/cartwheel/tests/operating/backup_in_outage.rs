@@ -68,13 +68,14 @@ impl Ledger {
 }
 
 /// Returns the backup's coverage, and the carts that it must hold. No disk here is old or empty, so even a backup which
-/// cannot be sure of that must hold those that were not degraded.
+/// cannot be sure of that must hold those that were not degraded, and all of them if only one node is in doubt.
 fn back_up(cluster: &Cluster, ledger: &Ledger) -> Result<(Value, Vec<Saved>)> {
     let mut claimed = ledger.saved();
     let output = cartwheel(cluster, "backup outage --json").output()?;
     let coverage = serde_json::from_slice::<Value>(&output.stdout)?["coverage"].take();
     ensure!(output.status.success() == (coverage["covers"] != "some_writes"));
-    claimed.retain(|saved| coverage["covers"] == "every_write" || !saved.is_degraded);
+    let count = |list: &str| coverage[list].as_array().map_or(0, Vec::len);
+    claimed.retain(|saved| count("missing") + count("let_rows_go") < 2 || !saved.is_degraded);
     ensure!(claimed.len() >= 300);
     Ok((coverage, claimed))
 }

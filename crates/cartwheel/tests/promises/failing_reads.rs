@@ -1,5 +1,6 @@
-//! Devices whose reads fail, for a while or for good.
+//! Devices whose reads fail or give wrong bytes, for a while or for good.
 
+use std::collections::HashSet;
 use std::fs;
 use std::path::PathBuf;
 
@@ -7,9 +8,21 @@ use anyhow::{Context, Result, ensure};
 use cartwheel_harness::{Cluster, Spec};
 use serde_json::json;
 
-use crate::{LONG_ENOUGH, each_cart, expect_on_all_owners, keys, spec};
+use crate::{LONG_ENOUGH, NO_CONTEXT, each_cart, expect_on_all_owners, keys, spec, versions};
 
 const CARTS: usize = 500;
+
+/// Too large to be taken back at once.
+fn siblings() -> [String; 3] {
+    ["a", "b", "c"].map(|letter| letter.repeat(40_000))
+}
+
+fn alone() -> Spec {
+    Spec {
+        datacenters: vec!["east".into()],
+        ..spec(1)
+    }
+}
 
 /// Its nodes are quick to take a failing read for a bad sector. They have rigged reads, and all carts in tables.
 fn filled(spec: Spec) -> Result<Cluster> {
@@ -27,6 +40,14 @@ fn filled(spec: Spec) -> Result<Cluster> {
         east.add(&format!("{key}?w={}", cluster.n()), "mug", 1)?
             .json()?;
     }
+    for value in siblings() {
+        east.put(
+            &format!("note?w={}", cluster.n()),
+            NO_CONTEXT,
+            value.as_bytes(),
+        )?
+        .json()?;
+    }
     let names = cluster.names();
     names.iter().try_for_each(|name| cluster.rig_reads(name))?;
     cluster.kill_all(&names)?;
@@ -35,15 +56,20 @@ fn filled(spec: Spec) -> Result<Cluster> {
     Ok(cluster)
 }
 
-/// Makes a page of rows unreadable.
-fn spoil_a_sector(cluster: &mut Cluster, name: &str) -> Result<()> {
+/// A table, and the offset in it.
+fn place_of_a_row(cluster: &Cluster, name: &str) -> Result<(PathBuf, u64)> {
     let find = |(path, _): (PathBuf, u64)| {
         let is_a_row = |bytes: &[u8]| bytes == b"key-250";
         path.extension().filter(|it| *it == "sst")?;
         let at = fs::read(&path).ok()?.windows(7).position(is_a_row)?;
         Some((path, at as u64))
     };
-    let (table, at) = (cluster.files(name)?.into_iter().find_map(find)).context("no table")?;
+    (cluster.files(name)?.into_iter().find_map(find)).context("no table")
+}
+
+/// Makes a page of rows unreadable.
+fn spoil_a_sector(cluster: &mut Cluster, name: &str) -> Result<()> {
+    let (table, at) = place_of_a_row(cluster, name)?;
     cluster.fail_reads(name, Some((&table, at)))?;
     wait_for_log(cluster, name, "cannot open the disk yet")
 }
@@ -73,10 +99,7 @@ fn expect_all_carts_and_no_salvage(cluster: &mut Cluster) -> Result<()> {
 
 #[test]
 fn a_node_with_the_only_copy_waits_until_its_reads_work_again() -> Result<()> {
-    let mut cluster = filled(Spec {
-        datacenters: vec!["east".into()],
-        ..spec(1)
-    })?;
+    let mut cluster = filled(alone())?;
     cluster.fail_reads("east-1", None)?;
     wait_for_log(&mut cluster, "east-1", "opened its disk again")?;
     std::thread::sleep(LONG_ENOUGH);
@@ -121,13 +144,142 @@ fn a_bad_sector_is_not_given_up_on_the_word_of_an_owner_that_has_restarted() -> 
 #[test]
 fn a_bad_sector_is_given_up_if_the_other_owners_vote_and_deleted_after_catching_up() -> Result<()> {
     let mut cluster = filled(spec(1))?;
+    write_over_the_log(&mut cluster, "east-1")?;
     spoil_a_sector(&mut cluster, "east-1")?;
     wait_for_log(&mut cluster, "east-1", "kept until the node has caught up")?;
     cluster.settle()?;
     expect_on_all_owners(&mut cluster, each_cart(keys(CARTS), json!({"mug": 1})))?;
+    wait_until_no_original_is_left(&mut cluster, "east-1")
+}
+
+fn wait_until_no_original_is_left(cluster: &mut Cluster, name: &str) -> Result<()> {
     cluster.wait_for("the original to be deleted", |cluster| {
-        let files = cluster.files("east-1")?;
+        let files = cluster.files(name)?;
         ensure!(!(files.iter()).any(|(path, _)| path.to_string_lossy().contains(".unread-")));
         Ok(())
     })
+}
+
+fn expect_all_that_was_saved(cluster: &mut Cluster) -> Result<()> {
+    cluster.settle()?;
+    expect_on_all_owners(cluster, each_cart(keys(CARTS), json!({"mug": 1})))?;
+    let note = versions(&siblings().each_ref().map(String::as_str));
+    expect_on_all_owners(cluster, [("objects/note".into(), note)])
+}
+
+/// Otherwise a salvage finds the rows of a bad table there.
+fn write_over_the_log(cluster: &mut Cluster, name: &str) -> Result<()> {
+    for _ in 0..2 {
+        for number in 0..50 {
+            let mut client = cluster.client(name);
+            client.add(&format!("other-{number}"), "pen", 1)?.json()?;
+        }
+        cluster.kill(name)?;
+        cluster.restart(name)?;
+        cluster.settle()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_only_copy_is_taken_back_from_a_table_that_gave_wrong_bytes_for_a_while() -> Result<()> {
+    let mut cluster = filled(alone())?;
+    write_over_the_log(&mut cluster, "east-1")?;
+    let (table, at) = place_of_a_row(&cluster, "east-1")?;
+    cluster.garble_reads("east-1", Some((&table, at)))?;
+    wait_for_log(&mut cluster, "east-1", "the disk is open again")?;
+    cluster.kill("east-1")?;
+    cluster.restart("east-1")?;
+    cluster.settle()?;
+    cluster.client("east-1").add("later", "pen", 1)?.json()?;
+
+    cluster.mend_disk("east-1")?;
+    wait_until_no_original_is_left(&mut cluster, "east-1")?;
+    cluster.kill("east-1")?;
+    cluster.restart("east-1")?;
+    expect_all_that_was_saved(&mut cluster)?;
+    expect_on_all_owners(&mut cluster, [("carts/later".into(), json!({"pen": 1}))])
+}
+
+#[test]
+fn a_sector_that_was_given_up_is_taken_back_when_the_other_owners_have_lost_theirs() -> Result<()> {
+    let mut cluster = filled(spec(1))?;
+    write_over_the_log(&mut cluster, "east-1")?;
+    spoil_a_sector(&mut cluster, "east-1")?;
+    wait_for_log(&mut cluster, "east-1", "salvaging")?;
+    let others = ["central-1", "west-1"];
+    cluster.kill_all(&others)?;
+    wait_for_log(&mut cluster, "east-1", "kept until the node has caught up")?;
+    cluster.mend_disk("east-1")?;
+    others.iter().try_for_each(|name| cluster.wipe(name))?;
+    cluster.restart_all(&others)?;
+    expect_all_that_was_saved(&mut cluster)
+}
+
+#[test]
+fn a_node_that_starts_on_a_disk_it_cannot_read_serves_from_the_other_owners() -> Result<()> {
+    let mut cluster = filled(spec(1))?;
+    cluster.kill("east-1")?;
+    cluster.fail_reads("east-1", None)?;
+    cluster.restart("east-1")?;
+    let cart = cluster.wait_for("a strict read", |cluster| {
+        cluster.client("east-1").cart("key-0?strict=true")?.json()
+    })?;
+    assert!(cart.to_string().contains("mug"), "{cart}");
+    cluster.client("east-1").add("later", "pen", 1)?.json()?;
+    expect_all_carts_and_no_salvage(&mut cluster)?;
+    expect_on_all_owners(&mut cluster, [("carts/later".into(), json!({"pen": 1}))])
+}
+
+#[test]
+fn a_node_that_cannot_start_for_a_bad_sector_in_its_log_gives_it_up() -> Result<()> {
+    let mut cluster = filled(spec(1))?;
+    cluster.kill("east-1")?;
+    let mut files = cluster.files("east-1")?.into_iter();
+    let (log, _) =
+        (files.find(|(path, _)| path.to_string_lossy().contains("commits-"))).context("no log")?;
+    cluster.fail_reads("east-1", Some((&log, 5_000)))?;
+    cluster.restart("east-1")?;
+    expect_all_that_was_saved(&mut cluster)?;
+    wait_until_no_original_is_left(&mut cluster, "east-1")
+}
+
+/// In a large cluster some member is always down, and those of its neighbours that restart cannot vote where it is an owner.
+#[test]
+fn a_bad_sector_does_not_wait_for_votes_in_other_partitions() -> Result<()> {
+    let mut cluster = filled(spec(2))?;
+    // From now on west-1 shares partitions with both nodes in the east.
+    cluster.leave("west-2")?;
+    cluster.expect_departure("west-2")?;
+    cluster.settle()?;
+    let owners = cluster.owners("carts/key-250")?;
+    let (spoiled, dead) = match owners.iter().any(|owner| owner == "east-1") {
+        true => ("east-1", "east-2"),
+        false => ("east-2", "east-1"),
+    };
+    cluster.kill_all(&[dead, "west-1"])?;
+    cluster.restart("west-1")?;
+    cluster.wait_for("west-1 to vote wherever it can", |cluster| {
+        let said = (cluster
+            .client(spoiled)
+            .send("POST", "/v1/admin/backups", &[], &[])?)
+        .json()?;
+        let nodes = said["nodes"].as_array().context("no nodes")?;
+        let votes = |name: &str| -> Result<HashSet<_>> {
+            let node = nodes
+                .iter()
+                .find(|it| it["node"] == name)
+                .context("silent")?;
+            Ok(node["outcome"]["votes_in"]
+                .as_array()
+                .context("no votes")?
+                .iter()
+                .collect())
+        };
+        ensure!(votes(spoiled)?.is_subset(&votes("west-1")?));
+        Ok(())
+    })?;
+    spoil_a_sector(&mut cluster, spoiled)?;
+    wait_for_log(&mut cluster, spoiled, "kept until the node has caught up")?;
+    wait_until_no_original_is_left(&mut cluster, spoiled)
 }

@@ -14,6 +14,7 @@ mod deadlines;
 mod decoded;
 mod idempotency;
 mod layout;
+mod old_rows;
 mod parcel;
 mod recovery;
 mod staging;
@@ -33,6 +34,7 @@ pub use self::bulk::StoredCarts;
 pub(crate) use self::cold::{Hold, read_all};
 pub use self::copy::StoredCopy;
 pub(crate) use self::deadlines::{Due, DueCursor};
+pub use self::old_rows::{OldDisk, OldRows};
 pub(crate) use self::parcel::{
     Cursor, LARGE_ROW_BYTES, LOAD_BYTES, LargeRows, Loaded, Page, PageStart, Parcel,
 };
@@ -373,6 +375,10 @@ impl Store {
     /// The number of the batch that will hold the latest change, unless that is on disk already.
     pub fn awaited_batch(&self) -> Option<u64> {
         self.staging.awaited_batch()
+    }
+
+    pub fn is_durable(&self, batch: u64) -> bool {
+        self.staging.is_durable(batch)
     }
 
     /// The error that closed the disk, once.

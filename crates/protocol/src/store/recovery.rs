@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cartwheel_causal::{Dot, Row, Span};
-use cartwheel_disk::Disk;
+use cartwheel_disk::{Disk, DiskError};
 use cartwheel_ring::{Key, Layout, Member, Members, Partition, Space};
 
 use super::copy::with_values;
 use super::layout::StoredRow;
-use super::{Digest, Store, StoreUnavailable, layout};
+use super::{Digest, OldDisk, Store, StoreUnavailable, layout};
 use crate::identity::StoredName;
 use crate::readiness::Ownership;
 
@@ -49,6 +49,16 @@ impl Recovery {
         let stored = store.open(disk, is_salvaged).unwrap_or_default();
         store.staging.may_wait = false;
         Recovered { store, stored }
+    }
+
+    /// For a disk that the node is not to run on, and that may have holes. This waits for the device too.
+    pub fn of_old_disk(self, disk: Box<dyn Disk>) -> Result<OldDisk, DiskError> {
+        let mut store = Box::new(Store::new(self.layout, 0));
+        _ = store.open(disk, true);
+        match store.take_failure() {
+            Some(error) => Err(error),
+            None => Ok(OldDisk::new(store)),
+        }
     }
 }
 

@@ -463,3 +463,51 @@ fn it_stays_salvaged_until_the_next_commit() {
         assert!(!node.open().is_salvaged());
     }
 }
+
+/// Puts the bytes back in the file of that name, wherever a salvage has moved it.
+fn mend(folder: &Path, file: &Path, bytes: &[u8]) {
+    fs::write(folder.join(file.file_name().unwrap()), bytes).unwrap();
+}
+
+#[test]
+fn a_device_that_gives_nothing_but_wrong_bytes_is_waited_for() {
+    let mut node = Node::new();
+    let folder = node.table_of(rows(0..500, 0)).parent().unwrap().to_owned();
+    let sound = contents(&folder);
+    for (file, bytes) in &sound {
+        overwrite(&folder.join(file), 0, &vec![0xa5; bytes.len()]);
+    }
+    let storage = node.open();
+    assert!(matches!(storage.reopen(), Err(DiskError::Unreadable(_))));
+    assert!(storage.get(&key(0)).is_err());
+
+    for (file, bytes) in &sound {
+        mend(&folder.with_added_extension("damaged"), file, bytes);
+    }
+    storage.reopen().unwrap();
+    assert_eq!(everything(&storage).unwrap(), node.expected);
+    assert!(storage.kept_originals().is_empty());
+}
+
+#[test]
+fn what_a_salvage_could_not_read_is_kept_and_is_read_again_once_it_can_be() {
+    let mut with_a_table = Node::new();
+    let table = with_a_table.table_of(rows(0..500, 0));
+    let (middle, with_a_log) = (size(&table) / 2, node_with_a_log());
+    let (log, record) = with_a_log.find_in_log(&key(20));
+    for (node, file, offset) in [(with_a_table, table, middle), (with_a_log, log, record)] {
+        let sound = fs::read(&file).unwrap();
+        flip(&file, offset);
+        assert!(!node.lost(&node.recover().1).is_empty());
+
+        let storage = node.open();
+        let [original] = &storage.kept_originals()[..] else {
+            panic!("the original is gone");
+        };
+        assert!(storage.read_again(original).unwrap().is_none());
+        mend(original, &file, &sound);
+        let reread = storage.read_again(original).unwrap().unwrap();
+        assert_eq!(everything(&*reread.open().unwrap()).unwrap(), node.expected);
+        assert!(reread.finish().unwrap());
+    }
+}

@@ -75,7 +75,7 @@ pub fn apply(entries: &mut Entries, batch: &Batch) {
     }
 }
 
-pub fn everything(disk: &impl Disk) -> Result<Entries, DiskError> {
+pub fn everything(disk: &(impl Disk + ?Sized)) -> Result<Entries, DiskError> {
     let mut entries = Entries::new();
     disk.scan(b"", &[0xff; 16], &mut |key, value| {
         entries.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
