@@ -181,3 +181,4 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Wrong bytes for a while cost a node its rows for good](bug-wrong-bytes-for-a-while.md) (fixed): what a salvage cannot read is kept, and taken back when it can be.
 - [A backup lacked rows that a voter had yet to sync](bug-backup-before-sync.md) (fixed): a node now syncs what it has before it makes its copy.
 - [The example with node-redis could hang after a node was killed](bug-node-redis-hangs-after-a-kill.md) (fixed): the library's own bug, which a later version mends.
+- [The cluster was "Settled" while a saved write had one copy](bug-settled-with-one-copy.md) (fixed, but for a rolled-back disk): owners now compare after a disk is lost.

@@ -18,7 +18,7 @@ pub struct Status {
     pub founded: bool,
     /// Nothing to catch up on, hand off or move, and no row that repair has put off or has failed to fetch.
     pub settled: bool,
-    /// There is such a row.
+    /// There is such a row, or a member's disk was lost and this node has yet to sync from the other owners since.
     pub lacks_rows: bool,
     pub disk_works: bool,
 
@@ -105,7 +105,7 @@ pub(crate) fn of(
         members: local.view.members().present().map(member).collect(),
         founded: local.view.founded,
         settled: false,
-        lacks_rows: background.lacks_rows(),
+        lacks_rows: background.lacks_rows(local),
         disk_works: local.store.is_open(),
         owned_partitions: 0,
         leased_partitions: 0,

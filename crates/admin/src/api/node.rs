@@ -61,7 +61,7 @@ pub struct Vitals {
     pub founded: bool,
     /// The node has nothing to catch up on, hand off or move.
     pub settled: bool,
-    /// A peer has a row that the node has yet to fetch because it is large, or has failed to. It is then not settled.
+    /// A peer has a row that the node has yet to fetch because it is large, or has failed to, or may have one whose hints were lost with a disk. It is then not settled.
     #[serde(default)]
     pub lacks_rows: bool,
     pub disk_works: bool,

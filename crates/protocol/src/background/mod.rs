@@ -233,9 +233,10 @@ impl Background {
         self.syncs.len()
     }
 
-    /// Whether a peer is known to have rows that this node has yet to fetch because they are large, or has failed to.
-    pub fn lacks_rows(&self) -> bool {
-        self.syncs.lacks_rows()
+    /// Whether a peer is known to have rows that this node has yet to fetch because they are large, or has failed to. Or
+    /// whether a peer may have rows whose hints were lost with a disk.
+    pub fn lacks_rows(&self, local: &Local) -> bool {
+        self.syncs.lacks_rows() || self.settling.may_lack_rows(local)
     }
 
     pub fn has_work_under_way(&self) -> bool {

@@ -3,16 +3,20 @@
 //! Repair and handoffs do that anyway, but while a member is away they never end, so nobody can tell how far they have
 //! got. An import or export must know. In a **round**, each node syncs once from every other owner of its partitions,
 //! and hands its other rows once to each of their owners. It then waits only for those that are away.
+//!
+//! A node also makes a round of syncs by itself when it hears that a member's disk is lost. That disk may have held the
+//! only hints for a write that one owner has, and then nothing else shows that the other owners lack it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cartwheel_ring::{NodeId, Partition};
+use cartwheel_ring::{NodeId, Partition, Phase};
 
 use super::handoffs::Handoffs;
-use super::syncs::{Purpose, Syncs};
+use super::syncs::{Purpose, Synced, Syncs};
 use crate::Time;
 use crate::local::Local;
+use crate::readiness::Readiness;
 use crate::store::Digest;
 use crate::time::millis;
 
@@ -23,12 +27,17 @@ const ASK_INTERVAL: Duration = millis(250);
 
 #[derive(Default)]
 pub(super) struct Settling {
-    /// Of the latest round. Syncs that began in an earlier one do not count.
+    /// Of the latest round of either kind.
     number: u64,
     round: Option<Round>,
+    after_loss: Option<Round>,
+    /// Each member's disk, as of the member list with this digest.
+    disks: (Digest, Vec<(NodeId, u32)>),
 }
 
 struct Round {
+    /// Syncs that began under a lower one do not count.
+    number: u64,
     began: Time,
     last_wanted: Time,
     /// The member list that it was worked out from.
@@ -52,7 +61,7 @@ impl Settling {
         let round = self.round.get_or_insert_with(|| {
             self.number += 1;
             handoffs.owe_all(local);
-            Round::new(local, now)
+            Round::new(local, now, self.number)
         });
         round.last_wanted = now;
         let unsynced = round.unsynced.iter();
@@ -63,32 +72,55 @@ impl Settling {
         awaited
     }
 
+    /// Whether a disk has been lost since this node last synced from some other owner that is here.
+    pub fn may_lack_rows(&self, local: &Local) -> bool {
+        let awaited = self.after_loss.iter().flat_map(|it| it.unsynced.keys());
+        self.has_news_of_loss(local) || awaited.copied().any(|peer| !local.is_down(peer))
+    }
+
+    fn has_news_of_loss(&self, local: &Local) -> bool {
+        let is_lost = |(id, disk): &(NodeId, u32)| {
+            let member = local.view.members().get(*id);
+            member.is_some_and(|it| it.phase == Phase::Removed || it.incarnation.disk != *disk)
+        };
+        self.disks.0 != local.view.digest() && self.disks.1.iter().any(is_lost)
+    }
+
+    fn follow_ring(&mut self, local: &Local) {
+        if self.disks.0 == local.view.digest() {
+            return;
+        }
+        if self.after_loss.is_some() || self.has_news_of_loss(local) {
+            self.number += 1;
+            self.after_loss = Some(Round::new(local, local.real_now, self.number));
+        }
+        let others = local.view.members().present();
+        let others = others.filter(|(id, _)| *id != local.me);
+        let disks = others.map(|(id, member)| (id, member.incarnation.disk));
+        self.disks = (local.view.digest(), disks.collect());
+    }
+
     pub fn beat(&mut self, local: &mut Local, syncs: &mut Syncs) {
         self.round
             .take_if(|it| local.real_now > it.last_wanted + LIFETIME);
+        self.follow_ring(local);
         let finished = syncs.take_settled();
-        let Some(round) = &mut self.round else { return };
-        for synced in finished.iter().filter(|it| it.epoch == Some(self.number)) {
-            if let Some(left) = round.unsynced.get_mut(&synced.peer) {
-                left.remove(&synced.partition);
-            }
+        if let Some(round) = &mut self.round {
+            let is_of_voter = |it: &&Synced| it.testimony.state.readiness == Readiness::Quorum;
+            round.credit(finished.iter().filter(is_of_voter));
+            round.ask(local, syncs, self.number);
         }
-        round.unsynced.retain(|_, left| !left.is_empty());
-        if local.now < round.next_ask {
-            return;
+        if let Some(round) = &mut self.after_loss {
+            // It need not wait for a peer that is moving in, whose rows come from the other owners.
+            round.credit(finished.iter());
+            round.ask(local, syncs, self.number);
         }
-        round.next_ask = local.now + ASK_INTERVAL;
-        for (&peer, left) in &round.unsynced {
-            if !local.is_down(peer) && syncs.can_start(peer, Purpose::Settling) {
-                let partitions = Vec::from_iter(left.iter().copied());
-                syncs.start(local, peer, Purpose::Settling, self.number, &partitions);
-            }
-        }
+        self.after_loss.take_if(|it| it.unsynced.is_empty());
     }
 }
 
 impl Round {
-    fn new(local: &Local, now: Time) -> Self {
+    fn new(local: &Local, now: Time, number: u64) -> Self {
         let mut unsynced = BTreeMap::<_, BTreeSet<_>>::new();
         let all = local.settings.layout.all_partitions();
         for partition in all.filter(|it| local.partitions.of(*it).is_owner) {
@@ -98,11 +130,34 @@ impl Round {
         }
         unsynced.remove(&local.me);
         Self {
+            number,
             began: now,
             last_wanted: now,
             members: local.view.digest(),
             unsynced,
             next_ask: local.now,
+        }
+    }
+
+    fn credit<'a>(&mut self, finished: impl Iterator<Item = &'a Synced>) {
+        for synced in finished.filter(|it| it.epoch >= Some(self.number)) {
+            if let Some(left) = self.unsynced.get_mut(&synced.peer) {
+                left.remove(&synced.partition);
+            }
+        }
+        self.unsynced.retain(|_, left| !left.is_empty());
+    }
+
+    fn ask(&mut self, local: &mut Local, syncs: &mut Syncs, epoch: u64) {
+        if local.now < self.next_ask {
+            return;
+        }
+        self.next_ask = local.now + ASK_INTERVAL;
+        for (&peer, left) in &self.unsynced {
+            if !local.is_down(peer) && syncs.can_start(peer, Purpose::Settling) {
+                let partitions = Vec::from_iter(left.iter().copied());
+                syncs.start(local, peer, Purpose::Settling, epoch, &partitions);
+            }
         }
     }
 }

@@ -19,7 +19,7 @@ use super::serve::MAX_NAMED;
 use crate::local::{Local, ReplyTo};
 use crate::membership::reconcile;
 use crate::message::{Id, RepairMessage};
-use crate::readiness::{PartitionState, PreviousOwners, Readiness};
+use crate::readiness::{Ownership, PartitionState, PreviousOwners, Readiness};
 use crate::steps::Steps;
 use crate::store::{Digest, HashRange, Lens, Print};
 use crate::{Map, Time, Traffic};
@@ -304,6 +304,13 @@ impl Syncs {
                         && theirs.readiness < Readiness::Quorum => {}
                 Purpose::CatchUp if root == sent || root == Print::EMPTY => {
                     self.finished.push(synced)
+                }
+                // The round decides whether that is enough.
+                Purpose::Settling
+                    if theirs.readiness < Readiness::Quorum
+                        && theirs.ownership != Ownership::Owned =>
+                {
+                    self.settled.push(synced)
                 }
                 Purpose::Lease | Purpose::Settling
                     if theirs.readiness < Readiness::Quorum || epoch.is_none() => {}

@@ -1,7 +1,7 @@
 //! A round of settling ends only when every owner that is here has what was saved before it began.
 
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, add, cart, millis};
+use cartwheel_sim::{Cluster, Host, Shape, Snapshot, add, cart, millis, seconds};
 
 use crate::{neighbours, nine};
 
@@ -58,4 +58,61 @@ fn an_owner_waits_until_it_has_what_only_another_owner_and_a_dead_fallback_had()
         cluster.run_for(millis(10));
     }
     assert!(cluster.holders(&key).contains(&b));
+}
+
+/// An operator who sees "settled" may give up the next disk, which must then not have the only copy.
+fn lose_the_only_hints(lose: impl Fn(&mut Cluster, Host, Snapshot)) {
+    let shape = Shape {
+        repair_interval: seconds(3600),
+        ..Shape::default()
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    let owner = cluster.owners(&key)[0];
+    let fallback = neighbours(&cluster, owner)[0];
+    let old_disk = cluster.snapshot(fallback);
+    save_apart(&mut cluster, &[fallback, owner], &key);
+    cluster.crash(fallback);
+    cluster.run_for(seconds(20));
+    cluster.mend_all();
+    cluster.run_for(seconds(20));
+    assert_eq!(cluster.holders(&key).len(), 2);
+
+    lose(&mut cluster, fallback, old_disk);
+    let is_settled = |cluster: &Cluster| {
+        let nodes = Vec::from_iter(cluster.hosts().filter_map(|host| cluster.node(host)));
+        let digest = nodes[0].members().digest();
+        (nodes.iter()).all(|node| node.status().settled && node.members().digest() == digest)
+    };
+    assert!(cluster.run_until(seconds(120), is_settled));
+    let holders = cluster.holders(&key);
+    assert!(
+        cluster.owners(&key).iter().all(|it| holders.contains(it)),
+        "the cluster was settled while an owner lacked a saved write"
+    );
+}
+
+#[test]
+fn owners_are_not_settled_until_they_have_a_write_whose_hints_were_wiped() {
+    lose_the_only_hints(|cluster, fallback, _| {
+        cluster.wipe(fallback);
+        cluster.start(fallback);
+    });
+}
+
+#[test]
+fn owners_are_not_settled_until_they_have_a_write_whose_hints_were_on_a_removed_node() {
+    lose_the_only_hints(|cluster, fallback, _| {
+        let via = neighbours(cluster, fallback)[0];
+        assert!(cluster.remove(fallback, via));
+    });
+}
+
+/// A known issue.
+#[test]
+#[should_panic = "the cluster was settled while an owner lacked a saved write"]
+fn owners_are_not_settled_until_they_have_a_write_whose_hints_were_rolled_back() {
+    lose_the_only_hints(|cluster, fallback, old_disk| {
+        cluster.roll_back(old_disk);
+        cluster.start(fallback);
+    });
 }

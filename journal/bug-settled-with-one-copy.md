@@ -1,0 +1,34 @@
+# The cluster was "Settled" while a saved write had one copy
+
+*2027-01-05. Status: fixed for a wipe, a replacement and a removal. Open for an older copy of the same disk.*
+
+## How it showed
+
+`a_machine_can_lose_its_disk_while_its_data_center_is_cut_off` failed in 9 of 64 runs on a busy machine. All eight nodes were settled, and yet a `strict` read found
+an empty cart. One owner had it, and the other two got it seconds later. An operator who had taken "Settled" as leave to wipe that owner would have lost the write.
+
+## Cause
+
+A write in a cut was saved on one owner and on fallbacks, whose disks were then lost. Only hints showed that the other owners lacked it, so once the wiped nodes had
+caught up, no node knew of anything left to do. Merkle repair found the difference in its next round, and status did not wait for that.
+
+## Fix
+
+When a node hears that a member has another disk, or has been removed, it makes a round of syncs from the other owners of its partitions (`protocol/src/background/settling.rs`).
+It is not settled until that is done. It does not wait for an owner that is down, until that one is back, nor for one that is moving in.
+
+An older copy of a disk has the same number in the member list, so it starts no round. That would take a round after every restart, which has not been tried.
+And [a read can still miss a degraded write](bug-reads-miss-degraded-writes.md) before the cluster has settled.
+
+## Tests
+
+- `owners_are_not_settled_until_they_have_a_write_whose_hints_were_wiped`, with the planted bug `lost-hints-go-unnoticed`
+- `owners_are_not_settled_until_they_have_a_write_whose_hints_were_on_a_removed_node`
+- `owners_are_not_settled_until_they_have_a_write_whose_hints_were_rolled_back`, which is expected to fail
+
+The test that first showed it is unchanged, and passed 60 runs of 60 under the same load.
+
+## Cost
+
+Each lost disk costs about one more round of repair in the whole cluster, under the pacer, and every node shows as catching up until its part is done. While an owner is up
+and cannot vote after a restart, those that share partitions with it stay so. No message or format has changed.
