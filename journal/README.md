@@ -182,3 +182,5 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A backup lacked rows that a voter had yet to sync](bug-backup-before-sync.md) (fixed): a node now syncs what it has before it makes its copy.
 - [The example with node-redis could hang after a node was killed](bug-node-redis-hangs-after-a-kill.md) (fixed): the library's own bug, which a later version mends.
 - [The cluster was "Settled" while a saved write had one copy](bug-settled-with-one-copy.md) (fixed, but for a rolled-back disk): owners now compare after a disk is lost.
+- [A failing Redis read made clients repeat the adds beside it](bug-tryagain-repeats-adds.md) (fixed): it gets `-TRYAGAIN` only where a resend is harmless, and fails before the client times out.
+- [A merge can miss a removal, or be refused for good](bug-merge-misses-or-blocks.md) (open).

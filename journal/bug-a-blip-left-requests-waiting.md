@@ -48,3 +48,7 @@ The simulated storms that CI runs keep their limits. At 600 nodes, a power cut, 
 ## Attempts that failed
 
 At first every answer within a second was refunded, whatever the peer's health. Owners that stood still for most of each second, and dropped what they had no room for, then drew more resends.
+
+## Independent attack
+
+Cuts of 3 s and 8 s, and runs of 8 and 20 short blips, left no request waiting 2 s later: `no_request_is_left_waiting_after_long_or_repeated_blips`.

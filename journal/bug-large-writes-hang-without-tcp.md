@@ -39,3 +39,11 @@ This one is expected to fail: `a_large_write_through_a_node_whose_tcp_drops_larg
 
 At first a link in doubt sent no datagram at all. Behind a proxy that accepts connections and leads nowhere, it then never learnt that the peer had given the link up.
 It now sends an empty one with its messages.
+
+## Independent attack
+
+On six real nodes, we wrote 10 bytes and 4 KB through a node with a firewall and through another, for 50 s.
+
+- With only its incoming connections blocked, or only its outgoing ones, every write was saved at once.
+- With all TCP from it dropped, its own writes were refused, the first large ones after 11 s. The other node's were all saved.
+- With TCP blocked between all nodes, every write was refused after the first 11 s, however small. That is the first cost above at its worst. All was well 3 s after the block was lifted.

@@ -23,7 +23,7 @@ The guest's row now keeps the books, and the rules are one state machine, `causa
 - **The last write clears only what was moved.** It leaves dead dots that say that those lines were moved and not removed, and one for the idempotency key.
   Being dead, they outlast a `DEL`, and keep no name on the disk.
 
-Two limits remain. A degraded write that has reached no owner is missed, [as by every read](bug-reads-miss-degraded-writes.md), and counts as made after the merge. And if attempts for two
+[Two limits remain](bug-merge-misses-or-blocks.md). A degraded write that has reached no owner is missed, [as by every read](bug-reads-miss-degraded-writes.md), and counts as made after the merge. And if attempts for two
 different shoppers overlap and both stop, each one's retry gives way to the other's claim. They are refused until the guest's lines are removed or written anew.
 
 ## Tests
@@ -49,3 +49,11 @@ different shoppers overlap and both stop, each one's retry gives way to the othe
 
 On paper, we tried to keep merging on a majority, and to correct the shopper's cart when a missed removal turns up. But a removal leaves only dead dots, and so does the merge's own clearing.
 If the clearing were told apart, a shop that cleared the guest's cart after the login, with an older context, would look the same as that removal. The correction would then empty the shopper's cart.
+
+## Independent attack
+
+The model was given twins with edits of the guest's, and lines that expiry has hidden. Twins held. Hidden lines did not: if the guest added the same item again after an attempt had stopped,
+the retry took the hidden line for a replaced one. It took that line back from the shopper and ended it in the guest's cart, so a late renewal could not save it. An attempt is now told which
+dots are hidden. `a_hidden_line_is_not_taken_back_when_the_guest_adds_the_same_item_again` shows it, in the model only: on real nodes the claim is usually hidden with its lines.
+
+Merges on real nodes from and into carts that had expired, and from one at the limit on size, were right. The two limits and the growth of the guest's row now have tests that are expected to fail.

@@ -29,9 +29,18 @@ transactions. There an add comes first, a right answer second, and any other wri
 
 Availability, wherever fewer than R owners can vote:
 
-- In a data center that is cut off, every Redis read fails. The first ones wait about five seconds, and later ones 0.4 s. On one connection, the replies behind them wait too.
+- In a data center that is cut off, every Redis read fails. The first ones wait about two seconds, and later ones 0.4 s. On one connection, the replies behind them wait too.
 - An owner that restarts while another is down cannot vote until that one is back or removed. Meanwhile reads of the keys that they share fail on every node.
   On nine nodes that was 106 of 300 carts, and no write was refused.
 - A node that had stopped cleanly could prove to its peers that its disk is the latest, and so vote at once. That is not built.
 
 One owner that is down, or one data center seen from the others, costs nothing.
+
+## Independent attack
+
+The error [made stock clients repeat adds](bug-tryagain-repeats-adds.md), which is fixed.
+
+We read the installed clients. The cluster clients of redis-py, ioredis and go-redis repeat a command on `-TRYAGAIN`, and Jedis, Lettuce and node-redis do not know the word.
+The first three send `READONLY` only when they are told to read from replicas, or to a replica, and Cartwheel names none.
+
+Failing reads do hold places at the node. In a data center that was cut off, 200 connections with 100 reads in flight each delayed an add by 0.24 s at most, and 3,000 with 10 each by 1 s. No add was refused.

@@ -26,3 +26,7 @@ With 3 and 4, neither reads nor writes are.
 ## Cost
 
 None with three owners or fewer. With six, every read and write crosses to a second data center, and a write needs four nodes in reach where it needed two.
+
+## Independent attack
+
+The first case was run again, and no strict read of 50 missed a write. Nothing but `init` makes a cluster file. The fault runs with six owners keep R = W = 2, as they had, so none runs with the new default.

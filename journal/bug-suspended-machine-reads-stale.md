@@ -28,3 +28,7 @@ cover only leases. Each now runs with quorum reads, and again with leases.
 
 Every read crosses to a second data center. In [earlier runs](../docs/results/cost.md) of the holiday workload that took read p99 from 4 ms to about 55,
 which misses the target of 50. Writes are quicker, since they no longer wait for the farthest data center, or for a silent owner's lease to end.
+
+## Independent attack
+
+The first case was run again, with clocks that stop and with clocks that run on, and no read was stale. A cluster file that does not name `reads` gets quorum reads, and no example or deployment chooses local ones.

@@ -5,7 +5,7 @@
 //! is a strict read of all its owners, and the merge is refused if one is out of reach.
 
 use cartwheel_causal::{Attempt, Change, Row, Step};
-use cartwheel_protocol::{DEADLINE, Edit, Found, Read, Refusal, Reply, Request, Write};
+use cartwheel_protocol::{Edit, Found, Read, Refusal, Reply, Request, Write};
 use cartwheel_ring::Key;
 
 use crate::check::{self, MAX_CHANGES, MAX_QUANTITY, Wrong};
@@ -60,7 +60,6 @@ struct Carts {
 struct Move {
     graft: Row,
     clearing: Row,
-
     _permit: Option<MemoryPermit>,
 }
 
@@ -138,9 +137,7 @@ impl Merge {
             // The writes are built on that read. Once the graft is made, the clearing must follow.
             client.ensure_present()?;
             check_movable(guest)?;
-            // Whatever expiry has done, it has recorded in the fields after the deadline's.
-            let may_hide = guest.last_field() > Some(DEADLINE);
-            match attempt.next(guest, may_hide) {
+            match attempt.next(guest, carts.guest.moment.hidden()) {
                 Step::Yield => return Err(Inexact::Contested.into()),
                 Step::Claim(claim) => self.save_on_owners(store, client, claim).await?,
                 Step::Move { graft, clearing } => {

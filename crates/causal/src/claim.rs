@@ -101,9 +101,9 @@ impl Attempt {
         Row::killing(own.map(|held| held.dot))
     }
 
-    /// `guest` must have been read after the attempt's last claim was saved. `may_hide` says that the read may show
-    /// expired lines as superseded. A renewal can bring those back, so they are left alone.
-    pub fn next(&mut self, guest: &Row, may_hide: bool) -> Step {
+    /// `guest` must have been read after the attempt's last claim was saved. `hidden` has the expired dots, which the
+    /// read shows as superseded. A renewal can bring those back, so they are left alone.
+    pub fn next(&mut self, guest: &Row, hidden: &Row) -> Step {
         let (ours, rivals): (Vec<_>, Vec<_>) =
             claims_in(guest).partition(|(_, claim)| claim.cart == self.cart);
         let is_contested = |lines: &Row| {
@@ -119,7 +119,7 @@ impl Attempt {
         if is_contested(&lines) {
             Step::Yield
         } else if may_move {
-            self.moving(guest, &lines, &ours, may_hide)
+            self.moving(guest, &lines, &ours, hidden)
         } else {
             self.claiming(&lines, &ours)
         }
@@ -181,14 +181,14 @@ impl Attempt {
         Step::Claim(Row::merge_all(&mut parts))
     }
 
-    fn moving(&self, guest: &Row, lines: &Row, ours: &[(Span, Claim)], may_hide: bool) -> Step {
+    fn moving(&self, guest: &Row, lines: &Row, ours: &[(Span, Claim)], hidden: &Row) -> Step {
         let Claim {
             dots,
             brought,
             dropped,
             ..
         } = self.claim_on(lines);
-        let (dead, replaced) = (guest.dead(), replaced(guest));
+        let (dead, replaced) = (guest.dead(), replaced(guest).without(hidden));
         let gone = dead.merge(&replaced).merge(&dots);
         let mut graft = vec![lines.graft(&self.guest)];
         let mut clearing = vec![self.withdrawal(), Row::killing(self.receipt)];
@@ -199,11 +199,9 @@ impl Attempt {
             }
             clearing.extend([Row::killing([*dot]), claim.dots.clone()]);
         }
-        if !may_hide {
-            // What was superseded in these lines still has their names.
-            let fields = lines.lines().map(|line| line.field);
-            clearing.push(guest.only_fields(fields).ended());
-        }
+        // What was superseded in these lines still has their names.
+        let fields = lines.lines().map(|line| line.field);
+        clearing.push(guest.only_fields(fields).ended().without(hidden));
         // The dead are repeated, since the read may have seen an earlier clearing that was never saved.
         clearing.extend([dead, dots, brought, dropped]);
         Step::Move {
@@ -229,7 +227,7 @@ fn live_lines(guest: &Row) -> Row {
     }
 }
 
-/// The dots that a `set` or a lowering has ended, as dead. Those leave something live in the line, and an expiry does not.
+/// The dots that a `set` or a lowering has ended, as dead. Those leave something live in the line.
 fn replaced(guest: &Row) -> Row {
     guest.rewrite(|run| {
         let label = guest.labels.get(run.state)?;

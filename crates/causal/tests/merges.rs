@@ -77,7 +77,7 @@ impl World {
         let login = &mut self.logins[login];
         let (guest, shopper) = (&mut self.guest, &mut self.shoppers[login.shopper]);
         login.next = match &login.next {
-            Next::Read => match login.attempt.next(guest, false) {
+            Next::Read => match login.attempt.next(guest, &Row::default()) {
                 Step::Claim(claim) => Next::Claim(claim),
                 Step::Move { graft, clearing } => Next::Graft(graft, clearing),
                 Step::Yield => Next::Withdraw,
@@ -293,14 +293,105 @@ fn a_line_that_is_hidden_by_expiry_is_neither_ended_nor_taken_back() {
         Cart::default().write(3, &Row::default(), &[hiding]),
     );
     let mut attempt = Attempt::new(&[ADA as u8], GUEST, None, 7 << 40);
-    let Step::Claim(claim) = attempt.next(&stored.merge(&hidden), true) else {
+    let Step::Claim(claim) = attempt.next(&stored.merge(&hidden), &hidden.seen()) else {
         panic!("the pen is to be claimed");
     };
-    let Step::Move { graft, clearing } = attempt.next(&stored.merge(&claim).merge(&hidden), true)
+    let Step::Move { graft, clearing } =
+        attempt.next(&stored.merge(&claim).merge(&hidden), &hidden.seen())
     else {
         panic!("the pen is to be moved");
     };
     assert_eq!(graft.lines().count(), 1);
     assert_eq!(world.shoppers[ADA].merge(&graft).quantity(b"mug"), 2);
     assert_eq!(stored.merge(&clearing).quantity(b"mug"), 2);
+}
+
+/// The guest's new mug makes the hidden ones look as if a `set` had replaced them.
+#[test]
+fn a_hidden_line_is_not_taken_back_when_the_guest_adds_the_same_item_again() {
+    let mut world = World::with_guest(&[add("mug", 2)]);
+    let hidden = Row::killing(world.guest.live_spans());
+    world.merge_halfway(ADA);
+    world.write(2, &[add("mug", 1)]);
+    let mut attempt = Attempt::new(&[ADA as u8], GUEST, None, 7 << 40);
+    let (graft, clearing) = loop {
+        match attempt.next(&world.guest.superseding_each(&hidden), &hidden) {
+            Step::Claim(claim) => world.guest = world.guest.merge(&claim),
+            Step::Move { graft, clearing } => break (graft, clearing),
+            Step::Yield => panic!("there is no other cart"),
+        }
+    };
+    world.guest = world.guest.merge(&clearing);
+    world.shoppers[ADA] = world.shoppers[ADA].merge(&graft);
+    // A renewal turns up, so nothing is hidden any more.
+    assert_eq!(world.retried().moved("mug"), 3);
+}
+
+/// The first attempt has read one twin of a retried add. The guest then edits the line, having seen that twin or both.
+#[test]
+fn an_edit_of_twins_is_followed_whichever_of_them_an_attempt_has_read() {
+    let twins = [1, 3].map(|actor| Cart::default().write(actor, &Row::default(), &[add("mug", 2)]));
+    let spans = twins
+        .each_ref()
+        .map(|twin| Vec::<Span>::from_iter(twin.live_spans()));
+    let both = twins[0]
+        .merge(&twins[1])
+        .merge(&Row::aliasing(&[&spans[0], &spans[1]]));
+    for edit in [remove("mug"), set("mug", 3), add("mug", 1)] {
+        for twin in &twins {
+            for (has_seen_both, second_stops) in [(false, false), (true, false), (true, true)] {
+                let mut world = World {
+                    guest: twin.clone(),
+                    ..World::default()
+                };
+                world.merge_halfway(ADA);
+                if has_seen_both {
+                    world.guest = world.guest.merge(&both);
+                }
+                if second_stops {
+                    world.merge_halfway(ADA);
+                }
+                world.logins.iter_mut().for_each(|it| it.next = Next::Ended);
+                world.write(2, std::slice::from_ref(&edit));
+                world.guest = world.guest.merge(&both);
+                let mut guest = Cart::default();
+                guest.row = world.guest.clone();
+                let mugs = match guest.mugs() {
+                    Some(Value::Number(mugs)) => mugs as u64,
+                    _ => 0,
+                };
+                world.begin(ADA, None);
+                world.explore(|before, after| {
+                    let story = (&edit, has_seen_both, second_stops);
+                    assert_eq!(after.moved("mug"), mugs, "{story:?} {before:#?}");
+                });
+            }
+        }
+    }
+}
+
+/// An open bug. Each attempt has read before the other's claim was saved, and stops after its own.
+#[test]
+#[should_panic = "the lines are stuck with the guest"]
+fn merges_for_two_shoppers_that_both_stopped_can_be_finished() {
+    let mut world = World::with_guest(&[add("mug", 2)]);
+    let logins = [ADA, BOB].map(|shopper| world.begin(shopper, None));
+    (logins.iter().chain(&logins)).for_each(|login| world.step(*login));
+    let moved = world.retried().moved("mug");
+    assert_eq!(moved, 2, "the lines are stuck with the guest");
+}
+
+/// An open bug.
+#[test]
+#[should_panic = "the guest's row has grown"]
+fn a_guest_does_not_grow_with_the_logins_that_have_merged_it() {
+    let mut world = World::default();
+    let mut log_in = |logins: std::ops::Range<u32>| {
+        for login in logins {
+            world.merge(ADA, Some(Vec::from(login.to_le_bytes()).leak()));
+        }
+        world.guest.encode().len()
+    };
+    let (early, late) = (log_in(0..10), log_in(10..200));
+    assert!(late < 2 * early, "the guest's row has grown to {late}");
 }

@@ -60,7 +60,8 @@ pub struct Read {
     pub r: Option<usize>,
     /// Refuse rather than give a degraded answer.
     pub strict: bool,
-    /// Even a strict read may use a lease, or a lone owner's recent word, as any other read does.
+    /// Even a strict read may use a lease, or a lone owner's recent word, as any other read does. Redis's own reads
+    /// ask for this, and are then also refused before their clients time out, if the owners that they lack are down.
     pub trusts_clocks: bool,
     /// Rather than refuse, answer from whatever copies can be reached, however old, or from none. Such an answer
     /// is good only for its context: a write that must not be refused can at least replace what those copies hold.

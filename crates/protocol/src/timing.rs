@@ -195,6 +195,9 @@ pub(crate) mod read {
 
     /// While owners that are alive have yet to reply: when to settle for a degraded answer.
     pub const DEGRADE_AFTER: Duration = millis(1000);
+    /// How long one of Redis's own reads waits for owners that are down. The least patient stock client waits for two
+    /// seconds, and so may a write whose reply is behind the read's.
+    pub const STOCK_PATIENCE: Duration = millis(1800);
     /// Once all have replied: how long to keep asking for a token's write, or for an owner to become ready.
     pub const TOKEN_PATIENCE: Duration = millis(120);
     pub const READINESS_PATIENCE: Duration = millis(400);

@@ -7,6 +7,7 @@ use super::ask::{Ask, Shape};
 use super::cluster::Question;
 use super::draft::Step;
 use super::freshness::Freshness;
+use super::key_order::Access;
 use super::keys::{self, Counting};
 use super::reply::Reply;
 use super::scan::{self, Survey};
@@ -47,6 +48,18 @@ pub enum Work {
     Merge(Merge),
     Survey(Survey),
     Cluster(Question),
+}
+
+impl Work {
+    pub fn may_write(&self) -> bool {
+        match self {
+            Self::Own(ask) | Self::Hash(ask) => matches!(ask.request, Request::Write(_)),
+            Self::Batch(batch) => !matches!(batch.access(), Access::Read),
+            Self::Count { counting, .. } => matches!(counting, Counting::Delete),
+            Self::Merge(_) => true,
+            Self::Strings(..) | Self::Survey(_) | Self::Cluster(_) => false,
+        }
+    }
 }
 
 pub type Parsed = Result<Work, Wrong>;

@@ -97,7 +97,9 @@ impl Connection<'_> {
         // After a short read this finds nothing, without a system call, and saves the round that would find that out.
         let reads_again = !is_waiting && self.input.is_empty() && self.wants_input();
         let is_waiting = is_waiting || (reads_again && self.read(cx)?.is_pending());
-        let has_gathered = self.pipeline.gather(cx, &mut self.output);
+        let has_gathered = self
+            .pipeline
+            .gather(cx, &mut self.output, !self.input.is_empty());
         let sent = self.output.send(self.stream, cx)?;
         if self.pipeline.has_futures() {
             self.pipeline.announce_first(&self.output);

@@ -8,6 +8,7 @@ use cartwheel_protocol::{Read, Refusal, Request};
 use super::ask::Ask;
 use super::commands::Work;
 use super::keys::Counting;
+use super::waiters::Sequence;
 use crate::store::Failure;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -56,5 +57,26 @@ pub fn explain(failure: Failure) -> Failure {
     match failure {
         Failure::Refused(Refusal::OnlyDegraded) => Failure::MayBeStale,
         other => other,
+    }
+}
+
+/// The commands that a connection has sent since it last had nothing to wait for.
+///
+/// On `TRYAGAIN` some stock clients resend a whole pipeline, and its adds would count again. So that error is given only
+/// if no other command of the burst writes.
+#[derive(Debug, Default)]
+pub struct Burst {
+    /// The first and the last of its commands that may write.
+    writes: Option<(Sequence, Sequence)>,
+}
+
+impl Burst {
+    pub fn note_write(&mut self, command: Sequence) {
+        self.writes.get_or_insert((command, command)).1 = command;
+    }
+
+    /// Whether it is harmless to send it all again, given that this command has failed and written nothing.
+    pub fn may_be_resent(&self, failed: Sequence) -> bool {
+        self.writes.is_none_or(|writes| writes == (failed, failed))
     }
 }

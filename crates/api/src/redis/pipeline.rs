@@ -22,6 +22,7 @@ use super::cluster::MAP_GUESS_BYTES;
 use super::commands::Work;
 use super::draft::OVERFLOW;
 use super::execution::{Environment, Execution};
+use super::freshness::Burst;
 use super::key_order::{Access, KeyOrder, Turn};
 use super::keys::{Counting, KEYS_AT_ONCE};
 use super::output::Output;
@@ -54,6 +55,7 @@ pub struct Pipeline<'a> {
     key_order: KeyOrder,
     places: VecDeque<Queued>,
     next_sequence: Sequence,
+    burst: Burst,
     running: FuturesUnordered<BoxFuture<'a, Finished>>,
     /// A reply that is partly in the output. No other can be written until it is whole.
     begun: Option<Box<Begun>>,
@@ -117,6 +119,7 @@ impl<'a> Pipeline<'a> {
             key_order: KeyOrder::default(),
             places: VecDeque::new(),
             next_sequence: 0,
+            burst: Burst::default(),
             running: FuturesUnordered::new(),
             begun: None,
             is_held_back: false,
@@ -174,6 +177,9 @@ impl<'a> Pipeline<'a> {
             environment: self.environment,
             sequence: self.next_sequence,
         };
+        if work.may_write() {
+            self.burst.note_write(self.next_sequence);
+        }
         let reads = !matches!(
             work,
             Work::Own(Ask {
@@ -252,8 +258,9 @@ impl<'a> Pipeline<'a> {
         );
     }
 
-    /// Writes out the replies that are next and ready, and says whether there were any.
-    pub fn gather(&mut self, cx: &mut Context, output: &mut Output) -> bool {
+    /// Writes out the replies that are next and ready, and says whether there were any. `has_more` says that the client
+    /// has sent commands which have yet to start.
+    pub fn gather(&mut self, cx: &mut Context, output: &mut Output, has_more: bool) -> bool {
         while self.has_futures()
             && let Poll::Ready(Some(finished)) = self.running.poll_next_unpin(cx)
         {
@@ -261,7 +268,9 @@ impl<'a> Pipeline<'a> {
         }
         let (depth, length) = (self.depth(), output.len());
         let scheduler = &self.environment.client.limits.scheduler;
-        while self.continue_piecewise(output).is_ready() && self.poll_head(cx, output).is_ready() {
+        while self.continue_piecewise(output).is_ready()
+            && self.poll_head(cx, output, has_more).is_ready()
+        {
             if !self.places.is_empty() && scheduler.is_turn_over() {
                 cx.waker().wake_by_ref();
                 break;
@@ -269,6 +278,9 @@ impl<'a> Pipeline<'a> {
         }
         if self.places.is_empty() {
             self.places.shrink_to(KEPT_PLACES);
+            if !has_more {
+                self.burst = Burst::default();
+            }
         }
         self.depth() < depth || output.len() > length
     }
@@ -305,7 +317,7 @@ impl<'a> Pipeline<'a> {
     }
 
     /// Ready if it has written the reply of the first command.
-    fn poll_head(&mut self, cx: &mut Context, output: &mut Output) -> Poll<()> {
+    fn poll_head(&mut self, cx: &mut Context, output: &mut Output, has_more: bool) -> Poll<()> {
         let store = self.environment.store;
         let Some(Queued {
             place, protocol, ..
@@ -316,6 +328,7 @@ impl<'a> Pipeline<'a> {
         let start = output.len();
         let reply = &mut output.buffer;
         reply.protocol = *protocol;
+        let start_in_buffer = reply.bytes.len();
         let rest = match place {
             Place::Running => return Poll::Pending,
             Place::Asked { pending, shape, .. } => {
@@ -348,6 +361,9 @@ impl<'a> Pipeline<'a> {
             }
         };
         let mut queued = self.places.pop_front().expect("it was just polled");
+        if has_more || !self.burst.may_be_resent(queued.sequence) {
+            output.buffer.forbid_resending(start_in_buffer);
+        }
         match rest {
             Some(rest) => {
                 self.begun = Some(Box::new(Begun {

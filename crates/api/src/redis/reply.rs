@@ -122,6 +122,15 @@ impl Reply {
         self.error(code, failure)
     }
 
+    /// If the reply that begins at `start` is `TRYAGAIN`, makes it an error that no stock client resends on.
+    pub fn forbid_resending(&mut self, start: usize) {
+        const CODE: &[u8] = b"-TRYAGAIN";
+        if self.bytes[start..].starts_with(CODE) {
+            self.bytes
+                .splice(start..start + CODE.len(), *b"-UNAVAILABLE");
+        }
+    }
+
     fn number(&mut self, marker: u8, number: impl itoa::Integer) -> &mut Self {
         // Most lengths and quantities are one digit or two, and a copy of known size needs no call.
         match *itoa::Buffer::new().format(number).as_bytes() {

@@ -43,8 +43,12 @@ fn a_redis_read_that_would_be_degraded_fails_unless_its_connection_said_readonly
         "GETEX c EX 100",
         "GETDEL d",
     ];
-    for (read, reply) in reads.iter().zip(west.pipeline(&reads)?) {
-        assert_has(format!("{read} {reply}"), &format!("{read} -TRYAGAIN"));
+    // The last two may write, and no command beside such a one gets this error.
+    let (only_reads, writing) = reads.split_at(reads.len() - 2);
+    for reads in [only_reads, &writing[..1], &writing[1..]] {
+        for (read, reply) in reads.iter().zip(west.pipeline(reads)?) {
+            assert_has(format!("{read} {reply}"), &format!("{read} -TRYAGAIN"));
+        }
     }
     let checkout = west.pipeline(&["MULTI", "HGETALL cart", "DEL cart", "EXEC"])?;
     assert_has(&checkout[3], "-TRYAGAIN");
@@ -61,6 +65,32 @@ fn a_redis_read_that_would_be_degraded_fails_unless_its_connection_said_readonly
         }
     }
     assert_eq!(west.say("READWRITE")?, "+OK");
+    assert_has(west.say("HGETALL cart")?, "-TRYAGAIN");
+    Ok(())
+}
+
+/// On `TRYAGAIN` to a pipeline's first command, go-redis sends the whole pipeline again.
+#[test]
+fn a_read_in_a_pipeline_that_writes_gets_no_error_that_clients_resend_on() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        ..Spec::new(BINARY)
+    })?;
+    cluster.cut_off(&cluster.names_in("west"))?;
+    let mut west = west(&cluster)?;
+    let mut longer_than_is_started_at_once = vec!["HGETALL cart"; 1100];
+    longer_than_is_started_at_once.push("HINCRBY cart mug 1");
+    for pipeline in [
+        &["HGETALL cart", "HINCRBY cart mug 1"][..],
+        &["HGETALL other", "MULTI", "HINCRBY cart mug 1", "EXEC"],
+        &["MULTI", "HINCRBY cart mug 1", "EXEC", "MGET a b"],
+        &["GETDEL a", "CART.WRITE cart ADD mug 1"],
+        &longer_than_is_started_at_once,
+    ] {
+        let replies = Vec::from_iter(west.pipeline(pipeline)?.iter().map(ToString::to_string));
+        let has = |code| replies.iter().any(|reply| reply.starts_with(code));
+        ensure!(has("-UNAVAILABLE") && !has("-TRYAGAIN"), "{:?}", replies[0]);
+    }
     assert_has(west.say("HGETALL cart")?, "-TRYAGAIN");
     Ok(())
 }

@@ -30,6 +30,11 @@ impl Moment {
         }
     }
 
+    /// The dots that have certainly expired. Unless the read was degraded, it hid no others.
+    pub fn hidden(&self) -> &Row {
+        &self.hidden
+    }
+
     /// The change that gives the cart this deadline, in place of those that the read saw. If the read showed no lines
     /// and the write makes none, it can only lengthen a deadline that is out of sight.
     pub fn assigning(&self, deadline: Deadline) -> Change {

@@ -76,3 +76,29 @@ fn lost_writes_are_saved_although_no_disk_is_prompt() {
     }
     assert_served(cluster, 2000, &write(), seconds(10));
 }
+
+/// Each blip catches the resends of the one before. In a long one requests are refused, and none may be left waiting.
+#[test]
+fn no_request_is_left_waiting_after_long_or_repeated_blips() {
+    for (blips, down, up) in [(1, 3000, 0), (1, 8000, 0), (8, 700, 100), (20, 200, 50)] {
+        for (nodes, request) in [(3, write()), (30, write()), (30, read(true))] {
+            let (mut cluster, mut requests) = (cluster(nodes), Vec::new());
+            let hosts = Vec::from_iter(cluster.hosts());
+            for _ in 0..blips {
+                cluster.cut(&hosts, &hosts);
+                for _ in 0..1000 / blips {
+                    let key = cart(&requests.len().to_string());
+                    requests.push(cluster.submit(0, &key, request.clone()));
+                }
+                cluster.run_for(millis(down));
+                cluster.mend_all();
+                cluster.run_for(millis(up));
+            }
+            cluster.run_for(seconds(2));
+            let waiting = requests.iter().filter(|id| cluster.outcome(**id).is_none());
+            let story = format!("{nodes} nodes, {blips} of {down} ms, {request:?}");
+            assert_eq!(waiting.count(), 0, "{story}");
+            cluster.finish();
+        }
+    }
+}

@@ -1,12 +1,12 @@
 //! The read quorum of Dynamo (section 4.5): when a read is answered, and whether the answer is degraded.
 //!
 //! These are the only rules for that. They are functions of counts and durations, and the parent module does what they say.
-//! Time alone refuses nothing: a read waits for every replica that may be only slow.
+//! Time alone refuses nothing: a read waits for every replica that may be only slow. Redis's own reads wait less long for one that is down.
 
 use std::time::Duration;
 
 use crate::Refusal;
-use crate::timing::read::{DEGRADE_AFTER, READINESS_PATIENCE, TOKEN_PATIENCE};
+use crate::timing::read::{DEGRADE_AFTER, READINESS_PATIENCE, STOCK_PATIENCE, TOKEN_PATIENCE};
 
 /// Where a read stands.
 #[derive(Debug, Clone, Copy, Default)]
@@ -118,6 +118,8 @@ pub(crate) fn verdict(tally: &Tally) -> Verdict {
     }
     // A read that takes any copy has a write waiting behind it, and that is promised in time.
     let is_out_of_time = tally.takes_any_copy && tally.age >= DEGRADE_AFTER;
+    // A stock Redis client that times out may send its whole pipeline again, adds and all.
+    let is_out_of_time = is_out_of_time || (tally.trusts_clocks && tally.age >= STOCK_PATIENCE);
     if tally.expects_reply
         || (tally.may_get_reply && !is_out_of_time)
         || tally.age < READINESS_PATIENCE
@@ -185,6 +187,11 @@ mod tests {
         };
         let leased = Tally {
             leased_votes: 1,
+            ..one_vote
+        };
+        let for_redis = Tally {
+            is_strict: true,
+            trusts_clocks: true,
             ..one_vote
         };
         let without_token = Tally {
@@ -261,6 +268,21 @@ mod tests {
                     ..strict(leased)
                 },
                 Answer,
+            ),
+            (
+                "Redis's own, and an owner is down",
+                after(1799, with_a_silent_owner(for_redis)),
+                Wait,
+            ),
+            (
+                "Redis's own, and its client will soon time out",
+                after(1800, with_a_silent_owner(for_redis)),
+                Refused(Refusal::OnlyDegraded),
+            ),
+            (
+                "Redis's own, and an owner is only slow",
+                after(1800, expecting(for_redis)),
+                Wait,
             ),
             ("r=1, strict", strict(expecting(lone_vouched_vote)), Wait),
             (
