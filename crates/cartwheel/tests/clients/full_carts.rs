@@ -96,6 +96,8 @@ fn every_stored_copy_of_the_same_details_counts() -> Result<()> {
     let details = json!({"note": "x".repeat(1000)});
     let add = json!({"changes": [{"op": "add", "item": "mug", "quantity": 1, "details": details}]});
     for number in 0..12 {
+        // Equal values that are set in the same millisecond are stored, and so counted, only once.
+        std::thread::sleep(std::time::Duration::from_millis(2));
         let answer = client.send_json("POST", "/v1/carts/cart?w=3", &[], &add)?;
         assert_eq!(answer.status, if number < 10 { 200 } else { 413 });
     }
