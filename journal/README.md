@@ -185,3 +185,4 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A failing Redis read made clients repeat the adds beside it](bug-tryagain-repeats-adds.md) (fixed): it gets `-TRYAGAIN` only where a resend is harmless, and fails before the client times out.
 - [A merge can miss a removal, or be refused for good](bug-merge-misses-or-blocks.md) (open).
 - [The test of equal details failed on a fast machine](bug-test-of-equal-details.md) (fixed): two of its writes shared a millisecond.
+- [`cartwheel join` failed if its node started at the same moment](bug-join-fails-as-its-node-starts.md) (fixed): it now goes on to watch.

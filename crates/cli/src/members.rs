@@ -37,13 +37,18 @@ impl Join {
         } = self;
         let client = connection.open()?;
         let status: Status = client.get("/v1/admin/status")?;
-        let has_started = status.members.iter().any(|member| member.name == name);
-        if dry_run || !has_started {
-            let preview = client.get(&format!(
-                "/v1/admin/members/{}/preview?join={}",
-                encode(&name),
-                encode(&dc)
-            ))?;
+        let has_started = |status: &Status| status.members.iter().any(|member| member.name == name);
+        let path = format!(
+            "/v1/admin/members/{}/preview?join={}",
+            encode(&name),
+            encode(&dc)
+        );
+        let preview = match (dry_run || !has_started(&status)).then(|| client.get(&path)) {
+            // It has started since, and a member's joining has no preview.
+            Some(Err(_)) if !dry_run && has_started(&client.get("/v1/admin/status")?) => None,
+            preview => preview.transpose()?,
+        };
+        if let Some(preview) = preview {
             if dry_run {
                 connection.show(&preview, |preview| say!("{}", describe(preview)));
                 return Ok(());

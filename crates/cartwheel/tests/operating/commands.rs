@@ -1,8 +1,11 @@
 //! The command line.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
+use std::sync::mpsc;
+use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use cartwheel_harness::{Client, Cluster, Spec, wait_for};
@@ -136,6 +139,48 @@ fn expect_carts_on_all_owners(cluster: &Cluster) -> Result<()> {
 }
 
 #[test]
+fn join_watches_a_node_that_starts_just_before_its_preview() -> Result<()> {
+    let mut cluster = Cluster::start(spec(1))?;
+    let node = cluster.node("east-1").http_addr;
+    let proxy = TcpListener::bind((node.ip(), 0))?;
+    let words = format!("join west-2 --dc west --addr {}", proxy.local_addr()?);
+    // It holds back the request for the preview, until the sender that it hands over is dropped.
+    let (hold, held) = mpsc::channel::<mpsc::Sender<()>>();
+    let relay = move |mut client: TcpStream| -> Result<()> {
+        let (mut node, mut buffer) = (TcpStream::connect(node)?, [0; 4096]);
+        let (mut from, mut to) = (node.try_clone()?, client.try_clone()?);
+        thread::spawn(move || io::copy(&mut from, &mut to));
+        while let length @ 1.. = client.read(&mut buffer)? {
+            if String::from_utf8_lossy(&buffer[..length]).contains("/preview") {
+                let (release, released) = mpsc::channel();
+                hold.send(release)?;
+                _ = released.recv();
+            }
+            node.write_all(&buffer[..length])?;
+        }
+        Ok(())
+    };
+    thread::spawn(move || {
+        for (client, relay) in proxy.incoming().flatten().zip(std::iter::repeat(relay)) {
+            thread::spawn(move || relay(client));
+        }
+    });
+
+    let mut join = cartwheel(&cluster, &words);
+    let watcher = thread::spawn(move || join.text());
+    let release = held.recv_timeout(spec(1).patience)?;
+    cluster.join("west")?;
+    cluster.wait_for("east-1 to hear of it", |cluster| {
+        let status = cluster.client("east-1").get("/v1/admin/status")?.json()?;
+        ensure!(status["members"].to_string().contains("west-2"));
+        Ok(())
+    })?;
+    drop(release);
+    expect_in(&watcher.join().unwrap()?, "west-2 has joined.");
+    Ok(())
+}
+
+#[test]
 fn a_change_to_the_ring_is_previewed_exactly_and_watched_until_the_data_has_moved() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;
     let mut client = cluster.client("east-1");
@@ -149,7 +194,6 @@ fn a_change_to_the_ring_is_previewed_exactly_and_watched_until_the_data_has_move
     let expected = foretold(&cluster, "join west-3 --dc west")?;
     let mut watcher = cartwheel(&cluster, "join west-3 --dc west")
         .stdout(Stdio::null())
-        .stderr(Stdio::null())
         .spawn()?;
     cluster.join("west")?;
     assert!(
