@@ -20,3 +20,13 @@ In doubt, the data stays.
 ## What is left to try
 
 A degraded add could be followed by a dated sighting, from the clocks of the nodes that confirmed it. A removal whose context has a deadline could read first, as Redis's do.
+
+## Independent attack
+
+Two more cases came with [sightings](bug-deadline-of-another-write.md). Each has a test in `expiry/tests.rs` that is expected to fail.
+
+- `SET … KEEPTTL` through one data center, and the key's first `EXPIRE` through another at the same time, left 20 of 20 keys with no deadline. The write is that of a plain `SET`.
+  A rule that the only string inherits the deadline of a value that it superseded failed: a plain `SET` supersedes too, and its value expired. The write needs a sighting that holds only for deadlines which saw the old string.
+- Earlier versions wrote no sighting with a removal. So a deadline of theirs stops counting if all the lines that it saw were removed. Counting it for any line would pass it to the next cart of one that is emptied.
+
+The history checker's `may_be_undone` does not ask whether a write was made in time, so the random search cannot see the clear with an old context. It should be tightened when that is fixed.

@@ -31,3 +31,7 @@ Where only two machines are in reach and their clocks differ by over a second, n
 ## Attempts that failed
 
 Counting by machine was not enough. In seed 3000000000165 two owners on the slow machine noted a late line, and one then moved to another machine with its disk. A disk that has moved now vouches for nothing that had fallen due.
+
+## Independent attack
+
+The reproductions on real processes pass, and so did three fresh runs of mixed faults with one wrong clock. Nothing new was found.

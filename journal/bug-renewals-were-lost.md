@@ -53,3 +53,12 @@ The first rule left out any W − 1 members that were down, owners too. The mode
 answers a ping and then goes down. An owner hands nothing over, so its pong says nothing of its copy. A key's own owners are now always waited for, unless the cluster has never had a fallback.
 
 The wider search then lost a line that was added after a deadline. A degraded read hides a line on one owner's note, so that the renewal which follows does not bring it back, and that renewal had stored the line as expired. It now stores only what two notes show.
+
+## Independent attack
+
+[`properties.rs`](../crates/protocol/src/expiry/properties.rs) runs random commands against a plain model of Redis, with and without sweeps, and then on two sides of a cut. The reproductions on real processes pass, and damaged records cause no panic. Two bugs came with hiding, and are fixed:
+
+- **Hidden lines had no bound.** The size check saw only what a read shows, so a key that was used again and again grew for as long as one owner was down. A write that grows a cart is now refused once its hidden lines pass the ceiling, unless it clears them. That costs availability for such a key. See `lines_that_cannot_be_destroyed_do_not_pile_up_without_end`.
+- **A merge could bring expired lines back.** A new value superseded the only line that the deadline had seen, and the merge then moved that value. An assignment to a cart with hidden lines now leaves a pin, as a removal does. See `moving_a_value_that_superseded_an_expired_line_brings_no_other_line_back`.
+
+In simulated clusters of 60 and 600 nodes, of which a different one was down every 45 s, the horizon went on, about one such outage behind. No member was slow, and none joined or left.

@@ -28,3 +28,8 @@ A `SET` that reached no second clock could pass for an earlier one. It is theref
 
 A Redis write that reads first cannot read under a lease, so with `--reads local` it crosses to another data center once more. On the small side of a cut it asks one more node for the time.
 Each write to a key that has a deadline stores some 30 bytes, which the next replaces.
+
+## Independent attack
+
+Sixty clients each repeated `SET … XX KEEPTTL` until their session expired, with no fault, and four sessions then lived for ever. Their last read had shown the key alive, and had dated the write just after the deadline.
+Such a write would have been refused after the deadline, so its sighting is now dated no later. See `a_set_that_went_ahead_only_because_its_key_lived_counts_as_made_in_time`.

@@ -147,6 +147,8 @@ pub struct Draft<'a> {
     was_emptied: bool,
     /// A deadline that was given while the key seemed not to exist.
     unseen_renewal: Option<Deadline>,
+    /// A command went ahead only because the key had not expired.
+    needs_the_key: bool,
     moment: &'a Moment,
     now: Now,
     pub changes: Vec<Change>,
@@ -171,6 +173,7 @@ impl<'a> Draft<'a> {
             deadline,
             was_emptied: false,
             unseen_renewal: None,
+            needs_the_key: false,
             moment: &found.moment,
             now,
             changes,
@@ -198,11 +201,14 @@ impl<'a> Draft<'a> {
     pub fn finish(&mut self) {
         if let Some(deadline) = self.unseen_renewal.filter(|_| !self.exists()) {
             self.record(self.moment.assigning(deadline));
-        } else if self.deadline.is_some()
+        } else if let Some(deadline) = self.deadline
             && !self.changes.is_empty()
             && self.plan.assigned(DEADLINE).is_none()
         {
-            self.record(self.moment.sighting());
+            self.record(match self.needs_the_key {
+                true => self.moment.sighting_before(deadline),
+                false => self.moment.sighting(),
+            });
         }
     }
 
@@ -302,6 +308,7 @@ impl<'a> Draft<'a> {
                 let others = fields::versions(&string).len().saturating_sub(1);
                 self.replaced_versions += others + usize::from(self.read.has_lines());
             }
+            self.needs_the_key |= set.only_if_exists == Some(true);
             match set.deadline {
                 NewDeadline::Unchanged if self.deadline.is_some() => self.clear_all_but_deadline(),
                 _ => self.clear(),
@@ -490,5 +497,72 @@ impl Contents for Draft<'_> {
 
     fn is_only_a_string(&self) -> bool {
         self.line_count == 0 && self.string().is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use cartwheel_causal::{Allocation, Lane, Span, Timestamp};
+    use cartwheel_protocol::Clocks;
+
+    use super::super::reply::Protocol;
+    use super::*;
+
+    fn moment_between(earliest: u64, latest: u64) -> Moment {
+        let mut moment = Moment::default();
+        moment.clocks = Some(Clocks {
+            earliest: Timestamp(earliest),
+            latest: Timestamp(latest),
+            agree: true,
+        });
+        moment
+    }
+
+    /// The last change of a `SET … KEEPTTL` whose read lasted from just before the key's deadline until just after.
+    fn record_of_a_set_at_the_deadline(only_if_exists: Option<bool>) -> Option<Change> {
+        let moment = moment_between(990, 1010);
+        let stored = fields::stored_string(b"ada");
+        let string = Change::Set {
+            field: fields::STRING.into(),
+            value: stored.clone(),
+        };
+        let dot = |start| Span {
+            lane: Lane(1),
+            start,
+            end: start + 1,
+        };
+        let allocation = Allocation {
+            spans: [0, 1].map(dot).into_iter().collect(),
+            timestamp: Timestamp(1),
+        };
+        let row = Plan::of([string, moment.assigning(Deadline::At(Timestamp(1000)))])
+            .delta(None, &allocation);
+        let found = Found {
+            row: row.encode().into(),
+            decoded: Arc::new(row),
+            values: Vec::new(),
+            next: None,
+            degraded: false,
+            moment,
+        };
+        let set = Step::SetString(SetString {
+            stored,
+            only_if_exists,
+            shows_old_value: false,
+            deadline: NewDeadline::Unchanged,
+        });
+        let mut draft = Draft::new(&found, 1000);
+        assert!(draft.take(&set, &mut Reply::new(Protocol::Resp2)).is_ok());
+        draft.finish();
+        draft.changes.pop()
+    }
+
+    #[test]
+    fn a_set_that_went_ahead_only_because_its_key_lived_counts_as_made_in_time() {
+        let dated = |time| Some(moment_between(time, time).sighting());
+        assert_eq!(record_of_a_set_at_the_deadline(Some(true)), dated(1000));
+        assert_eq!(record_of_a_set_at_the_deadline(None), dated(1010));
     }
 }

@@ -305,3 +305,20 @@ fn persist_beats_a_deadline_that_was_given_on_the_other_side_of_a_cut() -> Resul
     assert_eq!(west.say("TTL ada")?, ":-1");
     Ok(())
 }
+
+#[test]
+fn a_guests_next_cart_does_not_take_the_deadline_of_the_one_that_was_merged() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut redis = redis(&cluster)?;
+    for command in [
+        "HSET guest mug 1",
+        "EXPIRE guest 1000",
+        "HSET guest mug 2",
+        "CART.MERGE ada guest",
+        "HINCRBY guest mug 1",
+    ] {
+        redis.call(command)?;
+    }
+    assert_eq!(redis.say("TTL guest")?, ":-1");
+    Ok(())
+}

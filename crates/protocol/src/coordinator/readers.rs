@@ -81,9 +81,7 @@ impl Reader {
         outcome: Result<Found, Refusal>,
     ) {
         match (self.asker, outcome) {
-            (Asker::SizeCheck(id), outcome) => {
-                checks.read_ended(id, outcome.ok().map(|found| found.decoded))
-            }
+            (Asker::SizeCheck(id), outcome) => checks.read_ended(id, outcome.ok()),
             (_, Ok(found)) if found.bytes() > self.max_bytes => {
                 self.turn_back(local, question, found.bytes())
             }

@@ -18,9 +18,9 @@
 //!
 //! A value that replaces nothing is kept beside the others, and may be empty, or a quantity, which a full cart accepts.
 //! So their number has a bound of its own, [`most_surplus_values`]. A write that passes it is treated as over the ceiling.
+//! So is one that grows a cart whose expired lines, which may wait a whole outage to be destroyed, are over it by themselves.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use cartwheel_causal::{
@@ -36,7 +36,7 @@ use crate::message::{Fullness, Id};
 use crate::timing::write::{
     AWAIT_RECORD_FOR, CHECK_SIZE_UNTIL_AGE, MICROS_PER_BYTE, RECHECK_SIZE_AFTER,
 };
-use crate::{Read, Refusal, Reply, Time, is_expiry_field};
+use crate::{Found, Read, Refusal, Reply, Time, is_expiry_field};
 
 /// How much other writes may grow a cart before a check of it is out of date. Small writes seldom come to so much.
 fn leeway(local: &Local) -> u64 {
@@ -94,7 +94,7 @@ pub(super) struct SizeChecks {
     resting: VecDeque<(Time, Doubted)>,
     reading: BTreeMap<Id, Doubted>,
     /// The reads that have ended during the present event, with the cart unless they were refused.
-    ended: Vec<(Id, Option<Arc<Row>>)>,
+    ended: Vec<(Id, Option<Found>)>,
     /// How many writers `resting` and `reading` have.
     writers: usize,
 }
@@ -137,14 +137,14 @@ impl SizeChecks {
         }
     }
 
-    pub fn read_ended(&mut self, id: Id, cart: Option<Arc<Row>>) {
+    pub fn read_ended(&mut self, id: Id, cart: Option<Found>) {
         self.ended.push((id, cart));
     }
 
     /// Takes the next step for each batch whose read has ended.
     pub fn decide(&mut self, local: &mut Local, writes: &mut WriteConvoys) {
         for (id, cart) in std::mem::take(&mut self.ended) {
-            self.decide_one(local, writes, id, cart.as_deref());
+            self.decide_one(local, writes, id, cart.as_ref());
         }
     }
 
@@ -153,7 +153,7 @@ impl SizeChecks {
         local: &mut Local,
         writes: &mut WriteConvoys,
         id: Id,
-        cart: Option<&Row>,
+        cart: Option<&Found>,
     ) {
         let Some(mut batch) = self.reading.remove(&id) else {
             return;
@@ -163,7 +163,9 @@ impl SizeChecks {
             return batch.pass_undecided(local, writes);
         };
 
-        let (cart, limit) = (MeasuredCart::of(cart), local.settings.max_cart_bytes);
+        let hides_too_much = cart.moment.hidden_bytes > ceiling(local);
+        let cart = MeasuredCart::of(&cart.decoded);
+        let limit = local.settings.max_cart_bytes;
         let (mut fitting, mut keyed, mut far_over) =
             (SmallVec::new(), SmallVec::new(), SmallVec::new());
         // The read has shown nothing of the writes that the issuer was still waiting for. They get until the deadline.
@@ -172,7 +174,10 @@ impl SizeChecks {
             false => batch.undecided_up_to(local),
         };
         for mut writer in std::mem::take(&mut batch.writers) {
-            let is_piling_up = piles_up(cart, &writer, most_surplus_values(local));
+            let is_piling_up = piles_up(cart, &writer, most_surplus_values(local))
+                || (hides_too_much
+                    && !writer.plan.clears()
+                    && overflows(cart, &writer.plan, writer.context.as_ref(), 0));
             if !is_piling_up && !overflows(cart, &writer.plan, writer.context.as_ref(), limit) {
                 writer.size_check = SizeCheck::Passed { up_to };
                 fitting.push(writer);

@@ -24,6 +24,8 @@ mod horizon;
 #[cfg(test)]
 mod model;
 mod note;
+#[cfg(test)]
+mod properties;
 mod records;
 #[cfg(test)]
 mod tests;

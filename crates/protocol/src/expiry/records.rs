@@ -170,7 +170,7 @@ impl Record for Sighting {
     const TAG: u8 = b's';
 }
 
-/// "The cart was not empty when these deadlines passed." A removal that ends hidden lines says so.
+/// "The cart was not empty when these deadlines passed." A write that may end hidden lines says so.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Pin {
     pub deadlines: Row,

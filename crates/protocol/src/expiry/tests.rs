@@ -1,10 +1,10 @@
 //! Strings with deadlines, which the simulator's shoppers do not write.
 
 use cartwheel_causal::{
-    Allocation, Change, Context, Lane, Plan, Row, STRING_FIELD, Span, Timestamp, Value,
+    Allocation, Assignment, Change, Context, Lane, Plan, Row, STRING_FIELD, Span, Timestamp, Value,
 };
 
-use super::records::DEADLINE;
+use super::records::{DEADLINE, FIELDS};
 use super::timeline::Timeline;
 use super::{Clocks, Deadline, Moment, complete, delta, falls_due, prepare};
 
@@ -103,6 +103,28 @@ fn a_change_keeps_the_deadline_of_a_renewal_beside_it() {
 }
 
 #[test]
+fn a_string_that_is_replaced_through_http_keeps_its_deadline() {
+    let session = set(&Row::default(), 1, "ada", Some(10));
+    let row = write(&session, 2, |_| vec![assign(STRING_FIELD, "admin")]);
+    assert_eq!(get(&row, 10, &row).as_deref(), Some("admin"));
+    assert_eq!(get(&row, 11, &row), None);
+}
+
+#[test]
+fn moving_a_value_that_superseded_an_expired_line_brings_no_other_line_back() {
+    let brief = write(&Row::default(), 1, |moment| {
+        let deadline = moment.assigning(Deadline::At(Timestamp(10)));
+        vec![assign(b"mug", "1"), deadline]
+    });
+    let in_time = write(&brief, 2, |_| vec![assign(b"pen", "1")]);
+    let next = write(&in_time, 11, |_| vec![assign(b"mug", "2")]);
+    let moved = Row::killing(next.only_fields([&b"mug"[..]].into_iter()).live_spans());
+    let row = next.merge(&moved);
+    let shown = Timeline::at(&row, Timestamp(12), &|_| in_time.seen()).shown();
+    assert!(!shown.has_line(b"pen"));
+}
+
+#[test]
 fn destroying_a_key_leaves_nothing_live() {
     let session = set_keeping_deadline(&set(&Row::default(), 1, "ada", Some(10)), 2, "admin");
     let deleted = write(&session, 11, |_| vec![Change::Clear]);
@@ -115,12 +137,10 @@ fn destroying_a_key_leaves_nothing_live() {
     }
 }
 
-#[test]
-fn a_deadline_in_the_form_of_earlier_versions_still_passes_at_its_time() {
-    let value = write(&Row::default(), 1, |_| vec![assign(STRING_FIELD, "ada")]);
-    let old = (Deadline::At(Timestamp(10)), value.seen());
+/// Adds a deadline at 10 that covers all of the row, as earlier versions stored it.
+fn with_old_deadline(row: &Row) -> Row {
+    let old = (Deadline::At(Timestamp(10)), row.seen());
     let old = postcard::to_extend(&old, vec![b'd']).unwrap().into();
-
     let dot = Span {
         lane: Lane(3),
         start: 0,
@@ -130,14 +150,77 @@ fn a_deadline_in_the_form_of_earlier_versions_still_passes_at_its_time() {
         spans: [dot].into(),
         timestamp: Timestamp(3),
     };
-    let row = value.merge(
+    row.merge(
         &Plan::of([Change::Set {
             field: DEADLINE.into(),
             value: old,
         }])
         .delta(None, &allocation),
-    );
+    )
+}
+
+#[test]
+fn a_deadline_in_the_form_of_earlier_versions_still_passes_at_its_time() {
+    let value = write(&Row::default(), 1, |_| vec![assign(STRING_FIELD, "ada")]);
+    let row = with_old_deadline(&value);
     assert_eq!(falls_due(&row), [Timestamp(10)]);
     assert_eq!(get(&row, 10, &row).as_deref(), Some("ada"));
     assert_eq!(get(&row, 11, &row), None);
+}
+
+#[test]
+fn records_that_make_no_sense_cause_no_panic() {
+    let session = set_keeping_deadline(&set(&Row::default(), 1, "ada", Some(10)), 2, "admin");
+    let row = set(&session, 11, "bob", Some(20));
+    let mut random = fastrand::Rng::with_seed(0);
+    let values = Vec::from_iter(FIELDS.into_iter().flat_map(|it| row.assignments(it)));
+    for _ in 0..20_000 {
+        let mut value = values[random.usize(..values.len())].1.value.to_vec();
+        for _ in 0..random.usize(1..4) {
+            let place = random.usize(..value.len());
+            let bytes = [&[random.u8(..)][..], &[0], b"l", &[0xff; 9]].map(<[u8]>::to_vec);
+            value.splice(place..=place, random.choice(bytes).unwrap());
+        }
+        let field = FIELDS[random.usize(..FIELDS.len())];
+        let (timestamp, value) = (Timestamp(12), &value[..]);
+        let dot = Span {
+            lane: Lane(99),
+            start: 0,
+            end: 1,
+        };
+        let row = row.merge(&Row::assigning(field, Assignment { timestamp, value }, dot));
+        falls_due(&row);
+        let end = Timestamp(u64::MAX);
+        Timeline::as_of(&row, end, &|_| row.seen()).destruction(end);
+        set(&row, 30, "eve", Some(40));
+    }
+}
+
+/// An open bug of `docs/known-defects.md`. The test is expected to fail.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "the session has outlived its deadline"]
+    fn a_change_keeps_a_first_deadline_that_was_given_at_the_same_time() {
+        let session = set(&Row::default(), 1, "ada", None);
+        let brief = write(&session, 2, |moment| {
+            vec![moment.assigning(Deadline::At(Timestamp(10)))]
+        });
+        // A `SET … KEEPTTL` that sees no deadline makes the write of a plain `SET`.
+        let both = brief.merge(&set(&session, 3, "admin", None));
+        let shown = get(&both, 11, &both);
+        assert_eq!(shown, None, "the session has outlived its deadline");
+    }
+
+    #[test]
+    #[should_panic = "the pen has outlived its cart"]
+    fn a_deadline_of_an_earlier_version_holds_though_the_lines_that_it_saw_were_removed() {
+        let mug = write(&Row::default(), 1, |_| vec![assign(b"mug", "1")]);
+        let both = write(&with_old_deadline(&mug), 4, |_| vec![assign(b"pen", "1")]);
+        // Those versions wrote no sighting with a removal.
+        let row = both.merge(&mug.seen());
+        let shown = Timeline::at(&row, Timestamp(11), &|_| row.seen()).shown();
+        assert!(!shown.has_line(b"pen"), "the pen has outlived its cart");
+    }
 }

@@ -251,6 +251,7 @@ impl<'a> Timeline<'a> {
             lapsed: self.last_end(),
             shown: self.in_shown_lines(),
             hidden: self.hidden.clone(),
+            hidden_bytes: common(self.row, &self.hidden).cart_bytes(),
         }
     }
 

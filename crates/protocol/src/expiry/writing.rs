@@ -1,6 +1,6 @@
 //! What a client's write adds to a cart's [records](super::records).
 
-use cartwheel_causal::{Allocation, Change, Context, Plan, Row, Timestamp};
+use cartwheel_causal::{Allocation, Change, Context, Plan, Row, STRING_FIELD, Timestamp};
 
 use super::records::{
     DEADLINE, FIELDS, IDLE, LAPSE, Lifetime, PAST, Pin, Record, SIGHTING, Sighting, is_expiry_field,
@@ -20,6 +20,8 @@ pub struct Moment {
     pub(super) shown: Row,
     /// Those that have certainly expired.
     pub(super) hidden: Row,
+    /// The room that expired lines take until they are destroyed.
+    pub(crate) hidden_bytes: usize,
 }
 
 impl Moment {
@@ -56,12 +58,19 @@ impl Moment {
 
     /// The change that puts a write under the deadline that the read showed, wherever that write is saved.
     pub fn sighting(&self) -> Change {
-        Sighting {
-            by: self.clocks.map(|clocks| clocks.latest),
-            covered: Row::default(),
-        }
-        .assigning()
+        sighting_by(self.clocks.map(|clocks| clocks.latest))
     }
+
+    /// The same for a write that would have been refused after that deadline, and so must not outlive it.
+    pub fn sighting_before(&self, deadline: Deadline) -> Change {
+        let latest = self.clocks.map(|clocks| clocks.latest);
+        sighting_by(latest.into_iter().chain(deadline.time()).min())
+    }
+}
+
+fn sighting_by(by: Option<Timestamp>) -> Change {
+    let covered = Row::default();
+    Sighting { by, covered }.assigning()
 }
 
 /// Adds the records that a write needs, before it asks for dots.
@@ -76,14 +85,16 @@ pub(crate) fn prepare(plan: &mut Plan, context: &Context) {
                 field: field.into(),
             });
         }
-    } else if removes
+    } else if (removes || plan.assigned(STRING_FIELD).is_some())
         && context.has_field(DEADLINE)
         && plan.assigned(SIGHTING).is_none()
         && leaves_a_line(plan, context)
     {
         plan.push(Sighting::default().assigning());
     }
-    if (removes || plan.clears()) && context.has_field(PAST) {
+    // A value that supersedes a hidden line may leave nothing of what the deadline saw, as a removal may.
+    let assigns = (plan.fields()).any(|it| !is_expiry_field(it) && plan.assigned(it).is_some());
+    if (assigns || removes || plan.clears()) && context.has_field(PAST) {
         let others = context.without_fields([PAST]).dots();
         let deadlines = context.dots().without(&others).seen();
         plan.push(Pin { deadlines }.assigning());

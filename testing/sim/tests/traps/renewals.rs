@@ -518,3 +518,35 @@ fn a_node_with_a_slow_clock_hides_a_cart_that_cannot_be_destroyed() {
     assert_eq!(cluster.shows(large, &key), "nothing");
     cluster.finish();
 }
+
+#[test]
+fn lines_that_cannot_be_destroyed_do_not_pile_up_without_end() {
+    let shape = Shape {
+        nodes_per_dc: 2,
+        max_cart_bytes: 64 << 10,
+        ..Shape::default()
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    let [a, _, c] = cluster.owners(&key).try_into().unwrap();
+    cluster.crash(c);
+    cluster.run_for(seconds(10));
+    let fill = |round: usize| Write {
+        changes: Vec::from_iter((0..240).map(|n| Change::Add(format!("{round}{n:0>200}"), 1))),
+        ..add("", 1)
+    };
+    for round in 0..10 {
+        let write = cluster.begin(a, &key, fill(round));
+        cluster.wait(write);
+        renew(&mut cluster, a, &key, 1);
+        cluster.run_for(seconds(2));
+    }
+    let bytes = cluster.stored(a, &key).cart_bytes();
+    assert!(bytes < 5 * (64 << 10), "the row has {bytes} bytes");
+
+    // A clear makes room, since it also ends what is hidden.
+    let mut refill = clear(cluster.read(a, &key));
+    refill.changes.extend(fill(10).changes);
+    cluster.save(a, &key, refill);
+    cluster.start(c);
+    cluster.finish();
+}
