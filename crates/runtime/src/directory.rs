@@ -99,6 +99,13 @@ impl Directory {
         }
     }
 
+    /// Whether `members` has a revocation of this name that the transport has yet to be told of.
+    pub fn lags_on_revocation(&self, members: &Members, id: NodeId) -> bool {
+        let listed = || members.get(id).and_then(|it| it.revoked_until);
+        let told = || self.introduced.get(&id).and_then(|it| it.revoked_until);
+        self.digest != members.digest() && listed() > told()
+    }
+
     /// Tells the transport of the records that have changed: where each member is, and which credentials are revoked.
     pub fn follow(&mut self, members: &Members, peers: &mut Peers) {
         if std::mem::replace(&mut self.digest, members.digest()) == members.digest() {
@@ -136,5 +143,27 @@ impl Directory {
                 );
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_revocation_counts_before_the_transport_has_been_told() {
+        let (honest, mut thief) = (Member::new("east-1", "east"), Member::new("east-2", "east"));
+        thief.revoked_until = Some(1);
+        let mut members = Members::default();
+        members.merge(Arc::new(honest.clone()));
+        members.merge(Arc::new(thief.clone()));
+        let mut directory = Directory::new(Vec::new(), true);
+        assert!(directory.lags_on_revocation(&members, thief.id()));
+        assert!(!directory.lags_on_revocation(&members, honest.id()));
+
+        // From then on the transport judges, since the name may have been readmitted.
+        let told = Arc::new(thief.clone());
+        directory.introduced.insert(thief.id(), told);
+        assert!(!directory.lags_on_revocation(&members, thief.id()));
     }
 }
