@@ -1,9 +1,24 @@
 //! The storm scenarios, in clusters small enough to simulate in a minute or so.
 
+use std::process::Command;
+use std::{env, thread};
+
 use cartwheel_sim::storm::{Scenario, Storm};
 
-/// With leases, and with quorum reads.
+const IS_ALONE: &str = "CARTWHEEL_STORM_IS_ALONE";
+
+/// With leases, and with quorum reads. A storm's limit on memory is on its whole process, so the test runs again in one
+/// of its own.
 fn assert_passes(storm: &Storm) {
+    let thread = thread::current();
+    // Tests that run one at a time may have no threads of their own.
+    let test = thread.name().filter(|name| *name != "main");
+    if let Some(test) = test.filter(|_| env::var_os(IS_ALONE).is_none()) {
+        let mut alone = Command::new(env::current_exe().unwrap());
+        let output = alone.args([test, "--exact"]).env(IS_ALONE, "1").output();
+        let said = String::from_utf8(output.unwrap().stdout).unwrap();
+        return assert!(said.contains("ok. 1 passed"), "{said}");
+    }
     for quorum_reads in [false, true] {
         let storm = Storm {
             quorum_reads,
