@@ -133,4 +133,15 @@ mod tests {
         disk.forget_if_old(at(901) + WRITE_DELAY_MEMORY);
         assert_eq!(disk.delay(), None);
     }
+
+    #[test]
+    fn a_slow_disk_that_is_a_little_slower_than_before_keeps_its_time() {
+        let at = |ms| Time::default() + millis(ms);
+        let mut disk = DiskHealth::default();
+        disk.confirmed(at(0), at(1000));
+        disk.found_overdue(at(1000), at(2100));
+        assert_eq!(disk.delay(), Some(WriteDelay::Took(millis(1000))));
+        disk.found_overdue(at(1000), at(2300));
+        assert_eq!(disk.delay(), Some(WriteDelay::AtLeast(millis(1300))));
+    }
 }
