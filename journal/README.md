@@ -186,3 +186,5 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A merge can miss a removal, or be refused for good](bug-merge-misses-or-blocks.md) (open).
 - [The test of equal details failed on a fast machine](bug-test-of-equal-details.md) (fixed): two of its writes shared a millisecond.
 - [`cartwheel join` failed if its node started at the same moment](bug-join-fails-as-its-node-starts.md) (fixed): it now goes on to watch.
+- [A slightly slower fsync caused a burst of resends](bug-slower-fsync-resends.md) (fixed): a slow disk's time is kept until a write has waited a quarter longer.
+- [Storm tests shared a limit on memory](bug-storms-shared-a-memory-limit.md) (fixed): each now runs in a process of its own.

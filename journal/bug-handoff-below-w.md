@@ -14,7 +14,7 @@ The simulator's ledger knew of this, and excused it.
 
 ## Fix
 
-While a partition has fewer than W owners, its first active fallbacks make up the number. They are its *stand-ins*, and follow from the member list
+While a partition has fewer than N owners, its first active fallbacks make up the number. They are its *stand-ins*, and follow from the member list
 as owners do. A handoff goes to them as well as to the owners, and releases only if its recipients are W. A stand-in hands its rows on and keeps them. It then
 has nothing left to do, and counts as settled, until it gets another row or the member list changes.
 
@@ -33,7 +33,17 @@ another fallback would never erase the first one's copy.
 
 ## Cost
 
-Only while the owners are fewer than W. A stand-in holds rows that it does not own, and offers all of a partition's rows again after each new one. A lone owner
-that restarts does not vote until every member has answered it.
+Only while the owners are fewer than N. A stand-in holds rows that it does not own, and offers all of a partition's rows again after each new one. A lone owner
+that restarts, with W above one, does not vote until every member has answered it.
 
-Rows do not record the `w` of their writes. A write that asked for more than the cluster's W may be let go to the owners alone, if those are W or more.
+A stand-in that is down holds up the release of hints and the end of a leave, as an owner does. One that is lost is not filled again from the owners.
+
+## Independent attack
+
+- **A write with `w=3` was let go to two copies** once a data center had been removed, since stand-ins at first made up only the cluster's W. Rows do not record the `w` of
+  their writes, so stand-ins now make up N. `a_write_that_asked_for_more_than_w_copies_keeps_them_when_its_owners_are_fewer` failed before that, and has a planted bug.
+  The first two tests above now ask for three copies where there are three members.
+- **Orders to leave that cross** can leave fewer than W members. Seed 12127 did so, and never settled. The leavers are right to wait, though they repeat their handoffs
+  without rest meanwhile. The simulator's operator now starts another node, as the runbook says to: `leavers_whose_orders_crossed_wait_until_w_members_remain`.
+- **The changes to the simulator's checks.** The ledger asks for more copies than it did, so it is stricter. The verdict lets a row stay on a node that is no owner only if that
+  is a stand-in and the owners cover its row, which cannot happen with N owners. Neither hides anything.

@@ -32,3 +32,11 @@ A node in a trial has the admission key. If its credential is dated after a remo
 Readmitting takes a number, which `remove` and the refused node both print. A misspelt name is now revoked, where it used to be an error.
 
 A second removal of a name can still be lost, if its node has missed the first and also has a clock that is behind the first's.
+
+## Independent attack
+
+That last case stays open, with `a_second_removal_holds_although_its_node_missed_the_first_and_has_a_slow_clock`. The node could give its order again when it hears of a
+higher number. But it hears just the same if its order came first, and the operator has since removed the name elsewhere and readmitted it. It would then throw out a good
+member, and what only that member holds. Only clocks tell the two apart.
+
+Two tests of who may call the admin API removed the name `nobody`, and expected 404. They now expect 200, which is the fix itself. Their 401s and 403s are as they were.

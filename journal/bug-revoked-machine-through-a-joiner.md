@@ -1,6 +1,6 @@
 # A revoked machine stopped the cluster through a joiner
 
-*2027-01-05. Status: fixed for nodes that join, restart or wake. [Open](../docs/known-defects.md#a-removed-machine-can-get-in-through-a-node-that-has-not-heard-of-its-removal) for a member that is cut off.*
+*2027-01-05. Status: fixed for nodes that join, restart, wake or were cut off from everybody. [Open](../docs/known-defects.md#a-removed-machine-can-get-in-through-a-node-that-has-not-heard-of-its-removal) for a member that is cut off in company.*
 
 ## How it showed
 
@@ -14,7 +14,7 @@ Records are not signed, and none can be taken back. A thief could also stop such
 
 ## Fix
 
-After a start or a long pause, a node is not *informed*. It makes links and serves as before, but of a peer's records it takes only the peer's own, and those that name its own predecessor. Neither
+After a start, a long pause or 5 s in which it heard nobody, a node is not *informed*. It makes links and serves as before, but of a peer's records it takes only the peer's own, and those that name its own predecessor. Neither
 can undo a removal. Other processes that it is told of, it pings, so that they can speak for themselves.
 
 Meanwhile it asks witnesses of its own choosing what is revoked: its seeds, and the members on its disk. A seed's answer must repeat a random challenge. When witnesses accuse each other, the
@@ -45,3 +45,33 @@ Two more were thought through and not built.
 - **Doubting again whenever most members are out of reach** would cover a member that is cut off. But the survivors of two lost data centers hear exactly what that member hears, so they
   would ignore the operator's removals unless those came from a seed.
 - **Signing orders** with a key that no node has would cover every case. It needs the admission key for each removal, and other records signed as well.
+
+## Independent attack
+
+- **The first attack worked once more**, in one of 28 runs on real processes, on a busy machine. Its logs were not kept. By reading we found one way: a node became informed on
+  one message, and the transport heard of the revocation only at the end of that turn, so the thief's messages of the same turn were believed. The driver now drops those:
+  `a_revocation_counts_before_the_transport_has_been_told`. Stopping and starting the joiner did not bring the failure back, so it is not proved that this was the cause.
+- **A member that was cut off** now doubts its first caller after 5 s of silence, as it does after a pause: `a_thief_removes_nobody_through_a_member_that_was_cut_off_from_everybody`.
+  Survivors who hear each other are not affected. A lone survivor pays what a node that restarts pays. A shorter cut, or one with company, stays open.
+- **An inquest could go on for ever.** In seed 18035, streams kept a thin link full, every question was dropped, and the nodes that doubted kept the streams busy by comparing
+  member lists. After 15 s, half of the questions to members now go on a stream: `a_node_whose_questions_are_dropped_as_datagrams_asks_on_streams`. Asking more rarely did not help.
+- **Writes need no seed.** Any two nodes save them after a cold start or a pause, even if one has an empty disk: `any_two_nodes_that_start_cold_with_no_seed_save_writes` and
+  `nodes_that_wake_with_no_seed_in_reach_save_writes`. But the node on the empty disk stays out until a seed is back. That is now a known issue with a test.
+- **A thief who is the only seed in reach** is believed after 10 s, and **one who reaches a node that is not informed can use its rows.** Both now have tests that are expected to fail.
+  To that node the thief looks just like the one honest survivor, with whom it must save writes. Only signed orders would close the first, and they were not built.
+
+### The tests that the fix changed
+
+Each old form was run under 30 seeds, on the code before the fix and after it. Each new form that has a planted bug catches it.
+
+| Test | The old form failed, before and after | Verdict |
+|---|---|---|
+| `an_owner_shows_no_expiry_that_is_not_on_its_disk` | 14 and 22 times | The test was wrong. It needs every fsync to outlast its reads, and drew them from 0.4 to 3 s. The checks are the same. |
+| `a_replaced_node_makes_no_quorum_for_a_coordinator_that_has_not_heard` | 2 and 9 times | The test was wrong. Its set-up slept 5 s for a successor that needs 4.98 to 5.08 s. The fix's round trip adds about 10 ms, which is a recorded cost. It now waits for the event, and the checks are the same. |
+| `a_write_whose_grantor_is_lost_just_after_it_has_acknowledged_is_read_at_the_holder` | It missed its bug 2 and 4 times | Stricter. It no longer depends on timing, or on no repair coming first. |
+| `a_challenger_that_asks_a_dead_holder_hears_of_a_later_one_that_is_running` | Never | Stricter. The old form had come to miss its planted bug. |
+| `a_witness_that_was_unreachable_at_the_snapshot_is_waited_for` | Never | Stricter. The old form caught its planted bug under 5 seeds of 10, and not under its own. |
+| `a_node_that_confirms_twice_counts_once` | Never | Stricter. It is the old test and seven more seeds. |
+| `tie_with_a_replacement` | Never | The change was not needed, and is undone. |
+
+`three_hundred_founders_have_their_numbers_in_seconds_for_a_few_copies_of_the_list` had its limit lowered, from 8 copies to 6.

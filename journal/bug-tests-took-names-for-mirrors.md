@@ -22,3 +22,7 @@ That test, `repair_alone_mends_an_owner_whose_hints_were_destroyed` and `a_read_
 ## Cost
 
 None.
+
+## Independent review
+
+Only the names changed. Every step, wait and check is as it was, for the same roles.

@@ -112,7 +112,7 @@ impl Page {
             ("owned_rows", "Rows in owned partitions, deleted keys included", status.owned_rows),
             ("moving_out_rows", "Rows that it has yet to hand over to their new owners", status.moving_out_rows),
             ("hints", "Rows held as a fallback", status.hints),
-            ("stand_in_rows", "Rows kept because their partitions have fewer than W owners", status.stand_in_rows),
+            ("stand_in_rows", "Rows kept because their partitions have fewer than N owners", status.stand_in_rows),
             ("pacing_enabled", "0 if background work goes as fast as it can", pacing.enabled.into()),
             ("pace_bytes_per_second", "The rate of background work allowed just now", status.pace_bytes_per_second),
             ("requests_in_flight", "Requests being coordinated", status.requests_in_flight as u64),

@@ -529,9 +529,11 @@ impl Local {
         self.view.ring().owners(self.partition_of(key))
     }
 
-    /// The members that keep a partition's rows beside its owners, while those are fewer than W.
+    /// The members that keep a partition's rows beside its owners, while those are fewer than N. A row does not say how
+    /// many copies its writes asked for, and that may be any number up to N.
     pub fn stand_ins(&self, partition: Partition) -> SmallVec<[NodeId; 2]> {
-        self.view.ring().stand_ins(partition, self.settings.w)
+        let copies = self.settings.layout.replicas();
+        self.view.ring().stand_ins(partition, copies)
     }
 
     /// The other members in this data center.

@@ -96,6 +96,9 @@ impl Node {
             return;
         }
         self.begin(now);
+        if from != self.local.me {
+            self.gossip.note_message(&self.local);
+        }
         self.admit_message(
             ReplyTo {
                 node: from,
@@ -361,7 +364,7 @@ impl Node {
         self.local.view.founded
     }
 
-    /// Whether the node has caught up on revocations since it last started or was paused for long. Until then the
+    /// Whether the node has caught up on revocations since it last started, or was paused or cut off for long. Until then the
     /// transport may let a removed machine in.
     pub fn is_informed(&self) -> bool {
         self.gossip.is_informed()

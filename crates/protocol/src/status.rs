@@ -41,7 +41,7 @@ pub struct Status {
     pub owned_rows: u64,
     pub moving_out_rows: u64,
     pub hints: u64,
-    /// Rows that the owners have, and that this node keeps too because they are fewer than W.
+    /// Rows that the owners have, and that this node keeps too because they are fewer than N.
     pub stand_in_rows: u64,
 
     pub pacing: Pacing,

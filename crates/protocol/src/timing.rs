@@ -476,6 +476,10 @@ pub(crate) mod inquest {
     pub const MEMBER_PATIENCE: Duration = millis(10_000);
     /// How long members have to tell of a removal that most of the seeds have missed.
     pub const COLD_START_PATIENCE: Duration = millis(1000);
+    /// A node that has heard from no peer for this long may have missed a removal.
+    pub const LONG_SILENCE: Duration = millis(5000);
+    /// How long after an inquest's start its questions begin to go on streams as well.
+    pub const DATAGRAM_PATIENCE: Duration = millis(15_000);
     /// The longest time between two rounds of questions.
     pub const SLOWEST_ROUND: Duration = millis(1000);
 }

@@ -14,7 +14,7 @@
 //!
 //! When every owner has the chunk on disk, its rows are released, except any that has changed meanwhile.
 //!
-//! While a partition has fewer than W owners, its [stand-ins](Local::stand_ins) make up the number. They are handed
+//! While a partition has fewer than N owners, its [stand-ins](Local::stand_ins) make up the number. They are handed
 //! the rows as owners are. A stand-in hands its own rows on too, and releases none.
 //!
 //! Large rows come last, each as a chunk of its own, so that no other row waits for one.
@@ -120,7 +120,8 @@ impl Handoff {
         };
         let is_to_all_keepers = recipients.len() == keepers(local, partition).len();
         // A node that has been removed or replaced is no member, so its copy is not one of the W.
-        let may_release = recipients.len() >= local.settings.w || local.phase().is_gone();
+        let may_release = !local.stand_ins(partition).contains(&local.me)
+            && (recipients.len() >= local.settings.w || local.phase().is_gone());
         if is_to_all_keepers && !may_release {
             local.partitions.begin_sharing(partition);
         }

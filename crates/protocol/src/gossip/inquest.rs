@@ -1,6 +1,6 @@
 //! Finding out whose word a node may take, when it may have missed a removal.
 //!
-//! A node that has just started, or woken from a long pause, may not know that a machine has been removed. Its transport
+//! A node that has just started, woken from a long pause or heard nobody for long may not know that a machine has been removed. Its transport
 //! then lets that machine in. Member records are not signed, and no later record undoes one, so a single forged removal
 //! that this node passed on could stop the cluster. Until it is **informed**, it therefore takes from a peer only
 //! [what is harmless](harmless_part), which is chiefly that peer's own record. That is enough for writes, and for a cluster to start cold.
@@ -22,7 +22,7 @@ use crate::membership::{greeting, random_members};
 use crate::message::{GossipMessage, Testimony};
 use crate::store::Digest;
 use crate::timing::inquest::{
-    COLD_START_PATIENCE, MEMBER_PATIENCE, NEWCOMER_PATIENCE, SLOWEST_ROUND,
+    COLD_START_PATIENCE, DATAGRAM_PATIENCE, MEMBER_PATIENCE, NEWCOMER_PATIENCE, SLOWEST_ROUND,
 };
 use crate::{Destination, Message, Output, Time, Traffic};
 
@@ -136,7 +136,14 @@ impl Inquest {
         if local.view.founded {
             for node in random_members(local, MEMBERS_ASKED_PER_ROUND) {
                 if !self.answers.contains_key(&node) && !local.is_down(node) {
-                    local.send(node, Traffic::Gossip, question(None));
+                    // A link that streams keep full drops nearly every datagram, and some paths pass nothing else.
+                    let is_late = local.real_now - self.began >= DATAGRAM_PATIENCE;
+                    let traffic = if is_late && local.rng.bool() {
+                        Traffic::Ordered
+                    } else {
+                        Traffic::Gossip
+                    };
+                    local.send(node, traffic, question(None));
                 }
             }
         }

@@ -60,3 +60,25 @@ fn a_process_learns_of_its_successor_from_a_sender_that_it_refuses() {
         "the news of the successor was dropped"
     );
 }
+
+/// The name was removed at 2,000 by another node's clock, and readmitted. This node has missed both.
+#[test]
+#[should_panic = "the second removal was lost"]
+fn a_second_removal_holds_although_its_node_missed_the_first_and_has_a_slow_clock() {
+    let (mut gossip, mut local) = east_1();
+    let mut record = Member::new("east-2", "east");
+    gossip.learn_at_once(&mut local, vec![Arc::new(record.clone())]);
+    let order = Dismissal::Remove {
+        revoked_until: 1000,
+    };
+    gossip.move_member(&mut local, "east-2", order).unwrap();
+
+    record.incarnation.generation += 1;
+    record.revoked_until = Some(2000);
+    gossip.learn_at_once(&mut local, vec![Arc::new(record.clone())]);
+    let listed = local.view.members().get(record.id()).unwrap();
+    assert!(
+        listed.revoked_until > record.revoked_until,
+        "the second removal was lost"
+    );
+}

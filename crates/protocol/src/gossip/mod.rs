@@ -27,6 +27,7 @@ use crate::membership::{MAX_UNREACHABLE_NAMED, check_on, greeting, ping, probe, 
 use crate::message::{Body, ForExpiry, GossipMessage, Greeting, WakeMessage};
 use crate::time::millis;
 use crate::timing::identity::CALL_ON_ABSENTEES;
+use crate::timing::inquest::LONG_SILENCE;
 use crate::{Destination, Message, Output, Time, Traffic, WrongMember};
 
 const PING_INTERVAL: Duration = millis(300);
@@ -61,6 +62,8 @@ pub(crate) struct Gossip {
     seeds: Vec<Seed>,
     /// Absent once the node is informed.
     inquest: Option<Inquest>,
+    /// When any peer was last heard from, on the driver's clock.
+    last_heard: Time,
     /// Records wait here when they come faster than a large ring is worth redrawing.
     inbox: Vec<Arc<Member>>,
     /// The members of which this node has news to pass on.
@@ -81,6 +84,7 @@ impl Gossip {
         Self {
             seeds: vec![Seed::Silent; seeds],
             inquest: Some(Inquest::new(local, seeds)),
+            last_heard: local.real_now,
             inbox: Vec::new(),
             rumour: vec![local.me],
             changed: Time::default(),
@@ -105,6 +109,14 @@ impl Gossip {
     pub fn reopen_inquest(&mut self, local: &Local) {
         self.inquest
             .get_or_insert_with(|| Inquest::new(local, self.seeds.len()));
+    }
+
+    /// Call before each message of a peer is handled. A node that has been cut off has missed as much as one that was paused.
+    pub fn note_message(&mut self, local: &Local) {
+        if local.real_now - self.last_heard >= LONG_SILENCE {
+            self.reopen_inquest(local);
+        }
+        self.last_heard = local.real_now;
     }
 
     /// Unlike [`Self::beat`], this goes on while the node's gate is shut: it may be waiting for records.
@@ -260,7 +272,9 @@ impl Gossip {
                 self.hear(local, from, records.iter().cloned());
                 reconciliation::answer_records(local, reply_to, records, wanted);
             }
-            question @ GossipMessage::Question { .. } => self.testify(local, &question),
+            question @ GossipMessage::Question { .. } => {
+                self.testify(local, reply_to.traffic, &question)
+            }
             GossipMessage::Testimony(testimony) => {
                 if let Some(inquest) = &mut self.inquest {
                     let admitted = inquest.hear(local, testimony);
@@ -271,7 +285,7 @@ impl Gossip {
         }
     }
 
-    fn testify(&self, local: &mut Local, question: &GossipMessage) {
+    fn testify(&self, local: &mut Local, traffic: Traffic, question: &GossipMessage) {
         if let GossipMessage::Question {
             sender,
             known,
@@ -279,7 +293,11 @@ impl Gossip {
         } = question
         {
             let testimony = inquest::testify(local, self.is_informed(), *known, *challenge);
-            send_to_process(local, sender, testimony);
+            if traffic == Traffic::Ordered && local.view.is_present(sender.id()) {
+                local.send(sender.id(), traffic, testimony);
+            } else {
+                send_to_process(local, sender, testimony);
+            }
         }
     }
 
@@ -294,7 +312,7 @@ impl Gossip {
         }
         // It will not believe that it has a successor until it has its answer.
         if let Body::Gossip(question) = refused {
-            self.testify(local, question);
+            self.testify(local, Traffic::Gossip, question);
         }
         if let Body::Gossip(GossipMessage::Ping(Greeting { sender, .. }))
         | Body::Wake(WakeMessage::Check { sender, .. }) = refused

@@ -225,6 +225,18 @@ impl Cluster {
         }
     }
 
+    /// Orders that crossed can leave fewer than W members. Their leavers wait, so the operator starts another node.
+    pub(super) fn make_room_for_leavers(&mut self) {
+        let staying = self.hosts().filter(|it| self.standing(*it).is_staying());
+        let is_short = staying.count() < self.shape.w;
+        let leaver = self
+            .hosts()
+            .find(|it| self.standing(*it) == Standing::Leaving);
+        if let Some(leaver) = leaver.filter(|_| is_short) {
+            self.join(self.dc(leaver));
+        }
+    }
+
     /// The node says that it has handed everything over, and the operator takes its word.
     pub(super) fn exit(&mut self, host: Host) {
         trace!(self, "{} HAS LEFT", self.name(host));

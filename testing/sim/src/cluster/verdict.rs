@@ -153,6 +153,7 @@ impl Cluster {
                 "the cluster never settles: {why}"
             );
             self.repeat_orders();
+            self.make_room_for_leavers();
             self.mend_cpus_that_pause();
             self.run_for(LOOK_EVERY.max((self.now - began) / 16));
         }
@@ -253,7 +254,7 @@ impl Cluster {
         for key in self.ledger.keys() {
             let owners = self.owners(&key);
             let partition = self.layout().partition_of(&key);
-            let stand_ins = first.ring().stand_ins(partition, self.shape.w);
+            let stand_ins = first.ring().stand_ins(partition, self.layout().replicas());
             for (host, node) in running() {
                 let is_covered = || {
                     self.stored(owners[0], &key)

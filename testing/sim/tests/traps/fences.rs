@@ -571,8 +571,6 @@ fn tie_with_a_replacement(live_and_stop: impl Fn(&mut Cluster, Host)) {
                 != (packet.from > second || packet.from == stale)
         });
         let third = cluster.replace(second);
-        // A newcomer believes only its seeds.
-        cluster.point_seed_at(third, stale);
         // Now the third is among its seeds.
         cluster.restart(stale);
         let term = |cluster: &Cluster| {

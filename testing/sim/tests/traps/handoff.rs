@@ -435,7 +435,7 @@ fn a_write_keeps_w_copies_when_its_owners_are_fewer() {
         cluster.save(owner, &key, add("mug", 1));
         cluster.mend_all();
         cluster.settle();
-        assert_eq!(cluster.holders(&key).len(), 2);
+        assert_eq!(cluster.holders(&key).len(), 3);
     }
     let surveys = count(&mut cluster, "survey");
     cluster.run_for(seconds(60));
@@ -445,8 +445,9 @@ fn a_write_keeps_w_copies_when_its_owners_are_fewer() {
     cluster.finish();
     assert_eq!(cluster.shows(owner, &key), "2 mug (degraded)");
 
-    // With owners enough, the stand-in lets go.
+    // With owners enough, the stand-ins let go.
     cluster.join(1);
+    cluster.join(2);
     cluster.finish();
     assert_eq!(cluster.holders(&key), cluster.owners(&key));
 }
@@ -454,15 +455,31 @@ fn a_write_keeps_w_copies_when_its_owners_are_fewer() {
 #[test]
 fn a_leaver_hands_its_copy_to_a_stand_in_and_the_last_w_members_may_not_leave() {
     let key = cart("k");
-    let (mut cluster, owner, others) = lone_owner(&key);
-    cluster.save(owner, &key, add("mug", 1));
+    let (mut cluster, owner, _) = lone_owner(&key);
+    cluster.join(0);
     cluster.settle();
-    let holds = |host: &Host| cluster.holders(&key).contains(host);
-    let (stand_in, other): (Vec<_>, Vec<_>) = others.into_iter().partition(holds);
-    assert!(cluster.leave(stand_in[0], owner));
+    let write = Write {
+        w: 3,
+        ..add("mug", 1)
+    };
+    cluster.save(owner, &key, write);
     cluster.settle();
-    assert_eq!(cluster.holders(&key).len(), 2);
-    assert!(!cluster.leave(other[0], owner));
+    let stand_in = |cluster: &Cluster| {
+        let owners = cluster.owners(&key);
+        let mut holders = cluster.holders(&key).into_iter();
+        (
+            holders.find(|host| !owners.contains(host)).unwrap(),
+            owners[0],
+        )
+    };
+    for copies in [3, 2] {
+        let (leaver, via) = stand_in(&cluster);
+        assert!(cluster.leave(leaver, via));
+        cluster.settle();
+        assert_eq!(cluster.holders(&key).len(), copies);
+    }
+    let (needed, via) = stand_in(&cluster);
+    assert!(!cluster.leave(needed, via));
     cluster.finish();
 }
 
@@ -476,4 +493,38 @@ fn a_lone_owner_on_an_old_disk_catches_up_from_its_stand_in() {
     cluster.roll_back(snapshot);
     cluster.finish();
     assert_eq!(cluster.shows(owner, &key), "1 mug (degraded)");
+}
+
+#[test]
+fn a_write_that_asked_for_more_than_w_copies_keeps_them_when_its_owners_are_fewer() {
+    let key = cart("k");
+    let (mut cluster, [owner, ..]) = nine(&key);
+    let lost = Vec::from_iter(cluster.hosts().filter(|host| cluster.dc(*host) == 2));
+    lost.into_iter()
+        .for_each(|host| assert!(cluster.remove(host, owner)));
+    cluster.settle();
+    let write = Write {
+        w: 3,
+        ..add("mug", 1)
+    };
+    cluster.save(owner, &key, write);
+    cluster.finish();
+    let copies = cluster.holders(&key).len();
+    assert!(copies == 3, "it was let go to {copies} copies");
+}
+
+/// Found by random search.
+#[test]
+fn leavers_whose_orders_crossed_wait_until_w_members_remain() {
+    let key = cart("k");
+    let (mut cluster, owner, others) = lone_owner(&key);
+    cluster.save(owner, &key, add("mug", 1));
+    cluster.settle();
+    others
+        .into_iter()
+        .for_each(|host| assert!(cluster.leave(host, host)));
+    cluster.run_for(seconds(60));
+    assert!(cluster.holders(&key).len() >= 2);
+    cluster.finish();
+    assert_eq!(cluster.holders(&key).len(), 2);
 }

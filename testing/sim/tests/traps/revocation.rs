@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use cartwheel_protocol::Traffic;
 use cartwheel_ring::{NodeId, Phase};
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
 
@@ -111,6 +112,23 @@ fn a_thief_removes_nobody_through_a_member_that_was_paused() {
 }
 
 #[test]
+fn a_thief_removes_nobody_through_a_member_that_was_cut_off_from_everybody() {
+    let mut cluster = nine();
+    let others = all_but(&cluster, &[VICTIM]);
+    let members = all_but(&cluster, &[VICTIM, 8]);
+    let cuts = separate(&mut cluster, &[VICTIM], &others);
+    separate(&mut cluster, &[8], &members);
+    assert!(cluster.remove_alive(8, 0));
+    cluster.run_for(seconds(10));
+    members
+        .iter()
+        .for_each(|host| cluster.forge_removal(*host, 8));
+    cluster.run_for(seconds(1));
+    cuts.into_iter().for_each(|cut| cluster.mend(cut));
+    expect_no_harm(cluster, 8, VICTIM, seconds(30));
+}
+
+#[test]
 fn a_thief_at_the_address_of_a_seed_is_outvoted() {
     for (is_wiped, alone) in [(false, seconds(5)), (true, millis(100))] {
         let mut cluster = nine();
@@ -163,7 +181,68 @@ fn a_cluster_starts_cold_with_most_of_its_seeds_or_most_of_its_members() {
     }
 }
 
-/// The open bug of `docs/known-defects.md`. The test asks for the right answer, and is expected to fail.
+#[test]
+fn any_two_nodes_that_start_cold_with_no_seed_save_writes() {
+    let shape = Shape {
+        nodes_per_dc: 5,
+        ..Shape::default()
+    };
+    // Two nodes of one data center, two of different ones, and all of a data center but its seed.
+    for running in [vec![5, 8], vec![6, 7], vec![5, 8, 11, 14]] {
+        for is_wiped in [false, true] {
+            let mut cluster = Cluster::settled(shape.clone(), 0);
+            cluster.hosts().for_each(|host| cluster.crash(host));
+            if is_wiped {
+                cluster.wipe(running[0]);
+            }
+            running.iter().for_each(|host| cluster.start(*host));
+            // On an empty disk it knows nobody until somebody calls.
+            let knows_a_peer = |cluster: &Cluster| {
+                let members = cluster.node(running[0]).unwrap().members();
+                members.present().count() > 1
+            };
+            assert!(cluster.run_until(seconds(5), knows_a_peer));
+            for wait in [0, 60] {
+                cluster.run_for(seconds(wait));
+                for (number, host) in (0..8).zip(running.iter().cycle()) {
+                    cluster.save(*host, &cart(&number.to_string()), add("mug", 1));
+                    assert!(!cluster.node(*host).unwrap().is_informed());
+                }
+            }
+            cluster.finish();
+        }
+    }
+}
+
+#[test]
+fn nodes_that_wake_with_no_seed_in_reach_save_writes() {
+    let mut cluster = nine();
+    let running = [5, 8];
+    running.into_iter().for_each(|host| cluster.pause(host));
+    let lost = all_but(&cluster, &running);
+    lost.into_iter().for_each(|host| cluster.crash(host));
+    cluster.run_for(seconds(10));
+    running.into_iter().for_each(|host| cluster.resume(host));
+    for (number, host) in (0..8).zip(running.into_iter().cycle()) {
+        cluster.save(host, &cart(&number.to_string()), add("mug", 1));
+    }
+    cluster.finish();
+}
+
+/// Found by random search, on a thin link that streams kept full.
+#[test]
+fn a_node_whose_questions_are_dropped_as_datagrams_asks_on_streams() {
+    let mut cluster = nine();
+    cluster.hold(|packet| {
+        packet.traffic == Traffic::Gossip && matches!(packet.kind, "question" | "testimony")
+    });
+    cluster.restart(VICTIM);
+    let is_informed = |cluster: &Cluster| cluster.node(VICTIM).unwrap().is_informed();
+    assert!(cluster.run_until(seconds(60), is_informed));
+    cluster.finish();
+}
+
+/// The open bugs of `docs/known-defects.md`. Each test asks for the right answer, and is expected to fail.
 mod known_issues {
     use super::*;
 
@@ -183,5 +262,45 @@ mod known_issues {
         cluster.run_for(seconds(1));
         cuts.into_iter().for_each(|cut| cluster.mend(cut));
         expect_no_harm(cluster, 8, VICTIM, seconds(30));
+    }
+
+    #[test]
+    #[should_panic = "left unasked"]
+    fn a_thief_who_is_the_only_seed_in_reach_is_not_believed() {
+        let mut cluster = nine();
+        cluster.crash(VICTIM);
+        steal(&mut cluster, 8);
+        cluster.start(VICTIM);
+        cluster.point_seed_at(VICTIM, 8);
+        expect_no_harm(cluster, 8, VICTIM, seconds(30));
+    }
+
+    #[test]
+    #[should_panic = "the thief's write was taken"]
+    fn a_thief_writes_no_row_on_a_member_that_has_not_caught_up() {
+        let (key, mut cluster) = (cart("k"), nine());
+        cluster.crash(VICTIM);
+        let members = all_but(&cluster, &[VICTIM, 8]);
+        separate(&mut cluster, &[8, VICTIM], &members);
+        assert!(cluster.remove_alive(8, 0));
+        cluster.run_for(seconds(5));
+        cluster.start(VICTIM);
+        cluster.run_for(seconds(5));
+        cluster.begin(8, &key, add("mug", 1));
+        cluster.run_for(seconds(5));
+        assert!(!cluster.node(VICTIM).unwrap().is_informed());
+        let mugs = cluster.stored(VICTIM, &key).quantity(b"mug");
+        assert!(mugs == 0, "the thief's write was taken");
+    }
+
+    #[test]
+    #[should_panic = "it is still outside"]
+    fn a_member_on_an_empty_disk_gets_back_in_while_its_seeds_are_down() {
+        let mut cluster = nine();
+        SEEDS.into_iter().for_each(|seed| cluster.crash(seed));
+        cluster.wipe(VICTIM);
+        cluster.start(VICTIM);
+        let is_in = |cluster: &Cluster| cluster.node(VICTIM).unwrap().is_founded();
+        assert!(cluster.run_until(seconds(60), is_in), "it is still outside");
     }
 }
