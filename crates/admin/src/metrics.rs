@@ -3,11 +3,12 @@
 
 use std::fmt::{Display, Write};
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{Instant, UNIX_EPOCH};
 
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use bytes::Bytes;
 use cartwheel_api::PoolReading;
 use cartwheel_api::http::Problem;
 use cartwheel_protocol::{MessagesSent, Status};
@@ -22,13 +23,42 @@ use crate::{Admin, off_thread};
 #[utoipa::path(get, path = "/metrics", tag = "admin",
     responses((status = 200, description = "The metrics", body = String, content_type = "text/plain"), Problem))]
 pub(crate) async fn metrics(State(admin): State<Arc<Admin>>) -> Result<impl IntoResponse, Problem> {
+    let page = admin.metrics.get(make_page(admin.clone())).await?;
+    Ok((
+        [(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")],
+        page,
+    ))
+}
+
+/// The page that was made last, with the time at which it was begun.
+///
+/// Making a page is charged to no token. So one is made at a time, and all who waited for it to begin share it.
+#[derive(Default)]
+pub(crate) struct LatestPage(tokio::sync::Mutex<Option<(Instant, Bytes)>>);
+
+impl LatestPage {
+    /// Never gives a page that was begun before the call.
+    async fn get<E>(&self, make: impl Future<Output = Result<String, E>>) -> Result<Bytes, E> {
+        let asked = Instant::now();
+        let mut latest = self.0.lock().await;
+        if let Some((_, page)) = latest.as_ref().filter(|(began, _)| *began > asked) {
+            return Ok(page.clone());
+        }
+        let began = Instant::now();
+        let page = Bytes::from(make.await?);
+        *latest = Some((began, page.clone()));
+        Ok(page)
+    }
+}
+
+async fn make_page(admin: Arc<Admin>) -> Result<String, Problem> {
     let (status, counters) = admin
         .handle
         .with_node(|node, _| (node.status(), node.counters()))
         .await?;
     let tallies = admin.handle.with_meter(|meter, _| meter.since_start());
     let messages_sent = admin.handle.messages_sent().await?;
-    let text = off_thread(move || {
+    off_thread(move || {
         let mut page = Page::default();
         page.identity(&admin, &status);
         page.node(&status);
@@ -43,11 +73,8 @@ pub(crate) async fn metrics(State(admin): State<Arc<Admin>>) -> Result<impl Into
         page.disk(&admin);
         page.process(&admin);
         page.text
-    });
-    Ok((
-        [(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")],
-        text.await?,
-    ))
+    })
+    .await
 }
 
 #[derive(Default)]
@@ -434,5 +461,41 @@ impl Page {
             .collect();
         _ = writeln!(self.text, "{}{{{}}} {value}", self.name, labels.join(","));
         self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::task::{Context, Poll, Waker};
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_flood_of_requests_shares_pages_and_none_gets_one_from_before_it_came() {
+        let (latest, made) = (LatestPage::default(), Cell::new(0));
+        let make = async || {
+            made.set(made.get() + 1);
+            let number = made.get();
+            tokio::task::yield_now().await;
+            Ok::<_, ()>(number.to_string())
+        };
+        let mut context = Context::from_waker(Waker::noop());
+        let mut flood = Vec::from_iter((0..1000).map(|_| Box::pin(latest.get(make()))));
+        for request in &mut flood {
+            assert!(request.as_mut().poll(&mut context).is_pending());
+        }
+        // So that even a coarse clock has moved.
+        std::thread::sleep(Duration::from_millis(20));
+        let pages = Vec::from_iter(flood.iter_mut().map(|request| {
+            loop {
+                if let Poll::Ready(page) = request.as_mut().poll(&mut context) {
+                    break page.unwrap();
+                }
+            }
+        }));
+        assert_eq!(made.get(), 2);
+        assert!(pages[1..].iter().all(|page| page == "2"));
     }
 }
