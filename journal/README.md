@@ -188,3 +188,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [`cartwheel join` failed if its node started at the same moment](bug-join-fails-as-its-node-starts.md) (fixed): it now goes on to watch.
 - [A slightly slower fsync caused a burst of resends](bug-slower-fsync-resends.md) (fixed): a slow disk's time is kept until a write has waited a quarter longer.
 - [Storm tests shared a limit on memory](bug-storms-shared-a-memory-limit.md) (fixed): each now runs in a process of its own.
+- [A lone node shows carts as empty while their rows read wrong](bug-lone-node-shows-lost-rows-as-empty.md) (open): it has nobody to catch up with, and votes at once.
+- [A bad sector and a restart stop two owners until an operator acts](bug-bad-sector-and-restart.md) (open): each waits for the other to vote.
+- [A large row on a slow link holds up the repair of other keys](bug-large-row-holds-its-stream.md) (open): they share one ordered stream.
+- [A flood of `/metrics` slowed every other token](bug-metrics-flood.md) (fixed): requests that wait together share one page.

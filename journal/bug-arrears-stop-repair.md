@@ -31,3 +31,8 @@ In `testing/sim/tests/traps/stuck_rows.rs`, each with a planted bug. Both failed
 
 The survey of a handoff has one more byte. A handoff that waits for arrears keeps its place among its sender's 32, and later hints of
 the same partition wait with it.
+
+## Independent attack
+
+By reading: a sync that steps aside keeps its job, so it cannot count toward a vote early, and a handoff that is told to wait releases nothing. No existing test was changed.
+A large row [still holds its stream](bug-large-row-holds-its-stream.md) while it crosses.

@@ -37,3 +37,5 @@ The first fix waited until it had seen every member with no hints. Hints for a d
 That refusal was the finding, and the round replaced it. Merely to allow one absent member is not enough: without the syncs between owners, the test's export had 174 of 300 carts.
 
 Twelve nodes were then tried under writes, with one dead, just after a cut in which 3,001 carts had been saved. Two exports at once each had all 8,001 carts. With a second node dead, an export failed and named both.
+
+A second attack, on the round itself, found by reading no way for it to end too soon. But a read token can [keep it from ending](bug-one-token-stalls-others.md).

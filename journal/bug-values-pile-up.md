@@ -23,5 +23,9 @@ read refuses one that would add to them. Nothing is trimmed. Adds, removals, dea
 
 ## Cost
 
-In such a cart, a change of quantity whose context is old is refused, and every write that needs dots costs a read. Deadlines that are set with an
-old context are still not bounded; each request adds one. No format or message has changed.
+In such a cart, a change of quantity whose context is old is refused, and every write that needs dots costs a read. No format or message has changed.
+
+## Independent attack
+
+Deadlines are exempt from the bound, and in the simulator each one that is set with an old context adds about 40 bytes. But no client can do that: over HTTP and Redis alike, a deadline has
+the context of a read that the node has just made. Those do not pile up, in a cart that is live, emptied, expired or never written. `deadlines_do_not_pile_up_in_a_cart_that_is_live_or_has_expired` guards that.

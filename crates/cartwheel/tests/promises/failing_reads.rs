@@ -283,3 +283,54 @@ fn a_bad_sector_does_not_wait_for_votes_in_other_partitions() -> Result<()> {
     wait_for_log(&mut cluster, spoiled, "kept until the node has caught up")?;
     wait_until_no_original_is_left(&mut cluster, spoiled)
 }
+
+/// The open bugs of `docs/known-defects.md` in devices that cannot be read. Each test is expected to fail.
+mod known_issues {
+    use super::*;
+
+    /// A test that is expected to panic cannot return an error. This panic has none of the expected words.
+    fn run(test: impl FnOnce() -> Result<()>) {
+        test().expect("the set-up failed");
+    }
+
+    /// An error would do.
+    #[test]
+    #[should_panic = "a saved cart was shown as empty"]
+    fn a_lone_node_shows_no_cart_as_empty_while_its_row_reads_wrong() {
+        run(|| {
+            let mut cluster = filled(alone())?;
+            write_over_the_log(&mut cluster, "east-1")?;
+            let (table, at) = place_of_a_row(&cluster, "east-1")?;
+            cluster.garble_reads("east-1", Some((&table, at)))?;
+            wait_for_log(&mut cluster, "east-1", "the disk is open again")?;
+            cluster.settle()?;
+            for key in keys(CARTS) {
+                let answer = cluster
+                    .client("east-1")
+                    .cart(&format!("{key}?strict=true"))?;
+                assert!(
+                    answer.status != 200 || answer.json()?.to_string().contains("mug"),
+                    "a saved cart was shown as empty"
+                );
+            }
+            Ok(())
+        });
+    }
+
+    /// Two of the three disks are sound, and every node is in reach.
+    #[test]
+    #[should_panic = "the two owners wait for each other"]
+    fn an_owner_that_has_restarted_comes_to_vote_although_another_has_a_bad_sector() {
+        run(|| {
+            let mut cluster = filled(spec(1))?;
+            cluster.kill("west-1")?;
+            spoil_a_sector(&mut cluster, "east-1")?;
+            wait_for_log(&mut cluster, "east-1", "gives up none of it")?;
+            cluster.restart("west-1")?;
+            std::thread::sleep(2 * LONG_ENOUGH);
+            let answer = cluster.client("central-1").cart("key-0?strict=true")?;
+            assert_eq!(answer.status, 200, "the two owners wait for each other");
+            Ok(())
+        });
+    }
+}

@@ -520,3 +520,22 @@ fn a_majority_does_not_sweep_if_one_owner_can_save_a_later_deadline() {
     assert!(has_mug(&cluster, a, &key));
     cluster.finish();
 }
+
+/// No client can give a deadline a context: it always has that of a read which its node has just made.
+#[test]
+fn deadlines_do_not_pile_up_in_a_cart_that_is_live_or_has_expired() {
+    for lifetime in [seconds(1000), seconds(1)] {
+        let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
+        mug_for(lifetime, &mut cluster, a, &key);
+        cluster.run_for(seconds(2));
+        let sizes = [(); 2].map(|()| {
+            for _ in 0..50 {
+                let read = cluster.read_time(a, &key);
+                cluster.save(a, &key, expire(read, Some(seconds(1000))));
+            }
+            cluster.run_for(seconds(60));
+            cluster.stored(b, &key).encode().len()
+        });
+        assert!(sizes[1] < sizes[0] + 20, "{sizes:?}");
+    }
+}

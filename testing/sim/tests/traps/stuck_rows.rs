@@ -227,3 +227,47 @@ fn paying_for_large_hints_stops_no_other_background_work() {
     assert_eq!(count(&cluster), 2);
     cluster.finish();
 }
+
+/// The open bugs of `docs/known-defects.md` in large rows. Each story is expected to fail.
+mod known_issues {
+    use cartwheel_sim::SlowLink;
+
+    use super::*;
+
+    /// The row needs five minutes to cross. The other carts are too large for datagrams, and need two seconds in all.
+    #[test]
+    #[should_panic = "other carts waited for the large row"]
+    fn repair_goes_on_while_a_large_row_crosses_a_slow_link() {
+        let (key, mut cluster) = (cart("k"), Cluster::settled(shape(1), 0));
+        cluster.hold(|packet| packet.to == 2 && (is_large(packet) || packet.kind == "store"));
+        cluster.save(0, &key, add_megabytes(3));
+        cluster.crash(1);
+        let link = SlowLink {
+            stream_bytes_per_second: Some(10_000),
+            ..SlowLink::default()
+        };
+        cluster.slow_links_of(&[2], link);
+        cluster.run_for(seconds(30));
+        cluster.take_held();
+        cluster.hold(|packet| packet.to == 2 && packet.kind == "store");
+        cluster.run_for(seconds(60));
+
+        let (others, item) = (others(&key), "x".repeat(1000));
+        for key in &others {
+            cluster.save(
+                0,
+                key,
+                Write {
+                    w: 1,
+                    ..add(&item, 1)
+                },
+            );
+        }
+        cluster.run_for(seconds(60));
+        assert!(cluster.stored(2, &key).is_empty());
+        assert!(
+            all_have(&cluster, 2, &others, &item),
+            "other carts waited for the large row"
+        );
+    }
+}

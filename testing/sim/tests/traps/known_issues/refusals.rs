@@ -178,3 +178,41 @@ fn a_write_that_waits_for_a_lease_is_saved_in_time_although_the_clock_steps() {
     }
     assert_saved_in_time(&mut cluster, write);
 }
+
+/// The peers are back, behind a round trip of 4 s. The same write is saved over that link if they were never away.
+fn write_as_peers_return(leave: fn(&mut Cluster), come_back: fn(&mut Cluster)) {
+    let [control, answer] = [false, true].map(|were_away| {
+        let mut cluster = cluster_of(1);
+        if were_away {
+            leave(&mut cluster);
+            cluster.run_for(seconds(30));
+            come_back(&mut cluster);
+        }
+        let link = SlowLink {
+            delay: seconds(2),
+            ..SlowLink::default()
+        };
+        cluster.slow_links_of(&[A], link);
+        answer_to(&mut cluster, A, &cart("k"), add("mug", 1))
+    });
+    assert_eq!(control, "saved");
+    assert_ne!(
+        answer, "refused",
+        "the peers were back and had no time to answer"
+    );
+}
+
+#[test]
+#[should_panic = "the peers were back and had no time to answer"]
+fn a_write_just_after_a_heal_waits_for_a_slow_link() {
+    write_as_peers_return(|cluster| _ = cluster.isolate(&[A]), Cluster::mend_all);
+}
+
+#[test]
+#[should_panic = "the peers were back and had no time to answer"]
+fn a_write_just_after_its_peers_start_waits_for_a_slow_link() {
+    write_as_peers_return(
+        |cluster| [B, C].into_iter().for_each(|peer| cluster.crash(peer)),
+        |cluster| [B, C].into_iter().for_each(|peer| cluster.start(peer)),
+    );
+}
