@@ -49,6 +49,21 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// How much other writes may grow a cart before a check of its size is out of date. Small writes seldom come to so much.
+    pub(crate) fn leeway(&self) -> u64 {
+        self.max_cart_bytes.max(64 << 10) as u64
+    }
+
+    /// The size beyond which a cart gets no benefit of the doubt.
+    pub(crate) fn ceiling(&self) -> usize {
+        4 * self.leeway() as usize
+    }
+
+    /// As many as would reach the ceiling, if each counted as a line.
+    pub(crate) fn most_surplus_values(&self) -> usize {
+        self.ceiling() / cartwheel_causal::LINE_BYTES
+    }
+
     pub fn new(me: Member, layout: Layout) -> Self {
         let (r, w) = quorums(layout.replicas(), None, None);
         Self {

@@ -290,8 +290,9 @@ impl<'h> Cart<'h> {
             .is_some_and(|context| self.must_reflect(&context, earlier))
     }
 
-    /// Whether a write may have turned up between two views that moved or dropped a deadline in time. Its own read
-    /// cannot have been one that had to show the expiry.
+    /// Whether a write may have turned up between two views that moved or dropped a deadline. Its own read cannot have
+    /// been one that had to show the expiry. It is not asked whether the write came in time, so this also passes the
+    /// known defect in which a clear with an old context brings a line back.
     fn may_be_undone(&self, expired: &View, later: &View) -> bool {
         self.writes.iter().any(|write| {
             let knew = |context: View| {

@@ -17,7 +17,7 @@ use self::expiring::Expiries;
 use self::list::Listing;
 use self::readers::{Asker, ReadConvoys, Readers};
 use self::size_check::SizeChecks;
-pub(crate) use self::size_check::most_surplus_values;
+
 use self::write::Allocations;
 use self::writers::{WriteConvoys, Writer};
 use self::{inspect::Inspection, read::ReadRepairs, write::Replicas, write::Writing};

@@ -11,21 +11,19 @@
 //! If the read fails, or either step passes its deadline, the write is marked as checked. Two rules keep a cart from
 //! growing without end by that, or by writes that are checked at the same time:
 //!
-//! - A check holds only until the cart has grown by its [`leeway`]. After that the issuer doubts again, and the write
+//! - A check holds only until the cart has grown by its [`leeway`](crate::Settings::leeway). After that the issuer doubts again, and the write
 //!   waits a moment and starts over.
-//! - A write that the read shows to take the cart over its [`ceiling`] gets no benefit from an owner that is out of
+//! - A write that the read shows to take the cart over its [`ceiling`](crate::Settings::ceiling) gets no benefit from an owner that is out of
 //!   reach. It is refused if no other owner has its record.
 //!
 //! A value that replaces nothing is kept beside the others, and may be empty, or a quantity, which a full cart accepts.
-//! So their number has a bound of its own, [`most_surplus_values`]. A write that passes it is treated as over the ceiling.
+//! So their number has a bound of its own, [`most_surplus_values`](crate::Settings::most_surplus_values). A write that passes it is treated as over the ceiling.
 //! So is one that grows a cart whose expired lines, which may wait a whole outage to be destroyed, are over it by themselves.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use cartwheel_causal::{
-    Allocation, Context, LINE_BYTES, Lane, Line, Need, Plan, Row, Span, whole_number,
-};
+use cartwheel_causal::{Allocation, Context, Lane, Line, Need, Plan, Row, Span, whole_number};
 use cartwheel_ring::NodeId;
 use smallvec::SmallVec;
 
@@ -37,20 +35,6 @@ use crate::timing::write::{
     AWAIT_RECORD_FOR, CHECK_SIZE_UNTIL_AGE, MICROS_PER_BYTE, RECHECK_SIZE_AFTER,
 };
 use crate::{Found, Read, Refusal, Reply, Time, is_expiry_field};
-
-/// How much other writes may grow a cart before a check of it is out of date. Small writes seldom come to so much.
-fn leeway(local: &Local) -> u64 {
-    local.settings.max_cart_bytes.max(64 << 10) as u64
-}
-
-fn ceiling(local: &Local) -> usize {
-    4 * leeway(local) as usize
-}
-
-/// As many as would reach the ceiling, if each counted as a line.
-pub(crate) fn most_surplus_values(local: &Local) -> usize {
-    ceiling(local) / LINE_BYTES
-}
 
 /// How far one write has got with the check.
 #[derive(Clone)]
@@ -163,18 +147,19 @@ impl SizeChecks {
             return batch.pass_undecided(local, writes);
         };
 
-        let hides_too_much = cart.moment.hidden_bytes > ceiling(local);
+        let ceiling = local.settings.ceiling();
+        let hides_too_much = cart.moment.hidden_bytes > ceiling;
         let cart = MeasuredCart::of(&cart.decoded);
         let limit = local.settings.max_cart_bytes;
         let (mut fitting, mut keyed, mut far_over) =
             (SmallVec::new(), SmallVec::new(), SmallVec::new());
         // The read has shown nothing of the writes that the issuer was still waiting for. They get until the deadline.
         let up_to = match local.now < batch.deadline(local) {
-            true => u64::from(batch.fullness.stored) + leeway(local),
+            true => u64::from(batch.fullness.stored) + local.settings.leeway(),
             false => batch.undecided_up_to(local),
         };
         for mut writer in std::mem::take(&mut batch.writers) {
-            let is_piling_up = piles_up(cart, &writer, most_surplus_values(local))
+            let is_piling_up = piles_up(cart, &writer, local.settings.most_surplus_values())
                 || (hides_too_much
                     && !writer.plan.clears()
                     && overflows(cart, &writer.plan, writer.context.as_ref(), 0));
@@ -183,7 +168,7 @@ impl SizeChecks {
                 fitting.push(writer);
             } else if writer.request.is_some() {
                 match is_piling_up
-                    || overflows(cart, &writer.plan, writer.context.as_ref(), ceiling(local))
+                    || overflows(cart, &writer.plan, writer.context.as_ref(), ceiling)
                 {
                     true => far_over.push(writer),
                     false => keyed.push(writer),
@@ -248,7 +233,7 @@ impl Doubted {
 
     /// It takes in what the issuer has promised, so that a write is not held up for ever by others that never come.
     fn undecided_up_to(&self, local: &Local) -> u64 {
-        self.fullness.total() + leeway(local)
+        self.fullness.total() + local.settings.leeway()
     }
 
     /// Sends the writers to one of `owners`, other than the issuer that has just answered. With none left they are refused.

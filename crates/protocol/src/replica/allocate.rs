@@ -11,7 +11,7 @@ use super::Replica;
 use super::grant_window::GrantWindows;
 use super::promised::Promise;
 use crate::Map;
-use crate::coordinator::most_surplus_values;
+
 use crate::idempotency::IdempotencyRecord;
 use crate::issuer::{Issued, Requester};
 use crate::local::{Local, ReplyTo};
@@ -67,7 +67,12 @@ pub(super) fn allocate(
             let mut sources = sources(writes, records);
             let growth = if key.space() == Space::Cart && !is_blind {
                 let (promised, limit) = (promises.bytes(key, &row), local.settings.max_cart_bytes);
-                hold_back_surplus(&row, writes, &mut sources, most_surplus_values(local));
+                hold_back_surplus(
+                    &row,
+                    writes,
+                    &mut sources,
+                    local.settings.most_surplus_values(),
+                );
                 hold_back_growth(&row, promised, writes, &mut sources, limit)
             } else {
                 0
