@@ -52,3 +52,12 @@ At first every answer within a second was refunded, whatever the peer's health. 
 ## Independent attack
 
 Cuts of 3 s and 8 s, and runs of 8 and 20 short blips, left no request waiting 2 s later: `no_request_is_left_waiting_after_long_or_repeated_blips`.
+
+We also ran 300 real nodes under load, killed and restarted 20, and cut off a data center. Packets may peak at twice their steady rate, and **this version missed that**. Each row is one run.
+The nodes shared four cores, which is far too few, and the steady rate itself varied by a third or more. So the runs neither show a storm nor rule one out, and should be repeated on a larger machine.
+
+| | Steady packets a second | Peak | Peak over steady | A minute after the heal |
+|---|--:|--:|--:|--:|
+| Now, a development build | 45,000 | 93,000 | 2.1× | 81,000 |
+| Before the fix, with quorum reads | 37,000 | 102,000 | 2.8× | 14,000 |
+| Before the fix, with local reads | 81,000 | 100,000 | 1.2× | 25,000 |
