@@ -62,3 +62,7 @@ The wider search then lost a line that was added after a deadline. A degraded re
 - **A merge could bring expired lines back.** A new value superseded the only line that the deadline had seen, and the merge then moved that value. An assignment to a cart with hidden lines now leaves a pin, as a removal does. See `moving_a_value_that_superseded_an_expired_line_brings_no_other_line_back`.
 
 In simulated clusters of 60 and 600 nodes, of which a different one was down every 45 s, the horizon went on, about one such outage behind. No member was slow, and none joined or left.
+
+A second attack tried 105 stories on nine nodes. A renewal was saved on an owner and a fallback, or on two fallbacks, and kept from the other owners. One of its disks was
+then wiped, replaced, removed, made to fail or left alone, and the other node stayed up or went down. Meanwhile nodes joined, that node or another owner left, or another
+owner was wiped. The renewal held in every one.

@@ -15,7 +15,7 @@ caught up, no node knew of anything left to do. Merkle repair found the differen
 ## Fix
 
 When a node hears that a member has another disk, or has been removed, it makes a round of syncs from the other owners of its partitions (`protocol/src/background/settling.rs`).
-It is not settled until that is done. It does not wait for an owner that is down, until that one is back, nor for one that is moving in.
+It is not settled until that is done. It does not wait for an owner that is down, until that one is back. It syncs from one that cannot vote as from any other.
 
 An older copy of a disk has the same number in the member list, so it starts no round. That would take a round after every restart, which has not been tried.
 And [a read can still miss a degraded write](bug-reads-miss-degraded-writes.md) before the cluster has settled.
@@ -31,4 +31,16 @@ The test that first showed it is unchanged, and passed 60 runs of 60 under the s
 ## Cost
 
 Each lost disk costs about one more round of repair in the whole cluster, under the pacer, and every node shows as catching up until its part is done. While an owner is up
-and cannot vote after a restart, those that share partitions with it stay so. No message or format has changed.
+with a failed disk, those that share partitions with it stay so. Those that share partitions with one that is down make their round again at each change of the
+member list, until it is back or removed. No message or format has changed.
+
+## Independent attack
+
+The round at first treated owners that cannot vote in two ways, and both were wrong. It now syncs from them.
+
+- **It passed over an owner that was moving in.** Such an owner takes writes, so it may have the only copy, and the cluster was settled once it had moved in. See
+  `owners_are_not_settled_until_they_have_a_write_that_only_an_owner_that_was_moving_in_had`, with the planted bug `an-owner-that-is-moving-in-is-taken-to-have-nothing-new`.
+- **It waited for an owner that had restarted while the third was down.** A healthy node then showed as catching up, and asked four times a second, for as long as
+  that outage lasted. See `a_lost_disk_leaves_no_node_waiting_for_an_owner_that_cannot_vote`.
+
+In a simulated cluster of nine, founding, a join and a leave began no round. Its cost at 600 nodes has not been measured.

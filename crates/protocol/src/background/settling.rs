@@ -111,11 +111,13 @@ impl Settling {
             round.ask(local, syncs, self.number);
         }
         if let Some(round) = &mut self.after_loss {
-            // It need not wait for a peer that is moving in, whose rows come from the other owners.
+            // A peer that does not vote still takes writes. What it lacks, the other owners have.
             round.credit(finished.iter());
             round.ask(local, syncs, self.number);
         }
         self.after_loss.take_if(|it| it.unsynced.is_empty());
+        let awaited = self.after_loss.iter().flat_map(|it| it.unsynced.keys());
+        syncs.awaited_after_loss = awaited.copied().collect();
     }
 }
 

@@ -19,7 +19,7 @@ use super::serve::MAX_NAMED;
 use crate::local::{Local, ReplyTo};
 use crate::membership::reconcile;
 use crate::message::{Id, RepairMessage};
-use crate::readiness::{Ownership, PartitionState, PreviousOwners, Readiness};
+use crate::readiness::{PartitionState, PreviousOwners, Readiness};
 use crate::steps::Steps;
 use crate::store::{Digest, HashRange, Lens, Print};
 use crate::{Map, Time, Traffic};
@@ -116,6 +116,8 @@ pub(super) struct Syncs {
     finished: Vec<Synced>,
     /// Those that were for a round of settling.
     settled: Vec<Synced>,
+    /// The peers that such a round syncs from even where they do not vote.
+    pub awaited_after_loss: BTreeSet<NodeId>,
 }
 
 impl Syncs {
@@ -305,15 +307,11 @@ impl Syncs {
                 Purpose::CatchUp if root == sent || root == Print::EMPTY => {
                     self.finished.push(synced)
                 }
-                // The round decides whether that is enough.
+                Purpose::Lease | Purpose::Settling if epoch.is_none() => {}
+                Purpose::Lease if theirs.readiness < Readiness::Quorum => {}
                 Purpose::Settling
                     if theirs.readiness < Readiness::Quorum
-                        && theirs.ownership != Ownership::Owned =>
-                {
-                    self.settled.push(synced)
-                }
-                Purpose::Lease | Purpose::Settling
-                    if theirs.readiness < Readiness::Quorum || epoch.is_none() => {}
+                        && !self.awaited_after_loss.contains(&peer) => {}
                 Purpose::Lease if root == sent || root == Print::EMPTY => {
                     lease_syncs::credit(local, synced)
                 }

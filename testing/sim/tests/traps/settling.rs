@@ -78,15 +78,19 @@ fn lose_the_only_hints(lose: impl Fn(&mut Cluster, Host, Snapshot)) {
     assert_eq!(cluster.holders(&key).len(), 2);
 
     lose(&mut cluster, fallback, old_disk);
+    assert_owners_have_it_once_settled(&mut cluster, &key);
+}
+
+fn assert_owners_have_it_once_settled(cluster: &mut Cluster, key: &Key) {
     let is_settled = |cluster: &Cluster| {
         let nodes = Vec::from_iter(cluster.hosts().filter_map(|host| cluster.node(host)));
         let digest = nodes[0].members().digest();
         (nodes.iter()).all(|node| node.status().settled && node.members().digest() == digest)
     };
     assert!(cluster.run_until(seconds(120), is_settled));
-    let holders = cluster.holders(&key);
+    let holders = cluster.holders(key);
     assert!(
-        cluster.owners(&key).iter().all(|it| holders.contains(it)),
+        cluster.owners(key).iter().all(|it| holders.contains(it)),
         "the cluster was settled while an owner lacked a saved write"
     );
 }
@@ -115,4 +119,63 @@ fn owners_are_not_settled_until_they_have_a_write_whose_hints_were_rolled_back()
         cluster.roll_back(old_disk);
         cluster.start(fallback);
     });
+}
+
+/// It takes writes before it has moved in, so not all of its rows come from the other owners.
+#[test]
+fn owners_are_not_settled_until_they_have_a_write_that_only_an_owner_that_was_moving_in_had() {
+    let arrivals: [fn(&mut Cluster) -> Host; 2] = [
+        |cluster| cluster.join(0),
+        |cluster| {
+            cluster.wipe(0);
+            cluster.start(0);
+            0
+        },
+    ];
+    for arrive in arrivals {
+        let shape = Shape {
+            repair_interval: seconds(3600),
+            ..Shape::default()
+        };
+        let mut cluster = Cluster::settled(shape, 0);
+        let mut keys = (0..).map(|number| cart(&format!("k{number}")));
+        for key in keys.by_ref().take(100) {
+            cluster.save(0, &key, add("pen", 1));
+        }
+        cluster.run_for(seconds(2));
+        let owner = arrive(&mut cluster);
+        cluster.hold(move |packet| packet.to == owner && matches!(packet.kind, "fetched" | "give"));
+        cluster.run_for(seconds(20));
+
+        let is_its_own = |key: &Key| cluster.owners_at(owner, key).contains(&owner);
+        let key = keys.find(is_its_own).unwrap();
+        let is_beside = |host: &Host| *host != 0 && cluster.dc(*host) == cluster.dc(owner);
+        let fallback = cluster.hosts().find(is_beside).unwrap();
+        save_apart(&mut cluster, &[fallback, owner], &key);
+        cluster.crash(fallback);
+        cluster.run_for(seconds(20));
+        cluster.mend_all();
+        cluster.run_for(seconds(20));
+        assert_eq!(cluster.holders(&key).len(), 2);
+
+        cluster.wipe(fallback);
+        cluster.start(fallback);
+        cluster.run_for(seconds(30));
+        cluster.release();
+        assert_owners_have_it_once_settled(&mut cluster, &key);
+    }
+}
+
+/// The restarted owner cannot vote until the third is back.
+#[test]
+fn a_lost_disk_leaves_no_node_waiting_for_an_owner_that_cannot_vote() {
+    let (mut cluster, [down, restarted, third]) = nine(&cart("k"));
+    cluster.crash(down);
+    cluster.restart(restarted);
+    cluster.run_for(seconds(30));
+    let [lost, _] = neighbours(&cluster, third);
+    cluster.crash(lost);
+    assert!(cluster.remove(lost, third));
+    cluster.run_for(seconds(60));
+    assert!(!cluster.node(third).unwrap().status().lacks_rows);
 }
