@@ -192,3 +192,4 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A bad sector and a restart stop two owners until an operator acts](bug-bad-sector-and-restart.md) (open): each waits for the other to vote.
 - [A large row on a slow link holds up the repair of other keys](bug-large-row-holds-its-stream.md) (open): they share one ordered stream.
 - [A flood of `/metrics` slowed every other token](bug-metrics-flood.md) (fixed): requests that wait together share one page.
+- [A deadline from before a delete took later adds](bug-deadline-from-before-a-delete.md): a Redis command that empties a cart now says when.

@@ -29,7 +29,7 @@ A removal of lines that have already expired would make their deadline stop coun
 
 - A removal from a cart that has a deadline needs a dot, so it may take a round trip more.
 - If writes that know nothing of a deadline remove every line that it covered, the rest of the cart loses it, although the cart may never have been empty. The store cannot tell, and keeps the data.
-- A `DEL` still cannot end a line that is out of its reach. If that line has a deadline, the cart keeps both, and later adds come under it.
+- A `DEL` still cannot end a line that is out of its reach. What became of later adds then was [a bug of its own](bug-deadline-from-before-a-delete.md).
 
 ## What else was considered
 

@@ -165,6 +165,11 @@ impl Row {
             .map(|run| run.span)
     }
 
+    /// The lowest dots that the row has seen, as far as they are in one state.
+    pub fn first_span(&self) -> Option<Span> {
+        self.runs.first().map(|run| run.span)
+    }
+
     /// The live dots from `from` on, in order.
     pub fn live_dots(&self, from: Dot) -> impl Iterator<Item = Dot> {
         self.live_spans()

@@ -145,6 +145,8 @@ pub struct Draft<'a> {
     deadline: Option<Deadline>,
     /// The key had a deadline when a command emptied it, and no command has filled it again.
     was_emptied: bool,
+    /// A command has deleted the key, or removed its last line.
+    was_deleted: bool,
     /// A deadline that was given while the key seemed not to exist.
     unseen_renewal: Option<Deadline>,
     /// A command went ahead only because the key had not expired.
@@ -172,6 +174,7 @@ impl<'a> Draft<'a> {
             line_count,
             deadline,
             was_emptied: false,
+            was_deleted: false,
             unseen_renewal: None,
             needs_the_key: false,
             moment: &found.moment,
@@ -185,8 +188,10 @@ impl<'a> Draft<'a> {
 
     /// Writes one command's reply. As in Redis, a command that fails changes nothing, and later ones go on.
     pub fn take(&mut self, step: &Step, reply: &mut Reply) -> Result<(), ReplyTooLarge> {
+        let existed = self.exists();
         self.apply(step, reply)?;
         if !self.exists() {
+            self.was_deleted |= existed || matches!(step, Step::Delete);
             self.was_emptied |= self.deadline.take().is_some();
         } else if std::mem::take(&mut self.was_emptied) && self.deadline.is_none() {
             // The node cannot tell from the changes that the key was empty for a moment.
@@ -209,6 +214,9 @@ impl<'a> Draft<'a> {
                 true => self.moment.sighting_before(deadline),
                 false => self.moment.sighting(),
             });
+        }
+        if let Some(emptying) = self.moment.emptying().filter(|_| self.was_deleted) {
+            self.record(emptying);
         }
     }
 

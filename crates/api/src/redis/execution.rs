@@ -98,7 +98,8 @@ impl Execution<'_> {
     /// Writes changes with the context of the row that they were worked out against.
     ///
     /// It writes a removal even if the read shows nothing to remove: the read may have seen an earlier removal that
-    /// was never saved, and the client is about to be told that it is. Only a key that was never written is spared.
+    /// was never saved, and the client is about to be told that it is. A key that was never written is spared,
+    /// unless the write says when it was emptied.
     pub async fn write_over(
         &self,
         key: Key,
@@ -106,9 +107,12 @@ impl Execution<'_> {
         changes: Vec<Change>,
     ) -> Result<(), Failure> {
         let read = &*found.decoded;
-        let makes_a_row = changes
-            .iter()
-            .any(|change| matches!(change, Change::Set { .. } | Change::Add { .. }));
+        let makes_a_row = changes.iter().any(|change| {
+            matches!(
+                change,
+                Change::Set { .. } | Change::Add { .. } | Change::Graft(_)
+            )
+        });
         if makes_a_row || !(changes.is_empty() || read.is_empty()) {
             self.environment.client.ensure_may_write(read, &changes)?;
             self.write(Write {

@@ -42,8 +42,11 @@ impl Counting {
         let snapshot = execution.read(read).await.map_err(freshness::explain)?;
         let row = &*snapshot.found.decoded;
         if let Self::Delete = self {
+            let changes = [Change::Clear]
+                .into_iter()
+                .chain(snapshot.found.moment.emptying());
             execution
-                .write_over(key, &snapshot.found, vec![Change::Clear])
+                .write_over(key, &snapshot.found, changes.collect())
                 .await?;
         }
         Ok(row.exists().into())

@@ -293,6 +293,24 @@ fn commands_on_keys_that_are_out_of_sight_keep_them_and_their_own_values() -> Re
 }
 
 #[test]
+fn a_deadline_that_a_delete_could_not_see_is_not_the_next_carts() -> Result<()> {
+    let (mut cluster, mut east, mut west) = east_and_west()?;
+    cluster.cut_off(&cluster.names_in("west"))?;
+    for key in ["a", "b", "c"] {
+        west.pipeline(&[format!("HSET {key} old 1"), format!("EXPIRE {key} 6000")])?;
+    }
+    east.pipeline(&["DEL a", "DEL b missing", "HSET c mug 1", "HDEL c mug"])?;
+    east.pipeline(&["HINCRBY a new 1", "HINCRBY b new 1", "HINCRBY c new 1"])?;
+    cluster.heal()?;
+    cluster.settle()?;
+    assert_eq!(
+        replies(&mut east, &["TTL a", "TTL b", "TTL c"])?,
+        ":-1, :-1, :-1"
+    );
+    Ok(())
+}
+
+#[test]
 fn persist_beats_a_deadline_that_was_given_on_the_other_side_of_a_cut() -> Result<()> {
     let (mut cluster, mut east, mut west) = east_and_west()?;
     east.say("HSET ada mug 1")?;

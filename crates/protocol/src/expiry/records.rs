@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use cartwheel_causal::{Change, Row, STRING_FIELD, Span, Timestamp};
+use cartwheel_causal::{Change, Lane, Row, STRING_FIELD, Span, Timestamp};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -86,6 +86,25 @@ pub fn may_have_expired(copy: &Row, clock: Timestamp) -> bool {
 pub(crate) fn shown_expiries(row: &Row) -> Option<Row> {
     let marks = is_involved(row).then(|| row.only_fields([DESTROYED, LAPSE].into_iter()));
     marks.filter(|marks| marks.last_field().is_some())
+}
+
+/// No actor has this lane. Its dead dots count the milliseconds up to when the cart was last known to be emptied. So
+/// merging two copies keeps the later time, and a deleted key needs nothing live to say it.
+const EMPTIED: Lane = Lane(0);
+
+/// The row that says that the cart was emptied at `time` or later.
+pub(super) fn emptied_at(Timestamp(time): Timestamp) -> Row {
+    let span = Span {
+        lane: EMPTIED,
+        start: 0,
+        end: time,
+    };
+    Row::killing(Some(span).filter(|span| span.is_valid()))
+}
+
+pub(super) fn last_emptied(row: &Row) -> Timestamp {
+    let span = row.first_span().filter(|span| span.lane == EMPTIED);
+    Timestamp(span.map_or(0, |span| span.end))
 }
 
 /// One kind of record.

@@ -124,6 +124,55 @@ fn moving_a_value_that_superseded_an_expired_line_brings_no_other_line_back() {
     assert!(!shown.has_line(b"pen"));
 }
 
+fn add_line(copy: &Row, now: u64, item: &str) -> Row {
+    write(copy, now, |_| vec![assign(item.as_bytes(), "1")])
+}
+
+fn delete(copy: &Row, now: u64) -> Row {
+    write(copy, now, |moment| {
+        vec![Change::Clear, moment.emptying().unwrap()]
+    })
+}
+
+fn expire(copy: &Row, now: u64, deadline: u64) -> Row {
+    write(copy, now, |moment| {
+        vec![moment.assigning(Deadline::At(Timestamp(deadline)))]
+    })
+}
+
+/// The items that are shown at `now`, if the owners' notes have them all.
+fn items(row: &Row, now: u64) -> Vec<String> {
+    let shown = Timeline::at(row, Timestamp(now), &|_| row.seen()).shown();
+    shown
+        .items()
+        .map(|(item, _)| String::from_utf8_lossy(item).into())
+        .collect()
+}
+
+#[test]
+fn a_deadline_that_a_delete_could_not_see_takes_no_line_from_after_that_delete() {
+    let nothing = Row::default();
+    let far = expire(&add_line(&nothing, 1, "old"), 2, 10);
+    let both = far.merge(&add_line(&delete(&nothing, 3), 4, "new"));
+    let shown = Timeline::at(&both, Timestamp(5), &|_| Row::default()).shown();
+    assert_eq!(Deadline::of(&shown), None);
+    assert_eq!(items(&both, 11), ["new"]);
+    // A deadline that is given afterwards is the new cart's own.
+    assert_eq!(
+        items(&add_line(&expire(&both, 5, 10), 6, "pen"), 11),
+        [""; 0]
+    );
+}
+
+#[test]
+fn a_delete_from_before_or_after_a_spell_spares_none_of_its_lines() {
+    let nothing = Row::default();
+    let far = add_line(&expire(&add_line(&nothing, 2, "mug"), 3, 10), 4, "pen");
+    for deleted in [1, 11] {
+        assert_eq!(items(&far.merge(&delete(&nothing, deleted)), 12), [""; 0]);
+    }
+}
+
 #[test]
 fn destroying_a_key_leaves_nothing_live() {
     let session = set_keeping_deadline(&set(&Row::default(), 1, "ada", Some(10)), 2, "admin");

@@ -17,7 +17,7 @@ use cartwheel_causal::{Assignment, Row, STRING_FIELD, Span, Timestamp, is_item};
 
 use super::records::{
     DEADLINE, DESTROYED, FIELDS, IDLE, Lapse, Lifetime, PAST, Pin, Record, Sighting,
-    is_expiry_field, is_involved,
+    is_expiry_field, is_involved, last_emptied,
 };
 use super::{Clocks, Deadline, Moment};
 
@@ -141,8 +141,26 @@ impl<'a> Timeline<'a> {
         lines.seen().without(&lines.dead())
     }
 
+    /// If the cart was emptied during a spell, by a writer who could not see it, this is all that the spell may take: what
+    /// was seen under it before then.
+    fn left_by_emptying(&self, spell: &Spell) -> Option<Row> {
+        let emptied = last_emptied(self.row);
+        let is_earlier = |time: Option<Timestamp>| time.is_some_and(|time| time < emptied);
+        let lifetimes = || spell.lifetimes.iter().map(|(_, lifetime)| lifetime);
+        let is_overtaken = Deadline::At(emptied) <= spell.until
+            && lifetimes().any(|it| is_earlier(it.given))
+            && lifetimes().all(|it| is_earlier(it.given) || it.covered.is_empty());
+        let sightings = self.sightings.iter().filter(|(_, it)| is_earlier(it.by));
+        let seen = (sightings.map(|(_, it)| &it.covered)).chain(lifetimes().map(|it| &it.hidden));
+        is_overtaken.then(|| union(seen.cloned().chain([spell.covered()])))
+    }
+
     /// The dots that are known to have come before the end of a spell, and to be under it.
     fn taken_by(&self, spell: &Spell, end: Timestamp, noted: Row) -> Row {
+        let records = self.row.only_fields(FIELDS.into_iter());
+        if let Some(left) = self.left_by_emptying(spell) {
+            return left.without(&records);
+        }
         let sightings = self.sightings.iter().map(|(_, sighting)| sighting);
         let sighted = sightings.filter(|it| it.by.is_some_and(|by| by <= end));
         let lapses = self.lapses.iter().filter(|(_, lapse)| lapse.time <= end);
@@ -165,7 +183,6 @@ impl<'a> Timeline<'a> {
             let earlier = strings().filter(|(_, string)| Some(*string) < latest);
             taken = taken.merge(&Row::killing(earlier.map(|(dots, _)| dots)));
         }
-        let records = self.row.only_fields(FIELDS.into_iter());
         taken.without(&records)
     }
 
@@ -192,14 +209,17 @@ impl<'a> Timeline<'a> {
         self.last_end().is_some() && !self.in_shown_lines().is_empty()
     }
 
-    /// The spell whose deadline a read shows. There is none if the latest string was set without one.
+    /// The spell whose deadline a read shows. There is none if the latest string was set without one, or if there are
+    /// lines from after the cart was emptied.
     fn running(&self) -> Option<&Spell> {
         let spell = self.spells.last().filter(|it| it.state == State::Running)?;
         let strings = self.row.assignments(STRING_FIELD);
         let latest = (strings.filter(|(dots, _)| !meets(&self.hidden, *dots)))
             .max_by_key(|(_, string)| *string);
         let is_under_it = |(dots, _)| spell.is_old() || meets(&self.seen_under(spell), dots);
-        latest.is_none_or(is_under_it).then_some(spell)
+        let takes_all = |left: Row| self.in_shown_lines().without(&left).is_empty();
+        (latest.is_none_or(is_under_it) && self.left_by_emptying(spell).is_none_or(takes_all))
+            .then_some(spell)
     }
 
     /// The dots of the deadlines that ended by `time`, and of the other records about them.
@@ -249,6 +269,7 @@ impl<'a> Timeline<'a> {
             clocks,
             since: self.spells.last().filter(lasts).map(|spell| spell.since),
             lapsed: self.last_end(),
+            emptied: last_emptied(self.row),
             shown: self.in_shown_lines(),
             hidden: self.hidden.clone(),
             hidden_bytes: common(self.row, &self.hidden).cart_bytes(),

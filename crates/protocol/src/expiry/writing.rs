@@ -3,7 +3,8 @@
 use cartwheel_causal::{Allocation, Change, Context, Plan, Row, STRING_FIELD, Timestamp};
 
 use super::records::{
-    DEADLINE, FIELDS, IDLE, LAPSE, Lifetime, PAST, Pin, Record, SIGHTING, Sighting, is_expiry_field,
+    DEADLINE, FIELDS, IDLE, LAPSE, Lifetime, PAST, Pin, Record, SIGHTING, Sighting, emptied_at,
+    is_expiry_field,
 };
 use super::{Clocks, Deadline};
 
@@ -20,6 +21,7 @@ pub struct Moment {
     pub(super) shown: Row,
     /// Those that have certainly expired.
     pub(super) hidden: Row,
+    pub(super) emptied: Timestamp,
     /// The room that expired lines take until they are destroyed.
     pub(crate) hidden_bytes: usize,
 }
@@ -49,11 +51,17 @@ impl Moment {
             until: deadline,
             covered: self.shown.clone(),
             hidden: self.hidden.clone(),
-            given: agreed.map(|clocks| clocks.latest),
+            given: agreed.map(|clocks| clocks.latest.max(self.emptied)),
             is_ordered: agreed.is_some(),
             is_old: false,
         }
         .assigning()
+    }
+
+    /// The change that goes with emptying the cart, so that no deadline that is out of sight takes what is added later.
+    /// It must come after any clear. There is none without two clocks.
+    pub fn emptying(&self) -> Option<Change> {
+        Some(Change::Graft(emptied_at(self.clocks?.earliest).into()))
     }
 
     /// The change that puts a write under the deadline that the read showed, wherever that write is saved.

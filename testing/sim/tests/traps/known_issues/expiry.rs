@@ -1,4 +1,4 @@
-//! Lines that outlive their cart.
+//! Lines that outlive their cart, or go with an earlier one.
 
 use cartwheel_checker::{Change, Write};
 use cartwheel_sim::{add, cart, millis, remove, seconds};
@@ -25,6 +25,34 @@ fn an_add_that_only_one_owner_has_in_time_expires_with_its_cart() {
         cluster.shows(a, &key),
         "nothing",
         "the pen has outlived its cart"
+    );
+}
+
+#[test]
+#[should_panic = "the pen has expired with the old cart"]
+fn a_deadline_that_a_clear_with_a_context_could_not_see_takes_no_later_add() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let [a, _, c] = cluster.owners(&key).try_into().unwrap();
+    let [d, e] = neighbours(&cluster, c);
+    cluster.isolate(&[c, d, e]);
+    mug_for(seconds(60), &mut cluster, c, &key);
+    let (read, changes) = (cluster.read(a, &key), vec![Change::Clear]);
+    cluster.save(
+        a,
+        &key,
+        Write {
+            changes,
+            ..remove(read, "")
+        },
+    );
+    cluster.save(a, &key, add("pen", 1));
+    cluster.heal();
+    cluster.settle();
+    cluster.run_for(seconds(70));
+    assert_eq!(
+        cluster.shows(a, &key),
+        "1 pen",
+        "the pen has expired with the old cart"
     );
 }
 

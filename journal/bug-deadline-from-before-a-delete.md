@@ -1,0 +1,30 @@
+# A deadline from before a delete took later adds
+
+*2027-01-05. Status: fixed for Redis's commands. Open for a clear with a context.*
+
+## How it showed
+
+The recorder found it, after [the first fix](bug-deadline-of-another-write.md). On the small side of a cut a cart got a line and a deadline. On the large side it was deleted and used again, and `TTL` said -1.
+After the heal the new line expired at that deadline, in 20 carts of 20. `testing/recorder/stories SEED emptied` repeats that.
+
+## Cause
+
+The `DEL` could not see the first line, so that line kept its deadline alive. The owners then noted the new line as having come before the deadline. Nothing said that the cart had been emptied in between.
+
+## Fix
+
+A Redis command that deletes a key, or removes its last line, says when, by the two clocks of its read. A deadline that was given before that time, and passes after it, takes only what was seen under it before then.
+The time is kept as a run of dead dots in a lane of its own. So it merges to the latest, needs no dot from an issuer, and keeps no name on disk.
+
+## Tests
+
+`a_deadline_that_a_delete_could_not_see_is_not_the_next_carts`, `a_deadline_that_a_delete_could_not_see_takes_no_line_from_after_that_delete` and `a_delete_from_before_or_after_a_spell_spares_none_of_its_lines`.
+
+## Cost
+
+A key that Redis has deleted keeps about 8 bytes more, for good. `DEL` of a key that was never written is now a write, which leaves a deleted key's few bytes and needs W nodes.
+
+## What is left
+
+A clear with a context makes no read, and so has no clocks: `a_deadline_that_a_clear_with_a_context_could_not_see_takes_no_later_add` is expected to fail. Its coordinator could use the time that its pings have
+shown, which is up to a second old. That has not been tried. A `DEL` or a deadline that reached no second clock has the same hole.
