@@ -118,78 +118,95 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ## Bugs, worst first
 
-- [A test of the memory budget failed now and then](bug-test-of-full-pools.md): it waited for a state that lasted 2.5 s, and never came again.
-- [A suspended machine read stale data](bug-suspended-machine-reads-stale.md) (fixed): quorum reads are now the default.
-- [With six owners, the default quorums did not overlap](bug-six-owners-read-stale.md) (fixed): `init` now chooses R + W > N.
-- [A handoff left fewer than W copies](bug-handoff-below-w.md): stand-ins keep rows while the owners are too few.
-- [A replaced node started again with a retired secret](bug-retired-secret.md): each run of a node begins with the secrets that were read last.
-- [Failing reads made a node erase a healthy disk](bug-failing-reads.md): a failed read is no longer damage, and a sector is given up only if the other owners are sound.
-- [A restart hid the holes that a salvage had left](bug-salvage-mark.md): a flush with no commit cleared the flag of a salvage.
-- [A salvage kept deleted objects for good](bug-values-without-rows.md): values whose rows were lost are now deleted.
-- [A log with no readable record passed as whole](bug-blank-log.md): each file now keeps a record that no commit writes over.
-- [A transaction of 40 KB took gigabytes](bug-keepttl-takes-gigabytes.md): each `SET` with `KEEPTTL` removed every field of the cart again.
-- [A pipeline that was sent whole could deadlock](bug-pipeline-deadlocks.md): a large reply waited for the client to read the one before.
-- [An abandoned command removed a later add](bug-abandoned-command.md): a node now looks at the connection between a request's read and its write.
-- [Concurrent decrements count as one](bug-concurrent-decrements.md) (open).
-- [A memory snapshot can lose a saved write](bug-revert-loses-a-write.md) (open).
-- [A read can miss a degraded write](bug-reads-miss-degraded-writes.md) (open).
-- [One Redis connection can lose its own order](bug-connection-loses-its-order.md) (open).
-- [A retry can count twice, or bring a removed item back](bug-retry-counts-twice.md) (open).
-- [A request can be seen in part](bug-request-seen-in-part.md) (open).
-- [Two owners on old or empty disks answer before they have caught up](bug-owners-answer-before-catching-up.md) (open).
-- [Replaced, removed or reverted owners give stale reads that are not flagged](bug-ousted-owners-read-stale.md) (open).
-- [Local reads can be stale without saying so](bug-leases-read-stale.md) (open).
-- [`HINCRBY` can give a wrong answer](bug-hincrby-answers-wrongly.md) (open).
-- [A full cart can refuse wrongly](bug-full-cart-refuses-wrongly.md) (open).
-- [One token can slow the others, and a readable credential is accepted](bug-one-token-stalls-others.md) (open).
-- [Expired carts can outstay `--erase-within`](bug-sweep-outlasts-erasure.md) (open).
-- [Some writes are refused or late with W nodes in reach](bug-writes-refused-with-w-in-reach.md) (open).
-- [Large writes hung when TCP failed and UDP worked](bug-large-writes-hang-without-tcp.md) (fixed for a closed port and a firewall, and open for a path that drops large packets).
-- [One dead member keeps new owners from voting](bug-dead-member-stops-new-owners.md) (open).
-- [Membership can get stuck](bug-membership-gets-stuck.md) (open).
-- [A starved node may never catch up](bug-slow-node-never-catches-up.md) (open).
-- [A cart's metadata can grow without bound](bug-metadata-grows.md) (open).
-- [Read p99 passes 50 ms](bug-reads-pass-50-ms.md) (open).
-- [Replay and repair can move far more than differs](bug-repair-moves-too-much.md) (open).
-- [A degraded Redis read answered anyway](bug-redis-reads-were-stale-in-silence.md) (fixed): it now waits, and then fails with `-TRYAGAIN`.
-- [A blip left requests waiting for minutes](bug-a-blip-left-requests-waiting.md) (fixed): the retry budget now refunds a resend that made up for a loss.
+### Saved data is lost, or a node is stuck
+
 - [One large cart stopped a node from ever catching up](bug-large-row-never-travels.md) (fixed): a row of any size now travels, and goes last.
-- [A backup counted an empty node as a copy](bug-backup-counts-empty-nodes.md): it now counts the voters of each partition.
-- [A backup missed rows that were being handed off](bug-backup-misses-moving-rows.md): nodes keep them until their own copies are made.
-- [A restore checked no file](bug-restore-checks-nothing.md): backup and restore now read every checksum.
 - [Equal details counted once towards a cart's size](bug-equal-details-count-once.md) (fixed): each copy is stored, so each counts.
 - [Concurrent and keyed writes passed the limit on a cart without bound](bug-writes-pass-the-limit.md) (fixed): issuers count what is on its way, and doubt has a ceiling.
-- [An export left out saved carts, and said that all matched](bug-export-omits-carts.md): it now waits until no member can hold a write that reads would miss.
-- [An import brought back carts that had been checked out](bug-import-revives-carts.md): its own degraded writes surfaced after its deletes.
-- [An import missed a failover, `SWAPDB` and the deadlines of fields](bug-import-misses-changes.md): it exited with 0 in each case, and now fails and says what to do.
-- [An import forgot the carts that it could not copy](bug-import-forgets-a-refusal.md): a refusal that came just before "Ready to switch" was wiped.
-- [An import dropped live sessions on the word of its own clock](bug-import-believes-its-clock.md): deadlines are now judged by the cluster's clocks.
-- [Ctrl-C could fail an import that it was meant to finish](bug-ctrl-c-fails-an-import.md): the signal interrupted a read from Redis.
-- [A line's details could make its cart unreadable](bug-unparsable-details.md): they are now refused if a strict JSON parser would refuse them.
-- [Merging a guest's cart revived, doubled and dropped lines](bug-merge-of-a-guests-cart.md) (fixed): a merge now reads every owner, and claims the lines first.
-- [Three tests took names for mirrors](bug-tests-took-names-for-mirrors.md) (fixed): they now ask the cluster.
-- [A revoked machine stopped the cluster through a joiner](bug-revoked-machine-through-a-joiner.md): a node asks what is revoked before it believes callers.
-- [A removal left a credential valid](bug-removal-leaves-a-credential.md): a removal closes the name, and only its number opens it again.
-- [A close behind a full socket is not seen](bug-close-behind-a-full-socket.md) (open): TCP delivers it after commands that the node has no room for.
 - [Paying for a large row stopped the repair of other keys](bug-arrears-stop-repair.md) (fixed): a sync steps aside while it waits, and hints are paid by instalments too.
-- [Values that replaced nothing grew a row without bound](bug-values-pile-up.md) (fixed): their number has a bound of its own.
+- [Failing reads made a node erase a healthy disk](bug-failing-reads.md) (fixed): a failed read is no longer damage, and a sector is given up only if the other owners are sound.
+- [Wrong bytes for a while cost a node its rows for good](bug-wrong-bytes-for-a-while.md) (fixed): what a salvage cannot read is kept, and taken back when it can be.
+- [A restart hid the holes that a salvage had left](bug-salvage-mark.md) (fixed): a flush with no commit cleared the flag of a salvage.
+- [A log with no readable record passed as whole](bug-blank-log.md) (fixed): each file now keeps a record that no commit writes over.
 - [Expiry destroyed carts whose renewal was saved](bug-renewals-were-lost.md) (fixed): a cart is now hidden at its deadline, and destroyed only when no renewal can turn up.
 - [An emptied cart or a plain `SET` took another write's deadline](bug-deadline-of-another-write.md) (fixed): a deadline counts only while something that was seen under it is left.
+- [A deadline from before a delete took later adds](bug-deadline-from-before-a-delete.md) (fixed in part): a Redis command that empties a cart now says when.
 - [One machine's wrong clock expired carts](bug-one-machines-clock.md) (fixed): clocks and notes count by machine.
+- [Concurrent decrements count as one](bug-concurrent-decrements.md) (open).
+- [An abandoned command removed a later add](bug-abandoned-command.md) (fixed): a node now looks at the connection between a request's read and its write.
+- [A close behind a full socket is not seen](bug-close-behind-a-full-socket.md) (open): TCP delivers it after commands that the node has no room for.
+- [A handoff left fewer than W copies](bug-handoff-below-w.md) (fixed): stand-ins keep rows while the owners are too few.
+- [The cluster was "Settled" while a saved write had one copy](bug-settled-with-one-copy.md) (fixed, but for a rolled-back disk): owners now compare after a disk is lost.
+- [A memory snapshot can lose a saved write](bug-revert-loses-a-write.md) (open).
+- [A replaced node started again with a retired secret](bug-retired-secret.md) (fixed): each run of a node begins with the secrets that were read last.
+- [An export left out saved carts, and said that all matched](bug-export-omits-carts.md) (fixed): it now waits until no member can hold a write that reads would miss.
+- [An import brought back carts that had been checked out](bug-import-revives-carts.md) (fixed): its own degraded writes surfaced after its deletes.
+- [An import missed a failover, `SWAPDB` and the deadlines of fields](bug-import-misses-changes.md) (fixed): it exited with 0 in each case, and now fails and says what to do.
+- [An import forgot the carts that it could not copy](bug-import-forgets-a-refusal.md) (fixed): a refusal that came just before "Ready to switch" was wiped.
+- [An import dropped live sessions on the word of its own clock](bug-import-believes-its-clock.md) (fixed): deadlines are now judged by the cluster's clocks.
+- [A backup counted an empty node as a copy](bug-backup-counts-empty-nodes.md) (fixed): it now counts the voters of each partition.
+- [A backup missed rows that were being handed off](bug-backup-misses-moving-rows.md) (fixed): nodes keep them until their own copies are made.
+- [A backup lacked rows that a voter had yet to sync](bug-backup-before-sync.md) (fixed): a node now syncs what it has before it makes its copy.
+- [A restore checked no file](bug-restore-checks-nothing.md) (fixed): backup and restore now read every checksum.
+
+### Security
+
+- [A revoked machine stopped the cluster through a joiner](bug-revoked-machine-through-a-joiner.md) (fixed in part): a node asks what is revoked before it believes callers.
+- [A removal left a credential valid](bug-removal-leaves-a-credential.md) (fixed): a removal closes the name, and only its number opens it again.
+- [One token can slow the others, and a readable credential is accepted](bug-one-token-stalls-others.md) (open).
+- [A flood of `/metrics` slowed every other token](bug-metrics-flood.md) (fixed): requests that wait together share one page.
+- [A salvage kept deleted objects for good](bug-values-without-rows.md) (fixed): values whose rows were lost are now deleted.
+- [Expired carts can outstay `--erase-within`](bug-sweep-outlasts-erasure.md) (open).
+
+### Wrong answers
+
+- [A read can miss a degraded write](bug-reads-miss-degraded-writes.md) (open).
+- [A degraded Redis read answered anyway](bug-redis-reads-were-stale-in-silence.md) (fixed): it now waits, and then fails with `-TRYAGAIN`.
+- [A suspended machine read stale data](bug-suspended-machine-reads-stale.md) (fixed): quorum reads are now the default.
+- [Local reads can be stale without saying so](bug-leases-read-stale.md) (open).
+- [One Redis connection can lose its own order](bug-connection-loses-its-order.md) (open).
+- [Two owners on old or empty disks answer before they have caught up](bug-owners-answer-before-catching-up.md) (open).
+- [With six owners, the default quorums did not overlap](bug-six-owners-read-stale.md) (fixed): `init` now chooses R + W > N.
+- [Replaced, removed or reverted owners give stale reads that are not flagged](bug-ousted-owners-read-stale.md) (open).
+- [A lone node shows carts as empty while their rows read wrong](bug-lone-node-shows-lost-rows-as-empty.md) (open): it has nobody to catch up with, and votes at once.
+- [Merging a guest's cart revived, doubled and dropped lines](bug-merge-of-a-guests-cart.md) (fixed): a merge now reads every owner, and claims the lines first.
+- [A merge can miss a removal, or be refused for good](bug-merge-misses-or-blocks.md) (open).
+- [A retry can count twice, or bring a removed item back](bug-retry-counts-twice.md) (open).
+- [A failing Redis read made clients repeat the adds beside it](bug-tryagain-repeats-adds.md) (fixed): it gets `-TRYAGAIN` only where a resend is harmless, and fails before the client times out.
+- [A request can be seen in part](bug-request-seen-in-part.md) (open).
+- [A full cart can refuse wrongly](bug-full-cart-refuses-wrongly.md) (open).
+- [`HINCRBY` can give a wrong answer](bug-hincrby-answers-wrongly.md) (open).
 - [Expired sessions came back, and overwritten strings showed again](bug-sessions-came-back.md) (fixed): a Redis write now carries the time of two clocks.
 - [A line can outlive its cart's deadline](bug-line-outlives-its-cart.md) (open).
-- [Wrong bytes for a while cost a node its rows for good](bug-wrong-bytes-for-a-while.md) (fixed): what a salvage cannot read is kept, and taken back when it can be.
-- [A backup lacked rows that a voter had yet to sync](bug-backup-before-sync.md) (fixed): a node now syncs what it has before it makes its copy.
-- [The example with node-redis could hang after a node was killed](bug-node-redis-hangs-after-a-kill.md) (fixed): the library's own bug, which a later version mends.
-- [The cluster was "Settled" while a saved write had one copy](bug-settled-with-one-copy.md) (fixed, but for a rolled-back disk): owners now compare after a disk is lost.
-- [A failing Redis read made clients repeat the adds beside it](bug-tryagain-repeats-adds.md) (fixed): it gets `-TRYAGAIN` only where a resend is harmless, and fails before the client times out.
-- [A merge can miss a removal, or be refused for good](bug-merge-misses-or-blocks.md) (open).
-- [The test of equal details failed on a fast machine](bug-test-of-equal-details.md) (fixed): two of its writes shared a millisecond.
-- [`cartwheel join` failed if its node started at the same moment](bug-join-fails-as-its-node-starts.md) (fixed): it now goes on to watch.
-- [A slightly slower fsync caused a burst of resends](bug-slower-fsync-resends.md) (fixed): a slow disk's time is kept until a write has waited a quarter longer.
-- [Storm tests shared a limit on memory](bug-storms-shared-a-memory-limit.md) (fixed): each now runs in a process of its own.
-- [A lone node shows carts as empty while their rows read wrong](bug-lone-node-shows-lost-rows-as-empty.md) (open): it has nobody to catch up with, and votes at once.
+- [A line's details could make its cart unreadable](bug-unparsable-details.md) (fixed): they are now refused if a strict JSON parser would refuse them.
+
+### Hangs, crashes and refusals
+
+- [A blip left requests waiting for minutes](bug-a-blip-left-requests-waiting.md) (fixed): the retry budget now refunds a resend that made up for a loss.
+- [A pipeline that was sent whole could deadlock](bug-pipeline-deadlocks.md) (fixed): a large reply waited for the client to read the one before.
+- [A transaction of 40 KB took gigabytes](bug-keepttl-takes-gigabytes.md) (fixed): each `SET` with `KEEPTTL` removed every field of the cart again.
+- [Some writes are refused or late with W nodes in reach](bug-writes-refused-with-w-in-reach.md) (open).
+- [One dead member keeps new owners from voting](bug-dead-member-stops-new-owners.md) (open).
 - [A bad sector and a restart stop two owners until an operator acts](bug-bad-sector-and-restart.md) (open): each waits for the other to vote.
+- [Large writes hung when TCP failed and UDP worked](bug-large-writes-hang-without-tcp.md) (fixed for a closed port and a firewall, and open for a path that drops large packets).
+- [Membership can get stuck](bug-membership-gets-stuck.md) (open).
+- [A starved node may never catch up](bug-slow-node-never-catches-up.md) (open).
 - [A large row on a slow link holds up the repair of other keys](bug-large-row-holds-its-stream.md) (open): they share one ordered stream.
-- [A flood of `/metrics` slowed every other token](bug-metrics-flood.md) (fixed): requests that wait together share one page.
-- [A deadline from before a delete took later adds](bug-deadline-from-before-a-delete.md): a Redis command that empties a cart now says when.
+- [Ctrl-C could fail an import that it was meant to finish](bug-ctrl-c-fails-an-import.md) (fixed): the signal interrupted a read from Redis.
+- [`cartwheel join` failed if its node started at the same moment](bug-join-fails-as-its-node-starts.md) (fixed): it now goes on to watch.
+
+### Bounds
+
+- [Read p99 passes 50 ms](bug-reads-pass-50-ms.md) (open).
+- [A cart's metadata can grow without bound](bug-metadata-grows.md) (open).
+- [Values that replaced nothing grew a row without bound](bug-values-pile-up.md) (fixed): their number has a bound of its own.
+- [Replay and repair can move far more than differs](bug-repair-moves-too-much.md) (open).
+- [A slightly slower fsync caused a burst of resends](bug-slower-fsync-resends.md) (fixed): a slow disk's time is kept until a write has waited a quarter longer.
+
+### Tests and examples
+
+- [A test of the memory budget failed now and then](bug-test-of-full-pools.md) (fixed): it waited for a state that lasted 2.5 s, and never came again.
+- [Three tests took names for mirrors](bug-tests-took-names-for-mirrors.md) (fixed): they now ask the cluster.
+- [The test of equal details failed on a fast machine](bug-test-of-equal-details.md) (fixed): two of its writes shared a millisecond.
+- [Storm tests shared a limit on memory](bug-storms-shared-a-memory-limit.md) (fixed): each now runs in a process of its own.
+- [The example with node-redis could hang after a node was killed](bug-node-redis-hangs-after-a-kill.md) (fixed): the library's own bug, which a later version mends.
