@@ -28,3 +28,12 @@ A key that Redis has deleted keeps about 8 bytes more, for good. `DEL` of a key 
 
 A clear with a context makes no read, and so has no clocks: `a_deadline_that_a_clear_with_a_context_could_not_see_takes_no_later_add` is expected to fail. Its coordinator could use the time that its pings have
 shown, which is up to a second old. That has not been tried. A `DEL` or a deadline that reached no second clock has the same hole.
+
+## Independent attack
+
+- **With no fault, a key could lose its deadline.** `SET … EX` raced with a `DEL` and outlived it. `TTL` showed the deadline, but `SET … KEEPTTL` then dropped it, in 13 keys of 50 on nine real nodes, and now in 0 of 51.
+  A write whose read shows such a deadline now counts as seen before the delete: `a_write_that_is_shown_a_deadline_which_raced_with_a_delete_comes_under_it` failed before that.
+  An add that makes no read still ends such a deadline, as it must for the fix to work. The data is kept.
+- About 6,900 random sequences of deletes, writes, deadlines and transactions, through nine nodes with clocks up to 0, 12 and 300 ms out, all had the deadline and the end that a model of Redis gave.
+- By reading: a merge sends the guest's dead dots only back to the guest, and `weight`, `gaps` and pages take the new run as they take any other.
+- The time takes 7 bytes by its encoding. A cleared cart was measured at 28 without it, and an expired one at 33, so they come to 35 and 40.

@@ -47,3 +47,8 @@ A stand-in that is down holds up the release of hints and the end of a leave, as
   without rest meanwhile. The simulator's operator now starts another node, as the runbook says to: `leavers_whose_orders_crossed_wait_until_w_members_remain`.
 - **The changes to the simulator's checks.** The ledger asks for more copies than it did, so it is stricter. The verdict lets a row stay on a node that is no owner only if that
   is a stand-in and the owners cover its row, which cannot happen with N owners. Neither hides anything.
+
+## Second opinion on the changed tests
+
+By reading, from somebody who did not write them: they are as strict. The traps ask for more copies, and so does the ledger. The verdict allows a row on more nodes, but only on the stand-ins that must now have it.
+The operator joins a node only while a leaver waits and fewer than W members stay, where no correct cluster could settle. No limit or seed has changed.

@@ -21,3 +21,7 @@ Those tests, with `--test-threads 8`.
 ## Cost
 
 None.
+
+## Second opinion on the changed tests
+
+By reading, from somebody who did not write them: they are as strict. Each storm keeps its limits, and a child that fails or runs no test fails its parent.

@@ -21,3 +21,7 @@ It passed 24 runs of 24.
 ## Cost
 
 None.
+
+## Second opinion on the changed test
+
+By reading, from somebody who did not write it: it is as strict. It injects no fault, and the wait only makes sure of the twelve distinct copies that its assertions assume.

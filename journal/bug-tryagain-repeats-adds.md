@@ -32,3 +32,7 @@ a pipeline that reads, writes and again reads one key takes long enough for that
 ## Cost
 
 A client that shares one connection between its callers is not told to repeat a read while any of them writes. If two owners are paused for over 1.8 s, a Redis read fails where it used to wait.
+
+## Second opinion on the changed test
+
+By reading, from somebody who did not write it: `a_redis_read_that_would_be_degraded_fails_unless_its_connection_said_readonly` is as strict. Every command must still get `-TRYAGAIN`, and the new test covers pipelines that mix reads and writes.

@@ -164,3 +164,8 @@ which are still open.
 - **Two of the independent checker's own rules.** It reported strict reads that were refused while a node caught up (146
   in run 2), which no promise forbids. And it expected `HINCRBY` to report what it had added even when another client
   had set the line meanwhile (3 in run 14).
+
+## Second opinion on changes to the recorder
+
+By reading, from somebody who did not write them: the mode `unreadable`, `--whole-machine` and the stories only add checks, and the other modes draw their faults as before.
+Orders now also go through nodes with wrong clocks, and each sabotage must break its own promise, which are both stricter. `--w 2` keeps R = 1 a sabotage. The stories were read only in part.

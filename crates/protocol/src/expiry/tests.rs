@@ -165,6 +165,18 @@ fn a_deadline_that_a_delete_could_not_see_takes_no_line_from_after_that_delete()
 }
 
 #[test]
+fn a_write_that_is_shown_a_deadline_which_raced_with_a_delete_comes_under_it() {
+    let nothing = Row::default();
+    let (given, deleted) = (set(&nothing, 2, "ada", Some(10)), delete(&nothing, 3));
+    let kept = set_keeping_deadline(&given.merge(&deleted), 4, "admin");
+    assert_eq!(get(&kept, 5, &kept).as_deref(), Some("admin"));
+    assert_eq!(get(&kept, 11, &kept), None);
+    // One that knew nothing of the delete is spared.
+    let far = set_keeping_deadline(&given, 4, "admin").merge(&deleted);
+    assert_eq!(get(&far, 11, &far).as_deref(), Some("admin"));
+}
+
+#[test]
 fn a_delete_from_before_or_after_a_spell_spares_none_of_its_lines() {
     let nothing = Row::default();
     let far = add_line(&expire(&add_line(&nothing, 2, "mug"), 3, 10), 4, "pen");

@@ -270,6 +270,7 @@ impl<'a> Timeline<'a> {
             since: self.spells.last().filter(lasts).map(|spell| spell.since),
             lapsed: self.last_end(),
             emptied: last_emptied(self.row),
+            is_overtaken: (self.running()).is_some_and(|it| self.left_by_emptying(it).is_some()),
             shown: self.in_shown_lines(),
             hidden: self.hidden.clone(),
             hidden_bytes: common(self.row, &self.hidden).cart_bytes(),

@@ -21,7 +21,10 @@ pub struct Moment {
     pub(super) shown: Row,
     /// Those that have certainly expired.
     pub(super) hidden: Row,
+    /// When the cart was last known to be emptied.
     pub(super) emptied: Timestamp,
+    /// The deadline that the read showed was given before that.
+    pub(super) is_overtaken: bool,
     /// The room that expired lines take until they are destroyed.
     pub(crate) hidden_bytes: usize,
 }
@@ -66,13 +69,22 @@ impl Moment {
 
     /// The change that puts a write under the deadline that the read showed, wherever that write is saved.
     pub fn sighting(&self) -> Change {
-        sighting_by(self.clocks.map(|clocks| clocks.latest))
+        sighting_by(self.time_of_sighting())
     }
 
     /// The same for a write that would have been refused after that deadline, and so must not outlive it.
     pub fn sighting_before(&self, deadline: Deadline) -> Change {
-        let latest = self.clocks.map(|clocks| clocks.latest);
-        sighting_by(latest.into_iter().chain(deadline.time()).min())
+        let time = self.time_of_sighting();
+        sighting_by(time.into_iter().chain(deadline.time()).min())
+    }
+
+    /// An overtaken deadline takes only what was seen before the emptying. A writer who knows of both, and is shown
+    /// the deadline all the same, counts as that early.
+    fn time_of_sighting(&self) -> Option<Timestamp> {
+        match self.is_overtaken {
+            true => Some(Timestamp(self.emptied.0.saturating_sub(1))),
+            false => self.clocks.map(|clocks| clocks.latest),
+        }
     }
 }
 
