@@ -318,6 +318,12 @@ impl Ledger {
             if sets_deadline {
                 unexplained = account.lines_among(&unexplained);
             }
+            // A removal may write a record for expiry too, which the store ends when no deadline is left.
+            unexplained = unexplained.without(
+                &account
+                    .ever_live
+                    .without(&account.lines_among(&account.ever_live)),
+            );
             account.check_spared(&key, &write, &unexplained);
         }
         account.confirmed.push(write);

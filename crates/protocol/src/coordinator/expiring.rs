@@ -98,25 +98,10 @@ impl Expiries {
     }
 
     pub fn start_writes(&mut self, local: &mut Local, convoys: &mut WriteConvoys) {
-        for (
-            held,
-            Ending {
-                context, changes, ..
-            },
-        ) in self.arriving.drain(..)
-        {
+        for (held, Ending { changes, .. }) in self.arriving.drain(..) {
             let (ticket, w) = (own_ticket(local), Some(majority(local, local.settings.w)));
             let write = Write::of(held.question.key.clone(), Edit::Cart(changes));
-            Writer::start(
-                local,
-                convoys,
-                ticket,
-                Write {
-                    context,
-                    w,
-                    ..write
-                },
-            );
+            Writer::start(local, convoys, ticket, Write { w, ..write });
             self.readers += held.readers.len();
             self.saving.insert(ticket, held);
         }

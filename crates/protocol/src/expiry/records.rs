@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Clocks;
 
+pub(super) const DATING: &[u8] = b"\xffc";
 /// The field that holds a cart's deadlines.
 pub const DEADLINE: &[u8] = b"\xffd";
 /// Destroying a cart supersedes its deadlines in this field, so that a read can tell that from any other delete.
@@ -23,9 +24,11 @@ pub(super) const IDLE: &[u8] = b"\xffi";
 /// The same for the records of expiries that have happened. No client's write ends those.
 pub(super) const PAST: &[u8] = b"\xffj";
 
-pub(super) const FIELDS: [&[u8]; 7] = [DEADLINE, DESTROYED, SIGHTING, PIN, LAPSE, IDLE, PAST];
+pub(super) const FIELDS: [&[u8]; 8] = [
+    DATING, DEADLINE, DESTROYED, SIGHTING, PIN, LAPSE, IDLE, PAST,
+];
 /// The fields that [`may_have_expired`] looks at.
-pub(crate) const REPORTED_FIELDS: [&[u8]; 2] = [DEADLINE, LAPSE];
+pub(crate) const REPORTED_FIELDS: [&[u8]; 3] = [DATING, DEADLINE, LAPSE];
 
 /// Whether a field is expiry's own, and holds nothing that a client wrote.
 #[inline]
@@ -54,17 +57,21 @@ impl Deadline {
     /// The deadline of a cart, as a read has shown it.
     #[inline]
     pub fn of(shown: &Row) -> Option<Self> {
-        let lifetimes = is_involved(shown).then(|| Lifetime::all_in(shown))?;
+        let lifetimes = is_involved(shown).then(|| Lifetime::all_dated_in(shown))?;
         lifetimes.map(|(_, lifetime)| lifetime.until).max()
     }
 
     /// The deadline that is `lifetime` after the read which gave these clocks.
     pub fn after(lifetime: Duration, clocks: Option<Clocks>) -> Self {
-        let millis = lifetime.as_millis().try_into().unwrap_or(u64::MAX);
         let clocks = clocks.filter(|clocks| clocks.agree);
         clocks.map_or(Self::After(lifetime), |clocks| {
-            Self::At(Timestamp(clocks.latest.0.saturating_add(millis)))
+            Self::counted_from(clocks.latest, lifetime)
         })
+    }
+
+    fn counted_from(Timestamp(start): Timestamp, lifetime: Duration) -> Self {
+        let millis = lifetime.as_millis().try_into().unwrap_or(u64::MAX);
+        Self::At(Timestamp(start.saturating_add(millis)))
     }
 
     pub(super) fn time(self) -> Option<Timestamp> {
@@ -79,7 +86,7 @@ impl Deadline {
 pub fn may_have_expired(copy: &Row, clock: Timestamp) -> bool {
     let has_passed = |lifetime: Lifetime| lifetime.until < Deadline::At(clock);
     is_involved(copy)
-        && (copy.has_line(LAPSE) || Lifetime::all_in(copy).any(|(_, it)| has_passed(it)))
+        && (copy.has_line(LAPSE) || Lifetime::all_dated_in(copy).any(|(_, it)| has_passed(it)))
 }
 
 /// The part of a row that says that something has been hidden or destroyed. `None` if nothing has.
@@ -150,6 +157,34 @@ pub(super) struct Lifetime {
     /// It was written by a version that kept no [`Sighting`]s, so it holds for any string.
     #[serde(skip)]
     pub is_old: bool,
+}
+
+impl Lifetime {
+    /// Each with its own dots, and with the time that a [`Dating`] has given it, if it had none.
+    pub fn all_dated_in(row: &Row) -> impl Iterator<Item = (Span, Self)> {
+        let datings = Vec::from_iter(Dating::all_in(row).map(|(_, dating)| dating));
+        Self::all_in(row).map(move |(dots, mut lifetime)| {
+            let is_its = |it: &&Dating| Row::killing([dots]).without(&it.deadlines).is_empty();
+            let time = datings.iter().filter(is_its).map(|it| it.time).min();
+            lifetime.given = lifetime.given.or(time);
+            if let (Deadline::After(duration), Some(time)) = (lifetime.until, time) {
+                lifetime.until = Deadline::counted_from(time, duration);
+            }
+            (dots, lifetime)
+        })
+    }
+}
+
+/// "These deadlines had been given by this time." It stands beside them, so that whoever ends them need not have seen it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Dating {
+    pub deadlines: Row,
+    pub time: Timestamp,
+}
+
+impl Record for Dating {
+    const FIELD: &[u8] = DATING;
+    const TAG: u8 = b't';
 }
 
 impl Record for Lifetime {

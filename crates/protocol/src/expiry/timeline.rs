@@ -16,7 +16,7 @@
 use cartwheel_causal::{Assignment, Row, STRING_FIELD, Span, Timestamp, is_item};
 
 use super::records::{
-    DEADLINE, DESTROYED, FIELDS, IDLE, Lapse, Lifetime, PAST, Pin, Record, Sighting,
+    DEADLINE, DESTROYED, Dating, FIELDS, IDLE, Lapse, Lifetime, PAST, Pin, Record, Sighting,
     is_expiry_field, is_involved, last_emptied,
 };
 use super::{Clocks, Deadline, Moment};
@@ -225,10 +225,12 @@ impl<'a> Timeline<'a> {
     /// The dots of the deadlines that ended by `time`, and of the other records about them.
     fn records_until(&self, time: Timestamp) -> Vec<Span> {
         let is_past = |it: &&Spell| it.state == State::Over && it.until <= Deadline::At(time);
+        let later = self.spells.iter().filter(|spell| !is_past(spell));
         let lapses = self.lapses.iter().filter(|(_, lapse)| lapse.time <= time);
         let sightings =
             (self.sightings.iter()).filter(|(_, it)| it.by.is_some_and(|by| by <= time));
         (self.spells.iter().filter(is_past).flat_map(Spell::dots))
+            .chain(self.datings_apart_from(&Row::killing(later.flat_map(Spell::dots))))
             .chain(lapses.map(|(dots, _)| *dots))
             .chain(sightings.map(|(dots, _)| *dots))
             .collect()
@@ -303,6 +305,7 @@ impl<'a> Timeline<'a> {
         let left = Row::killing(self.spells.iter().flat_map(Spell::dots)).without(deadlines);
         let pins = (self.pins.iter()).filter(|(_, pin)| common(&pin.deadlines, &left).is_empty());
         let mut spent = Vec::from_iter(pins.map(|(dots, _)| *dots));
+        spent.extend(self.datings_apart_from(&left));
         if left.is_empty() {
             spent.extend(self.sightings.iter().map(|(dots, _)| *dots));
             spent.extend(self.lapses.iter().map(|(dots, _)| *dots));
@@ -312,24 +315,18 @@ impl<'a> Timeline<'a> {
         Row::killing(spent).merge(deadlines)
     }
 
-    /// The write that gives a time to the deadlines that were given without one, as a change and the dots that it replaces.
-    pub fn dating(&self, clocks: Clocks) -> Option<(Lifetime, Row)> {
-        let spell = self.spells.iter().find(|spell| !spell.is_dated())?;
-        let lifetimes = || spell.lifetimes.iter().map(|(_, lifetime)| lifetime);
-        let as_time = |lifetime: &Lifetime| match lifetime.until {
-            Deadline::After(duration) => Deadline::after(duration, Some(clocks)),
-            other => other,
-        };
-        let lifetime = Lifetime {
-            since: spell.since,
-            until: lifetimes().map(as_time).max()?,
-            covered: spell.covered(),
-            hidden: union(lifetimes().map(|lifetime| lifetime.hidden.clone())),
-            given: Some(clocks.latest),
-            is_ordered: lifetimes().all(|lifetime| lifetime.is_ordered),
-            is_old: false,
-        };
-        Some((lifetime, Row::killing(spell.dots())))
+    /// The record that gives a time to the deadlines that need one.
+    pub fn dating(&self, clocks: Clocks) -> Option<Dating> {
+        let undated = self.spells.iter().filter(|spell| !spell.is_dated());
+        let (deadlines, time) = (Row::killing(undated.flat_map(Spell::dots)), clocks.latest);
+        (!deadlines.is_empty()).then_some(Dating { deadlines, time })
+    }
+
+    /// The dots of the datings that are about none of these deadlines.
+    fn datings_apart_from(&self, deadlines: &Row) -> Vec<Span> {
+        let apart =
+            Dating::all_in(self.row).filter(|(_, it)| common(&it.deadlines, deadlines).is_empty());
+        apart.map(|(dots, _)| dots).collect()
     }
 }
 
@@ -364,7 +361,7 @@ impl Spell {
 }
 
 fn spells_of(row: &Row) -> Vec<Spell> {
-    let mut lifetimes = Vec::from_iter(Lifetime::all_in(row));
+    let mut lifetimes = Vec::from_iter(Lifetime::all_dated_in(row));
     lifetimes.sort_by_key(|(_, lifetime)| lifetime.since);
     let mut spells = Vec::<Spell>::new();
     for (dots, lifetime) in lifetimes {

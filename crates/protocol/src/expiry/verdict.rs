@@ -1,6 +1,6 @@
 //! What a coordinator does when a read finds a cart that has, or has had, a deadline.
 
-use cartwheel_causal::{Change, Context, Row, Timestamp};
+use cartwheel_causal::{Change, Row, Timestamp};
 
 use super::records::{DESTROYED, FIELDS, Record, shown_expiries};
 use super::timeline::Timeline;
@@ -38,7 +38,6 @@ pub(crate) enum Verdict {
 
 /// A write that must be saved before a read is answered.
 pub(crate) struct Ending {
-    pub context: Option<Context>,
     pub changes: Vec<Change>,
     /// Whether it destroys a cart that has expired, and then whether any line outlives that.
     pub survivors: Option<bool>,
@@ -48,7 +47,6 @@ impl Ending {
     /// Merges a row that needs no dots.
     fn merging(row: Row) -> Self {
         Self {
-            context: None,
             changes: vec![Change::Graft(row.into())],
             survivors: None,
         }
@@ -72,7 +70,11 @@ pub(crate) fn judge(findings: &Findings) -> Verdict {
         // This is only a suspicion, and a second read checks it.
         None => findings.own_clock.max(agreed_before),
     };
-    let timeline = Timeline::at(row, now, &|end| witnesses.noted_by(end));
+    // Once an expiry is saved, a note must hide nothing more: the next read would not hear that note.
+    let mut timeline = Timeline::at(row, now, &|_| Row::default());
+    if timeline.missing_lapse().is_some() {
+        timeline = Timeline::at(row, now, &|end| witnesses.noted_by(end));
+    }
     if findings.is_degraded {
         // It saves nothing, so one note is enough to keep the write that follows it from renewing a line that has expired.
         let wary = Timeline::at(row, now, &|end| witnesses.noted_by_any(end));
@@ -129,11 +131,9 @@ fn sweep(findings: &Findings) -> Option<Ending> {
             ..Ending::merging(destruction)
         });
     }
-    let (lifetime, replaced) = timeline.dating(findings.clocks.filter(|clocks| clocks.agree)?)?;
-    let replaced = row.without(&row.without(&replaced));
+    let dating = timeline.dating(findings.clocks.filter(|clocks| clocks.agree)?)?;
     Some(Ending {
-        context: Some(Context::of(&replaced)),
-        changes: vec![lifetime.assigning()],
+        changes: vec![dating.assigning()],
         survivors: None,
     })
 }

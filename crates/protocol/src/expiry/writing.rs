@@ -3,8 +3,8 @@
 use cartwheel_causal::{Allocation, Change, Context, Plan, Row, STRING_FIELD, Timestamp};
 
 use super::records::{
-    DEADLINE, FIELDS, IDLE, LAPSE, Lifetime, PAST, Pin, Record, SIGHTING, Sighting, emptied_at,
-    is_expiry_field,
+    DATING, DEADLINE, FIELDS, IDLE, LAPSE, Lifetime, PAST, Pin, Record, SIGHTING, Sighting,
+    emptied_at, is_expiry_field,
 };
 use super::{Clocks, Deadline};
 
@@ -100,7 +100,7 @@ pub(crate) fn prepare(plan: &mut Plan, context: &Context) {
     }
     let removes = plan.removed_fields().any(|field| !is_expiry_field(field));
     if plan.assigned(DEADLINE).is_some() {
-        for field in [IDLE, LAPSE] {
+        for field in [DATING, IDLE, LAPSE] {
             plan.push(Change::Remove {
                 field: field.into(),
             });

@@ -215,6 +215,45 @@ fn a_line_that_one_owner_missed_expires_on_the_word_of_the_other_two() {
     cluster.finish();
 }
 
+/// The first read saves the expiry without the third owner's note, so the pen outlives it until the sweep.
+#[test]
+fn a_note_that_turns_up_after_an_expiry_was_saved_hides_no_line_from_only_some_reads() {
+    let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+    mug_for(millis(500), &mut cluster, a, &key);
+    cluster.run_for(millis(50));
+    cluster.hold(move |packet| {
+        (is_read(packet) && packet.to == c) || (packet.to == b && may_bring_rows(packet))
+    });
+    cluster.save(a, &key, add("pen", 1));
+    cluster.run_for(millis(500));
+    cluster.hold(move |packet| is_read(packet) && packet.to == c);
+    assert_eq!(cluster.shows(a, &key), "1 pen");
+    cluster.release();
+    let timed = cluster.read_time(c, &key);
+    assert_eq!(cluster.says(timed), cluster.shows(a, &key));
+    cluster.finish();
+}
+
+#[test]
+fn a_deadline_that_is_replaced_while_a_sweep_gives_it_a_time_takes_nothing() {
+    let (key, (mut cluster, [a, ..])) = (cart("k"), three());
+    cluster.save(a, &key, add("mug", 1));
+    cluster.isolate(&[a]);
+    let untimed = cluster.read_time(a, &key);
+    cluster.mend_all();
+    cluster.hold(move |packet| is_read(packet) && packet.from != a);
+    cluster.save(a, &key, expire(untimed, Some(seconds(60))));
+    let read = cluster.read_time(a, &key);
+    cluster.release();
+    cluster.run_for(seconds(20));
+    cluster.save(a, &key, expire(read, Some(seconds(21))));
+    cluster.run_for(seconds(2));
+    cluster.save(a, &key, add("pen", 1));
+    cluster.run_for(seconds(90));
+    assert_eq!(cluster.shows(a, &key), "1 pen");
+    cluster.finish();
+}
+
 #[test]
 fn an_expiry_that_cannot_be_saved_is_shown_only_as_degraded() {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
