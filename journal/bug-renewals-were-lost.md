@@ -54,6 +54,13 @@ answers a ping and then goes down. An owner hands nothing over, so its pong says
 
 The wider search then lost a line that was added after a deadline. A degraded read hides a line on one owner's note, so that the renewal which follows does not bring it back, and that renewal had stored the line as expired. It now stores only what two notes show.
 
+A later search of 12,000 seeds found two more:
+
+- A sweep gave a time to a deadline that had none by replacing it. A client's write that ended the original at that moment left the sweep's copy, which then took later adds (seeds 3000000002798 and 4000000002212).
+  The time is now a record beside the deadline: `a_deadline_that_is_replaced_while_a_sweep_gives_it_a_time_takes_nothing`.
+- A read that heard a late note hid a line that the saved expiry did not, and the next read showed it again (seed 4000000003049). Notes now count only until the expiry is saved, and for the sweep:
+  `a_note_that_turns_up_after_an_expiry_was_saved_hides_no_line_from_only_some_reads`.
+
 ## Independent attack
 
 [`properties.rs`](../crates/protocol/src/expiry/properties.rs) runs random commands against a plain model of Redis, with and without sweeps, and then on two sides of a cut. The reproductions on real processes pass, and damaged records cause no panic. Two bugs came with hiding, and are fixed:
