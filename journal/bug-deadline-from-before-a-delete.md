@@ -33,7 +33,7 @@ shown, which is up to a second old. That has not been tried. A `DEL` or a deadli
 
 - **With no fault, a key could lose its deadline.** `SET … EX` raced with a `DEL` and outlived it. `TTL` showed the deadline, but `SET … KEEPTTL` then dropped it, in 13 keys of 50 on nine real nodes, and now in 0 of 51.
   A write whose read shows such a deadline now counts as seen before the delete: `a_write_that_is_shown_a_deadline_which_raced_with_a_delete_comes_under_it` failed before that.
-  An add that makes no read still ends such a deadline, as it must for the fix to work. The data is kept.
+  An add that makes no read still ends such a deadline, as it must for the fix to work. The data is kept. `an_add_that_makes_no_read_keeps_a_deadline_which_raced_with_a_delete` is expected to fail.
 - About 6,900 random sequences of deletes, writes, deadlines and transactions, through nine nodes with clocks up to 0, 12 and 300 ms out, all had the deadline and the end that a model of Redis gave.
 - By reading: a merge sends the guest's dead dots only back to the guest, and `weight`, `gaps` and pages take the new run as they take any other.
 - The time takes 7 bytes by its encoding. A cleared cart was measured at 28 without it, and an expired one at 33, so they come to 35 and 40.

@@ -275,6 +275,23 @@ mod known_issues {
     }
 
     #[test]
+    #[should_panic = "the add has ended the deadline"]
+    fn an_add_that_makes_no_read_keeps_a_deadline_which_raced_with_a_delete() {
+        let nothing = Row::default();
+        let deadline =
+            |row: &Row| Deadline::of(&Timeline::at(row, Timestamp(5), &|_| Row::default()).shown());
+        let both = expire(&add_line(&nothing, 1, "mug"), 2, 10).merge(&delete(&nothing, 3));
+        assert_eq!(deadline(&both), Some(Deadline::At(Timestamp(10))));
+        // It comes after both, and has no context.
+        let row = both.merge(&add_line(&nothing, 4, "pen"));
+        assert_eq!(
+            (deadline(&row), items(&row, 11)),
+            (deadline(&both), vec![]),
+            "the add has ended the deadline"
+        );
+    }
+
+    #[test]
     #[should_panic = "the pen has outlived its cart"]
     fn a_deadline_of_an_earlier_version_holds_though_the_lines_that_it_saw_were_removed() {
         let mug = write(&Row::default(), 1, |_| vec![assign(b"mug", "1")]);
