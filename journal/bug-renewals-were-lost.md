@@ -58,6 +58,7 @@ A later search of 12,000 seeds found two more:
 
 - A sweep gave a time to a deadline that had none by replacing it. A client's write that ended the original at that moment left the sweep's copy, which then took later adds (seeds 3000000002798 and 4000000002212).
   The time is now a record beside the deadline: `a_deadline_that_is_replaced_while_a_sweep_gives_it_a_time_takes_nothing`.
+  Of two such records the earlier counted, so one that turned up late moved a deadline that had passed, and brought lines back. A saved expiry now fixes the time: `a_dating_that_turns_up_after_the_expiry_brings_no_line_back`.
 - A read that heard a late note hid a line that the saved expiry did not, and the next read showed it again (seed 4000000003049). Notes now count only until the expiry is saved, and for the sweep:
   `a_note_that_turns_up_after_an_expiry_was_saved_hides_no_line_from_only_some_reads`.
 

@@ -165,10 +165,15 @@ impl Lifetime {
         let datings = Vec::from_iter(Dating::all_in(row).map(|(_, dating)| dating));
         Self::all_in(row).map(move |(dots, mut lifetime)| {
             let is_its = |it: &&Dating| Row::killing([dots]).without(&it.deadlines).is_empty();
-            let time = datings.iter().filter(is_its).map(|it| it.time).min();
-            lifetime.given = lifetime.given.or(time);
-            if let (Deadline::After(duration), Some(time)) = (lifetime.until, time) {
-                lifetime.until = Deadline::counted_from(time, duration);
+            let times = || datings.iter().filter(is_its).map(|it| it.time);
+            lifetime.given = lifetime.given.or(times().min());
+            if let Deadline::After(duration) = lifetime.until {
+                // A dating that turns up late must not move a deadline that has been shown to pass.
+                let has_lapsed =
+                    |end| Lapse::all_in(row).any(|(_, it)| Deadline::At(it.time) == end);
+                let ends = times().map(|time| Deadline::counted_from(time, duration));
+                let end = ends.min_by_key(|end| (!has_lapsed(*end), *end));
+                lifetime.until = end.unwrap_or(lifetime.until);
             }
             (dots, lifetime)
         })

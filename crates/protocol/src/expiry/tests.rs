@@ -1,10 +1,12 @@
 //! Strings with deadlines, which the simulator's shoppers do not write.
 
+use std::time::Duration;
+
 use cartwheel_causal::{
     Allocation, Assignment, Change, Context, Lane, Plan, Row, STRING_FIELD, Span, Timestamp, Value,
 };
 
-use super::records::{DEADLINE, FIELDS};
+use super::records::{DEADLINE, FIELDS, Record};
 use super::timeline::Timeline;
 use super::{Clocks, Deadline, Moment, complete, delta, falls_due, prepare};
 
@@ -182,6 +184,72 @@ fn a_delete_from_before_or_after_a_spell_spares_none_of_its_lines() {
     let far = add_line(&expire(&add_line(&nothing, 2, "mug"), 3, 10), 4, "pen");
     for deleted in [1, 11] {
         assert_eq!(items(&far.merge(&delete(&nothing, deleted)), 12), [""; 0]);
+    }
+}
+
+/// Gives the cart 10 ms, from a moment that a sweep has yet to fix.
+fn expire_untimed(copy: &Row, now: u64) -> Row {
+    write(copy, now, |moment| {
+        let mut moment = moment.clone();
+        moment.clocks = None;
+        vec![moment.assigning(Deadline::After(Duration::from_millis(10)))]
+    })
+}
+
+/// A record as the store writes it, with no context.
+fn stored(record: &impl Record, now: u64) -> Row {
+    write(&Row::default(), now, |_| vec![record.assigning()])
+}
+
+/// The record that a sweep of `copy` writes at `now`.
+fn dating(copy: &Row, now: u64) -> Row {
+    let (earliest, latest, agree) = (Timestamp(now), Timestamp(now), true);
+    let dating = Timeline::as_of(copy, earliest, &|_| Row::default()).dating(Clocks {
+        earliest,
+        latest,
+        agree,
+    });
+    stored(&dating.unwrap(), now)
+}
+
+#[test]
+fn a_dating_that_turns_up_after_the_expiry_brings_no_line_back() {
+    let untimed = expire_untimed(&add_line(&Row::default(), 1, "mug"), 2);
+    // The first sweep's write reached only an owner that then went down.
+    let stranded = dating(&untimed, 3);
+    let row = add_line(&untimed.merge(&dating(&untimed, 20)), 25, "pen");
+    let lapse = Timeline::at(&row, Timestamp(31), &|_| row.seen()).missing_lapse();
+    let expired = row.merge(&stored(&lapse.unwrap(), 31));
+    assert!(!super::unexpired(&expired).has_line(b"pen"));
+    let healed = super::unexpired(&expired.merge(&stranded));
+    assert!(!healed.has_line(b"pen"), "the pen is back");
+    let later = super::unexpired(&expired.merge(&dating(&untimed, 28)));
+    assert!(!later.has_line(b"pen"), "the pen is back");
+}
+
+#[test]
+fn a_deadline_is_dated_once_though_an_untimed_one_joins_it() {
+    let mug = add_line(&Row::default(), 1, "mug");
+    let long = write(&mug, 2, |moment| {
+        let mut moment = moment.clone();
+        moment.clocks = None;
+        vec![moment.assigning(Deadline::After(Duration::from_millis(100)))]
+    });
+    let both = (long.merge(&dating(&long, 3))).merge(&expire_untimed(&mug, 4));
+    let row = both.merge(&dating(&both, 20));
+    assert_eq!(falls_due(&row), [Timestamp(103)]);
+}
+
+#[test]
+fn a_dating_is_swept_with_its_deadline_or_after_it() {
+    let untimed = expire_untimed(&add_line(&Row::default(), 1, "mug"), 2);
+    let dating = dating(&untimed, 3);
+    for row in [untimed.merge(&dating), delete(&untimed, 4).merge(&dating)] {
+        assert_eq!(falls_due(&row).len(), 1);
+        let end = Timestamp(14);
+        let destruction = Timeline::as_of(&row, end, &|_| Row::default()).destruction(end);
+        let left = row.merge(&destruction.unwrap());
+        assert_eq!((left.live_spans().count(), falls_due(&left)), (0, vec![]));
     }
 }
 
