@@ -19,6 +19,8 @@ mod parcel;
 mod recovery;
 mod staging;
 mod survey;
+#[cfg(test)]
+mod tests;
 mod tree;
 mod undelivered;
 
