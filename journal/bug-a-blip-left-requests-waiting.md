@@ -61,3 +61,5 @@ The nodes shared four cores, which is far too few, and the steady rate itself va
 | Now, a development build | 45,000 | 93,000 | 2.1× | 81,000 |
 | Before the fix, with quorum reads | 37,000 | 102,000 | 2.8× | 14,000 |
 | Before the fix, with local reads | 81,000 | 100,000 | 1.2× | 25,000 |
+
+We then ran it once more, with a release build and all 32 cores, which other work was also using. It kept both limits: packets peaked at 1.8 times their steady 102,000 a second, and bytes were back to steady a minute after the heal.

@@ -424,8 +424,8 @@ impl Account {
         self.expires_from.is_some_and(|from| from <= now)
     }
 
-    /// Those of the dots that were ever live, apart from expiry's records. The store ends a deadline by itself when it finds
-    /// the cart empty, and when it starts to count a lifetime.
+    /// Those of the dots that were ever live, apart from expiry's records. The store ends those by itself, once they
+    /// count for nothing.
     fn lines_among(&self, dots: &Row) -> Row {
         let live = self.ever_live.without(&self.ever_live.without(dots));
         let fields = live.lines().map(|line| line.field);
