@@ -216,3 +216,18 @@ fn a_write_just_after_its_peers_start_waits_for_a_slow_link() {
         |cluster| [B, C].into_iter().for_each(|peer| cluster.start(peer)),
     );
 }
+
+#[test]
+#[should_panic = "its client has had to send it again"]
+fn a_node_that_was_idle_while_it_was_cut_off_refuses_its_first_write_in_time() {
+    let (key, mut cluster) = (cart("k"), cluster_of(10));
+    cluster.isolate(&[A]);
+    cluster.run_for(seconds(10));
+    let write = cluster.begin(A, &key, add("mug", 1));
+    cluster.run_for(seconds(2));
+    assert_eq!(
+        cluster.says(write),
+        "refused",
+        "its client has had to send it again"
+    );
+}
