@@ -57,7 +57,7 @@ class Key:
         self.reads = [e for e in events if e["op"] == "read" and e["result"] == "ok"]
 
     def flag(self, promises, what, *about, age=0, unavoidable=False):
-        promises += " A0" * (not unavoidable or "D" in promises and promises != "D6")
+        promises += " A0" * (not unavoidable or "D" in promises)
         summary = lambda e: {k: f"{len(v)} lines" if k in ("saw", "sets") and len(v) > 6 else v for k, v in e.items() if k not in WORKINGS} if isinstance(e, dict) else e
         self.found.append((promises, what, str((self.key, *map(summary, about)))[:6000], age))
 
@@ -100,8 +100,7 @@ class Key:
             # The documents let two empty owners answer, degraded, while whoever has the key is away.
             is_allowed = why and r["degraded"] is not False and not self.world.all_in_reach(r["t0"] - VOTES_WITHIN, r["t1"])
             self.flag(("" if is_allowed else "D27 " + "D24 " * (mug and r["degraded"] is False)) + "B21 B22 " + ("B7" if mug else "B5"),
-                      f"{how(r)} of a key that every owner had held " + ("shows what was deleted" if mug else "is empty") + f", after {why}" * bool(why), r,
-                      unavoidable=r["degraded"] is True or why == "two owners were declared dead")
+                      f"{how(r)} of a key that every owner had held " + ("shows what was deleted" if mug else "is empty") + f", after {why}" * bool(why), r)
 
     def answers(self, w):
         """Refusals, and the time that answers took."""
@@ -123,14 +122,24 @@ class Key:
             healthy = settled - world.hit(t0 - HEARD_WITHIN, t1, "slow")
             if command in (None, "HINCRBY") and node in healthy and len(healthy) >= w.get("w", 2) and not world.during(t0, t1, "stall") and (result == "ok" or t1 - t0 > LATE):
                 self.count("D6")
-                t1 - t0 > LATE and self.flag("D6", "a write took over 2 s with W healthy nodes in reach", sorted(healthy), t0, w, age=t1 - t0, unavoidable=True)
+                t1 - t0 > LATE and self.flag("D6", "a write took over 2 s with W healthy nodes in reach", sorted(healthy), t0, w, age=t1 - t0)
 
     def may_lack_a_copy(self, command, reach, t0, t1):
         """A removal needs some owner's copy. A lowering needs one that has caught up, for its reply."""
         world = self.world
-        if command == "negative HINCRBY":
-            return not world.all_in_reach(t0 - VOTES_WITHIN, t1)
-        return not reach & set(self.end["final"][self.key]) or bool(world.during(t0 - 30, t1, "loss", "join", "going", "undead"))
+        owners = reach & set(self.end["final"][self.key]) - (world.behind(t0, t1) if command == "negative HINCRBY" else set())
+        may_have_moved = world.during(t0 - 30, self.last_moment, "join", "going", "undead") or world.during(t0 - 30, t1, "loss")
+        return not world.all_in_reach(t0 - VOTES_WITHIN, t1) and (not owners or bool(may_have_moved))
+
+    def is_hidden(self, w, r):
+        """The one excuse for not knowing of a saved write: no copy may have been in reach, or the news of it may still have been on its way."""
+        tries = [t for t in w["saved tries"] if t[2] < r["t0"]]
+        return self.world.lately_hidden(tries, r) and (r.get("degraded") or not self.is_on_an_owner_in_reach(tries, r["node"], r["t0"], r["t1"]))
+
+    def could_not_replace(self, command, w):
+        """The command's own read could not know of this write, or of one of several attempts at it."""
+        r, tries = command | {"node": command["tries"][0][0]}, [t for t in w["tries"] if t[3] not in NOT_WRITTEN]
+        return self.is_hidden(w, r) or len(tries) > 1 and any(self.world.lately_hidden([t], r) for t in tries)
 
     def is_on_an_owner_in_reach(self, tries, node, t0, t1):
         """The write's coordinator could reach an owner that was not slow, and this node has been able to reach that owner for a second."""
@@ -216,7 +225,6 @@ class Key:
 
         def note(promises, what, *more, age=0, unavoidable=False):
             what += ", through a member that is cut off with two owners declared dead" * (beside_the_dead and "D12" in promises)
-            unavoidable = unavoidable or r["degraded"] is True
             if (what, unavoidable) not in seen_here or final:
                 seen_here.add((what, unavoidable))
                 self.flag(promises, what, *more, about, age=age, unavoidable=unavoidable)
@@ -227,10 +235,9 @@ class Key:
             kind = "not degraded" if w["clean"] < r["t0"] else "by a Redis command" if tries[0][4] is None else "degraded"
             where = "two owners declared dead" if from_the_dead or any(r["t0"] < s["t1"] for s in w["undead"]) else world.describe(tries, r)
             # A write that was not degraded is on W owners, so a read that cannot be flagged could have failed instead of missing it.
-            could_fail = kind == "not degraded" and "only" not in r
+            could_fail = kind == "not degraded" and "only" not in r and not r["degraded"] and where != "two owners declared dead"
             note(promises, f"{verb}: {how(r)}; write {kind}; {where}", *more, w, age=r["t0"] - w["saved"],
-                 unavoidable=where == "two owners declared dead" or not could_fail and world.lately_hidden(tries, r)
-                 and not self.is_on_an_owner_in_reach(tries, r["node"], r["t0"], r["t1"]))
+                 unavoidable=not could_fail and self.is_hidden(w, r))
 
         def missing(p):
             w, why = p.write, reason(p.write)
@@ -263,14 +270,14 @@ class Key:
                          "a removed item is back for good" if final else f"{how(r)} shows a removed item that it must not", p.line, p.write, w, age=0 if final else r["t0"] - w["saved"])
             elif w:
                 note("B7 B21", f"{how(r)} shows a removed item again, because its add was retried", p.line, p.write, w, age=max(0, r["t0"] - max(t[2] for t in p.write["tries"] if t[1] < r["t1"])),
-                     unavoidable=world.lately_apart(r["t0"], r["t1"]))
+                     unavoidable=any(world.lately_hidden([t], r) for t in p.write["tries"] if t[1] < r["t1"] and t[3] not in NOT_WRITTEN))
             elif w := next((w for w in p.killers if w["saved"] < r["t0"]), None):
                 allowed("B7 B21", "shows a removed item", w, p.line, p.write)
             elif final and p.missed_by:
                 w = p.missed_by[-1]
                 note("B7 B21" if w["command"] != "HSET" else "B21", f"an answered {w['command']} left for good what was saved before it began, with "
                      + ("every node up and in reach" if world.all_in_reach(w["t0"], w["t1"]) else "some node away"), p.line, p.write, w, age=w["t0"] - p.write["saved"],
-                     unavoidable=world.lately_apart(w["t0"], w["t1"]))
+                     unavoidable=all(self.could_not_replace(w, p.write) for w in p.missed_by))
 
         def doubled(p, q):
             if sum(t[3] not in NOT_WRITTEN for t in p.write["tries"]) == 1:
@@ -318,8 +325,7 @@ class Key:
                     doubled(p, q)
                 elif units:
                     present(p)
-                    units > p.amount and note("B21", f"{how(r)} counts a retried add twice before its attempts have met", line, q, p.write, age=max(0, r["t0"] - p.write["tries"][-1][2]),
-                                              unavoidable=world.lately_apart(r["t0"], r["t1"]))
+                    units > p.amount and note("B21", f"{how(r)} counts a retried add twice before its attempts have met", line, q, p.write, age=max(0, r["t0"] - p.write["tries"][-1][2]))
                 else:
                     missing(p)
             elif possible:
@@ -335,11 +341,16 @@ class Key:
                     note("D20 B21", "part of a request shows without the rest" + ", for good" * final, line, units, least)
                 elif units < sum(p.amount for p in owed if p.write["saved"] < r["t0"] or p.write["id"] == r.get("by")):
                     earlier = [p.write for p in owed if p.write["saved"] < r["t0"] and not reason(p.write)]
+                    in_reach = sum(p.amount for p in owed if p.write["id"] == r.get("by") or p.write["saved"] < r["t0"] and not self.is_hidden(p.write, r))
                     if "only" in r:
                         note("B5 B21", "HINCRBY's reply is short of the saved adds, with " + ("every node up and in reach" if world.all_in_reach(r["t0"], r["t1"]) else "some node away"), line, units,
-                             unavoidable=world.lately_apart(r["t0"], r["t1"]))
+                             unavoidable=units >= in_reach)
                     elif len(earlier) == 1:
                         allowed("B5 B21", "misses a saved write", earlier[0], line)
+                    else:
+                        note("B5 B21", f"{how(r)} is short of the saved adds to a shared line", line, units, in_reach, unavoidable=units >= in_reach)
+                elif units > sum(p.amount for p in possible if not killer(p) or p.copies(r) > 1):
+                    note("B21", f"{how(r)} counts a retried add twice before its attempts have met", line, units)
 
     def lowerings(self, last):
         """Each takes one unit off. A line that nobody removed must fall short by as many as were saved."""

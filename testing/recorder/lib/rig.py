@@ -156,12 +156,12 @@ class Cluster:
     def named(self, name):
         return next(n for n in self.nodes if n.name == name)
 
-    def settle(self):
+    def settle(self, seconds=120):
         def settled(node):
             status, answer = node.call("GET", "/v1/admin/status")
             return status == 200 and answer["settled"] and (
                 {m["name"] for m in answer["members"] if m["reachable"]} == {n.name for n in self.up()})
-        wait_for("every node settled", lambda: all(map(settled, self.up())))
+        wait_for("every node settled", lambda: all(map(settled, self.up())), seconds)
 
     def cut(self, dc, both_ways=True):
         inside = DCS.index(dc) + 1
