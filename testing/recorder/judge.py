@@ -221,6 +221,7 @@ class Key:
         killer = lambda p: next(filter(reason, p.killers), None)
         is_safe = lambda p: p.threatened >= r["t1"] and not r.get("partial")
         is_late = lambda p: any(w["t0"] < r["t1"] for w in p.late) and not (alone(p.line) and p.amount >= UNIT and self.end["last"][self.key]["items"].get(p.line, 0) >= UNIT)
+        is_split = lambda p: any(world.lately_hidden([t], r) for t in p.write["tries"] if t[1] < r["t1"] and t[3] not in NOT_WRITTEN)  # some attempt may be out of reach
         fresh = "D12" if r["degraded"] is False else "D16"
 
         def note(promises, what, *more, age=0, unavoidable=False):
@@ -229,7 +230,7 @@ class Key:
                 seen_here.add((what, unavoidable))
                 self.flag(promises, what, *more, about, age=age, unavoidable=unavoidable)
 
-        def allowed(promises, verb, w, *more):
+        def allowed(promises, verb, w, *more, is_excused=False):
             """The documents allow this answer. The requirements do not."""
             tries = [t for t in w["saved tries"] if t[2] < r["t0"]]
             kind = "not degraded" if w["clean"] < r["t0"] else "by a Redis command" if tries[0][4] is None else "degraded"
@@ -237,7 +238,7 @@ class Key:
             # A write that was not degraded is on W owners, so a read that cannot be flagged could have failed instead of missing it.
             could_fail = kind == "not degraded" and "only" not in r and not r["degraded"] and where != "two owners declared dead"
             note(promises, f"{verb}: {how(r)}; write {kind}; {where}", *more, w, age=r["t0"] - w["saved"],
-                 unavoidable=not could_fail and self.is_hidden(w, r))
+                 unavoidable=is_excused or not could_fail and self.is_hidden(w, r))
 
         def missing(p):
             w, why = p.write, reason(p.write)
@@ -270,9 +271,12 @@ class Key:
                          "a removed item is back for good" if final else f"{how(r)} shows a removed item that it must not", p.line, p.write, w, age=0 if final else r["t0"] - w["saved"])
             elif w:
                 note("B7 B21", f"{how(r)} shows a removed item again, because its add was retried", p.line, p.write, w, age=max(0, r["t0"] - max(t[2] for t in p.write["tries"] if t[1] < r["t1"])),
-                     unavoidable=any(world.lately_hidden([t], r) for t in p.write["tries"] if t[1] < r["t1"] and t[3] not in NOT_WRITTEN))
+                     unavoidable=is_split(p))
             elif w := next((w for w in p.killers if w["saved"] < r["t0"]), None):
-                allowed("B7 B21", "shows a removed item", w, p.line, p.write)
+                if p.copies(r) == 1:
+                    allowed("B7 B21", "shows a removed item", w, p.line, p.write)
+                else:  # it may be the other attempt that shows
+                    allowed("B7 B21", "shows a removed item whose add was retried", w, p.line, p.write, is_excused=r["degraded"] and is_split(p))
             elif final and p.missed_by:
                 w = p.missed_by[-1]
                 note("B7 B21" if w["command"] != "HSET" else "B21", f"an answered {w['command']} left for good what was saved before it began, with "
