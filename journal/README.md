@@ -165,10 +165,10 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A suspended machine read stale data](bug-suspended-machine-reads-stale.md) (fixed): quorum reads are now the default.
 - [Local reads can be stale without saying so](bug-leases-read-stale.md) (open).
 - [One Redis connection can lose its own order](bug-connection-loses-its-order.md) (open).
-- [Two owners on old or empty disks answer before they have caught up](bug-owners-answer-before-catching-up.md) (open).
+- [Two owners on old or empty disks answer before they have caught up](bug-owners-answer-before-catching-up.md) (fixed): only an owner that votes can vouch for another.
 - [With six owners, the default quorums did not overlap](bug-six-owners-read-stale.md) (fixed): `init` now chooses R + W > N.
 - [Replaced, removed or reverted owners give stale reads that are not flagged](bug-ousted-owners-read-stale.md) (open).
-- [A lone node shows carts as empty while their rows read wrong](bug-lone-node-shows-lost-rows-as-empty.md) (open): it has nobody to catch up with, and votes at once.
+- [A lone node shows carts as empty while their rows read wrong](bug-lone-node-shows-lost-rows-as-empty.md) (fixed): it refuses reads until the rows are back, or are given up.
 - [Merging a guest's cart revived, doubled and dropped lines](bug-merge-of-a-guests-cart.md) (fixed): a merge now reads every owner, and claims the lines first.
 - [A merge can miss a removal, or be refused for good](bug-merge-misses-or-blocks.md) (open).
 - [A retry can count twice, or bring a removed item back](bug-retry-counts-twice.md) (open).

@@ -1,6 +1,6 @@
 # A lone node shows carts as empty while their rows read wrong
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: fixed.*
 
 ## How it showed
 
@@ -11,14 +11,16 @@ A device gives wrong bytes, with no error, for a part of a table. A node with no
 
 Nothing tells wrong bytes that will pass from those that will not, so the node [goes on without those rows](bug-wrong-bytes-for-a-while.md). It has nobody to catch up with, and so votes at once.
 
-One doubt is left, from reading. If the salvage finds an older version of a row, with a deadline that was since renewed, the cart may be destroyed before the renewal can be read again.
-
 ## Fix
 
-None has been made yet. A salvage does not note which keys it missed, so the node could only refuse every read until an operator gave up the old files.
+While it keeps files that a salvage could not read in full, a node refuses reads and listings of every partition of which no other member keeps a copy (`Local::has_holes_in`). A salvage does not note
+which keys it missed, and a row that it did find may be an old one, so all keys are refused. Expiry reads before it destroys, so that waits too. It ends when the files have been read in full, or when
+[an operator deletes them](../docs/runbook.md#a-disk-that-cannot-be-read).
 
 ## Tests
 
-This is expected to fail:
+`a_lone_node_shows_no_cart_as_empty_while_its_row_reads_wrong`, on a real process.
 
-- `a_lone_node_shows_no_cart_as_empty_while_its_row_reads_wrong`
+## Cost
+
+A single node with lasting damage serves no reads until an operator acts. Adds and writes with a context go on. No format has changed.

@@ -29,10 +29,10 @@ In the storage crate, `a_device_that_gives_nothing_but_wrong_bytes_is_waited_for
 - After damage, the old files take their room and are not erased until all the other owners vote. With W = 1, or fewer than N owners, an operator must delete them.
 - The flawed files are read every few seconds meanwhile. Taking rows back needs room for a third copy.
 - A disk on which every file is garbage has to be replaced. The node used to start afresh on it.
-- Nothing tells wrong bytes that will pass from those that will not. So until they pass, the rows count as lost, and a node with no other owner shows their carts as empty.
+- Nothing tells wrong bytes that will pass from those that will not. So until they pass, the rows count as lost, and a node with no other owner refuses reads.
 - Only rows are taken back, and not idempotency records.
 
 ## Independent attack
 
 By reading: a crash at each step of taking rows back, rows that were removed or handed off since, and a disk that fails meanwhile. No lost row was found. The two tests that were changed
-ask for more than they did. [The empty carts of a lone node](bug-lone-node-shows-lost-rows-as-empty.md) are an open bug.
+ask for more than they did. [The empty carts of a lone node](bug-lone-node-shows-lost-rows-as-empty.md) were fixed later.

@@ -97,8 +97,8 @@ class Key:
             spans = {"two owners lost their disks": self.world.losses, "two owners were declared dead": self.world.undead_pairs, "three mirrors joined": self.world.joins}
             why = next((why for why, some in spans.items() for s in some if len(s["nodes"]) > 1 and s["t0"] < r["t1"] and r["t0"] < s["t1"] + 30), None)
             mug = "mug" in r["items"]
-            # The documents let two empty owners answer, degraded, while whoever has the key is away.
-            is_allowed = why and r["degraded"] is not False and not self.world.all_in_reach(r["t0"] - VOTES_WITHIN, r["t1"])
+            # Two owners that were declared dead cannot know it while everybody who does is away.
+            is_allowed = why == "two owners were declared dead" and r["degraded"] is not False and not self.world.all_in_reach(r["t0"] - VOTES_WITHIN, r["t1"])
             self.flag(("" if is_allowed else "D27 " + "D24 " * (mug and r["degraded"] is False)) + "B21 B22 " + ("B7" if mug else "B5"),
                       f"{how(r)} of a key that every owner had held " + ("shows what was deleted" if mug else "is empty") + f", after {why}" * bool(why), r)
 

@@ -31,6 +31,11 @@ pub trait Disk: Send {
     /// Whether this disk was pieced together from a damaged one. Any entry may then be missing, or
     /// older than its neighbours, though each is one that was really written.
     fn is_salvaged(&self) -> bool;
+
+    /// Whether files are kept that a salvage could not read in full, in this run or an earlier one.
+    fn has_unread_files(&self) -> bool {
+        false
+    }
 }
 
 /// Called with each key and value of a scan. It ends the scan by returning `Break`.

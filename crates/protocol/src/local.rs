@@ -72,6 +72,10 @@ pub(crate) struct Local {
     /// Changes whenever the disk is opened or dropped. Nothing learnt about it outlives that.
     pub run: Id,
     pub run_began: Time,
+    /// The run began on a disk that had never been part of a cluster.
+    pub is_first_run: bool,
+    /// The node founded the cluster in this run, and has yet to vote in any partition.
+    pub is_founding: bool,
     /// When the node last finished catching up on a partition that had been written to. Catching up brings rows and
     /// no idempotency records, so it may lack any record from before then.
     pub memory_begins: Option<Time>,
@@ -136,6 +140,8 @@ impl Local {
             horizon: Horizon::default(),
             run: Id(0),
             run_began: now,
+            is_first_run: false,
+            is_founding: false,
             memory_begins: None,
             name,
             contacts: Contacts::new(&mut rng),
@@ -170,6 +176,7 @@ impl Local {
         let mut stored = self.store.adopt(disk);
         self.counters.rows_salvaged += stored.rows_salvaged;
         self.view.founded |= stored.founded;
+        (self.is_first_run, self.is_founding) = (!self.view.founded, false);
         if stored
             .name
             .as_ref()
@@ -262,6 +269,7 @@ impl Local {
     pub fn catch_up_again(&mut self) {
         self.run = self.new_id();
         self.run_began = self.now;
+        (self.is_first_run, self.is_founding) = (false, false);
         self.fenced_at = self.now;
         self.partitions.distrust();
     }
@@ -534,6 +542,13 @@ impl Local {
     pub fn stand_ins(&self, partition: Partition) -> SmallVec<[NodeId; 2]> {
         let copies = self.settings.layout.replicas();
         self.view.ring().stand_ins(partition, copies)
+    }
+
+    /// Whether a salvage may have missed rows of a partition, and no other member keeps a copy to catch up from.
+    pub fn has_holes_in(&self, partition: Partition) -> bool {
+        self.view.ring().owners(partition).len() == 1
+            && self.store.has_unread_files()
+            && (self.settings.w < 2 || self.stand_ins(partition).is_empty())
     }
 
     /// The other members in this data center.

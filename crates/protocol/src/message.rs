@@ -524,6 +524,8 @@ pub(crate) enum RepairMessage {
         members: Digest,
         /// The sender has only just heard of a removal or a replacement, and the old process may still vote.
         is_fencing: bool,
+        /// The sender founded the cluster, and has yet to vote in any partition.
+        is_founding: bool,
         states: Vec<(PartitionState, u16)>,
         /// Sorted. A partition in which the sender votes has none unless it is listed.
         previous_owners: Vec<(Partition, PreviousOwners)>,

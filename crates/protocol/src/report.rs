@@ -29,7 +29,10 @@ pub(crate) fn report(
     fields: &[Field],
     delta: &Row,
 ) -> Result<Option<Row>, StoreUnavailable> {
-    if local.partitions.of(local.partition_of(key)).readiness == Readiness::WriteOnly {
+    let partition = local.partition_of(key);
+    if local.partitions.of(partition).readiness == Readiness::WriteOnly
+        || local.has_holes_in(partition)
+    {
         return Ok(None);
     }
     // The deadline tells the writer whether these quantities may have expired.

@@ -202,10 +202,12 @@ impl Storage {
     /// The folders that a salvage could not read in full. Each stays until [`Self::delete_original`], whatever
     /// [`Options::erase_within`] says.
     pub fn kept_originals(&self) -> Vec<PathBuf> {
-        let mut originals = self.0.trouble.lock().originals.clone();
+        let originals = self.0.trouble.lock().originals.clone();
         // An operator may have deleted one.
-        originals.retain(|original| !matches!(original.try_exists(), Ok(false)));
-        originals
+        let is_kept = |original: &PathBuf| !matches!(original.try_exists(), Ok(false));
+        let (kept, gone): (Vec<_>, Vec<_>) = originals.into_iter().partition(is_kept);
+        (self.0.trouble.lock().originals).retain(|original| !gone.contains(original));
+        kept
     }
 
     /// Salvages one of the [`Self::kept_originals`] once more, if more of it can be read than before.
@@ -308,5 +310,9 @@ impl Disk for Storage {
             .read_recursive()
             .as_ref()
             .is_some_and(|open| open.engine.is_salvaged())
+    }
+
+    fn has_unread_files(&self) -> bool {
+        !self.0.trouble.lock().originals.is_empty()
     }
 }

@@ -187,23 +187,17 @@ impl<'h> Excuses<'h> {
         })
     }
 
-    /// When a node that catches up with just one other owner may come to lack what all of them had at `since`:
-    /// that owner may be new, or have lost its disk too. Or a former owner, cut off, may answer from its own copy,
-    /// which it keeps until it has handed it off.
-    pub fn may_mislead_catching_up_at(&self, since: Time) -> Option<Time> {
+    /// When a degraded read may come to lack a write that reached all the owners between `since` and `until`: a former
+    /// owner, cut off, may answer from its own copy, which it keeps until it has handed it off. So may an owner
+    /// that was put back to a memory snapshot, and has no witness.
+    pub fn may_have_former_owner_at(&self, since: Time, until: Time) -> Option<Time> {
         let ring_changes = self.faults.iter().filter(|fault| {
             fault.kind.changes_owners()
+                && (fault.start <= until || matches!(fault.kind, FaultKind::RevertedUnwitnessed(_)))
                 && (fault.end.saturating_add(self.setup.recovery) >= since
                     || self.may_have_left_copies(fault, since))
         });
-        let mut losses = self.losses.iter().filter(|loss| loss.at >= since);
-        let second_loss = losses
-            .next()
-            .and_then(|first| losses.find(|loss| loss.node != first.node));
-        ring_changes
-            .map(|fault| fault.start)
-            .chain(second_loss.map(|loss| loss.at))
-            .min()
+        ring_changes.map(|fault| fault.start).min()
     }
 
     fn may_have_left_copies(&self, ring_change: &Fault, at: Time) -> bool {

@@ -24,11 +24,11 @@ pub(crate) fn saves(
         strength: if degraded { 0 } else { write.w },
         excused: lost,
     }];
-    // A node with an old or empty disk catches up with another owner before it answers at all.
+    // A node with an old or empty disk catches up with an owner that votes before it answers at all.
     let on_all_owners = |at, strength, since| {
         let excused = lost
             .into_iter()
-            .chain(excuses.may_mislead_catching_up_at(since))
+            .chain(excuses.may_have_former_owner_at(since, at))
             .min();
         Save {
             at,

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use cartwheel_harness::{Cluster, Spec};
@@ -201,6 +201,51 @@ fn the_only_copy_is_taken_back_from_a_table_that_gave_wrong_bytes_for_a_while() 
     expect_on_all_owners(&mut cluster, [("carts/later".into(), json!({"pen": 1}))])
 }
 
+/// An error would do.
+#[test]
+fn a_lone_node_shows_no_cart_as_empty_while_its_row_reads_wrong() -> Result<()> {
+    let mut cluster = filled(alone())?;
+    write_over_the_log(&mut cluster, "east-1")?;
+    let (table, at) = place_of_a_row(&cluster, "east-1")?;
+    cluster.garble_reads("east-1", Some((&table, at)))?;
+    wait_for_log(&mut cluster, "east-1", "the disk is open again")?;
+    cluster.settle()?;
+    // Each refusal takes a moment.
+    std::thread::scope(|scope| {
+        for some in keys(CARTS)
+            .collect::<Vec<_>>()
+            .chunks(10)
+            .map(<[_]>::to_vec)
+        {
+            let mut client = cluster.client("east-1");
+            scope.spawn(move || {
+                for key in some {
+                    let answer = client.cart(&format!("{key}?strict=true")).unwrap();
+                    assert!(
+                        answer.status != 200 || answer.json().unwrap().to_string().contains("mug"),
+                        "a saved cart was shown as empty"
+                    );
+                }
+            });
+        }
+    });
+
+    // The operator gives the rows up.
+    for (path, _) in cluster.files("east-1")? {
+        let is_original = |it: &&Path| {
+            it.extension()
+                .is_some_and(|it| it.to_string_lossy().starts_with("unread-"))
+        };
+        if let Some(original) = path.ancestors().find(is_original) {
+            _ = fs::remove_dir_all(original);
+        }
+    }
+    cluster.wait_for("a read", |cluster| {
+        cluster.client("east-1").cart("key-0?strict=true")?.json()
+    })?;
+    Ok(())
+}
+
 #[test]
 fn a_sector_that_was_given_up_is_taken_back_when_the_other_owners_have_lost_theirs() -> Result<()> {
     let mut cluster = filled(spec(1))?;
@@ -291,30 +336,6 @@ mod known_issues {
     /// A test that is expected to panic cannot return an error. This panic has none of the expected words.
     fn run(test: impl FnOnce() -> Result<()>) {
         test().expect("the set-up failed");
-    }
-
-    /// An error would do.
-    #[test]
-    #[should_panic = "a saved cart was shown as empty"]
-    fn a_lone_node_shows_no_cart_as_empty_while_its_row_reads_wrong() {
-        run(|| {
-            let mut cluster = filled(alone())?;
-            write_over_the_log(&mut cluster, "east-1")?;
-            let (table, at) = place_of_a_row(&cluster, "east-1")?;
-            cluster.garble_reads("east-1", Some((&table, at)))?;
-            wait_for_log(&mut cluster, "east-1", "the disk is open again")?;
-            cluster.settle()?;
-            for key in keys(CARTS) {
-                let answer = cluster
-                    .client("east-1")
-                    .cart(&format!("{key}?strict=true"))?;
-                assert!(
-                    answer.status != 200 || answer.json()?.to_string().contains("mug"),
-                    "a saved cart was shown as empty"
-                );
-            }
-            Ok(())
-        });
     }
 
     /// Two of the three disks are sound, and every node is in reach.

@@ -549,7 +549,7 @@ impl Handoff {
         if self.is_previous_owner && self.is_to_all_keepers() {
             Readiness::Quorum
         } else {
-            Readiness::DegradedOnly
+            Readiness::WriteOnly
         }
     }
 

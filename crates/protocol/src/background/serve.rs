@@ -82,6 +82,7 @@ pub(super) fn compare(
             run: local.run,
             members: local.view.digest(),
             is_fencing: local.is_fencing(),
+            is_founding: local.is_founding,
             states,
             previous_owners,
             roots,
@@ -305,7 +306,7 @@ pub(super) fn take_records(
 /// `owners` is the digest of the owners that the sender believes in.
 fn can_take_over(local: &Local, partition: Partition, owners: u32) -> bool {
     let state = local.partitions.of(partition);
-    let is_ready = state.is_owner && state.readiness > Readiness::WriteOnly && local.can_write();
+    let is_ready = state.is_open_to_rows() && local.can_write();
     is_ready && owners == local.view.ring().owners(partition).digest()
 }
 

@@ -55,6 +55,7 @@ pub(super) enum Purpose {
 pub(super) struct Testimony {
     pub state: PartitionState,
     pub previous_owners: PreviousOwners,
+    pub is_founding: bool,
 }
 
 /// A partition that has been synced from a peer in order to catch up, or that an inquiry has asked about.
@@ -211,6 +212,7 @@ impl Syncs {
                 run,
                 members,
                 is_fencing,
+                is_founding,
                 states,
                 previous_owners,
                 roots,
@@ -226,8 +228,12 @@ impl Syncs {
                     comparison.epoch = comparison
                         .epoch
                         .filter(|_| !is_fencing || comparison.purpose == Purpose::Inquiry);
-                    let testimonies =
-                        testimonies(&comparison.partitions, &states, &previous_owners);
+                    let testimonies = testimonies(
+                        &comparison.partitions,
+                        &states,
+                        &previous_owners,
+                        is_founding,
+                    );
                     self.compared(local, &comparison, run, members, testimonies, &roots);
                     self.close(local, from, comparison.purpose);
                 }
@@ -295,9 +301,8 @@ impl Syncs {
                 testimony,
                 epoch,
             };
-            // A replica that is still unfit is fetching everything anyway.
-            let is_fit =
-                |state: PartitionState| state.is_owner && state.readiness > Readiness::WriteOnly;
+            // A replica that has yet to sync is fetching everything anyway.
+            let is_fit = PartitionState::is_open_to_rows;
             match purpose {
                 Purpose::Inquiry => self.finished.push(synced),
                 // A voter is only waiting for the peer to vote too, so that it can forget the peer's predecessors.
@@ -604,6 +609,7 @@ fn testimonies(
     partitions: &[(Partition, Digest)],
     states: &[(PartitionState, u16)],
     previous_owners: &[(Partition, PreviousOwners)],
+    is_founding: bool,
 ) -> impl Iterator<Item = Testimony> {
     let states = states
         .iter()
@@ -611,7 +617,7 @@ fn testimonies(
     partitions
         .iter()
         .zip(states)
-        .map(|((partition, _), state)| {
+        .map(move |((partition, _), state)| {
             let previous_owners =
                 match previous_owners.binary_search_by_key(partition, |(listed, _)| *listed) {
                     _ if state.readiness < Readiness::Quorum => PreviousOwners::Unknown,
@@ -624,6 +630,7 @@ fn testimonies(
             Testimony {
                 state,
                 previous_owners,
+                is_founding,
             }
         })
 }

@@ -494,6 +494,9 @@ impl Gossip {
             0
         };
         if is_whole && is_vouched_for && count(Seed::Silent) <= may_be_silent {
+            // A member that holds its name was in a cluster before this node founded one.
+            local.is_founding =
+                (local.view.members().all()).all(|(_, it)| it.incarnation.term == 0);
             // A new cluster has removed nobody.
             self.inquest = None;
             self.become_known(local);

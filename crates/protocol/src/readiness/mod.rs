@@ -52,9 +52,16 @@ pub(crate) struct PartitionState {
     pub is_owner: bool,
     pub ownership: Ownership,
     pub readiness: Readiness,
+    /// The owner has finished a sync in this run, so it is no longer about to fetch whatever a peer might hand it.
+    /// It takes part in handoffs and repair, whether or not it may answer.
+    pub has_synced: bool,
 }
 
 impl PartitionState {
+    pub fn is_open_to_rows(self) -> bool {
+        self.is_owner && (self.has_synced || self.readiness > Readiness::WriteOnly)
+    }
+
     pub fn has_moved_in(self) -> bool {
         self.ownership == Ownership::Owned
     }

@@ -3,7 +3,8 @@
 //! The model uses the real rule and the real lists of previous owners, and no messages or clocks, so it tries far more
 //! changes of ring than the simulator can. Its placement is an arbitrary function of a data center's active members,
 //! so any change may move any seat. Of the saved writes of which a copy survives, a node that begins to vote must hold
-//! all that are older than its syncs, and any read quorum must together hold them all.
+//! all that are older than its syncs, and any read quorum must together hold them all. A node that begins to answer must
+//! hold those that all the owners have had.
 
 use cartwheel_ring::{NodeId, Partition};
 use fastrand::Rng;
@@ -26,6 +27,7 @@ enum Flaw {
     ForgetWithoutRows,
     ForgetForAnEmptySeat,
     ReleaseToOwnersThatDoNotVote,
+    AnswerOnAnyOwnersWord,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -112,6 +114,7 @@ struct Node {
     disk: Disk,
     backup: Disk,
     readiness: Readiness,
+    has_synced: bool,
     previous_owners: PreviousOwnerLists,
     /// What each member said when it was synced with, under the present list.
     synced: [Option<(PartitionState, PreviousOwners)>; NODES],
@@ -125,6 +128,7 @@ impl Node {
             is_owner: self.disk.is_owner,
             ownership: self.disk.ownership,
             readiness: self.readiness,
+            has_synced: self.has_synced,
         }
     }
 
@@ -145,7 +149,10 @@ struct World {
     lost_disks: usize,
     /// It takes part in nothing, and keeps its state.
     cut_off: Option<usize>,
+    /// The writes that all the owners have held while they voted together.
+    everywhere: u64,
     has_voted_without_a_write: bool,
+    has_answered_without_a_write: bool,
 }
 
 impl World {
@@ -191,7 +198,9 @@ impl World {
             writes: 0,
             lost_disks: 0,
             cut_off: (seed % 2 == 1).then_some(0),
+            everywhere: 0,
             has_voted_without_a_write: false,
+            has_answered_without_a_write: false,
         }
     }
 
@@ -246,6 +255,7 @@ impl World {
                 Ownership::Releasing
             };
             node.readiness = node.readiness.min(Readiness::DegradedOnly);
+            node.has_synced = false;
             node.previous_owners.forget_partition(PARTITION);
         }
         let has_dc_changed = (me % DCS..NODES)
@@ -267,6 +277,7 @@ impl World {
 
     fn sync(&mut self, me: usize, peer: usize) {
         let theirs = self.nodes[peer].clone();
+        let needed = self.everywhere & self.surviving_writes();
         let previous_owners = if theirs.votes() {
             theirs.previous_owners.of(PARTITION)
         } else {
@@ -276,8 +287,12 @@ impl World {
         if !(node.votes() && (!theirs.votes() || self.flaw == Some(Flaw::ForgetWithoutRows))) {
             node.disk.rows |= theirs.disk.rows;
         }
-        if rule::is_enough_to_answer(node.state(), theirs.state()) {
-            node.readiness = node.readiness.max(Readiness::DegradedOnly);
+        node.has_synced |= theirs.disk.is_owner || theirs.readiness > Readiness::WriteOnly;
+        let is_enough = rule::is_enough_to_answer(theirs.state())
+            || (self.flaw == Some(Flaw::AnswerOnAnyOwnersWord) && theirs.state().has_moved_in());
+        if is_enough && node.readiness == Readiness::WriteOnly {
+            node.readiness = Readiness::DegradedOnly;
+            self.has_answered_without_a_write |= needed & !node.disk.rows != 0;
         }
         if node.disk.list == theirs.disk.list && is_present(&node.disk.list, peer) {
             if node.synced.iter().all(Option::is_none) {
@@ -372,12 +387,13 @@ impl World {
     fn hand_over(&mut self, me: usize) {
         let owners = self.owners_at(me);
         let needed = if self.flaw == Some(Flaw::ReleaseToOwnersThatDoNotVote) {
-            Readiness::DegradedOnly
+            Readiness::WriteOnly
         } else {
             Readiness::Quorum
         };
         let accepts = |owner: &usize| {
             self.is_in_reach(*owner)
+                && self.nodes[*owner].state().is_open_to_rows()
                 && self.nodes[*owner].readiness >= needed
                 && self.owners_at(*owner) == owners
         };
@@ -529,6 +545,25 @@ impl World {
             }
             _ => {}
         }
+        if self.nodes[me].votes() {
+            self.note_writes_on_all_owners(me);
+        }
+    }
+
+    fn note_writes_on_all_owners(&mut self, voter: usize) {
+        let owners = self.owners_at(voter);
+        let held = |owner: &usize| self.nodes[*owner].disk.rows;
+        let on_all = owners
+            .iter()
+            .map(held)
+            .fold(u64::MAX, |all, rows| all & rows);
+        let agrees = |owner: &usize| *owner == voter || self.vote_together(voter, *owner);
+        if on_all & !self.everywhere != 0
+            && owners.len() == DCS * self.seats_per_dc
+            && owners.iter().all(agrees)
+        {
+            self.everywhere |= on_all;
+        }
     }
 
     fn vote_together(&self, one: usize, other: usize) -> bool {
@@ -569,7 +604,9 @@ fn fails(seed: u64, flaw: Option<Flaw>) -> bool {
     let mut world = World::new(seed, flaw);
     (0..STEPS).any(|_| {
         world.step();
-        world.has_voted_without_a_write || world.can_serve_a_stale_read()
+        world.has_voted_without_a_write
+            || world.has_answered_without_a_write
+            || world.can_serve_a_stale_read()
     })
 }
 
@@ -589,12 +626,14 @@ fn no_schedule_of_three_million_loses_sight_of_a_write() {
 fn each_flaw_loses_sight_of_a_write() {
     let flaws = [
         (Flaw::SkipPreviousOwners, 0),
+        (Flaw::AnswerOnAnyOwnersWord, 0),
         (Flaw::ForgetForAnEmptySeat, 0),
         (Flaw::ForgetWithoutRows, 85_000),
         (Flaw::ReleaseToOwnersThatDoNotVote, 689_000),
     ];
     for (flaw, first) in flaws {
         let seed = (first..3_000_000).find(|seed| fails(*seed, Some(flaw)));
+        println!("{flaw:?}: {seed:?}");
         assert!(
             seed.is_some_and(|seed| !fails(seed, None)),
             "{flaw:?}: {seed:?}"

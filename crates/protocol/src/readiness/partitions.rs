@@ -42,7 +42,7 @@ impl PartitionStates {
             self.all[partition.index()] = PartitionState {
                 is_owner: ownership == Ownership::Owned,
                 ownership,
-                readiness: Readiness::WriteOnly,
+                ..PartitionState::default()
             };
             if !is_same_ring && ownership == Ownership::Owned {
                 self.set_ownership(partition, Ownership::Bootstrapping, store);
@@ -78,6 +78,7 @@ impl PartitionStates {
                 self.all[partition.index()] = PartitionState {
                     is_owner,
                     readiness,
+                    has_synced: false,
                     ..self.of(partition)
                 };
                 self.catching_up.remove(&partition);
@@ -145,7 +146,7 @@ impl PartitionStates {
     pub fn distrust(&mut self) {
         self.previous_owners = PreviousOwnerLists::default();
         for (partition, state) in (0..).map(Partition).zip(&mut self.all) {
-            state.readiness = Readiness::WriteOnly;
+            (state.readiness, state.has_synced) = (Readiness::WriteOnly, false);
             if state.is_owner {
                 self.catching_up.insert(partition);
             }
@@ -202,6 +203,10 @@ impl PartitionStates {
         }
     }
 
+    pub fn note_sync(&mut self, partition: Partition) {
+        self.all[partition.index()].has_synced = true;
+    }
+
     pub fn start_answering(&mut self, partition: Partition) {
         if self.catching_up.contains(&partition) {
             self.all[partition.index()].readiness = Readiness::DegradedOnly;
@@ -211,6 +216,7 @@ impl PartitionStates {
     pub fn start_voting(&mut self, partition: Partition, store: &mut Store) {
         if self.catching_up.remove(&partition) {
             self.all[partition.index()].readiness = Readiness::Quorum;
+            self.note_sync(partition);
             self.set_ownership(partition, Ownership::Owned, store);
         }
     }

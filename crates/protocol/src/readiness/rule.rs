@@ -11,8 +11,11 @@
 //! 2. Another owner is a **guide**: it votes, and knows who the previous owners are. The node syncs with those.
 //!    This is the usual way for a new or wiped node, and the cluster's size makes no difference to it.
 //! 3. Otherwise nobody knows where the writes are, as when a cluster is founded or all of a partition's owners change.
-//!    The node takes a **census**: it syncs with every member. That needs them all to be up. Until they are it only
-//!    answers, once it has synced with another owner and with all that are.
+//!    The node takes a **census**: it syncs with every member. That needs them all to be up.
+//!
+//! Before it votes, a node may give degraded answers once it has synced with an owner that votes. Nothing less will do,
+//! since any node that does not vote may be on an old or empty disk. Only while a cluster is being founded is there no such
+//! disk, and there a census of the members in reach is enough.
 
 use super::{PartitionState, Readiness};
 
@@ -74,6 +77,10 @@ pub(crate) struct Facts {
     pub members: Coverage,
     /// Whether it is this node's turn to sync with a whole data center, or with every member.
     pub may_sweep: bool,
+    /// Whether this is the first run of the first disk that the node's name has had.
+    pub is_first_run: bool,
+    /// Whether the node that founded the cluster is in reach, and has yet to vote anywhere.
+    pub is_founding: bool,
 }
 
 impl Facts {
@@ -89,9 +96,9 @@ impl Facts {
         has_a_source && self.moved_in_owners >= needed
     }
 
-    /// Whether every owner that it has synced with was as new as itself, so that it still may not answer.
-    fn has_only_empty_owners(&self) -> bool {
-        self.own.readiness == Readiness::WriteOnly && self.synced_owners > 0
+    /// Whether the cluster may be as new as the node, for all that the other owners have shown it.
+    fn may_be_founding(&self) -> bool {
+        self.is_first_run && self.own.readiness == Readiness::WriteOnly && self.synced_owners > 0
     }
 }
 
@@ -125,7 +132,8 @@ pub(crate) fn grounds_to_vote(facts: &Facts) -> Option<Grounds> {
 pub(crate) fn readiness(facts: &Facts) -> Readiness {
     if grounds_to_vote(facts).is_some() {
         Readiness::Quorum
-    } else if facts.has_only_empty_owners() && facts.members >= Coverage::AllInReach {
+    } else if facts.may_be_founding() && facts.is_founding && facts.members >= Coverage::AllInReach
+    {
         Readiness::DegradedOnly
     } else {
         facts.own.readiness
@@ -133,10 +141,8 @@ pub(crate) fn readiness(facts: &Facts) -> Readiness {
 }
 
 /// Whether one sync with a peer in this state is enough for degraded answers, under whatever member list.
-/// Two empty newcomers have nothing to tell each other.
-pub(crate) fn is_enough_to_answer(own: PartitionState, peer: PartitionState) -> bool {
-    peer.readiness > Readiness::WriteOnly
-        || (peer.is_owner && (peer.has_moved_in() || own.has_moved_in()))
+pub(crate) fn is_enough_to_answer(peer: PartitionState) -> bool {
+    peer.readiness == Readiness::Quorum
 }
 
 /// Whom to turn to next.
@@ -170,7 +176,7 @@ pub(crate) fn sources(facts: &Facts) -> Sources {
         }
     }
     // With an owner out of reach no census can end in a vote, but a partial one can still end in answers.
-    let needed = if facts.has_only_empty_owners() {
+    let needed = if facts.may_be_founding() {
         Coverage::AllInReach
     } else {
         Coverage::All
@@ -201,6 +207,7 @@ mod tests {
         is_owner: true,
         ownership: Ownership::Bootstrapping,
         readiness: WriteOnly,
+        has_synced: false,
     };
     const RESTARTED: PartitionState = PartitionState {
         ownership: Ownership::Owned,
@@ -211,6 +218,7 @@ mod tests {
         Facts {
             own,
             may_sweep: true,
+            is_first_run: own == NEW,
             has_heard_owners: true,
             old_acknowledgements_expired: true,
             replicas: 3,
@@ -328,12 +336,32 @@ mod tests {
                     members: AllInReach,
                     ..with_owners(NEW, 0)
                 },
+                WriteOnly,
+            ),
+            (
+                "the same on a wiped disk, at a founding",
+                Facts {
+                    members: AllInReach,
+                    is_founding: true,
+                    is_first_run: false,
+                    ..with_owners(NEW, 0)
+                },
+                WriteOnly,
+            ),
+            (
+                "the same on a first disk",
+                Facts {
+                    members: AllInReach,
+                    is_founding: true,
+                    ..with_owners(NEW, 0)
+                },
                 DegradedOnly,
             ),
             (
                 "the same with no other owner",
                 Facts {
                     members: AllInReach,
+                    is_founding: true,
                     ..unsynced(NEW)
                 },
                 WriteOnly,
@@ -456,26 +484,14 @@ mod tests {
     }
 
     #[test]
-    fn one_sync_is_enough_to_answer_unless_both_sides_are_empty() {
-        let stranger = PartitionState::default();
-        let previous_owner = PartitionState {
-            is_owner: false,
-            ownership: Ownership::Releasing,
-            readiness: DegradedOnly,
+    fn one_sync_is_enough_to_answer_only_if_the_peer_votes() {
+        let with = |readiness| PartitionState {
+            readiness,
+            ..RESTARTED
         };
-        let cases = [
-            (NEW, NEW, false),
-            (NEW, RESTARTED, true),
-            (RESTARTED, NEW, true),
-            (NEW, previous_owner, true),
-            (RESTARTED, stranger, false),
-        ];
-        for (own, peer, expected) in cases {
-            assert_eq!(
-                is_enough_to_answer(own, peer),
-                expected,
-                "{own:?} with {peer:?}"
-            );
+        assert!(is_enough_to_answer(with(Quorum)));
+        for peer in [NEW, RESTARTED, with(DegradedOnly)] {
+            assert!(!is_enough_to_answer(peer), "{peer:?}");
         }
     }
 }

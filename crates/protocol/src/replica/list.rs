@@ -37,7 +37,7 @@ pub(super) fn list(
 fn readiness_in(local: &Local, partition: Partition, request: &ListRequest) -> Readiness {
     let agrees = local.partitions.has(partition)
         && local.view.ring().owners(partition).digest() == request.owners;
-    if agrees {
+    if agrees && !local.has_holes_in(partition) {
         local.partitions.of(partition).readiness
     } else {
         Readiness::WriteOnly

@@ -410,7 +410,9 @@ fn read(
 ) -> Result<ReplicaResponse, StoreUnavailable> {
     let partition = local.partition_of(key);
     let mut readiness = local.partitions.of(partition).readiness;
-    let is_wanted = local.store.is_open() && (readiness > Readiness::WriteOnly || even_unfit);
+    let is_wanted = local.store.is_open()
+        && !local.has_holes_in(partition)
+        && (readiness > Readiness::WriteOnly || even_unfit);
     if !is_wanted {
         readiness = Readiness::WriteOnly;
     }

@@ -383,6 +383,11 @@ impl Store {
         self.staging.is_durable(batch)
     }
 
+    /// Whether any row may be missing or old, until the device can be read or an operator gives it up.
+    pub fn has_unread_files(&self) -> bool {
+        self.staging.has_unread_files()
+    }
+
     /// The error that closed the disk, once.
     pub fn take_failure(&mut self) -> Option<DiskError> {
         self.staging

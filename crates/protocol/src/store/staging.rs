@@ -61,6 +61,10 @@ impl WriteBuffer {
         self.disk().is_ok()
     }
 
+    pub fn has_unread_files(&self) -> bool {
+        self.disk().is_ok_and(Disk::has_unread_files)
+    }
+
     fn disk(&self) -> Result<&dyn Disk, StoreUnavailable> {
         self.disk
             .as_deref()

@@ -93,8 +93,8 @@ fn no_answer_comes_from_a_disk_that_lacks_what_every_owner_had() {
     s.lose_disk("b", 2 * SECOND);
     assert_eq!(
         s.with(stale_read),
-        [],
-        "the two may have caught up with each other"
+        [Revived],
+        "the two cannot vouch for each other"
     );
 }
 

@@ -98,14 +98,24 @@ fn a_cold_start_of_everything_ends_in_service() {
 }
 
 #[test]
-fn a_restart_during_an_outage_ends_in_degraded_service() {
+fn a_restart_during_an_outage_ends_in_degraded_service_and_two_at_once_in_refusals() {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
     cluster.save(a, &key, add("mug", 1));
     cluster.crash(c);
     cluster.restart(a);
+    cluster.run_for(seconds(4));
+    cluster.isolate(&[a]);
+    assert_eq!(cluster.shows(a, &key), "1 mug (degraded)");
+
+    cluster.mend_all();
+    cluster.restart(a);
     cluster.restart(b);
     cluster.run_for(seconds(4));
-    assert_eq!(cluster.shows(a, &key), "1 mug (degraded)");
+    cluster.save(a, &key, add("pen", 1));
+    assert_eq!(cluster.shows(a, &key), "refused");
+    cluster.start(c);
+    cluster.run_for(seconds(4));
+    assert_eq!(cluster.shows(a, &key), "1 mug, 1 pen");
     cluster.finish();
 }
 
@@ -204,7 +214,7 @@ fn wipe_an_owner_while_another_leaves(guide: Guide) {
     cluster.start(b);
     cluster.run_for(seconds(10));
     if guide == Guide::HasRestarted {
-        assert_eq!(cluster.shows(a, &key), "nothing (degraded)");
+        assert_eq!(cluster.shows(a, &key), "refused");
         cluster.mend_all();
         cluster.run_for(seconds(10));
     }
@@ -380,7 +390,7 @@ fn regain_a_partition_on_an_old_disk(guide: Guide) {
     cluster.start(a);
     cluster.run_for(seconds(10));
     if guide == Guide::HasRestarted {
-        assert_eq!(cluster.shows(c, &key), "nothing (degraded)");
+        assert_eq!(cluster.shows(c, &key), "refused");
         cluster.mend_all();
         cluster.run_for(seconds(10));
     }

@@ -75,6 +75,8 @@ pub(super) struct CatchUp {
     basis: Basis,
     list_changed: Time,
     has_leavers: bool,
+    /// A peer has said that it founded the cluster, and has yet to vote.
+    has_met_founder: bool,
     progress: Map<Partition, Progress>,
     asked: Map<Ask, Asked>,
     next_plan: Time,
@@ -396,6 +398,8 @@ impl CatchUp {
             members: coverage_by_count(local.view.present().len() - 1 - progress.count, &|_| true),
             may_sweep: first_to_sweep == Some(&local.me)
                 || self.is_list_steady(local, HEAD_START_PER_MEMBER),
+            is_first_run: local.is_first_run && local.name.incarnation().term <= 1,
+            is_founding: local.is_founding || self.has_met_founder,
         }
     }
 
@@ -430,7 +434,12 @@ impl CatchUp {
             if !own.is_owner || (votes && !local.partitions.is_unsettled(seats)) {
                 continue;
             }
-            if !is_inquiry && rule::is_enough_to_answer(own, testimony.state) {
+            let theirs = testimony.state;
+            if !is_inquiry && (theirs.is_owner || theirs.readiness > Readiness::WriteOnly) {
+                local.partitions.note_sync(partition);
+            }
+            self.has_met_founder |= counts && testimony.is_founding;
+            if !is_inquiry && rule::is_enough_to_answer(theirs) {
                 local.partitions.start_answering(partition);
             }
             if counts && let Ok(member) = local.view.present().binary_search(&peer) {
@@ -487,6 +496,7 @@ impl CatchUp {
             Some(Grounds::Census) => local.counters.caught_up_by_census += 1,
         }
         local.partitions.start_voting(partition, &mut local.store);
+        local.is_founding = false;
         if local.store.row_count(partition) > 0 {
             local.memory_begins = Some(local.now);
         }

@@ -7,7 +7,7 @@ use super::{
     A, B, C, answer_to, at_snapshot, cluster_of, data_center_of, on_every_owner, read_strictly,
     shape,
 };
-use crate::{cart_bound_for, may_bring_rows, neighbours};
+use crate::{may_bring_rows, neighbours};
 
 /// Saves a mug on the small side of a cut, which then heals. Hints are held back, as they are behind a long backlog.
 fn save_in_a_cut(cluster: &mut Cluster, side: &[Host], key: &Key) {
@@ -43,71 +43,6 @@ fn a_strict_read_of_every_owner_finds_a_degraded_write_that_only_fallbacks_have(
     save_in_a_cut(&mut cluster, &fallbacks, &key);
     let shown = read_strictly(&mut cluster, owner, &key, 3);
     assert_ne!(shown, "nothing", "the read missed a saved write");
-}
-
-/// Reads for half a minute, whatever the answers say of themselves.
-fn assert_never_shows(cluster: &mut Cluster, host: Host, key: &Key, wrong: &str) {
-    for _ in 0..30 {
-        cluster.run_for(seconds(1));
-        let shown = cluster.shows(host, key);
-        assert!(
-            !shown.starts_with(wrong),
-            "a node answered before it had caught up: {shown}"
-        );
-    }
-}
-
-#[test]
-#[should_panic = "a node answered before it had caught up"]
-fn two_owners_on_empty_disks_do_not_answer_on_each_others_word() {
-    let (key, mut cluster) = (cart("k"), cluster_of(1));
-    cluster.save(A, &key, on_every_owner("mug"));
-    cluster.isolate(&[C]);
-    [A, B].into_iter().for_each(|host| cluster.wipe(host));
-    [A, B].into_iter().for_each(|host| cluster.start(host));
-    // They hear from C that there is a cluster, and lose it again before they have its rows.
-    cluster.mend_all();
-    cluster.hold(|packet| may_bring_rows(packet) && (packet.from == C || packet.to == C));
-    cluster.run_for(seconds(1));
-    cluster.isolate(&[C]);
-    assert_never_shows(&mut cluster, A, &key, "nothing");
-}
-
-#[test]
-#[should_panic = "a node answered before it had caught up"]
-fn two_owners_on_old_disks_do_not_answer_on_each_others_word() {
-    let (key, mut cluster) = (cart("k"), cluster_of(1));
-    cluster.save(A, &key, on_every_owner("mug"));
-    let old_disks = [A, B].map(|host| cluster.snapshot(host));
-    let seen = cluster.read(A, &key);
-    cluster.save(A, &key, remove(seen, "mug"));
-    cluster.settle();
-    cluster.isolate(&[C]);
-    old_disks
-        .into_iter()
-        .for_each(|disk| cluster.roll_back(disk));
-    [A, B].into_iter().for_each(|host| cluster.start(host));
-    assert_never_shows(&mut cluster, A, &key, "1 mug");
-}
-
-/// No disk is lost. The previous owners fall out of reach before the rows have moved.
-#[test]
-#[should_panic = "a node answered before it had caught up"]
-fn three_new_owners_do_not_answer_on_each_others_word() {
-    let mut cluster = Cluster::settled(
-        Shape {
-            partitions: 32,
-            ..shape(1)
-        },
-        0,
-    );
-    let key = cart_bound_for(&cluster, &["a2", "b2", "c2"]);
-    cluster.save(A, &key, on_every_owner("mug"));
-    cluster.hold(|packet| packet.from <= C && may_bring_rows(packet));
-    let joiners = [0, 1, 2].map(|dc| cluster.join(dc));
-    cluster.run_for(seconds(5));
-    cluster.isolate(&joiners);
-    assert_never_shows(&mut cluster, joiners[0], &key, "nothing");
 }
 
 /// C is cut off while A and B save a removal. Then A is put back, with a clock that is right.

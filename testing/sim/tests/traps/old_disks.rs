@@ -1,0 +1,112 @@
+//! Nodes that may be on old or empty disks cannot vouch for each other.
+
+use cartwheel_checker::Write;
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, remove, seconds};
+
+use crate::{cart_bound_for, may_bring_rows, neighbours, nine};
+
+const A: Host = 0;
+const B: Host = 1;
+const C: Host = 2;
+
+/// The ledger is off, so that a story runs on to what a shopper would see.
+fn shape(nodes_per_dc: usize) -> Shape {
+    Shape {
+        nodes_per_dc,
+        audit: false,
+        ..Shape::default()
+    }
+}
+
+fn cluster_of(nodes_per_dc: usize) -> Cluster {
+    Cluster::settled(shape(nodes_per_dc), 0)
+}
+
+fn on_every_owner(item: &str) -> Write {
+    Write {
+        w: 3,
+        ..add(item, 1)
+    }
+}
+
+/// Reads for half a minute, whatever the answers say of themselves.
+fn assert_never_shows(cluster: &mut Cluster, host: Host, key: &Key, wrong: &str) {
+    for _ in 0..30 {
+        cluster.run_for(seconds(1));
+        let shown = cluster.shows(host, key);
+        assert!(
+            !shown.starts_with(wrong),
+            "a node answered before it had caught up: {shown}"
+        );
+    }
+}
+
+#[test]
+fn two_owners_on_empty_disks_do_not_answer_on_each_others_word() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(A, &key, on_every_owner("mug"));
+    cluster.isolate(&[C]);
+    [A, B].into_iter().for_each(|host| cluster.wipe(host));
+    [A, B].into_iter().for_each(|host| cluster.start(host));
+    // They hear from C that there is a cluster, and lose it again before they have its rows.
+    cluster.mend_all();
+    cluster.hold(|packet| may_bring_rows(packet) && (packet.from == C || packet.to == C));
+    cluster.run_for(seconds(1));
+    cluster.isolate(&[C]);
+    assert_never_shows(&mut cluster, A, &key, "nothing");
+}
+
+#[test]
+fn two_owners_on_old_disks_do_not_answer_on_each_others_word() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(A, &key, on_every_owner("mug"));
+    let old_disks = [A, B].map(|host| cluster.snapshot(host));
+    let seen = cluster.read(A, &key);
+    cluster.save(A, &key, remove(seen, "mug"));
+    cluster.settle();
+    cluster.isolate(&[C]);
+    old_disks
+        .into_iter()
+        .for_each(|disk| cluster.roll_back(disk));
+    [A, B].into_iter().for_each(|host| cluster.start(host));
+    assert_never_shows(&mut cluster, A, &key, "1 mug");
+}
+
+/// No disk is lost. The previous owners fall out of reach before the rows have moved.
+#[test]
+fn three_new_owners_do_not_answer_on_each_others_word() {
+    let mut cluster = Cluster::settled(
+        Shape {
+            partitions: 32,
+            ..shape(1)
+        },
+        0,
+    );
+    let key = cart_bound_for(&cluster, &["a2", "b2", "c2"]);
+    cluster.save(A, &key, on_every_owner("mug"));
+    cluster.hold(|packet| packet.from <= C && may_bring_rows(packet));
+    let joiners = [0, 1, 2].map(|dc| cluster.join(dc));
+    cluster.run_for(seconds(5));
+    cluster.isolate(&joiners);
+    assert_never_shows(&mut cluster, joiners[0], &key, "nothing");
+}
+
+/// They answer nothing for as long as the outage lasts, so hints must not wait for that.
+#[test]
+fn owners_that_may_not_answer_take_hints_and_repair_each_other() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    cluster.crash(c);
+    cluster.restart(a);
+    cluster.restart(b);
+    let fallbacks = neighbours(&cluster, a);
+    cluster.isolate(&fallbacks);
+    cluster.save(fallbacks[0], &key, add("mug", 1));
+    cluster.mend_all();
+    cluster.run_for(seconds(30));
+    assert_eq!(cluster.shows(a, &key), "refused");
+    let holders = cluster.holders(&key);
+    assert!(holders.contains(&a) && holders.contains(&b), "{holders:?}");
+    cluster.finish();
+}
