@@ -189,7 +189,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A transaction of 40 KB took gigabytes](bug-keepttl-takes-gigabytes.md) (fixed): each `SET` with `KEEPTTL` removed every field of the cart again.
 - [Some writes are refused or late with W nodes in reach](bug-writes-refused-with-w-in-reach.md) (open).
 - [A node that is cut off can refuse late](bug-late-refusal.md) (open).
-- [One dead member keeps new owners from voting](bug-dead-member-stops-new-owners.md) (open).
+- [One dead member keeps new owners from voting](bug-dead-member-stops-new-owners.md) (fixed, unless every guide restarts during the move): the last voters go on guiding.
 - [A bad sector and a restart stop two owners until an operator acts](bug-bad-sector-and-restart.md) (open): each waits for the other to vote.
 - [Large writes hung when TCP failed and UDP worked](bug-large-writes-hang-without-tcp.md) (fixed for a closed port and a firewall, and open for a path that drops large packets).
 - [Membership can get stuck](bug-membership-gets-stuck.md) (open).

@@ -1,6 +1,6 @@
 # One dead member keeps new owners from voting
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: fixed, unless every guide restarts during the move.*
 
 ## How it showed
 
@@ -14,10 +14,26 @@ With no owner that votes, nobody knows who the previous owners are, so the new o
 
 ## Fix
 
-None has been made yet.
+An owner that loses a partition while it votes goes on guiding. Nobody can begin to vote without a sync with it, so its list of previous owners is whole until it has answered one, and stays so
+until the member list next changes. A new owner that finds no guide among the owners asks the first few members of its own data center's preference list, before it syncs with anybody.
+
+A move can take hours, and the member list changes meanwhile. So a new owner that has heard a guide, and everyone whom that names, inherits the list and keeps it up as a voter would. It must still sync with
+that very run of the guide. `readiness/previous_owners.rs` has the argument.
+
+Lists are kept only in memory. If every guide restarts during the move, the new owners take a census as before, and that waits for every member.
 
 ## Tests
 
-This is expected to fail:
+- `mirrors_that_join_together_vote_although_a_stranger_is_dead`, with the planted bug `former-voters-guide-nobody`
+- `mirrors_that_join_together_vote_although_members_change_during_their_move`, with the planted bug `new-owners-inherit-no-list`
+- `mirrors_that_join_together_do_not_vote_while_a_predecessor_is_dead`
+- The model in `readiness/model.rs` has former voters, heirs and inquiries.
+- `new_owners_vote_although_their_guides_have_restarted_and_a_stranger_is_dead`, which is expected to fail
 
-- `mirrors_that_join_together_vote_although_a_stranger_is_dead`
+## Cost
+
+A new owner makes one more round of inquiries before it copies anything. `Compared` may now list previous owners for a partition in which its sender does not vote.
+
+## Attempts that failed
+
+We looked for a way to work out from the member list alone who can ever have owned a partition. Bounded loads and provisional numbers let any change move any seat, so there is none.

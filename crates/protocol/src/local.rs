@@ -211,7 +211,7 @@ impl Local {
         self.partitions
             .restore(stored.ownerships, is_same_ring, &mut self.store);
         self.partitions
-            .follow(self.view.ring(), self.dc, self.me, &mut self.store);
+            .follow(&self.view, self.dc, self.me, &mut self.store);
     }
 
     fn read_name(&mut self, stored: Option<&StoredName>) {
@@ -339,7 +339,7 @@ impl Local {
         }
         if !news.is_empty() && self.store.is_open() {
             self.partitions
-                .follow(self.view.ring(), self.dc, self.me, &mut self.store);
+                .follow(&self.view, self.dc, self.me, &mut self.store);
             self.counters.previous_owner_lists_overflowed += self
                 .partitions
                 .note_previous_owners(&ring_before, &self.view);

@@ -527,7 +527,7 @@ pub(crate) enum RepairMessage {
         /// The sender founded the cluster, and has yet to vote in any partition.
         is_founding: bool,
         states: Vec<(PartitionState, u16)>,
-        /// Sorted. A partition in which the sender votes has none unless it is listed.
+        /// Sorted. A partition in which the sender votes has none unless it is listed. Any other is listed only by a former voter.
         previous_owners: Vec<(Partition, PreviousOwners)>,
         roots: Vec<(u16, Vec<Print>)>,
     },

@@ -51,10 +51,11 @@ pub(super) fn compare(
         .collect();
 
     // Only catching up has a use for these, and it compares whole hashes.
-    let is_wanted = |partition: &&Partition| {
-        matches!(lens, Lens::Whole)
-            && local.partitions.of(**partition).readiness == Readiness::Quorum
-    };
+    let is_catching_up = matches!(lens, Lens::Whole);
+    if is_catching_up && !groups.is_empty() {
+        (partitions.iter()).for_each(|it| local.partitions.note_sync_answered(*it));
+    }
+    let is_wanted = |it: &&Partition| is_catching_up && local.partitions.is_guide(**it);
     let previous_owners = partitions
         .iter()
         .filter(is_wanted)

@@ -56,6 +56,13 @@ pub(super) struct Testimony {
     pub state: PartitionState,
     pub previous_owners: PreviousOwners,
     pub is_founding: bool,
+    pub run: Option<Id>,
+}
+
+impl Testimony {
+    pub fn is_of_guide(&self) -> bool {
+        self.previous_owners != PreviousOwners::Unknown
+    }
 }
 
 /// A partition that has been synced from a peer in order to catch up, or that an inquiry has asked about.
@@ -233,6 +240,7 @@ impl Syncs {
                         &states,
                         &previous_owners,
                         is_founding,
+                        run,
                     );
                     self.compared(local, &comparison, run, members, testimonies, &roots);
                     self.close(local, from, comparison.purpose);
@@ -610,6 +618,7 @@ fn testimonies(
     states: &[(PartitionState, u16)],
     previous_owners: &[(Partition, PreviousOwners)],
     is_founding: bool,
+    run: Id,
 ) -> impl Iterator<Item = Testimony> {
     let states = states
         .iter()
@@ -620,17 +629,18 @@ fn testimonies(
         .map(move |((partition, _), state)| {
             let previous_owners =
                 match previous_owners.binary_search_by_key(partition, |(listed, _)| *listed) {
-                    _ if state.readiness < Readiness::Quorum => PreviousOwners::Unknown,
                     Ok(at) if previous_owners[at].1.names().len() > MAX_NAMED => {
                         PreviousOwners::Unknown
                     }
                     Ok(at) => previous_owners[at].1.clone(),
+                    Err(_) if state.readiness < Readiness::Quorum => PreviousOwners::Unknown,
                     Err(_) => PreviousOwners::NONE,
                 };
             Testimony {
                 state,
                 previous_owners,
                 is_founding,
+                run: Some(run),
             }
         })
 }

@@ -20,7 +20,7 @@ pub(crate) mod rule;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::partitions::PartitionStates;
-pub(crate) use self::previous_owners::{PreviousOwners, Seats};
+pub(crate) use self::previous_owners::{GuideRun, PreviousOwners, Seats};
 
 /// What a node's copy of a partition may be used for. Each level includes the ones before it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -11,7 +11,8 @@ use fastrand::Rng;
 
 use super::previous_owners::PreviousOwnerLists;
 use super::rule::{self, Coverage, Facts, Guide};
-use super::{Ownership, PartitionState, PreviousOwners, Readiness, Seats};
+use super::{GuideRun, Ownership, PartitionState, PreviousOwners, Readiness, Seats};
+use crate::message::Id;
 
 const DCS: usize = 3;
 const NODES: usize = 3 * DCS;
@@ -42,6 +43,7 @@ enum Stage {
 #[derive(Clone, Copy)]
 enum Step {
     TellMost,
+    /// An owner also asks most nodes what they know.
     TellOne,
     Sync,
     Conclude,
@@ -108,6 +110,19 @@ struct Disk {
     entrusted: u64,
 }
 
+#[derive(Clone)]
+struct Testimony {
+    state: PartitionState,
+    previous_owners: PreviousOwners,
+    run: Id,
+}
+
+impl Testimony {
+    fn is_of_guide(&self) -> bool {
+        self.previous_owners != PreviousOwners::Unknown
+    }
+}
+
 #[derive(Clone, Default)]
 struct Node {
     is_running: bool,
@@ -116,8 +131,10 @@ struct Node {
     readiness: Readiness,
     has_synced: bool,
     previous_owners: PreviousOwnerLists,
-    /// What each member said when it was synced with, under the present list.
-    synced: [Option<(PartitionState, PreviousOwners)>; NODES],
+    run: u64,
+    /// What each member last said under the present list, and what it said when it was synced with.
+    heard: [Option<Testimony>; NODES],
+    synced: [Option<Testimony>; NODES],
     /// How many writes had been saved at the first of those syncs.
     writes_before_syncs: u32,
 }
@@ -129,6 +146,19 @@ impl Node {
             ownership: self.disk.ownership,
             readiness: self.readiness,
             has_synced: self.has_synced,
+        }
+    }
+
+    fn testify(&self) -> Testimony {
+        let is_guide = self.votes() || self.previous_owners.is_former_voter(PARTITION);
+        Testimony {
+            state: self.state(),
+            previous_owners: if is_guide {
+                self.previous_owners.of(PARTITION)
+            } else {
+                PreviousOwners::Unknown
+            },
+            run: Id(self.run),
         }
     }
 
@@ -246,7 +276,9 @@ impl World {
         let (before, after) = (self.owners(&old), self.owners(&list));
         let node = &mut self.nodes[me];
         node.disk.list = list;
-        node.synced = Default::default();
+        (node.heard, node.synced) = Default::default();
+        node.previous_owners
+            .follow_member_list(|id| is_present(&list, id.0 as usize));
         if after.contains(&me) != node.disk.is_owner {
             node.disk.is_owner = !node.disk.is_owner;
             node.disk.ownership = if node.disk.is_owner {
@@ -254,14 +286,14 @@ impl World {
             } else {
                 Ownership::Releasing
             };
+            node.previous_owners.change_hands(PARTITION, node.votes());
             node.readiness = node.readiness.min(Readiness::DegradedOnly);
             node.has_synced = false;
-            node.previous_owners.forget_partition(PARTITION);
         }
         let has_dc_changed = (me % DCS..NODES)
             .step_by(DCS)
             .any(|peer| list[peer] != old[peer]);
-        if node.votes() {
+        if node.votes() || node.previous_owners.is_kept_without_a_vote(PARTITION) {
             before.into_iter().for_each(|owner| {
                 _ = node
                     .previous_owners
@@ -270,19 +302,55 @@ impl World {
             node.previous_owners.retain(|_, id| {
                 is_present(&list, id.0 as usize) && !after.contains(&(id.0 as usize))
             });
-        } else if node.disk.is_owner && has_dc_changed {
+        }
+        if !node.votes() && node.disk.is_owner && has_dc_changed {
             node.disk.ownership = Ownership::Bootstrapping;
         }
     }
 
+    fn inquire(&mut self, me: usize, peer: usize) {
+        let (list, owners) = (self.nodes[me].disk.list, self.owners_at(me));
+        if list != self.nodes[peer].disk.list || !is_present(&list, peer) || self.nodes[me].votes()
+        {
+            return;
+        }
+        let said = self.nodes[peer].testify();
+        let node = &mut self.nodes[me];
+        if node.previous_owners.guide(PARTITION).is_some_and(|guide| {
+            guide.node.0 == peer as u64
+                && !rule::still_has_its_rows(guide, Some(said.run), said.state)
+        }) {
+            node.previous_owners.forget_partition(PARTITION);
+        }
+        node.heard[peer] = Some(said);
+        let mut heard = (0..)
+            .zip(&node.heard)
+            .filter_map(|(id, it)| Some((NodeId(id), it.as_ref()?)));
+        let Some((id, guide)) = heard.find(|(_, it)| it.is_of_guide()) else {
+            return;
+        };
+        let named = guide.previous_owners.names().iter();
+        let mut concerned = named.clone().map(|id| id.0 as usize).chain(owners);
+        if concerned.all(|other| other == me || node.heard[other].is_some()) {
+            let guide = GuideRun {
+                node: id,
+                run: guide.run,
+            };
+            node.previous_owners.inherit(
+                PARTITION,
+                guide,
+                named.map(|id| (*id, id.0 as usize % DCS)),
+            );
+        }
+    }
+
     fn sync(&mut self, me: usize, peer: usize) {
+        self.inquire(me, peer);
+        self.nodes[peer]
+            .previous_owners
+            .note_sync_answered(PARTITION);
         let theirs = self.nodes[peer].clone();
         let needed = self.everywhere & self.surviving_writes();
-        let previous_owners = if theirs.votes() {
-            theirs.previous_owners.of(PARTITION)
-        } else {
-            PreviousOwners::Unknown
-        };
         let node = &mut self.nodes[me];
         if !(node.votes() && (!theirs.votes() || self.flaw == Some(Flaw::ForgetWithoutRows))) {
             node.disk.rows |= theirs.disk.rows;
@@ -298,7 +366,7 @@ impl World {
             if node.synced.iter().all(Option::is_none) {
                 node.writes_before_syncs = self.writes;
             }
-            node.synced[peer] = Some((theirs.state(), previous_owners));
+            node.synced[peer] = Some(theirs.testify());
         }
     }
 
@@ -320,11 +388,18 @@ impl World {
                 Coverage::Partial
             }
         };
-        // The first guide alone, since one must be enough.
-        let guide = said()
-            .map(|(_, named)| named)
-            .find(|named| **named != PreviousOwners::Unknown);
+        // The guide that names fewest, since any one must be enough.
+        let inherited = node.previous_owners.guide(PARTITION).filter(|guide| {
+            let said = node.synced[guide.node.0 as usize].as_ref();
+            said.is_some_and(|it| rule::still_has_its_rows(*guide, Some(it.run), it.state))
+        });
+        let guides = || node.synced.iter().flatten().filter(|it| it.is_of_guide());
+        let guide = guides()
+            .map(|it| it.previous_owners.clone())
+            .chain(inherited.map(|_| node.previous_owners.of(PARTITION)))
+            .min_by_key(|named| named.names().len());
         let named = guide
+            .as_ref()
             .filter(|_| self.flaw != Some(Flaw::SkipPreviousOwners))
             .map_or(&[][..], |it| it.names());
         Facts {
@@ -333,7 +408,7 @@ impl World {
             replicas: DCS * self.seats_per_dc,
             other_owners: owners.len(),
             has_leavers: node.disk.list.contains(&Stage::Leaving),
-            moved_in_owners: said().filter(|(state, _)| state.has_moved_in()).count(),
+            moved_in_owners: said().filter(|it| it.state.has_moved_in()).count(),
             owners: coverage(&|peer| owners.contains(&peer)),
             guide: if guide.is_some() {
                 Guide::Synced
@@ -358,7 +433,7 @@ impl World {
                 let votes = |owner: usize| {
                     node.synced[owner]
                         .as_ref()
-                        .is_some_and(|(it, _)| it.readiness == Readiness::Quorum)
+                        .is_some_and(|it| it.state.readiness == Readiness::Quorum)
                 };
                 let voting = there()
                     .filter(|owner| **owner == me || votes(**owner))
@@ -380,7 +455,8 @@ impl World {
                 (surviving & !node.disk.rows).trailing_zeros() < node.writes_before_syncs;
             node.readiness = Readiness::Quorum;
             node.disk.ownership = Ownership::Owned;
-            node.synced = Default::default();
+            node.previous_owners.forget_partition(PARTITION);
+            (node.heard, node.synced) = Default::default();
         }
     }
 
@@ -440,6 +516,7 @@ impl World {
             is_running: true,
             disk,
             backup: self.nodes[me].backup,
+            run: self.nodes[me].run + 1,
             ..Node::default()
         };
     }
@@ -480,7 +557,12 @@ impl World {
             Step::TellMost => some
                 .into_iter()
                 .for_each(|node| self.learn(node, disk.list)),
-            Step::TellOne => self.learn(peer, disk.list),
+            Step::TellOne => {
+                self.learn(peer, disk.list);
+                if disk.is_owner {
+                    some.into_iter().for_each(|node| self.inquire(me, node));
+                }
+            }
             Step::Sync if disk.is_owner => some.into_iter().for_each(|node| self.sync(me, node)),
             Step::Conclude if disk.is_owner => self.conclude(me),
             Step::CatchUp if disk.is_owner => {
@@ -633,7 +715,6 @@ fn each_flaw_loses_sight_of_a_write() {
     ];
     for (flaw, first) in flaws {
         let seed = (first..3_000_000).find(|seed| fails(*seed, Some(flaw)));
-        println!("{flaw:?}: {seed:?}");
         assert!(
             seed.is_some_and(|seed| !fails(seed, None)),
             "{flaw:?}: {seed:?}"

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use cartwheel_ring::{Layout, NodeId, Partition, Ring};
 
 use super::previous_owners::PreviousOwnerLists;
-use super::{Ownership, PartitionState, PreviousOwners, Readiness, Seats};
+use super::{GuideRun, Ownership, PartitionState, PreviousOwners, Readiness, Seats};
 use crate::membership::View;
 use crate::store::Store;
 
@@ -51,7 +51,10 @@ impl PartitionStates {
     }
 
     /// Takes up and gives up partitions as a new ring says.
-    pub fn follow(&mut self, ring: &Ring, dc: usize, me: NodeId, store: &mut Store) {
+    pub fn follow(&mut self, view: &View, dc: usize, me: NodeId, store: &mut Store) {
+        let ring = view.ring();
+        self.previous_owners
+            .follow_member_list(|node| view.is_present(node));
         for partition in (0..self.all.len() as u16).map(Partition) {
             let was = self.of(partition);
             let (is_owner, has_rows) = (
@@ -83,7 +86,8 @@ impl PartitionStates {
                 };
                 self.catching_up.remove(&partition);
                 self.strays.remove(&partition);
-                self.previous_owners.forget_partition(partition);
+                self.previous_owners
+                    .change_hands(partition, was.readiness == Readiness::Quorum);
             }
             let now = self.of(partition);
             if is_owner && now.readiness < Readiness::Quorum {
@@ -94,7 +98,7 @@ impl PartitionStates {
         }
     }
 
-    /// After [`Self::follow`], notes who has lost the partitions in which this node still votes. Returns how many
+    /// After [`Self::follow`], notes who has lost the partitions for which this node keeps a list. Returns how many
     /// lists have overflowed.
     pub fn note_previous_owners(&mut self, before: &Ring, view: &View) -> u64 {
         let is_previous_owner = |Seats { partition, dc }, node| {
@@ -106,7 +110,9 @@ impl PartitionStates {
         self.previous_owners.retain(is_previous_owner);
         let mut overflowed = 0;
         for (partition, state) in (0..).map(Partition).zip(&self.all) {
-            if state.readiness == Readiness::Quorum {
+            if state.readiness == Readiness::Quorum
+                || self.previous_owners.is_kept_without_a_vote(partition)
+            {
                 for node in before.owners(partition).iter().copied() {
                     let seats = Seats {
                         partition,
@@ -123,10 +129,42 @@ impl PartitionStates {
 
     /// What this node can tell a newcomer to the partition.
     pub fn previous_owners(&self, partition: Partition) -> PreviousOwners {
-        match self.of(partition).readiness {
-            Readiness::Quorum => self.previous_owners.of(partition),
-            _ => PreviousOwners::Unknown,
+        if self.is_guide(partition) {
+            self.previous_owners.of(partition)
+        } else {
+            PreviousOwners::Unknown
         }
+    }
+
+    pub fn is_guide(&self, partition: Partition) -> bool {
+        self.of(partition).readiness == Readiness::Quorum
+            || self.previous_owners.is_former_voter(partition)
+    }
+
+    /// A peer may begin to vote on the strength of this node's answer.
+    pub fn note_sync_answered(&mut self, partition: Partition) {
+        self.previous_owners.note_sync_answered(partition);
+    }
+
+    /// The guide whose heir this node is, and the previous owners as of the present ring.
+    pub fn inheritance(&self, partition: Partition) -> Option<(GuideRun, PreviousOwners)> {
+        let guide = self.previous_owners.guide(partition)?;
+        Some((guide, self.previous_owners.of(partition)))
+    }
+
+    pub fn inherit(
+        &mut self,
+        partition: Partition,
+        guide: GuideRun,
+        names: &[NodeId],
+        view: &View,
+    ) {
+        let names = names.iter().map(|node| (*node, view.dc_of(*node)));
+        self.previous_owners.inherit(partition, guide, names);
+    }
+
+    pub fn renounce_inheritance(&mut self, partition: Partition) {
+        self.previous_owners.forget_partition(partition);
     }
 
     /// The seats whose previous owners this node still has to remember.
@@ -217,6 +255,7 @@ impl PartitionStates {
         if self.catching_up.remove(&partition) {
             self.all[partition.index()].readiness = Readiness::Quorum;
             self.note_sync(partition);
+            self.previous_owners.forget_partition(partition);
             self.set_ownership(partition, Ownership::Owned, store);
         }
     }
@@ -224,6 +263,7 @@ impl PartitionStates {
     /// Some of a stray partition's rows are about to be dropped, so its copy says nothing any more.
     pub fn stop_answering(&mut self, partition: Partition) {
         self.all[partition.index()].readiness = Readiness::WriteOnly;
+        self.previous_owners.forget_partition(partition);
     }
 
     /// All of a stray partition's rows have been handed over and dropped.

@@ -7,11 +7,21 @@
 //! A voter's list starts empty, because it has just caught up with all of them itself. It forgets the previous owners
 //! in a data center once it has synced with every present owner there, and found each voting. Those have synced with
 //! their predecessors, who no longer vote, and the voter now holds all that the predecessors confirmed.
+//!
+//! When all the owners change at once no voter is left, so two more kinds of node keep a list.
+//!
+//! - A **former voter** goes on guiding. Nobody can begin to vote without a sync with it, so its list is whole until it
+//!   has answered one, and for as long after that as the member list stays the same.
+//! - A new owner that has heard a guide, and everyone whom that names, under one member list, is its **heir**. From then on
+//!   nobody votes without a sync with the heir, so it can keep the list as a voter would, however long its move takes. It does
+//!   not have the guide's rows, so it guides nobody else, and must still sync with that guide.
 
 use std::collections::BTreeMap;
 
 use cartwheel_ring::{NodeId, Partition};
 use serde::{Deserialize, Serialize};
+
+use crate::message::Id;
 
 /// For one partition in one data center. With more than this many, the voter no longer knows who they are.
 const MAX_PREVIOUS_OWNERS: usize = 8;
@@ -43,10 +53,25 @@ pub(crate) struct Seats {
     pub dc: usize,
 }
 
-/// A node's lists, for all the partitions in which it votes. Empty lists are left out.
+/// One run of a guide. A later run may be on an older disk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct GuideRun {
+    pub node: NodeId,
+    pub run: Id,
+}
+
+/// Why a node has a list for a partition in which it does not vote.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Role {
+    FormerVoter { has_answered_sync: bool },
+    Heir(GuideRun),
+}
+
+/// A node's lists, for all the partitions in which it votes or has a [`Role`]. Empty lists are left out.
 #[derive(Debug, Clone, Default)]
 pub(crate) struct PreviousOwnerLists {
     lists: BTreeMap<Seats, PreviousOwners>,
+    roles: BTreeMap<Partition, Role>,
 }
 
 impl PreviousOwnerLists {
@@ -65,6 +90,63 @@ impl PreviousOwnerLists {
             }
         }
         PreviousOwners::Known(all)
+    }
+
+    pub fn is_kept_without_a_vote(&self, partition: Partition) -> bool {
+        self.roles.contains_key(&partition)
+    }
+
+    pub fn is_former_voter(&self, partition: Partition) -> bool {
+        matches!(self.roles.get(&partition), Some(Role::FormerVoter { .. }))
+    }
+
+    /// The guide whose heir this node is.
+    pub fn guide(&self, partition: Partition) -> Option<GuideRun> {
+        match self.roles.get(&partition)? {
+            Role::Heir(guide) if self.of(partition) != PreviousOwners::Unknown => Some(*guide),
+            _ => None,
+        }
+    }
+
+    /// The node has gained or lost a partition.
+    pub fn change_hands(&mut self, partition: Partition, has_voted: bool) {
+        if has_voted {
+            let has_answered_sync = false;
+            self.roles
+                .insert(partition, Role::FormerVoter { has_answered_sync });
+        } else {
+            self.forget_partition(partition);
+        }
+    }
+
+    pub fn note_sync_answered(&mut self, partition: Partition) {
+        if let Some(Role::FormerVoter { has_answered_sync }) = self.roles.get_mut(&partition) {
+            *has_answered_sync = true;
+        }
+    }
+
+    /// Call first whenever the member list changes.
+    pub fn follow_member_list(&mut self, is_present: impl Fn(NodeId) -> bool) {
+        let has_ended = |role: &Role| match role {
+            Role::FormerVoter { has_answered_sync } => *has_answered_sync,
+            Role::Heir(guide) => !is_present(guide.node),
+        };
+        let ended = self.roles.iter().filter(|(_, role)| has_ended(role));
+        for partition in Vec::from_iter(ended.map(|(partition, _)| *partition)) {
+            self.forget_partition(partition);
+        }
+    }
+
+    /// `names` are the guide's previous owners, each with its data center.
+    pub fn inherit(
+        &mut self,
+        partition: Partition,
+        guide: GuideRun,
+        names: impl Iterator<Item = (NodeId, usize)>,
+    ) {
+        self.forget_partition(partition);
+        self.roles.insert(partition, Role::Heir(guide));
+        names.for_each(|(node, dc)| _ = self.add(Seats { partition, dc }, node));
     }
 
     /// Notes a member that has lost its seat. Returns whether the list has overflowed.
@@ -93,9 +175,10 @@ impl PreviousOwnerLists {
         });
     }
 
-    /// The seats that have previous owners, or may have.
+    /// The seats that have previous owners, or may have, in the partitions in which the node votes.
     pub fn unsettled(&self) -> impl Iterator<Item = Seats> {
-        self.lists.keys().copied()
+        let votes = |seats: &Seats| !self.is_kept_without_a_vote(seats.partition);
+        self.lists.keys().copied().filter(votes)
     }
 
     pub fn is_unsettled(&self, seats: Seats) -> bool {
@@ -112,6 +195,7 @@ impl PreviousOwnerLists {
             dc: usize::MAX,
         };
         self.lists.extract_if(all, |_, _| true).for_each(drop);
+        self.roles.remove(&partition);
     }
 }
 
@@ -137,5 +221,17 @@ mod tests {
 
         lists.forget(east);
         assert_eq!(lists.of(partition).names(), [NodeId(100)]);
+    }
+
+    #[test]
+    fn a_former_voter_guides_until_the_first_change_of_members_after_a_sync() {
+        let partition = Partition(1);
+        let mut lists = PreviousOwnerLists::default();
+        lists.change_hands(partition, true);
+        lists.follow_member_list(|_| true);
+        lists.note_sync_answered(partition);
+        assert!(lists.is_former_voter(partition));
+        lists.follow_member_list(|_| true);
+        assert!(!lists.is_former_voter(partition));
     }
 }

@@ -9,15 +9,17 @@
 //! 1. An owner that has moved in has seen to the previous owners in its own data center. So if all have moved in, as
 //!    after a restart, nothing more is needed. If all but this node have, it can sync with its whole data center.
 //! 2. Another owner is a **guide**: it votes, and knows who the previous owners are. The node syncs with those.
-//!    This is the usual way for a new or wiped node, and the cluster's size makes no difference to it.
-//! 3. Otherwise nobody knows where the writes are, as when a cluster is founded or all of a partition's owners change.
+//!    This is the usual way for a new or wiped node, and the cluster's size makes no difference to it. If all the owners are
+//!    new, a former voter is the guide, as `previous_owners.rs` explains.
+//! 3. Otherwise nobody knows where the writes are, as when a cluster is founded, or every guide has restarted during a move.
 //!    The node takes a **census**: it syncs with every member. That needs them all to be up.
 //!
 //! Before it votes, a node may give degraded answers once it has synced with an owner that votes. Nothing less will do,
 //! since any node that does not vote may be on an old or empty disk. Only while a cluster is being founded is there no such
 //! disk, and there a census of the members in reach is enough.
 
-use super::{PartitionState, Readiness};
+use super::{GuideRun, PartitionState, Readiness};
+use crate::message::Id;
 
 /// How much of some set of members a partition has been synced with.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,7 +39,7 @@ impl Coverage {
     }
 }
 
-/// Whether another owner votes, and knows who the previous owners are.
+/// Whether a member votes or did so last, and knows who the previous owners are.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Guide {
     #[default]
@@ -65,8 +67,8 @@ pub(crate) struct Facts {
     pub synced_owners: usize,
     pub moved_in_owners: usize,
     pub owners: Coverage,
-    /// Whether every other owner that is in reach has said what its state is.
-    pub has_heard_owners: bool,
+    /// Whether every other owner, and every likely previous owner, has said what its state is or is out of reach.
+    pub has_inquired: bool,
     pub guide: Guide,
     /// The previous owners that the guides name.
     pub previous_owners: Coverage,
@@ -145,10 +147,15 @@ pub(crate) fn is_enough_to_answer(peer: PartitionState) -> bool {
     peer.readiness == Readiness::Quorum
 }
 
+/// Whether the guide that this node is heir to holds what it held then, by what it says now.
+pub(crate) fn still_has_its_rows(guide: GuideRun, run: Option<Id>, state: PartitionState) -> bool {
+    run == Some(guide.run) && state.readiness > Readiness::WriteOnly
+}
+
 /// Whom to turn to next.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Sources {
-    /// Fetch nothing yet, and ask the other owners what they know.
+    /// Fetch nothing yet, and ask the other owners and the previous ones what they know.
     Inquiry,
     /// The owners and previous owners in this node's data center, which are the cheap place to copy from.
     Nearby,
@@ -163,7 +170,7 @@ pub(crate) enum Sources {
 pub(crate) fn sources(facts: &Facts) -> Sources {
     let has_guide = facts.guide > Guide::None;
     if !facts.own.has_moved_in() {
-        if !facts.has_heard_owners {
+        if !facts.has_inquired {
             return Sources::Inquiry;
         } else if has_guide && facts.nearby == Coverage::Partial {
             return Sources::Nearby;
@@ -219,7 +226,7 @@ mod tests {
             own,
             may_sweep: true,
             is_first_run: own == NEW,
-            has_heard_owners: true,
+            has_inquired: true,
             old_acknowledgements_expired: true,
             replicas: 3,
             other_owners: 2,
@@ -414,7 +421,7 @@ mod tests {
             (
                 "a newcomer",
                 Facts {
-                    has_heard_owners: false,
+                    has_inquired: false,
                     ..unsynced(NEW)
                 },
                 Sources::Inquiry,

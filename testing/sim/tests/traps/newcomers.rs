@@ -332,6 +332,11 @@ fn previous_owners_keep_their_rows_until_their_successors_vote() {
 
 #[test]
 fn a_joiner_copies_from_its_predecessors_and_asks_no_stranger() {
+    join_beside_slow_predecessors(false);
+    join_beside_slow_predecessors(true);
+}
+
+fn join_beside_slow_predecessors(is_first_answer_prompt: bool) {
     let mut cluster = Cluster::settled(
         Shape {
             nodes_per_dc: 16,
@@ -359,7 +364,13 @@ fn a_joiner_copies_from_its_predecessors_and_asks_no_stranger() {
         .hosts()
         .filter(|host| cluster.dc(*host) == 0)
         .collect();
-    cluster.hold(move |packet| packet.kind == "compared" && nearby.contains(&packet.from));
+    let answered = RefCell::new(BTreeSet::new());
+    cluster.hold(move |packet| {
+        let is_first = || packet.to == joiner && answered.borrow_mut().insert(packet.from);
+        packet.kind == "compared"
+            && nearby.contains(&packet.from)
+            && !(is_first_answer_prompt && is_first())
+    });
     cluster.run_for(seconds(1));
     cluster.release();
     cluster.settle();
@@ -451,5 +462,57 @@ fn a_wiped_owner_catches_up_under_writes_while_members_come_and_go() {
         }
     }
     assert_eq!(status(&cluster, wiped).catching_up, 0);
+    cluster.finish();
+}
+
+/// Nine nodes and a cart that three mirrors will take over. One member that owns it neither before nor after is dead.
+fn before_three_mirrors_join() -> (Cluster, Key) {
+    let shape = Shape {
+        partitions: 64,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    let key = cart_bound_for(&cluster, &["a4", "b4", "c4"]);
+    cluster.save(cluster.owners(&key)[0], &key, add("mug", 1));
+    cluster.crash(*cluster.strangers(&key).last().unwrap());
+    (cluster, key)
+}
+
+#[test]
+fn mirrors_that_join_together_vote_although_a_stranger_is_dead() {
+    let (mut cluster, key) = before_three_mirrors_join();
+    let joiners = [0, 1, 2].map(|dc| cluster.join(dc));
+    cluster.run_for(seconds(30));
+    assert_eq!(cluster.shows(joiners[0], &key), "1 mug");
+    cluster.finish();
+}
+
+/// A real move takes hours, and the member list does not stand still for it.
+#[test]
+fn mirrors_that_join_together_vote_although_members_change_during_their_move() {
+    let (mut cluster, key) = before_three_mirrors_join();
+    cluster.hold(|packet| packet.kind == "fetched");
+    let joiners = [0, 1, 2].map(|dc| cluster.join(dc));
+    cluster.run_for(seconds(10));
+    for dc in 0..3 {
+        let passer_by = cluster.join(dc);
+        cluster.run_for(seconds(3));
+        cluster.crash(passer_by);
+        cluster.remove(passer_by, joiners[0]);
+        cluster.run_for(seconds(3));
+    }
+    cluster.release();
+    cluster.run_for(seconds(30));
+    assert_eq!(cluster.shows(joiners[0], &key), "1 mug");
+    cluster.finish();
+}
+
+#[test]
+fn mirrors_that_join_together_do_not_vote_while_a_predecessor_is_dead() {
+    let (mut cluster, key) = before_three_mirrors_join();
+    cluster.crash(cluster.owners(&key)[1]);
+    let joiners = [0, 1, 2].map(|dc| cluster.join(dc));
+    cluster.run_for(seconds(30));
+    assert_eq!(read_from_all(&mut cluster, joiners[0], &key), "refused");
     cluster.finish();
 }

@@ -37,6 +37,8 @@ const STEADY_PER_MEMBER: Duration = millis(2);
 /// One sweep for each partition is enough, since whoever makes it becomes a guide for the other owners. So they give
 /// the first owner this long for each member, which is about three times what it needs.
 const HEAD_START_PER_MEMBER: Duration = millis(25);
+/// How far past the owners, in its own data center's preference list, a node looks for a former voter before it sweeps.
+const LIKELY_PREDECESSORS: usize = 3;
 
 /// What must stay the same for syncs to count together.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -175,9 +177,9 @@ impl CatchUp {
                 .iter()
                 .copied()
                 .filter(|owner| !progress.is_current_with(*owner));
-            let named = progress
-                .previous_owners()
-                .filter(|node| local.view.is_present(*node) && !progress.has(&local.view, *node));
+            let named = previous_owners(local, partition, progress)
+                .into_iter()
+                .filter(|node| !progress.has(&local.view, *node));
             let is_source = |peer: NodeId| match sources {
                 Sources::Inquiry | Sources::DcPeers => false,
                 Sources::Nearby => is_nearby(peer),
@@ -220,6 +222,13 @@ impl CatchUp {
             {
                 if is_free(owner, Purpose::Inquiry) {
                     want(owner, Purpose::Inquiry, partition, false);
+                }
+            }
+            if !facts.own.has_moved_in() {
+                for peer in self.unheard(local, partition, progress, &absent) {
+                    if is_free(peer, Purpose::Inquiry) {
+                        want(peer, Purpose::Inquiry, partition, false);
+                    }
                 }
             }
         }
@@ -319,6 +328,35 @@ impl CatchUp {
             .collect()
     }
 
+    /// Whom a new owner asks what they know, before it syncs with anybody: a sync may be the end of a former voter's list.
+    fn unheard(
+        &self,
+        local: &Local,
+        partition: Partition,
+        progress: &Progress,
+        absent: &[NodeId],
+    ) -> Vec<NodeId> {
+        let is_unheard = |node: &NodeId| {
+            *node != local.me
+                && progress.heard(*node).is_none()
+                && absent.binary_search(node).is_err()
+        };
+        let ring = local.view.ring();
+        let owners = Vec::from_iter(ring.owners(partition).iter().copied().filter(is_unheard));
+        if !owners.is_empty() || local.is_founding || self.has_met_founder {
+            owners
+        } else if progress.first_guide().is_some() {
+            let named = previous_owners(local, partition, progress);
+            named.into_iter().filter(is_unheard).collect()
+        } else if local.partitions.inheritance(partition).is_some() {
+            Vec::new()
+        } else {
+            let depth = local.settings.layout.replicas_per_dc + LIKELY_PREDECESSORS;
+            let likely = ring.preference_list(local.dc, partition).take(depth);
+            likely.filter(is_unheard).collect()
+        }
+    }
+
     fn facts(
         &self,
         local: &Local,
@@ -354,11 +392,8 @@ impl CatchUp {
                 .copied()
                 .filter(|owner| *owner != local.me)
         };
-        let previous_owners = || {
-            progress
-                .previous_owners()
-                .filter(|node| local.view.is_present(*node))
-        };
+        let named = previous_owners(local, partition, progress);
+        let previous_owners = || named.iter().copied();
         let votes = |owner: NodeId| {
             progress
                 .heard(owner)
@@ -381,9 +416,8 @@ impl CatchUp {
                 .filter(|(_, it)| it.state.has_moved_in())
                 .count(),
             owners: Coverage::least(owners().map(coverage_of)),
-            has_heard_owners: owners()
-                .all(|owner| progress.heard(owner).is_some() || is_absent(owner)),
-            guide: progress.guide(),
+            has_inquired: self.unheard(local, partition, progress, absent).is_empty(),
+            guide: progress.guide(local.partitions.inheritance(partition).map(|it| it.0)),
             previous_owners: Coverage::least(previous_owners().map(coverage_of)),
             nearby: Coverage::least(
                 owners()
@@ -445,8 +479,21 @@ impl CatchUp {
             if counts && let Ok(member) = local.view.present().binary_search(&peer) {
                 let progress = self.progress.entry(partition).or_default();
                 let is_first_sync = !is_inquiry && progress.add(member, seats.dc == local.dc);
-                let is_news =
-                    testimony.state.is_owner && progress.hear(peer, testimony, is_inquiry);
+                if let Some((guide, _)) = local.partitions.inheritance(partition)
+                    && guide.node == peer
+                    && !rule::still_has_its_rows(guide, testimony.run, theirs)
+                {
+                    local.partitions.renounce_inheritance(partition);
+                }
+                // Most members that are asked in a census have nothing to say.
+                let is_of_note = is_inquiry
+                    || theirs.is_owner
+                    || theirs.readiness > Readiness::WriteOnly
+                    || progress.heard(peer).is_some();
+                let is_news = is_of_note && progress.hear(peer, testimony, is_inquiry);
+                if is_news && !votes {
+                    consider_inheriting(local, partition, progress);
+                }
                 if is_first_sync || is_news {
                     self.next_plan = local.now;
                 }
@@ -514,5 +561,29 @@ impl CatchUp {
         if rule::may_forget_previous_owners(voting_owners, local.settings.layout.replicas_per_dc) {
             local.partitions.forget_previous_owners(seats);
         }
+    }
+}
+
+/// The present members that the guides name, or else that this node has inherited.
+fn previous_owners(local: &Local, partition: Partition, progress: &Progress) -> Vec<NodeId> {
+    let mut named = match local.partitions.inheritance(partition) {
+        Some((_, inherited)) if progress.first_guide().is_none() => inherited.names().to_vec(),
+        _ => progress.previous_owners().collect(),
+    };
+    named.retain(|node| *node != local.me && local.view.is_present(*node));
+    named
+}
+
+fn consider_inheriting(local: &mut Local, partition: Partition, progress: &Progress) {
+    let Some(guide) = progress.first_guide() else {
+        return;
+    };
+    let named = previous_owners(local, partition, progress);
+    let owners = local.view.ring().owners(partition);
+    let holds_this_ring = |node: &NodeId| *node == local.me || progress.heard(*node).is_some();
+    if owners.iter().chain(&named).all(holds_this_ring) {
+        local
+            .partitions
+            .inherit(partition, guide, &named, &local.view);
     }
 }

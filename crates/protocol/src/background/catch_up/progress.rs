@@ -1,15 +1,15 @@
-//! Whom one partition has been synced with under the present member list, and what its other owners have said.
+//! Whom one partition has been synced with under the present member list, and what its other owners and previous owners have said.
 
 use cartwheel_ring::NodeId;
 use smallvec::SmallVec;
 
 use crate::background::syncs::Testimony;
 use crate::membership::View;
-use crate::readiness::PreviousOwners;
-use crate::readiness::rule::Guide;
+use crate::readiness::GuideRun;
+use crate::readiness::rule::{self, Guide};
 
-/// What another owner has said.
-struct Owner {
+/// What a member has said.
+struct Speaker {
     node: NodeId,
     /// The latest, from an inquiry or a sync.
     heard: Testimony,
@@ -24,7 +24,7 @@ pub(super) struct Progress {
     /// How many members have been synced with, and how many of those are in this node's data center.
     pub count: usize,
     pub count_in_dc: usize,
-    owners: Vec<Owner>,
+    speakers: Vec<Speaker>,
 }
 
 impl Progress {
@@ -54,19 +54,16 @@ impl Progress {
         true
     }
 
-    /// Notes what another owner has said, and says whether that was news.
+    /// Notes what a member has said, and says whether that was news.
     pub fn hear(&mut self, node: NodeId, testimony: Testimony, is_inquiry: bool) -> bool {
         let is_news = self.heard(node) != Some(&testimony);
-        let earlier = self
-            .owners
-            .extract_if(.., |owner| owner.node == node)
-            .next();
+        let earlier = self.speakers.extract_if(.., |it| it.node == node).next();
         let synced = if is_inquiry {
-            earlier.and_then(|owner| owner.synced)
+            earlier.and_then(|it| it.synced)
         } else {
             Some(testimony.clone())
         };
-        self.owners.push(Owner {
+        self.speakers.push(Speaker {
             node,
             heard: testimony,
             synced,
@@ -75,46 +72,71 @@ impl Progress {
     }
 
     pub fn heard(&self, node: NodeId) -> Option<&Testimony> {
-        self.owners
+        self.speakers
             .iter()
-            .find(|owner| owner.node == node)
-            .map(|owner| &owner.heard)
+            .find(|it| it.node == node)
+            .map(|it| &it.heard)
     }
 
     /// Whether an owner has been synced with since it last said anything new.
     pub fn is_current_with(&self, node: NodeId) -> bool {
-        self.owners
+        self.speakers
             .iter()
-            .any(|owner| owner.node == node && owner.synced.as_ref() == Some(&owner.heard))
+            .any(|it| it.node == node && it.synced.as_ref() == Some(&it.heard))
     }
 
     /// What the owners said when they were synced with.
     pub fn synced_owners(&self) -> impl Iterator<Item = (NodeId, &Testimony)> {
-        self.owners
+        self.speakers
             .iter()
-            .filter_map(|owner| Some((owner.node, owner.synced.as_ref()?)))
+            .filter_map(|it| Some((it.node, it.synced.as_ref()?)))
+            .filter(|(_, testimony)| testimony.state.is_owner)
     }
 
-    pub fn guide(&self) -> Guide {
-        let knows = |testimony: &Testimony| testimony.previous_owners != PreviousOwners::Unknown;
-        if self.synced_owners().any(|(_, testimony)| knows(testimony)) {
-            Guide::Synced
-        } else if self.owners.iter().any(|owner| knows(&owner.heard)) {
-            Guide::Heard
-        } else {
-            Guide::None
+    /// Former voters count only if no owner is a guide, since they never forget a previous owner.
+    fn guides(&self) -> impl Iterator<Item = (NodeId, &Testimony)> {
+        let all = || {
+            let said = self.speakers.iter().flat_map(|it| {
+                let testimonies = it.synced.iter().chain([&it.heard]);
+                testimonies.map(|testimony| (it.node, testimony))
+            });
+            said.filter(|(_, testimony)| testimony.is_of_guide())
+        };
+        let is_any_an_owner = all().any(|(_, it)| it.state.is_owner);
+        all().filter(move |(_, it)| it.state.is_owner == is_any_an_owner)
+    }
+
+    fn synced(&self, node: NodeId) -> Option<&Testimony> {
+        let speaker = self.speakers.iter().find(|it| it.node == node)?;
+        speaker.synced.as_ref()
+    }
+
+    /// `inherited` is a guide under an earlier member list, which counts only if there is none under this one.
+    pub fn guide(&self, inherited: Option<GuideRun>) -> Guide {
+        let is_synced = |node| self.synced(node).is_some_and(Testimony::is_of_guide);
+        let present = self.guides().map(|(node, _)| is_synced(node)).max();
+        let earlier = inherited.map(|guide| {
+            self.synced(guide.node)
+                .is_some_and(|it| rule::still_has_its_rows(guide, it.run, it.state))
+        });
+        match present.or(earlier) {
+            None => Guide::None,
+            Some(false) => Guide::Heard,
+            Some(true) => Guide::Synced,
         }
+    }
+
+    pub fn first_guide(&self) -> Option<GuideRun> {
+        let (node, testimony) = self.guides().next()?;
+        let run = testimony.run?;
+        Some(GuideRun { node, run })
     }
 
     /// The members that any guide names. One guide's list would do. Taking them all costs little, and guards
     /// against a guide that has been put back to a memory snapshot and does not know it yet.
     pub fn previous_owners(&self) -> impl Iterator<Item = NodeId> {
-        let testimonies = self
-            .owners
-            .iter()
-            .flat_map(|owner| owner.synced.iter().chain([&owner.heard]));
-        testimonies
-            .flat_map(|testimony| testimony.previous_owners.names())
+        self.guides()
+            .flat_map(|(_, testimony)| testimony.previous_owners.names())
             .copied()
     }
 }

@@ -71,27 +71,28 @@ fn a_write_waits_for_a_link_that_has_suddenly_become_very_slow() {
     );
 }
 
-/// The dead member owns the cart neither before nor after, and is in no way needed to find its writes.
+/// The dead member owns the cart neither before nor after.
 #[test]
 #[should_panic = "the new owners do not vote"]
-fn mirrors_that_join_together_vote_although_a_stranger_is_dead() {
-    let mut cluster = Cluster::settled(
-        Shape {
-            partitions: 64,
-            ..shape(3)
-        },
-        0,
-    );
+fn new_owners_vote_although_their_guides_have_restarted_and_a_stranger_is_dead() {
+    let shape = Shape {
+        partitions: 64,
+        ..shape(3)
+    };
+    let mut cluster = Cluster::settled(shape, 0);
     let key = cart_bound_for(&cluster, &["a4", "b4", "c4"]);
-    cluster.save(cluster.owners(&key)[0], &key, add("mug", 1));
+    let guides = cluster.owners(&key);
+    cluster.save(guides[0], &key, add("mug", 1));
     cluster.crash(*cluster.strangers(&key).last().unwrap());
+    cluster.hold(|packet| packet.kind == "fetched");
     let joiners = [0, 1, 2].map(|dc| cluster.join(dc));
-    cluster.run_for(seconds(600));
-    assert_eq!(
-        cluster.shows(joiners[0], &key),
-        "1 mug",
-        "the new owners do not vote"
-    );
+    cluster.run_for(seconds(10));
+    guides.into_iter().for_each(|guide| cluster.restart(guide));
+    cluster.take_held();
+    cluster.release();
+    cluster.run_for(seconds(120));
+    let shown = cluster.shows(joiners[0], &key);
+    assert_eq!(shown, "1 mug", "the new owners do not vote");
 }
 
 /// Its TCP connections are made, but carry only small packets, so none of its large messages arrives. A refusal would do.
