@@ -137,7 +137,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A close behind a full socket is not seen](bug-close-behind-a-full-socket.md) (open): TCP delivers it after commands that the node has no room for.
 - [A handoff left fewer than W copies](bug-handoff-below-w.md) (fixed): stand-ins keep rows while the owners are too few.
 - [The cluster was "Settled" while a saved write had one copy](bug-settled-with-one-copy.md) (fixed, but for a rolled-back disk): owners now compare after a disk is lost.
-- [A memory snapshot can lose a saved write](bug-revert-loses-a-write.md) (open).
+- [A memory snapshot can lose a saved write](bug-revert-loses-a-write.md) (fixed, unless the node's witness is put back too).
 - [A replaced node started again with a retired secret](bug-retired-secret.md) (fixed): each run of a node begins with the secrets that were read last.
 - [An export left out saved carts, and said that all matched](bug-export-omits-carts.md) (fixed): it now waits until no member can hold a write that reads would miss.
 - [An import brought back carts that had been checked out](bug-import-revives-carts.md) (fixed): its own degraded writes surfaced after its deletes.

@@ -1,31 +1,59 @@
 # A memory snapshot can lose a saved write
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: fixed, unless the node's witness is put back too.*
 
 ## How it showed
 
-A machine is put back to a memory snapshot, and sees no pause: its clocks went back too, or the snapshot is under 2 s old. It numbers a new write like
-one that was saved since, and the saved one is lost on every owner. That happens at `w=1`, when a message from before the revert arrives late, when the
-node numbers another coordinator's write, after a rolling restart, and behind a one-way cut.
+A machine is put back to a memory snapshot, and sees no pause: its clocks went back too, or the snapshot is under 2 s old. It numbered a new write like
+one that was saved since, and the saved one was lost on every owner. That happened at `w=1`, when a message from before the revert arrived late, when the
+node numbered another coordinator's write, after a rolling restart, and behind a one-way cut.
 
 ## Cause
 
-Only a message from a *witness*, a peer that has heard from the node since the snapshot, shows the revert (`protocol/src/identity/contacts.rs`). A
-plain restart keeps its revision (`identity/name.rs`), so peers take the old life for a new one. When two writes have one dot, a merge ends both.
+The node issued dots first, and found out afterwards, if a peer that had heard from it since the snapshot happened to take part. Its request ids repeated
+too, so a late reply from the lost past passed for an answer. Nothing can part two writes with one dot afterwards: two adds of one mug are the same bytes.
 
 ## Fix
 
-None has been made yet.
+**A decision about a dot takes effect only after a witness has confirmed that the node's history has not forked** (`protocol/src/chains/`).
+
+- The driver stirs entropy into the node before each event: the processor's generator and cycle counter, or else the kernel's generator and the clock. Ids,
+  actors and nonces come from it, so they differ between two runs from one snapshot.
+- A node has a *chain* at a witness, the nearest member on another machine. All the decisions that are waiting share one *step*, which has the next number
+  and a fresh nonce. The witness confirms one nonce for each number. It draws the chain's id itself and keeps it in memory, so after a restart it confirms nothing.
+- Four decisions wait for a step: to give another coordinator dots, to use dots, to give them back, and to declare dead those that were given back.
+- Each chain has its own actors, and a node keeps up to three chains. It turns to another when a witness is late, and back when that answers again.
+  An issuer or a hot key changes only if the witness stays silent or slow while another is prompt, so an overload adds no actors.
+- A write that can wait for no witness gets an actor that is drawn for it alone. So does a `w=1` write with nobody in reach.
+
+A node also finds out in three more ways. A witness's "no" proves a revert. Each message has a fresh tag, so a peer remembers that a number has come
+twice with different tags, even if it cannot say so for a while. And a peer that has restarted says whether it has since heard another life of the node.
+
+**What is left.** If the witness is put back as well, to before the steps that the node has forgotten, it confirms them again. Only a peer that has
+heard from either since then stops the write. A node's witness shares its machine when no other answers, and the only member of a cluster is its own. More
+witnesses would only raise the number of machines that it takes.
 
 ## Tests
 
-These are expected to fail:
+- `chains/model.rs` tries all 2.1 million states of a node and its witness, with three writes, two reverts and a restart. It fails if nonces repeat.
+- `unseen_reverts.rs` has the eight stories that showed the bug, and one for each of the other decisions. Each has a planted bug.
+- Seeds from 500,000,000,000 revert machines at any moment, in mid-request and beside every other fault.
+- `a_node_that_is_reverted_together_with_its_witness_ends_no_saved_write` is expected to fail.
 
-- `a_late_echo_from_the_lost_past_ends_no_saved_write`
-- `a_late_acknowledgement_from_the_lost_past_confirms_no_other_write`
-- `a_write_to_one_node_after_an_unseen_revert_ends_no_write_that_is_on_every_owner`
-- `dots_that_a_reverted_issuer_gives_another_coordinator_end_no_saved_write`
-- `a_machine_that_is_put_back_to_before_a_rolling_restart_ends_no_saved_write`
-- `a_machine_that_is_put_back_to_before_a_rolling_restart_finds_out`
-- `a_witness_that_is_heard_again_after_a_one_way_cut_ends_the_stale_reads`
-- `a_witness_that_is_heard_again_after_a_one_way_cut_stores_no_dot_twice`
+## Cost
+
+- A write that makes dots waits for a round trip to the witness, or up to two if a step is under way. Where another node issues them, that happens at both
+  nodes. It is under a millisecond within a data center. **With one machine in each data center it crosses a link**: 12 to 20 ms more on regional links, at `w=1` too.
+- Two messages for each step, and two bytes in every message.
+- When a witness falls silent, the writes under way lose 25 to 150 ms, and leave a gap in their rows. When it restarts, its askers take new actors, as they
+  would at their own restart.
+- With no witness in reach, or none that answers within 830 ms, each write to a key that is not hot adds an actor to its row for good. The first such write waits about 400 ms.
+- Where the witness is in another data center, dots that a coordinator asked for and did not use stay a gap, unless the key is hot.
+
+## Attempts that failed
+
+- Three earlier fixes ([incarnations](incarnations.md), [silent peers](silent-peers.md), [the own copy last](own-copy-last.md)) only narrowed when a dot is issued twice.
+- One chain that moves to another witness after any confirmed step was not built. Two runs from a snapshot taken during that step would both have it confirmed, and could
+  then choose different witnesses.
+- Storing another node's dots while the step is under way was not built either. If the step then fails, the write can neither be answered nor be made again.
+- Turning to whichever chain was prompt nearly doubled a hot cart's actors at the end of an overload, when new requests overtook the replies to old ones.

@@ -94,6 +94,14 @@ counters! {
     allocations_voided,
     /// Actors given up in order to forget their counters
     actors_retired,
+    /// Chains opened at a witness, each with actors of its own
+    chains_opened,
+    /// Steps put to a witness, each for all the decisions about dots that were waiting
+    chain_steps,
+    /// Grants of dots that were left unused, because the witness was late or had forgotten the chain
+    grants_unwitnessed,
+    /// Actors drawn for one allocation alone, because no witness was in reach in time
+    single_use_actors,
     /// Retries that took over the dots of an earlier attempt
     retries_recognised,
     /// Times that this node changed a row so that attempts with different dots count once, however many it found together

@@ -8,6 +8,8 @@
 //!
 //! Dots that a coordinator returns unused would be a gap in the row for good. They go to the next write that
 //! needs the very same, and if none comes soon they are declared dead.
+//!
+//! An issuer cannot know that its machine was put back to a snapshot. [`crate::chains`] guards against that.
 
 #[cfg(test)]
 mod model;
@@ -200,6 +202,13 @@ impl Issuer {
         }
     }
 
+    /// Sees that a request is granted nothing, unless it has been already.
+    pub fn turn_away(&mut self, requester: Requester) {
+        if !self.has_answered(requester) {
+            self.note(requester, None);
+        }
+    }
+
     /// Cancels a request whose coordinator will never use its dots. Says whether it had been granted any.
     pub fn take_back(&mut self, requester: Requester, now: Time) -> bool {
         let Some(granted) = self.note(requester, None) else {
@@ -257,6 +266,10 @@ impl Issuer {
             .drain()
             .filter_map(|(_, outstanding)| self.actors.remove(&outstanding.partition))
             .count() as u64
+    }
+
+    pub fn actors(&self) -> usize {
+        self.actors.len()
     }
 
     pub fn outstanding_keys(&self) -> usize {

@@ -18,11 +18,13 @@
 //! - `health`: the failure detector. `budget`: pays for every resend, hedge and ping. `pacing`: holds background work back.
 //! - `readiness`: how far this node's copy of each partition can be trusted. `leases`: let an owner answer a read alone.
 //! - `store`: rows and their Merkle trees, laid out on a disk. `issuer`: never issues a dot twice.
+//! - `chains`: has a witness confirm each decision about a dot, since the machine may have been put back to a snapshot.
 //! - `idempotency` and `expiry`: the rules for retried writes, and for deadlines.
 
 mod background;
 mod backoff;
 mod budget;
+mod chains;
 mod coordinator;
 mod counters;
 mod expiry;

@@ -9,6 +9,7 @@ use cartwheel_ring::{Key, Member, NodeId, Owners, Partition, Phase};
 use smallvec::SmallVec;
 
 use crate::budget::{Budget, Purpose};
+use crate::chains::Chains;
 use crate::expiry::{
     self, Agreement, Asked, Clearance, Evidence, Handover, Horizon, Machine, WallClock, Witness,
 };
@@ -89,7 +90,7 @@ pub(crate) struct Local {
     pub store: Store,
     pub partitions: PartitionStates,
     pub leases: Leases,
-    pub issuer: Issuer,
+    pub chains: Chains,
     /// On the driver's clock. See [`Node::keep_rows`](crate::Node::keep_rows).
     pub keeps_rows_until: Time,
     pub pacer: Pacer,
@@ -97,7 +98,10 @@ pub(crate) struct Local {
     pub markers: Markers,
     pub budget: Budget,
     pub counters: Counters,
+    /// For choices that may repeat after a revert.
     pub rng: fastrand::Rng,
+    /// For actors, ids and nonces, which may not. See [`Node::stir`](crate::Node::stir).
+    pub entropy: fastrand::Rng,
 
     pub outputs: VecDeque<Output>,
     /// The requests that the coordinator has yet to answer, each with what its client is told if the node gives them all up.
@@ -111,7 +115,6 @@ pub(crate) struct Local {
     /// Requests that go on once a batch is durable, and the bytes of their deltas.
     resuming: VecDeque<Resuming>,
     resuming_bytes: usize,
-    next_id: u64,
 }
 
 impl Local {
@@ -151,7 +154,7 @@ impl Local {
             store: Store::new(layout.clone(), settings.cache_bytes),
             partitions: PartitionStates::new(layout),
             leases: Leases::default(),
-            issuer: Issuer::default(),
+            chains: Chains::default(),
             keeps_rows_until: now,
             pacer: Pacer::new(settings.pacing, now),
             links: Links::new(dc, layout.datacenters.len()),
@@ -165,7 +168,7 @@ impl Local {
             unsynced: UnsyncedReplies::default(),
             resuming: VecDeque::new(),
             resuming_bytes: 0,
-            next_id: rng.u64(..),
+            entropy: fastrand::Rng::with_seed(rng.u64(..)),
             rng,
             settings,
         }
@@ -284,8 +287,8 @@ impl Local {
     /// Leaves behind every actor and id that a lost past may have used.
     pub fn draw_new_identifiers(&mut self, seed: u64) {
         self.rng = fastrand::Rng::with_seed(seed);
-        self.next_id = self.next_id.wrapping_add(self.rng.u64(1 << 40..1 << 52));
-        self.issuer = Issuer::default();
+        self.entropy = fastrand::Rng::with_seed(self.rng.u64(..));
+        self.chains = Chains::default();
     }
 
     /// Whether another of these owners has lately taken this process for a member.
@@ -310,7 +313,9 @@ impl Local {
         self.resuming_bytes = 0;
         self.partitions = PartitionStates::new(&self.settings.layout);
         // Its rows were the record of which dots had been issued.
-        self.issuer = Issuer::default();
+        self.chains
+            .issuers_mut()
+            .for_each(|issuer| *issuer = Issuer::default());
     }
 
     /// Takes in member records, moves to the ring they imply, and returns those that were news.
@@ -459,7 +464,9 @@ impl Local {
         let partition = self.partition_of(&parcel.key);
         self.partitions.note_rows(partition);
         if self.partitions.of(partition).is_owner {
-            self.issuer.forget_shown(&parcel.key, &merged.row);
+            for issuer in self.chains.issuers_mut() {
+                issuer.forget_shown(&parcel.key, &merged.row);
+            }
         }
         Ok(merged)
     }
@@ -656,8 +663,7 @@ impl Local {
     }
 
     pub fn new_id(&mut self) -> Id {
-        self.next_id = self.next_id.wrapping_add(1);
-        Id(self.next_id)
+        Id(self.entropy.u64(..))
     }
 
     pub fn send(&mut self, to: NodeId, traffic: Traffic, body: impl Into<Body>) {

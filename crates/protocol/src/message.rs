@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub(crate) use self::list::{KeysHeld, ListRequest, ListResponse, LiveKey};
+use crate::chains::ChainMessage;
 use crate::expiry::{Evidence, Handover, Witness};
 use crate::idempotency::{IdempotencyRecord, KeyedRequest, RecordReport, Twins};
 use crate::identity::Envelope;
@@ -93,9 +94,14 @@ impl Message {
             Body::Wake(WakeMessage::Refused) => "refused",
             Body::Lease(LeaseMessage::Ask(_)) => "ask for lease",
             Body::Lease(LeaseMessage::Grant { .. }) => "grant lease",
+            Body::Chain(ChainMessage::Open { .. }) => "open chain",
+            Body::Chain(ChainMessage::Opened { .. }) => "opened chain",
+            Body::Chain(ChainMessage::Step { .. }) => "step",
+            Body::Chain(ChainMessage::Ruled { .. }) => "ruled",
             Body::Request(ReplicaRequest::Read { .. }) => "read",
             Body::Request(ReplicaRequest::Allocate { .. }) => "allocate",
             Body::Request(ReplicaRequest::Cancel { .. }) => "cancel",
+            Body::Request(ReplicaRequest::Withdraw { .. }) => "withdraw",
             Body::Request(ReplicaRequest::RecordsVerdict { .. }) => "records-verdict",
             Body::Request(ReplicaRequest::Store(_)) => "store",
             Body::Request(ReplicaRequest::Confirm { .. }) => "confirm",
@@ -136,8 +142,8 @@ impl Message {
     }
 }
 
-/// Pairs a reply with its request. Each run of a node starts counting at random, so a reply meant for
-/// an earlier run matches nothing.
+/// Pairs a reply with its request. It is drawn from entropy that no snapshot holds, so a reply meant for
+/// an earlier run, or for a past that was lost, matches nothing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Id(#[serde(with = "postcard::fixint::le")] pub u64);
 
@@ -149,6 +155,7 @@ pub(crate) enum Body {
     Background(RepairMessage),
     Wake(WakeMessage),
     Lease(LeaseMessage),
+    Chain(ChainMessage),
 }
 
 impl Body {
@@ -165,6 +172,7 @@ impl Body {
     pub fn is_reply(&self) -> bool {
         match self {
             Self::Background(chore) => chore.is_reply(),
+            Self::Chain(message) => message.is_reply(),
             _ => matches!(
                 self,
                 Self::Response(_) | Self::Gossip(GossipMessage::Pong(..))
@@ -271,10 +279,17 @@ pub(crate) enum ReplicaRequest {
         key: Key,
         writes: Vec<Wanted>,
         with_dead: bool,
+        /// In a node's request to itself: the chain whose actors it wants. With none, it gets an actor for this request alone.
+        #[serde(skip)]
+        chain: Option<Id>,
     },
     /// "The dots for these requests, granted or not, were never used and never will be."
     Cancel {
         allocations: Vec<Id>,
+    },
+    /// "I no longer wait for these dots, but a past that I have lost may have used them." It has no reply.
+    Withdraw {
+        allocation: Id,
     },
     /// Whether the idempotency records of this write are safe, or the replica must deliver them.
     RecordsVerdict {
@@ -668,4 +683,4 @@ macro_rules! into_body {
     )*};
 }
 
-into_body!(GossipMessage => Gossip, WakeMessage => Wake, LeaseMessage => Lease, ReplicaRequest => Request, ReplicaResponse => Response, RepairMessage => Background);
+into_body!(GossipMessage => Gossip, WakeMessage => Wake, LeaseMessage => Lease, ChainMessage => Chain, ReplicaRequest => Request, ReplicaResponse => Response, RepairMessage => Background);

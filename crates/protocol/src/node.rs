@@ -10,6 +10,7 @@ use cartwheel_ring::{Layout, Member, Members, NodeId, Partition, Phase, Ring};
 
 use self::waking::Held;
 use crate::background::Background;
+use crate::chains;
 use crate::coordinator::Coordinator;
 use crate::expiry::WallClock;
 use crate::gossip::{Dismissal, Gossip, RollCall};
@@ -80,6 +81,13 @@ impl Node {
         node
     }
 
+    /// Call before each event, once its input is in hand, and before taking outputs. `entropy` must differ between two runs
+    /// from one memory snapshot. Ids, actors and the nonces of steps are drawn from it.
+    pub fn stir(&mut self, entropy: u64) {
+        let pool = &mut self.local.entropy;
+        *pool = fastrand::Rng::with_seed(pool.u64(..) ^ entropy);
+    }
+
     pub fn request(&mut self, now: Time, ticket: Ticket, request: Request) {
         self.begin(now);
         self.admit_request(ticket, request);
@@ -125,6 +133,7 @@ impl Node {
             return self.finish();
         }
         let local = &mut self.local;
+        chains::tick(local);
         self.coordinator.tick(local);
         if local.now >= self.next_beat {
             self.next_beat = local.now + BEAT;
@@ -132,6 +141,7 @@ impl Node {
             self.gossip.beat(local);
             self.replica.beat(local);
             leases::beat(local);
+            chains::beat(local);
             self.background.beat(local);
             // A read can end without being made, as when the disk fails.
             self.resume();
@@ -166,6 +176,10 @@ impl Node {
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
+        // Only now, so that all the events of a turn share a step.
+        if self.local.outputs.is_empty() && self.gate.is_open() {
+            chains::begin_steps(&mut self.local);
+        }
         let mut output = self.local.outputs.pop_front()?;
         if let Output::Send { to, message, .. } = &mut output {
             self.address(to, message);
@@ -438,6 +452,11 @@ impl Node {
             Body::Background(message) => self.background.replied(local, from.node, message),
             Body::Request(_) => unreachable!("a request has an urgency"),
             Body::Lease(message) => leases::receive(local, from.node, message),
+            Body::Chain(message) => {
+                if chains::receive(local, from, message) {
+                    self.found_reverted(from.node);
+                }
+            }
             Body::Wake(message) => self.receive_wake_message(from.node, &message),
         }
     }
@@ -538,7 +557,7 @@ impl Node {
         self.advance_gate();
         self.deliver_loopback();
         self.local.update_leases();
-        if self.coordinator.in_flight() > 0 {
+        if self.coordinator.in_flight() > 0 || self.local.chains.is_busy(self.local.now) {
             self.next_tick = self.next_tick.min(self.local.real_now + BUSY_TICK);
         } else if self.background.has_work_under_way() {
             self.next_tick = self.next_tick.min(self.local.real_now + WORKING_TICK);
@@ -550,11 +569,30 @@ impl Node {
     fn deliver_loopback(&mut self) {
         loop {
             self.let_go_of_failed_disk();
-            let Some((from, body)) = self.local.loopback.pop_front_if(|_| self.gate.is_open())
-            else {
+            if !self.gate.is_open() {
                 break;
-            };
-            self.route(from, body);
+            } else if let Some((from, body)) = self.local.loopback.pop_front() {
+                self.route(from, body);
+            } else if let Some(decision) = self.local.chains.take_released() {
+                self.carry_out(decision);
+            } else {
+                break;
+            }
+        }
+    }
+
+    /// A witness has confirmed the decision.
+    fn carry_out(&mut self, decision: chains::Held) {
+        let local = &mut self.local;
+        match decision {
+            chains::Held::Grant { to, response, .. } => local.answer(to, response),
+            chains::Held::Use { issuer, response } => {
+                self.coordinator.use_dots(local, issuer, response)
+            }
+            chains::Held::Cancel { issuer, request } => {
+                self.coordinator.give_back(local, issuer, request)
+            }
+            chains::Held::Void(request) => local.send(local.me, Traffic::Request, request),
         }
     }
 }

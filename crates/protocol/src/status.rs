@@ -57,6 +57,10 @@ pub struct Status {
     pub cached_bytes: usize,
     /// Keys with dots that this node has issued, and that its own row does not show.
     pub outstanding_keys: usize,
+    /// Decisions about dots that wait for a witness.
+    pub awaiting_witness: usize,
+    /// Other nodes' chains that this node is the witness of.
+    pub chains_witnessed: usize,
     /// Writes whose idempotency records are not yet known to be safe on the owners.
     pub unconfirmed_records: usize,
     /// Partitions with idempotency records that this node must deliver, whether their owners are in reach or not.
@@ -125,7 +129,9 @@ pub(crate) fn of(
         held_reads: local.store.held_reads(),
         unsynced_bytes: local.store.unsynced_bytes(),
         cached_bytes: local.store.cached_bytes(),
-        outstanding_keys: local.issuer.outstanding_keys(),
+        awaiting_witness: local.chains.held(),
+        chains_witnessed: local.chains.witnessed(),
+        outstanding_keys: local.chains.issuers().map(|it| it.outstanding_keys()).sum(),
         unconfirmed_records: local.store.awaiting().len(),
         undelivered_partitions: local.store.overdue().len(),
         erasure_wait: background.erasure_wait(local),

@@ -129,7 +129,8 @@ pub(crate) mod write {
 
     const HEALTHY: Duration = super::health::IN_TIME;
     /// The oldest that a write is when it has its dots: after two owners and two fallbacks, from the coordinator itself.
-    const ALLOCATED: Duration = sum(&[
+    /// It waits for no witness after that.
+    pub const ALLOCATED: Duration = sum(&[
         ALLOCATING.hurry_at_age,
         ALLOCATING.short_deadline.saturating_mul(3),
         super::hot_keys::PONG_WAIT,
@@ -256,6 +257,25 @@ pub(crate) mod leases {
         sum(&[write::STORING.hurry_at_age, health::IN_TIME, GRANTED_TERM]),
         GIVE_UP_AT_AGE
     ]));
+}
+
+/// Those of the chains that witnesses keep.
+pub(crate) mod chains {
+    use super::{Duration, millis};
+    use crate::backoff::Backoff;
+
+    /// How long other chains are preferred to one whose step was overdue.
+    pub const HOLDDOWN: Duration = millis(1000);
+    /// How long an issuer or a hot key stays with its chain once another is prompt, if the witness is silent and if it is slow.
+    pub const STAY_IF_SILENT: Duration = millis(100);
+    pub const STAY_IF_SLOW: Duration = millis(2000);
+    /// Between the requests for a new witness, while no chain is prompt.
+    pub const SEARCH_WAVES: Backoff = Backoff {
+        first: millis(25),
+        doublings: 5,
+    };
+    /// How often a node looks for a much better witness than it has.
+    pub const LOOK_NEARER: Duration = millis(1000);
 }
 
 /// Those that keep a hot key's row small.

@@ -11,6 +11,7 @@ mod context_keys;
 mod directory;
 mod disk;
 mod driver;
+mod entropy;
 mod founding;
 mod handle;
 pub mod huge_pages;

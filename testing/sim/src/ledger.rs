@@ -221,6 +221,11 @@ impl Ledger {
         }
     }
 
+    /// A write with an idempotency key may now have a twin, as if it had been retried.
+    pub fn asked_again(&mut self, asked: &Asked) {
+        self.asked(&asked.request);
+    }
+
     /// The write that was just asked for has a deadline, which cannot pass before `passes`.
     pub fn deadline_sent(&mut self, key: &Key, passes: Time) {
         let account = self.accounts.get_mut(key).expect("it was asked for");

@@ -1,7 +1,8 @@
 //! Random search, as CI runs it.
 
 use cartwheel_sim::search::{
-    FIRST_EXPIRY_SEED, FIRST_FULL_CART_SEED, FIRST_LARGE_SEED, FIRST_RENEWAL_SEED, run, search,
+    FIRST_EXPIRY_SEED, FIRST_FULL_CART_SEED, FIRST_LARGE_SEED, FIRST_RENEWAL_SEED,
+    FIRST_REVERT_SEED, run, search,
 };
 
 #[test]
@@ -111,6 +112,27 @@ fn renewals_that_are_saved_across_cuts_hold() {
     );
     let failures: Vec<String> = report.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn machines_that_are_reverted_at_any_moment_issue_no_dot_twice() {
+    let report = search(
+        FIRST_REVERT_SEED..FIRST_REVERT_SEED + 400,
+        cartwheel_sim::cores(),
+        |_| false,
+    );
+    let failures: Vec<String> = report.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    for path in [
+        "machine reverted in mid-request",
+        "single_use_actors",
+        "grants_unwitnessed",
+    ] {
+        assert!(
+            report.runs_reaching(path) >= 20,
+            "the search no longer reaches {path}\n{report}"
+        );
+    }
 }
 
 #[test]

@@ -566,8 +566,10 @@ impl Handoff {
             };
             if let Some(row) = released {
                 local.counters.rows_released += 1;
-                local.counters.actors_retired +=
-                    u64::from(local.issuer.released(self.partition, key, &row));
+                for issuer in local.chains.issuers_mut() {
+                    local.counters.actors_retired +=
+                        u64::from(issuer.released(self.partition, key, &row));
+                }
             }
             false
         });

@@ -11,7 +11,7 @@ mod size_check;
 mod write;
 mod writers;
 
-use cartwheel_ring::Key;
+use cartwheel_ring::{Key, NodeId};
 
 use self::expiring::Expiries;
 use self::list::Listing;
@@ -22,7 +22,7 @@ use self::write::Allocations;
 use self::writers::{WriteConvoys, Writer};
 use self::{inspect::Inspection, read::ReadRepairs, write::Replicas, write::Writing};
 use crate::local::{Local, ReplyTo};
-use crate::message::{Id, ReplicaResponse};
+use crate::message::{Grant, Id, ReplicaResponse};
 use crate::{Map, Read, Reply, Request, Ticket};
 
 /// Whether a request still needs its coordinator.
@@ -204,9 +204,9 @@ impl Coordinator {
             }
             ReplicaResponse::Allocated {
                 id,
-                grants,
-                dead,
+                ref grants,
                 is_hot,
+                ..
             } => {
                 let Some(write) = self.allocations.write_of(id) else {
                     return;
@@ -215,14 +215,19 @@ impl Coordinator {
                     if is_hot {
                         self.allocations.note_hot(writing.key(), local.now);
                     }
-                    if !writing.can_use(&grants) {
+                    if self.allocations.is_chosen(id) {
+                        return;
+                    }
+                    if !writing.can_use(grants) {
                         return self.allocations.cancel(local, from, id);
                     }
-                    self.allocations.close(id);
-                    writing.cancel_allocations(local, &mut self.allocations);
-                    writing.take_grants(local, &mut self.size_checks, from, grants, &dead);
+                    let has_dots = grants.iter().any(|grant| matches!(grant, Grant::Dots(_)));
+                    if !has_dots || self.allocations.chain_of(id).is_none() {
+                        return self.use_dots(local, from, answer);
+                    }
+                    self.allocations.choose(local, from, id, answer);
+                    writing.await_step(local, &mut self.allocations, id);
                 }
-                self.advance_write(local, write);
             }
             ReplicaResponse::Stored { id, .. }
             | ReplicaResponse::Buffered { id, .. }
@@ -236,6 +241,26 @@ impl Coordinator {
             }
         }
         self.start_convoys(local);
+    }
+
+    /// Gives a write the grants that it has chosen, unless it has gone on without them.
+    pub fn use_dots(&mut self, local: &mut Local, issuer: NodeId, response: ReplicaResponse) {
+        if let ReplicaResponse::Allocated {
+            id, grants, dead, ..
+        } = response
+            && let Some(write) = self.allocations.write_of(id)
+            && let Some(writing) = self.writes.get_mut(&write)
+        {
+            self.allocations.close(id);
+            writing.cancel_allocations(local, &mut self.allocations);
+            writing.take_grants(local, &mut self.size_checks, issuer, grants, &dead);
+            self.advance_write(local, write);
+            self.start_convoys(local);
+        }
+    }
+
+    pub fn give_back(&mut self, local: &mut Local, issuer: NodeId, request: Id) {
+        self.allocations.give_back(local, issuer, request);
     }
 
     fn advance_write(&mut self, local: &mut Local, id: Id) {

@@ -7,6 +7,7 @@
 //! A snapshot may be from before a restart, and the process in it really did send nothing more. So a node also
 //! remembers a few **lives** of each peer. Once a later life has shown itself, an earlier one that speaks has been reverted.
 //! A peer that knows only the later life cannot tell which came first. It says what it has heard, and the node assumes the worst.
+//! So it does if the peer has restarted while this life ran, and has since heard another.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -25,6 +26,8 @@ const MAX_CONTACTS: usize = 1 << 17;
 const LIVES_REMEMBERED: usize = 4;
 /// Beyond this many gaps the oldest two become one, so that no message is refused merely for being late.
 const MAX_GAPS: usize = 256;
+/// Of so many of a life's highest numbers, the tags are remembered.
+const TAGS_REMEMBERED: usize = 8;
 
 /// Names a process from its start, or from when it last doubted its own past. It is random.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +65,8 @@ pub(crate) struct Envelope {
     life: Life,
     /// From 1, for each receiver. Zero is no number.
     number: u64,
+    /// Fresh for each message. A number that comes with two tags was not repeated by the network.
+    tag: u8,
     echo: Option<Echo>,
 }
 
@@ -83,6 +88,8 @@ struct Echo {
     vouches: bool,
     /// The sender has heard another life follow this one.
     has_ended: bool,
+    /// In its own present life, the sender has heard another life of the receiver.
+    has_heard_another: bool,
 }
 
 /// What an envelope shows.
@@ -95,6 +102,9 @@ pub(crate) enum Judgement {
     ReceiverWasReverted,
     /// The sender has heard another life follow this one. Either this process has been reverted, or the other is a rival for its name.
     ReceiverWasOutlived,
+    /// The sender's present life began after this process did, and has heard another process in its name. That came later,
+    /// unless its message was very late.
+    ReceiverMayBeOutlived,
 }
 
 /// One [`Contact`] for each peer that a message has gone to or come from.
@@ -144,6 +154,10 @@ struct Heard {
     gaps: VecDeque<Gap>,
     /// The echo that came with the highest number.
     last_echo: Option<Echo>,
+    /// Some of the latest numbers, each with its tag.
+    tags: [(u64, u8); TAGS_REMEMBERED],
+    /// It has been heard in this node's present life.
+    is_of_this_life: bool,
     /// The life has been seen to forget what it had heard.
     is_reverted: bool,
     /// Another life has followed this one. Its late messages are good, but if it is running it has been reverted.
@@ -172,10 +186,9 @@ impl Contacts {
         self.woke = None;
         for contact in self.peers.values_mut() {
             contact.sent = Sent::default();
-            contact
-                .heard
-                .iter_mut()
-                .for_each(|heard| heard.sent_before = 0);
+            for heard in &mut contact.heard {
+                (heard.sent_before, heard.is_of_this_life) = (0, false);
+            }
         }
     }
 
@@ -223,6 +236,7 @@ impl Contacts {
             rank: me.into(),
             life: self.life,
             number: 0,
+            tag: 0,
             echo: None,
         }
     }
@@ -244,6 +258,7 @@ impl Contacts {
         me: Incarnation,
         to: NodeId,
         vouches: bool,
+        tag: u8,
         now: Time,
     ) -> Envelope {
         let bare = self.bare_envelope(me);
@@ -258,6 +273,7 @@ impl Contacts {
             .get_or_insert(Sample { number, at: now });
         Envelope {
             number,
+            tag,
             echo: contact.echo(bare.life, vouches),
             ..bare
         }
@@ -271,6 +287,7 @@ impl Contacts {
         };
         let heard = contact.heard_from(envelope.life);
         let had_heard = heard.highest;
+        let had_echoed = heard.has_echoed(life);
         let is_new = heard.take(envelope, now);
         if let Some(echo) = envelope.echo.filter(|echo| echo.life == life) {
             // A node that has been cut off since its revert may have used up the numbers, but has heard nothing.
@@ -282,6 +299,11 @@ impl Contacts {
             }
             if echo.has_ended {
                 return Judgement::ReceiverWasOutlived;
+            }
+            let follows_one_that_echoed =
+                || contact.heard[1..].iter().any(|it| it.has_echoed(life));
+            if echo.has_heard_another && !had_echoed && follows_one_that_echoed() {
+                return Judgement::ReceiverMayBeOutlived;
             }
             if let Some(sample) = contact
                 .sent
@@ -356,6 +378,7 @@ impl Contact {
             had_heard,
             vouches,
             has_ended: heard.has_ended,
+            has_heard_another: self.heard[1..].iter().any(|other| other.is_of_this_life),
         })
     }
 
@@ -384,16 +407,29 @@ impl Heard {
             highest: 0,
             gaps: VecDeque::new(),
             last_echo: None,
+            tags: [(0, 0); TAGS_REMEMBERED],
+            is_of_this_life: true,
             is_reverted: false,
             has_ended: false,
             last_heard: Time::default(),
         }
     }
 
+    fn has_echoed(&self, own: Life) -> bool {
+        self.last_echo.is_some_and(|echo| echo.life == own)
+    }
+
     /// Takes note of an envelope, and says whether it is new.
     fn take(&mut self, envelope: &Envelope, now: Time) -> bool {
         self.last_heard = now;
+        self.is_of_this_life = true;
         self.rank = self.rank.max(envelope.rank);
+        let (number, tag) = &mut self.tags[(envelope.number % TAGS_REMEMBERED as u64) as usize];
+        // The sender may use up its lost numbers before it can be told, so this must be remembered.
+        self.is_reverted |= *number == envelope.number && *tag != envelope.tag;
+        if envelope.number > *number {
+            (*number, *tag) = (envelope.number, envelope.tag);
+        }
         if envelope.number > self.highest {
             // A reverted sender soon uses up the numbers of a short past. But its echo has gone back too.
             let echoes = std::mem::replace(&mut self.last_echo, envelope.echo).zip(envelope.echo);
@@ -496,10 +532,14 @@ mod tests {
         let [east, west] = ["east", "west"].map(NodeId::of);
         for (delay, is_vouched_for) in [(millis(10), true), (VOUCH_LIFE, false)] {
             let [mut at_east, mut at_west] = [(); 2].map(|()| Contacts::new(&mut rng));
-            at_west.open(east, &at_east.next_envelope(me, west, true, start), start);
+            at_west.open(
+                east,
+                &at_east.next_envelope(me, west, true, 0, start),
+                start,
+            );
             at_east.open(
                 west,
-                &at_west.next_envelope(me, east, true, start),
+                &at_west.next_envelope(me, east, true, 0, start),
                 start + delay,
             );
             assert_eq!(

@@ -93,6 +93,7 @@ impl Node {
             Judgement::ReceiverWasOutlived if self.local.name.incarnation().term > 1 => {
                 self.presume_reverted()
             }
+            Judgement::ReceiverMayBeOutlived => self.presume_reverted(),
             Judgement::ReceiverWasReverted | Judgement::ReceiverWasOutlived => {
                 self.found_reverted(from.node)
             }
@@ -189,9 +190,10 @@ impl Node {
         let vouches = local.name.has_caught_up() && local.view.is_present(to);
         // A new number would overwrite the very echo that a check is waiting for.
         message.envelope = if self.gate.is_open() {
+            let tag = local.entropy.u8(..);
             local
                 .contacts
-                .next_envelope(me, to, vouches, local.real_now)
+                .next_envelope(me, to, vouches, tag, local.real_now)
         } else {
             local.contacts.unnumbered_envelope(me, to, vouches)
         };
@@ -307,7 +309,7 @@ impl Node {
     }
 
     /// A message from `witness` has shown that the node was put back to a snapshot.
-    fn found_reverted(&mut self, witness: NodeId) {
+    pub(super) fn found_reverted(&mut self, witness: NodeId) {
         self.local.counters.reverts += 1;
         match &mut self.gate {
             Gate::AwaitingEntropy(finding @ Finding::LongPause) => *finding = Finding::Reverted,

@@ -12,11 +12,12 @@ use super::grant_window::GrantWindows;
 use super::promised::Promise;
 use crate::Map;
 
+use crate::chains::{self, Choice, Held};
 use crate::idempotency::IdempotencyRecord;
-use crate::issuer::{Issued, Requester};
+use crate::issuer::{Issued, Issuer, Requester};
 use crate::local::{Local, ReplyTo};
-use crate::message::{Decline, Fullness, Grant, Id, ReplicaResponse, Wanted};
-use crate::store::{StoreUnavailable, read_all};
+use crate::message::{Decline, Fullness, Grant, Id, ReplicaRequest, ReplicaResponse, Wanted};
+use crate::store::{Parcel, StoreUnavailable, read_all};
 
 /// Where one write's dots come from.
 enum Source {
@@ -36,11 +37,18 @@ pub(super) fn allocate(
         windows, promises, ..
     }: &mut Replica,
     from: ReplyTo,
-    id: Id,
-    key: &Key,
-    writes: &[Wanted],
-    with_dead: bool,
+    request: &ReplicaRequest,
 ) -> Result<(), StoreUnavailable> {
+    let ReplicaRequest::Allocate {
+        id,
+        ref key,
+        ref writes,
+        with_dead,
+        chain: own_chain,
+    } = *request
+    else {
+        unreachable!("the caller has matched it");
+    };
     if writes
         .iter()
         .flat_map(|write| &write.needs)
@@ -61,7 +69,13 @@ pub(super) fn allocate(
         }
         Err(error) => return Err(error),
     };
-    let grants = match requester.and_then(|requester| local.issuer.repeat(requester, key)) {
+    // The chain that new dots for another coordinator wait on. This node's own coordinator waits for its step itself.
+    let mut withheld_on = None;
+    let repeated = requester.and_then(|requester| {
+        let mut issuers = local.chains.issuers();
+        issuers.find_map(|issuer| issuer.repeat(requester, key))
+    });
+    let grants = match repeated {
         Some(grants) => grants,
         None => {
             let mut sources = sources(writes, records);
@@ -81,14 +95,24 @@ pub(super) fn allocate(
                 matches!(source, Source::New) && !write.needs.is_empty()
             };
             let first_new = sources.iter().zip(writes).position(is_new);
+            let chain = match requester {
+                None => own_chain,
+                Some(_) => match chains::choose(local, true, Some(from.node)) {
+                    Choice::Prompt(chain) | Choice::Slow(chain) => Some(chain),
+                    // The coordinator asks again, or goes elsewhere.
+                    Choice::Soon | Choice::None if first_new.is_some() => return Ok(()),
+                    Choice::Soon | Choice::None => None,
+                },
+            };
+            withheld_on = chain.filter(|_| requester.is_some() && first_new.is_some());
             let grants = grant(
                 local,
                 windows,
+                Asker { requester, chain },
                 key,
                 (!is_blind).then_some(&*row),
                 writes,
                 sources,
-                requester,
             );
             if let Some(Grant::Dots(allocation)) = first_new.map(|place| &grants[place]) {
                 let promise = Promise {
@@ -110,16 +134,32 @@ pub(super) fn allocate(
     } else {
         Row::default()
     };
-    local.answer(
-        from,
-        ReplicaResponse::Allocated {
-            id,
-            grants,
-            dead,
-            is_hot: windows.is_hot(key),
-        },
-    );
+    let response = ReplicaResponse::Allocated {
+        id,
+        grants,
+        dead,
+        is_hot: windows.is_hot(key),
+    };
+    match withheld_on {
+        Some(chain) => {
+            let grant = Held::Grant {
+                to: from,
+                id,
+                request: Box::new(request.clone()),
+                response,
+            };
+            let is_held = local.chains.hold(chain, grant);
+            debug_assert!(is_held, "a chain that is chosen has room");
+        }
+        None => local.answer(from, response),
+    }
     Ok(())
+}
+
+/// Whom dots are for, if not for this node itself, and the chain whose actors they are to have.
+struct Asker {
+    requester: Option<Requester>,
+    chain: Option<Id>,
 }
 
 /// The records that this node has under each write's idempotency key.
@@ -143,11 +183,11 @@ fn look_up(
 fn grant(
     local: &mut Local,
     windows: &mut GrantWindows,
+    Asker { requester, chain }: Asker,
     key: &Key,
     row: Option<&Row>,
     writes: &[Wanted],
     sources: SmallVec<[Source; 1]>,
-    requester: Option<Requester>,
 ) -> Vec<Grant> {
     let new_writes = writes
         .iter()
@@ -156,13 +196,21 @@ fn grant(
     let needs: SmallVec<[&Need; 1]> = new_writes.flat_map(|(write, _)| &write.needs).collect();
 
     let partition = local.partition_of(key);
+    let mut single_use = Issuer::default();
+    let issuer = match chain.and_then(|chain| local.chains.issuer(chain)) {
+        Some(issuer) => issuer,
+        None => {
+            local.counters.single_use_actors += u64::from(!needs.is_empty());
+            &mut single_use
+        }
+    };
     let (issuer, row) = match row {
-        Some(row) => (&mut local.issuer, row),
-        None => (local.issuer.blind(), &Row::default()),
+        Some(row) => (issuer, row),
+        None => (issuer.blind(), &Row::default()),
     };
     local.counters.actors_retired += issuer.make_room();
     let Issued { spans, void } =
-        issuer.issue(partition, key, row, &needs, local.now, &mut local.rng);
+        issuer.issue(partition, key, row, &needs, local.now, &mut local.entropy);
 
     let mut new_spans = spans.iter().copied();
     let mut grants = Vec::<Grant>::with_capacity(writes.len());
@@ -189,13 +237,14 @@ fn grant(
             windows.granted(key, requester, *dots, local.now);
         }
         let new = needs.into_iter().cloned().zip(spans).collect();
-        local
-            .issuer
-            .remember(requester, partition, key, grants.clone(), new);
+        if let Some(issuer) = chain.and_then(|chain| local.chains.issuer(chain)) {
+            issuer.remember(requester, partition, key, grants.clone(), new);
+        }
     }
     // Failing to keep these leaves a gap, and nothing worse.
-    if !void.is_empty() && local.can_write() && local.keep_bare(key, &void).is_ok() {
-        local.counters.allocations_voided += 1;
+    if let Some(chain) = chain.filter(|_| !void.is_empty()) {
+        let mend = ReplicaRequest::Mend(Parcel::bare(key.clone(), void.encode().into()));
+        local.counters.allocations_voided += u64::from(local.chains.hold(chain, Held::Void(mend)));
     }
     grants
 }

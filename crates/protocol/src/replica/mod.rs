@@ -84,24 +84,22 @@ impl Replica {
                 self.large_pages.missed(from.node, id, copy);
                 Ok(())
             }
-            ReplicaRequest::Allocate {
-                id,
-                ref key,
-                ref writes,
-                with_dead,
-            } => {
+            ReplicaRequest::Allocate { id, ref key, .. } => {
                 let requester = Requester {
                     coordinator: from.node,
                     id,
                 };
+                if local.chains.is_withheld(requester) {
+                    return Ok(());
+                }
                 if self.windows.is_full(key)
                     && from.node != local.me
-                    && !local.issuer.has_answered(requester)
+                    && !local.chains.issuers().any(|it| it.has_answered(requester))
                 {
                     self.windows.hold(local, key, requester, from, request);
                     return Ok(());
                 }
-                allocate::allocate(local, self, from, id, key, writes, with_dead)
+                allocate::allocate(local, self, from, request)
             }
             ReplicaRequest::Store(ref request) => self.store(local, from.by_datagram(), request),
             ReplicaRequest::Confirm {
@@ -141,8 +139,10 @@ impl Replica {
                         coordinator: from.node,
                         id,
                     };
-                    local.counters.allocations_returned +=
-                        u64::from(local.issuer.take_back(requester, local.now));
+                    for issuer in local.chains.issuers_mut() {
+                        local.counters.allocations_returned +=
+                            u64::from(issuer.take_back(requester, local.now));
+                    }
                     self.promises.cancel(requester);
                     self.windows.cancel(local, requester);
                 }
@@ -152,6 +152,19 @@ impl Replica {
                         allocations: allocations.clone(),
                     },
                 );
+                Ok(())
+            }
+            ReplicaRequest::Withdraw { allocation: id } => {
+                let requester = Requester {
+                    coordinator: from.node,
+                    id,
+                };
+                local
+                    .chains
+                    .issuers_mut()
+                    .for_each(|issuer| issuer.turn_away(requester));
+                self.promises.cancel(requester);
+                self.windows.cancel(local, requester);
                 Ok(())
             }
             ReplicaRequest::Mend(ref parcel) => {

@@ -208,8 +208,15 @@ impl Cluster {
         self.clients.calls[id as usize].under_way.is_some()
     }
 
-    pub(super) fn expect_second_answer(&mut self, id: usize) {
-        self.clients.calls[id].is_replayed = true;
+    /// `host` goes back to what it is in `past`, and takes up again the requests that it had then.
+    pub(super) fn expect_second_answers(&mut self, host: Host, past: &Self) {
+        for (call, then) in self.clients.calls.iter_mut().zip(&past.clients.calls) {
+            call.is_replayed |= then.is_replayed;
+            if let Some((_, asked)) = then.under_way.as_ref().filter(|(at, _)| *at == host) {
+                call.is_replayed = true;
+                self.ledger.asked_again(asked);
+            }
+        }
     }
 
     pub(super) fn hang_up(&mut self, host: Host) {
@@ -367,7 +374,9 @@ impl Cluster {
     }
 
     fn discharge(&mut self, id: OperationId, reply: Option<&Reply>) {
-        if let Some(obligation) = self.clients.calls[id as usize].obligation.take() {
+        if let Some(obligation) = self.clients.calls[id as usize].obligation.take()
+            && !self.judges_dots_alone
+        {
             self.judge(&obligation, reply);
         }
     }

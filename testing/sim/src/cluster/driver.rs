@@ -80,6 +80,8 @@ impl Cluster {
         let now = clock.read(self.now);
         let wall_clock = self.wall_clock(host);
         self.node_mut(host).set_wall_clock(now, wall_clock);
+        let entropy = self.entropy.u64(..);
+        self.node_mut(host).stir(entropy);
         let released = self.node_mut(host).counters().rows_released;
         let result = event(self.node_mut(host), now);
         self.charge(host, 1, 0);

@@ -105,10 +105,18 @@ impl Cluster {
             .for_each(|it| it.end = now);
     }
 
+    /// From now on only the ledger judges, and not whether reads are fresh: no dot may be issued twice or end unasked, and no
+    /// saved write may be lost. A node that is reverted unseen beside other faults may read stale, refuse the requests that
+    /// it has begun when it finds out, and make again a write that is inside its snapshot.
+    pub(crate) fn judge_dots_alone(&mut self) {
+        self.judges_dots_alone = true;
+    }
+
     /// Whether an operation that `coordinator` is answering now met one of the conditions.
     pub(super) fn is_excused(&self, id: OperationId, coordinator: Host, key: &Key) -> bool {
         let operation = self.operation(id);
         match &operation.request {
+            _ if self.judges_dots_alone => true,
             history::Request::Write(write) => {
                 self.is_in_ousted_quorum(coordinator, key, write.w.into())
             }

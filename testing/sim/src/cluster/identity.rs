@@ -46,9 +46,7 @@ impl Cluster {
             Revert::ClockGoesBack => "machine reverted, clock and all",
         };
         self.swap_disk(host, disk, past.stamp, how);
-        past.under_way_at(host)
-            .into_iter()
-            .for_each(|id| self.expect_second_answer(id));
+        self.expect_second_answers(host, &past);
 
         let address = past.machines[host].member.peer_addr.clone();
         if address != self.machines[host].member.peer_addr {

@@ -133,8 +133,8 @@ pub struct Clock {
 
 impl Clock {
     pub fn read(self, now: Time) -> Time {
-        Time::from_micros(now.as_micros() * self.rate / 1000 - self.behind.as_micros() as u64)
-            + self.ahead
+        let unreverted = Time::from_micros(now.as_micros() * self.rate / 1000) + self.ahead;
+        Time::from_micros(unreverted.as_micros() - self.behind.as_micros() as u64)
     }
 
     /// When it will first show `reading`.

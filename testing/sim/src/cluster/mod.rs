@@ -165,6 +165,10 @@ pub struct Cluster {
     layout: Layout,
     now: Time,
     rng: Rng,
+    /// What nodes are stirred with. No revert puts it back.
+    entropy: Rng,
+    /// See [`Cluster::judge_dots_alone`].
+    judges_dots_alone: bool,
     agenda: Agenda<(Host, Event)>,
     machines: Vec<Machine>,
     /// The machine that was last given each name, and the one at each address.
@@ -234,6 +238,8 @@ impl Cluster {
             layout,
             now: Time::default(),
             rng: Rng::with_seed(seed),
+            entropy: Rng::with_seed(!seed),
+            judges_dots_alone: false,
             agenda: Agenda::default(),
             machines: Vec::new(),
             hosts: HashMap::default(),

@@ -76,7 +76,10 @@ impl Cluster {
             }
         }
         let verdict = cartwheel_checker::check(&self.history_to_check());
-        assert!(verdict.passed(), "the history checker found: {verdict}");
+        assert!(
+            verdict.passed() || self.judges_dots_alone,
+            "the history checker found: {verdict}"
+        );
         verdict.coverage
     }
 

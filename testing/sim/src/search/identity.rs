@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use super::World;
+use cartwheel_protocol::Time;
+
+use super::{FIRST_LARGE_SEED, FIRST_REVERT_SEED, World};
 use crate::cluster::Standing;
 use crate::{Cluster, Host, Revert, any_duration, millis, seconds};
 
@@ -17,6 +19,8 @@ pub struct Snapshots {
     taken: usize,
     /// In a run that is repeated for a revert: the snapshot at which it stops.
     wanted: Option<usize>,
+    /// When the last snapshot that has been taken is to be put back.
+    last_revert: Time,
 }
 
 impl Snapshots {
@@ -34,11 +38,28 @@ impl World {
         self.revert_later(host, Revert::ClockGoesBack);
     }
 
+    /// Mostly unseen, and at times within a millisecond of the snapshot.
+    pub(super) fn revert_at_any_moment(&mut self, host: Host) {
+        let revert = match self.rng.u8(..4) {
+            0 => Revert::ClockRunsOn,
+            _ => Revert::ClockGoesBack,
+        };
+        self.take_snapshot(host, revert, true);
+    }
+
     /// A request that is inside the snapshot may be applied again, so none is.
     fn revert_later(&mut self, host: Host, revert: Revert) {
-        let is_idle =
-            self.cluster.can_snapshot_machine(host) && self.cluster.under_way_at(host).is_empty();
-        if !is_idle
+        if self.cluster.under_way_at(host).is_empty() {
+            self.take_snapshot(host, revert, false);
+        }
+    }
+
+    fn take_snapshot(&mut self, host: Host, revert: Revert, at_any_moment: bool) {
+        // A node that is reverted unseen together with its witness is a known defect.
+        let overlaps = self.cluster.now() <= self.snapshots.last_revert;
+        let has_any_reverts = (FIRST_REVERT_SEED..FIRST_LARGE_SEED).contains(&self.seed);
+        if !self.cluster.can_snapshot_machine(host)
+            || (has_any_reverts && overlaps)
             || self.snapshots.taken >= MOST_SNAPSHOTS
             || self.cluster.standing(host) != Standing::Member
         {
@@ -46,14 +67,30 @@ impl World {
         }
         self.snapshots.taken += 1;
         let number = self.snapshots.taken;
-        let delay = any_duration(&mut self.rng, SOONEST_REVERT, seconds(8));
+        let soonest = if at_any_moment {
+            millis(1)
+        } else {
+            SOONEST_REVERT
+        };
+        let delay = any_duration(&mut self.rng, soonest, seconds(8));
+        self.snapshots.last_revert = self.cluster.now() + delay;
         self.after(delay, move |world| {
             if world.cluster.standing(host) == Standing::Member && world.may_lose_disk(host) {
                 let past = world.as_it_was_at(number);
+                if at_any_moment {
+                    world.cluster.judge_dots_alone();
+                    if !past.under_way_at(host).is_empty() {
+                        world.cluster.count_fault("machine reverted in mid-request");
+                    }
+                }
                 world.cluster.revert(host, past, revert);
                 world.rush_at(host);
             }
         });
+        if at_any_moment {
+            // So that the past which is lost has writes in it.
+            self.after(Duration::ZERO, move |world| world.rush_at(host));
+        }
     }
 
     fn as_it_was_at(&self, snapshot: usize) -> Cluster {

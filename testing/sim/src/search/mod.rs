@@ -30,6 +30,10 @@ use crate::{Cluster, Cpu, Shape, Tally, Weather, any_duration, millis, seconds};
 /// Enough for faults that last seconds.
 const LONG_MEMORY: Duration = seconds(180);
 
+/// Seeds from here on put machines back to snapshots at any moment, in mid-request and beside any other faults. Once one
+/// has been put back, only dots and saved writes are judged.
+pub const FIRST_REVERT_SEED: u64 = 500_000_000_000;
+
 /// Seeds from here on have clusters of 102 to 150 nodes. Each takes about as long as fifty of the others.
 pub const FIRST_LARGE_SEED: u64 = 1_000_000_000_000;
 
@@ -181,9 +185,10 @@ impl World {
             }
         }
         // A revert that shows no pause is caught only by peers that have heard from the node since its snapshot, and
-        // only in a request that involves one of them. So it has runs of its own, with few nodes and no other fault.
+        // only in a request that involves one of them. So reads are judged after one only in runs with few nodes and no other fault.
         let is_small = cluster.hosts().len() == 3 && cluster.shape().r == 2;
-        let has_unseen_reverts = is_founded && is_small && rng.u8(..8) == 0;
+        let has_any_reverts = (FIRST_REVERT_SEED..FIRST_LARGE_SEED).contains(&seed);
+        let has_unseen_reverts = !has_any_reverts && is_founded && is_small && rng.u8(..8) == 0;
         if rng.bool() && !has_unseen_reverts {
             cluster.set_weather(Weather {
                 loss: 0.01 * rng.f64(),
@@ -196,6 +201,8 @@ impl World {
         shoppers.keeps_to_usual_quorums = has_unseen_reverts;
         let nemesis = if has_unseen_reverts {
             Nemesis::of_unseen_reverts()
+        } else if has_any_reverts {
+            Nemesis::new(&mut rng, is_founded).with_reverts_at_any_moment()
         } else {
             Nemesis::new(&mut rng, is_founded)
         };

@@ -75,6 +75,17 @@ impl Nemesis {
         }
     }
 
+    /// Half of the faults are such reverts, and many of those are sprung on a write.
+    pub fn with_reverts_at_any_moment(mut self) -> Self {
+        let others = self.allowed.len();
+        self.allowed.resize(2 * others, World::revert_at_any_moment);
+        Self {
+            ambushes: self.ambushes + 4,
+            disks_to_lose: self.disks_to_lose.max(1),
+            ..self
+        }
+    }
+
     pub fn new(rng: &mut Rng, is_founded: bool) -> Self {
         // One fault alone, in the middle of a write.
         if rng.u8(..10) == 0 {

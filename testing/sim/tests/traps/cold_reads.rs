@@ -97,6 +97,21 @@ fn an_owner_whose_reads_hang_tells_coordinators_not_to_wait_for_it() {
 }
 
 /// No node that is asked for dots can read the row, but others can store the write.
+/// Its witness is well, so it has not lost the actor that the row knows.
+#[test]
+fn dots_that_are_issued_without_the_row_have_another_actor() {
+    let mut cluster = uncached(1, 0);
+    let key = filled_carts(&mut cluster, 1).remove(0);
+    (0..3).for_each(|host| cluster.hang_reads(host));
+    let write = cluster.begin(0, &key, add("mug", 1));
+    cluster.run_for(seconds(2));
+    cluster.heal();
+    cluster.wait(write);
+    cluster.finish();
+    assert_eq!(cluster.counters().get("single_use_actors"), 0);
+    assert_eq!(cluster.shows(0, &key), "2 mug");
+}
+
 #[test]
 fn a_coordinator_issues_dots_without_its_row_as_the_last_resort() {
     let mut cluster = uncached(3, 0);

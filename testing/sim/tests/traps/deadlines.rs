@@ -517,6 +517,28 @@ fn a_stream_that_stays_stalled_after_its_link_has_recovered_holds_no_write_up() 
 }
 
 #[test]
+fn nor_does_one_that_stalls_with_a_delta_in_it() {
+    let (mut cluster, [a, b, c]) = three();
+    let many_items = |write: usize| Write {
+        changes: (0..100)
+            .map(|item| Change::Add(format!("item {item} of write {write}"), 1))
+            .collect(),
+        ..add("mug", 1)
+    };
+    // The link becomes slow behind the write's step, and ahead of its delta.
+    cluster.begin(a, &cart("earlier"), many_items(0));
+    cluster.run_for(millis(1));
+    let slow = cluster.slow_link(&[a], &[b, c], delayed(4000));
+    cluster.run_for(millis(50));
+    cluster.mend_link(slow);
+    cluster.run_for(millis(50));
+    let began = cluster.now();
+    cluster.save(a, &cart("k"), many_items(1));
+    assert!(cluster.now() - began < seconds(2));
+    cluster.finish();
+}
+
+#[test]
 fn resends_to_owners_that_are_late_stay_a_share_of_the_requests() {
     const WRITES: u64 = 2000;
     let (mut cluster, [a, b, c]) = three();

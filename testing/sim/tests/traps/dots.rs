@@ -72,11 +72,40 @@ fn nor_does_an_owner_that_has() {
     assert_eq!(cluster.shows(a, &key), "2 mug");
 }
 
+/// It keeps its chain, so it would use its usual actor.
+#[test]
+fn nor_does_one_that_can_reach_only_its_witness() {
+    let key = cart_bound_for(&three().0, &["a2"]);
+    let (mut cluster, [a, ..]) = three();
+    // Otherwise the neighbour that joins would become its witness.
+    cluster.hold(move |packet| packet.from == a && packet.kind == "open chain");
+    cluster.save(a, &key, add("mug", 1));
+    cluster.join(0);
+    cluster.run_for(seconds(10));
+    assert!(cluster.stored(a, &key).is_empty());
+
+    cluster.hold(move |packet| packet.from == a && packet.kind != "step");
+    let write = Write {
+        w: 1,
+        ..add("mug", 1)
+    };
+    cluster.save(a, &key, write);
+    assert_eq!(cluster.counters().get("single_use_actors"), 0);
+    cluster.finish();
+    assert_eq!(cluster.shows(a, &key), "2 mug");
+}
+
 #[test]
 fn an_issuer_with_no_room_for_more_dots_takes_a_new_actor() {
+    // One of the neighbours is its witness, whose crash would cost it the actor anyway.
+    (0..2).for_each(flood_an_issuer);
+}
+
+fn flood_an_issuer(neighbour: usize) {
     let key = cart("{tag}k");
     let (mut cluster, [a, ..]) = nine(&key);
-    let [coordinator, flooder] = neighbours(&cluster, a);
+    let beside = neighbours(&cluster, a);
+    let (coordinator, flooder) = (beside[neighbour], beside[1 - neighbour]);
     cluster.hold(move |packet| packet.to == flooder || packet.to == a && may_bring_rows(packet));
     cluster.save(coordinator, &key, add("mug", 1));
 

@@ -780,9 +780,10 @@ fn one_owner_in_touch_with_the_others_is_a_quorum_of_one() {
         },
     );
     assert_eq!([write, read].map(|id| cluster.says(id)), ["saved", "2 mug"]);
+    let shortest_round_trip = millis(12);
     assert!(
-        cluster.now() - began < millis(12),
-        "something crossed a link"
+        cluster.now() - began < 2 * shortest_round_trip,
+        "something crossed a link, besides the step to the witness"
     );
 }
 

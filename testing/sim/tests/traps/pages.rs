@@ -197,7 +197,10 @@ fn a_page_is_not_empty_because_a_replica_filled_its_own_with_twins_that_were_sho
         };
         let (key, mut cluster) = (object("k"), Cluster::settled(shape, seed));
         let [a, b, c] = [0, 1, 2];
-        let cuts = cluster.isolate(&[c]);
+        // Only C's witness is in its reach. With none, each of its writes would have an actor of its own.
+        cluster.hold(move |packet| {
+            (packet.from == c || packet.to == c) && !matches!(packet.kind, "step" | "ruled")
+        });
         for (host, others) in [(a, ["large3", "large4"]), (c, ["large5", "large6"])] {
             for (number, name) in [(1, "large1"), (2, "large2")] {
                 cluster.save(
@@ -222,7 +225,8 @@ fn a_page_is_not_empty_because_a_replica_filled_its_own_with_twins_that_were_sho
                 );
             }
         }
-        cuts.into_iter().for_each(|cut| cluster.mend(cut));
+        cluster.take_held();
+        cluster.release();
         cluster.settle();
         let first = cluster.read(b, &key);
         assert_eq!(cluster.says(first), "1 large1, 1 large2");

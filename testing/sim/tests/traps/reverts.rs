@@ -586,10 +586,11 @@ fn a_write_from_the_lost_past_may_arrive_after_an_unseen_revert() {
     cluster.hold(|packet| packet.from == A && packet.kind == "store");
     // With another fsync under way, the mug does not reach even A's own disk.
     cluster.begin(A, &cart("other"), add("hat", 1));
-    assert!(cluster.run_until(millis(1), |cluster| cluster.held().len() == 2));
+    // Each write first takes a round trip to the witness.
+    assert!(cluster.run_until(millis(14), |cluster| cluster.held().len() == 2));
     cluster.take_held();
     cluster.begin(A, &key, add("mug", 1));
-    assert!(cluster.run_until(millis(1), |cluster| cluster.held().len() == 2));
+    assert!(cluster.run_until(millis(14), |cluster| cluster.held().len() == 2));
     let from_lost_past = cluster.take_held();
     cluster.revert(A, at_snapshot(&key), Revert::ClockGoesBack);
     cluster.begin(A, &key, add("tv", 1));

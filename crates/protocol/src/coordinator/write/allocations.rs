@@ -3,14 +3,18 @@
 //! Dots that are granted and never stored leave a gap in the row for good, and a hot cart would gain one with every
 //! write that changes its issuer. So when a write takes one issuer's dots, it cancels its requests to the others,
 //! answered or not, and repeats that until each has acknowledged it. A request is used or cancelled, and never both.
+//!
+//! A machine that is put back to a snapshot could decide a second time, and otherwise. So a request is opened on a
+//! [chain](crate::chains), and either decision waits for a step of it. A request that is on no chain is never cancelled.
 
 use std::collections::BTreeMap;
 
 use cartwheel_ring::{Key, NodeId};
 
 use crate::budget::Purpose;
+use crate::chains::Held;
 use crate::local::Local;
-use crate::message::{Id, ReplicaRequest};
+use crate::message::{Id, ReplicaRequest, ReplicaResponse};
 use crate::timing::hot_keys::{CANCEL_FOR, CANCELS, HOT_MEMORY};
 use crate::{Map, Time, Traffic};
 
@@ -30,22 +34,60 @@ struct Cancellations {
     due: Time,
 }
 
+/// A request that has been neither used nor cancelled.
+struct Open {
+    write: Id,
+    chain: Option<Id>,
+    /// Its dots have come, and the decision to use them waits for a step.
+    is_chosen: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Allocations {
-    /// The write that each open request is for.
-    open: Map<Id, Id>,
+    open: Map<Id, Open>,
     cancelled: BTreeMap<NodeId, Cancellations>,
     /// When an issuer last called each of these keys hot.
     hot_keys: Map<Key, Time>,
 }
 
 impl Allocations {
-    pub fn open(&mut self, request: Id, write: Id) {
-        self.open.insert(request, write);
+    pub fn open(&mut self, request: Id, write: Id, chain: Option<Id>) {
+        let open = Open {
+            write,
+            chain,
+            is_chosen: false,
+        };
+        self.open.insert(request, open);
     }
 
     pub fn write_of(&self, request: Id) -> Option<Id> {
-        self.open.get(&request).copied()
+        self.open.get(&request).map(|open| open.write)
+    }
+
+    pub fn chain_of(&self, request: Id) -> Option<Id> {
+        self.open.get(&request)?.chain
+    }
+
+    pub fn is_chosen(&self, request: Id) -> bool {
+        self.open.get(&request).is_some_and(|open| open.is_chosen)
+    }
+
+    /// Decides to use the dots in `response`, once the request's chain has made a step.
+    pub fn choose(
+        &mut self,
+        local: &mut Local,
+        issuer: NodeId,
+        request: Id,
+        response: ReplicaResponse,
+    ) {
+        if let Some(open) = self.open.get_mut(&request)
+            && let Some(chain) = open.chain
+        {
+            open.is_chosen = true;
+            if !local.chains.hold(chain, Held::Use { issuer, response }) {
+                self.cancel(local, issuer, request);
+            }
+        }
     }
 
     /// The request's dots are being used.
@@ -59,9 +101,22 @@ impl Allocations {
 
     /// Does nothing unless the request is open.
     pub fn cancel(&mut self, local: &mut Local, issuer: NodeId, request: Id) {
-        if self.open.remove(&request).is_none() || issuer == local.me {
+        let Some(open) = self.open.remove(&request).filter(|_| issuer != local.me) else {
             return;
+        };
+        let chain = open.chain.filter(|_| !open.is_chosen);
+        if !chain.is_some_and(|chain| local.chains.hold(chain, Held::Cancel { issuer, request }))
+            && !local.is_down(issuer)
+        {
+            let withdrawal = ReplicaRequest::Withdraw {
+                allocation: request,
+            };
+            local.send(issuer, Traffic::Request, withdrawal);
         }
+    }
+
+    /// A step has confirmed that the request is cancelled.
+    pub fn give_back(&mut self, local: &mut Local, issuer: NodeId, request: Id) {
         let none = || Cancellations {
             requests: Vec::new(),
             since: local.now,

@@ -740,7 +740,7 @@ impl Fanout {
     /// The coordinator's own copy waits until the delta has been sent to another node, and that node has answered
     /// something that was sent since the write began.
     ///
-    /// A machine that is put back to a snapshot issues the same dots again, and any such answer tells it so. A message that
+    /// A machine that is put back to a snapshot with its witness issues the same dots again, and any such answer tells it so. A message that
     /// was already on its way may not. By waiting, it never has to take a write back out of its own rows. The wait also keeps
     /// the own copy from running ahead of a slow link, over which repair would then fetch it a second time.
     fn store_own_copy(

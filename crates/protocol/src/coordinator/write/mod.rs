@@ -162,6 +162,13 @@ impl Writing {
         }
     }
 
+    /// The dots of this request have been chosen.
+    pub fn await_step(&mut self, local: &mut Local, allocations: &mut Allocations, request: Id) {
+        if let Stage::Allocating(allocating) = &mut self.stage {
+            allocating.await_step(local, allocations, request);
+        }
+    }
+
     /// Gives each writer its dots, out of grants that it [can use](Self::can_use), and begins to store them.
     pub fn take_grants(
         &mut self,
@@ -274,11 +281,12 @@ impl Writing {
                         .iter()
                         .filter(|writer| writer.needs_dots())
                 };
-                let message = |id| ReplicaRequest::Allocate {
+                let message = |id, chain| ReplicaRequest::Allocate {
                     id,
                     key: key.clone(),
                     writes: waiting().map(Writer::wanted).collect(),
                     with_dead: waiting().any(Writer::has_context),
+                    chain,
                 };
                 self.wake =
                     allocating.advance(local, allocations, self.id, &self.convoy.route, message);

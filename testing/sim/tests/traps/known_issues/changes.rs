@@ -92,8 +92,10 @@ fn a_strict_read_does_not_count_a_retry_twice_on_new_owners() {
 #[should_panic = "a retry counts twice"]
 fn a_strict_read_does_not_count_attempts_that_race_twice() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
-    cluster.begin(A, &key, add_once("mug"));
     cluster.begin(C, &key, add_once("mug"));
+    // C's witness is that much farther away, so both have their dots at the same moment.
+    cluster.run_for(millis(8));
+    cluster.begin(A, &key, add_once("mug"));
     let strict = Read {
         r: 2,
         strict: true,

@@ -1,0 +1,586 @@
+//! No decision about a dot takes effect in two histories of one process.
+//!
+//! A machine that is put back to a memory snapshot, clocks and all, cannot tell. It would issue its next dots again, and
+//! nothing can part two writes with one dot afterwards. So a node has a **chain** of numbered **steps** at a **witness**, a
+//! near member on another machine. Each step has a nonce that no snapshot holds, and the witness confirms only one nonce
+//! for each number. A decision is [`Held`] until a step that began after it has been confirmed. So two runs from one snapshot
+//! both act on a decision only if it was made before the snapshot, and then it is the same decision.
+//!
+//! Each chain has an issuer, whose actors no other chain uses. A node turns to another chain when a witness is late, and
+//! back when it answers again. A chain that its witness has forgotten is over, and so are its actors. A write that can
+//! wait for no witness gets an actor that is drawn for it alone, and so needs none.
+//!
+//! A node has at most one step under way on each of a few chains, so their resends need no budget.
+
+mod chain;
+#[cfg(test)]
+mod model;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cartwheel_ring::NodeId;
+use serde::{Deserialize, Serialize};
+
+use self::chain::{Chain, Register, Ruling, Step};
+use crate::backoff::Backoff;
+use crate::budget::Purpose;
+use crate::health::{Health, Wait};
+use crate::issuer::{Issuer, Requester};
+use crate::local::{Local, ReplyTo};
+use crate::message::{Id, ReplicaRequest, ReplicaResponse};
+use crate::timing::chains::{HOLDDOWN, LOOK_NEARER, SEARCH_WAVES, STAY_IF_SILENT, STAY_IF_SLOW};
+use crate::timing::health::{GIVE_UP_SILENCE, IN_TIME};
+use crate::timing::hot_keys::LATELY;
+use crate::timing::write::{ALLOCATING, RESEND_PAUSE};
+use crate::{Map, Time, Traffic};
+
+/// Each may add a lane to a row. With this many, a node opens another only in place of one that is down or farther away.
+const MAX_CHAINS: usize = 3;
+/// A chain that holds this many decisions takes no more.
+const MAX_HELD: usize = 1 << 15;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum ChainMessage {
+    Open {
+        id: Id,
+        sent: Time,
+    },
+    Opened {
+        id: Id,
+        sent: Time,
+        chain: Id,
+    },
+    Step {
+        chain: Id,
+        step: Step,
+        sent: Time,
+    },
+    Ruled {
+        chain: Id,
+        step: Step,
+        sent: Time,
+        ruling: Ruling,
+    },
+}
+
+impl ChainMessage {
+    pub fn is_reply(&self) -> bool {
+        matches!(self, Self::Opened { .. } | Self::Ruled { .. })
+    }
+}
+
+/// A decision that waits for a step. It cannot be taken back, because a lost past may have acted on it.
+pub(crate) enum Held {
+    /// To give another coordinator dots. If the chain ends, `request` is served again.
+    Grant {
+        to: ReplyTo,
+        id: Id,
+        request: Box<ReplicaRequest>,
+        response: ReplicaResponse,
+    },
+    /// To use the dots in `response` for a write.
+    Use {
+        issuer: NodeId,
+        response: ReplicaResponse,
+    },
+    /// To give back the dots of a request.
+    Cancel { issuer: NodeId, request: Id },
+    /// To declare dots dead that were given back, by a request to this node itself.
+    Void(ReplicaRequest),
+}
+
+/// The chain for a new decision.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Choice {
+    Prompt(Id),
+    /// Its witness is late, and no other is known to be better.
+    Slow(Id),
+    /// There is none, but one may be about to be opened.
+    Soon,
+    None,
+}
+
+/// A chain of this node's.
+struct Own {
+    id: Id,
+    /// The node itself, while it is the cluster's only member.
+    witness: NodeId,
+    rank: Rank,
+    chain: Chain<Held>,
+    issuer: Issuer,
+    /// When the step under way began, when it is next sent, and how often it has been.
+    began: Time,
+    due: Time,
+    tries: u32,
+    /// Until then the chain is not prompt, because a step was overdue.
+    held_down: Time,
+}
+
+/// How good a witness a member is, best first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    /// It would be put back together with this node.
+    shares_machine: bool,
+    distance: u64,
+}
+
+impl Rank {
+    /// Whether the difference is worth new actors.
+    fn is_well_above(self, other: Self) -> bool {
+        const MARGIN_MICROS: u64 = 2000;
+        let distance = match self.distance {
+            ..=1 => self.distance,
+            far => far + far / 4 + MARGIN_MICROS,
+        };
+        Self { distance, ..self } < other
+    }
+}
+
+/// The search for a witness, while no chain is prompt.
+struct Search {
+    began: Time,
+    waves: u32,
+    next_wave: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct Chains {
+    /// Best first.
+    own: Vec<Own>,
+    register: Register,
+    /// The requests whose grants are held, with the chain of each.
+    withheld: Map<Requester, Id>,
+    /// The decisions that have been confirmed, for the node to carry out.
+    released: VecDeque<Held>,
+    /// Of the requests to open a chain. It changes with each chain that is taken, so none is taken twice.
+    opening: Option<Id>,
+    search: Option<Search>,
+    /// The chain that patient callers last had, and since when another has been prompt while it was not.
+    usual: Option<Id>,
+    bettered: Option<Time>,
+    next_look_nearer: Time,
+}
+
+impl Chains {
+    fn get(&self, chain: Id) -> Option<&Own> {
+        self.own.iter().find(|own| own.id == chain)
+    }
+
+    pub fn issuer(&mut self, chain: Id) -> Option<&mut Issuer> {
+        let own = self.own.iter_mut().find(|own| own.id == chain);
+        own.map(|own| &mut own.issuer)
+    }
+
+    pub fn issuers(&self) -> impl Iterator<Item = &Issuer> {
+        self.own.iter().map(|own| &own.issuer)
+    }
+
+    pub fn issuers_mut(&mut self) -> impl Iterator<Item = &mut Issuer> {
+        self.own.iter_mut().map(|own| &mut own.issuer)
+    }
+
+    /// `None` if the chain is over.
+    pub fn witness(&self, chain: Id) -> Option<NodeId> {
+        self.get(chain).map(|own| own.witness)
+    }
+
+    /// Whether a step takes no round trip to another data center.
+    pub fn is_near(&self, chain: Id) -> bool {
+        self.get(chain).is_some_and(|own| own.rank.distance <= 1)
+    }
+
+    pub fn is_withheld(&self, requester: Requester) -> bool {
+        self.withheld.contains_key(&requester)
+    }
+
+    /// Says whether the chain took the decision. If not, it must never take effect. A chain that has just been
+    /// [chosen](choose) takes a grant.
+    pub fn hold(&mut self, chain: Id, decision: Held) -> bool {
+        let is_grant = matches!(decision, Held::Grant { .. });
+        let is_open = |own: &&mut Own| own.id == chain && (is_grant || own.chain.held() < MAX_HELD);
+        let Some(own) = self.own.iter_mut().find(is_open) else {
+            return false;
+        };
+        if own.rank.distance == 0 {
+            self.released.push_back(decision);
+            return true;
+        }
+        if let Some(requester) = decision.requester() {
+            self.withheld.insert(requester, chain);
+        }
+        own.chain.hold(decision);
+        true
+    }
+
+    pub fn take_released(&mut self) -> Option<Held> {
+        let decision = self.released.pop_front()?;
+        if let Some(requester) = decision.requester() {
+            self.withheld.remove(&requester);
+        }
+        Some(decision)
+    }
+
+    /// How many decisions wait for a step.
+    pub fn held(&self) -> usize {
+        self.own.iter().map(|own| own.chain.held()).sum()
+    }
+
+    /// How many chains of other nodes this one is the witness of.
+    pub fn witnessed(&self) -> usize {
+        self.register.len()
+    }
+
+    /// Whether a step may soon have to be sent again.
+    pub fn is_busy(&self, now: Time) -> bool {
+        self.own.iter().any(|own| match own.chain.under_way() {
+            Some(_) => now - own.began < RESEND_PAUSE,
+            None => own.chain.held() > 0,
+        })
+    }
+}
+
+impl Held {
+    fn requester(&self) -> Option<Requester> {
+        match *self {
+            Self::Grant { to, id, .. } => Some(Requester {
+                coordinator: to.node,
+                id,
+            }),
+            _ => None,
+        }
+    }
+}
+
+/// The chain to hold a new decision on. If none is prompt, it looks for another witness, such as `in_reach`. A caller that
+/// `is_patient` would rather wait than add an actor to a row.
+pub(crate) fn choose(local: &mut Local, is_patient: bool, in_reach: Option<NodeId>) -> Choice {
+    follow_members(local);
+    if let Some(own) = local.chains.own.iter().find(|own| is_prompt(local, own)) {
+        let chain = own.id;
+        local.chains.search = None;
+        if is_patient && let Some(usual) = stay_with_usual(local) {
+            return Choice::Slow(usual);
+        }
+        if is_patient {
+            (local.chains.usual, local.chains.bettered) = (Some(chain), None);
+        }
+        return Choice::Prompt(chain);
+    }
+    local.chains.bettered = None;
+    let searched_for = search(local, in_reach);
+    let may_answer = |own: &&Own| match is_patient {
+        _ if own.chain.held() >= MAX_HELD => false,
+        true => local.may_yet_answer(own.witness),
+        false => !local.is_down(own.witness),
+    };
+    // Under overload every witness is slow, and to go from one to another would only add actors.
+    let slow = local
+        .chains
+        .own
+        .iter()
+        .filter(may_answer)
+        .min_by_key(|own| {
+            let is_usual = Some(own.id) == local.chains.usual;
+            (!local.is_reachable(own.witness), !is_usual)
+        });
+    let patience = if is_patient { GIVE_UP_SILENCE } else { IN_TIME };
+    match slow {
+        Some(own) => Choice::Slow(own.id),
+        None if searched_for < patience => Choice::Soon,
+        None => Choice::None,
+    }
+}
+
+/// The usual chain, if it is not prompt though another is, and may be about to be. When a network recovers, replies that
+/// were sent before are still on their way.
+fn stay_with_usual(local: &mut Local) -> Option<Id> {
+    let chains = &local.chains;
+    let place = (chains.own.iter()).position(|own| Some(own.id) == chains.usual)?;
+    let own = &chains.own[place];
+    if is_prompt(local, own) || own.chain.held() >= MAX_HELD {
+        return None;
+    }
+    let (usual, silence) = (own.id, local.detector.silence(own.witness, local.now));
+    if let (None, Some(step)) = (chains.bettered, own.chain.under_way()) {
+        send(local, place, step, Traffic::Hedge);
+    }
+    let bettered_for = local.now - *local.chains.bettered.get_or_insert(local.now);
+    (bettered_for < STAY_IF_SLOW && bettered_for.min(silence) < STAY_IF_SILENT).then_some(usual)
+}
+
+/// Whether the chain's step has taken much longer than its witness usually does.
+pub(crate) fn is_overdue(local: &Local, chain: Id) -> bool {
+    local.chains.get(chain).is_some_and(|own| {
+        let usual = local.detector.timeout(own.witness, Wait::Network);
+        let patience = (ALLOCATING.usual_times * usual)
+            .clamp(ALLOCATING.least_silence, ALLOCATING.most_silence);
+        own.chain.under_way().is_some() && local.now - own.began >= patience
+    })
+}
+
+fn is_prompt(local: &Local, own: &Own) -> bool {
+    local.now >= own.held_down
+        && own.chain.held() < MAX_HELD
+        && local.health(own.witness) == Health::Healthy
+        && !is_overdue(local, own.id)
+}
+
+fn rank(local: &Local, member: NodeId) -> Rank {
+    let members = local.view.members();
+    let machines = members.get(member).zip(members.get(local.me));
+    Rank {
+        shares_machine: machines.is_none_or(|(it, me)| it.machine == me.machine && it.dc == me.dc),
+        distance: local.distance(member),
+    }
+}
+
+/// Ends the chains whose witnesses have gone. The only member of a cluster is its own witness: nothing that it forgets
+/// is anywhere else.
+fn follow_members(local: &mut Local) {
+    let is_alone = local.view.founded && local.view.present() == [local.me];
+    let is_gone = |local: &Local, own: &Own| match own.witness == local.me {
+        true => !is_alone,
+        false => !local.view.is_present(own.witness),
+    };
+    while let Some(place) = local.chains.own.iter().position(|own| is_gone(local, own)) {
+        end(local, place);
+    }
+    if is_alone && local.chains.own.is_empty() {
+        let chain = local.new_id();
+        begin(local, local.me, chain);
+    }
+}
+
+fn begin(local: &mut Local, witness: NodeId, id: Id) {
+    let rank = rank(local, witness);
+    let chains = &mut local.chains;
+    let own = Own {
+        id,
+        witness,
+        rank,
+        chain: Chain::new(),
+        issuer: Issuer::default(),
+        began: local.now,
+        due: local.now,
+        tries: 0,
+        held_down: local.now,
+    };
+    let place = chains.own.iter().position(|it| rank.is_well_above(it.rank));
+    chains.own.insert(place.unwrap_or(chains.own.len()), own);
+    (chains.opening, chains.search) = (None, None);
+    local.counters.chains_opened += 1;
+}
+
+fn end(local: &mut Local, place: usize) {
+    let own = local.chains.own.remove(place);
+    local.counters.actors_retired += own.issuer.actors() as u64;
+    local.chains.withheld.retain(|_, chain| *chain != own.id);
+    for decision in own.chain.end() {
+        if let Held::Grant { to, request, .. } = decision {
+            local.loopback.push_back((to, (*request).into()));
+        }
+    }
+}
+
+/// The members that could be a new witness, with a key by which the best is the least. Nodes break ties differently.
+fn candidates(local: &Local) -> impl Iterator<Item = ((bool, Rank, u64), NodeId)> {
+    let is_new = |member: &NodeId| {
+        *member != local.me && local.chains.own.iter().all(|own| own.witness != *member)
+    };
+    let members = local.view.present().iter().copied().filter(is_new);
+    members.filter_map(|member| {
+        let health = local.health(member);
+        let is_troubled = health != Health::Healthy
+            || local.detector.silence(member, local.now) >= ALLOCATING.least_silence;
+        let key = (is_troubled, rank(local, member), member.0 ^ local.me.0);
+        (health != Health::Down).then_some((key, member))
+    })
+}
+
+/// Asks the next few members to open a chain, if that is due. Returns how long the search has lasted.
+fn search(local: &mut Local, in_reach: Option<NodeId>) -> Duration {
+    let now = local.now;
+    let search = local.chains.search.get_or_insert(Search {
+        began: now,
+        waves: 0,
+        next_wave: now,
+    });
+    let (searched_for, waves) = (now - search.began, search.waves);
+    if now < search.next_wave {
+        return searched_for;
+    }
+    search.next_wave = now + SEARCH_WAVES.pause(waves);
+    search.waves = waves.saturating_add(1);
+    let own = &local.chains.own;
+    if own.len() >= MAX_CHAINS && !own.iter().any(|own| local.is_down(own.witness)) {
+        return searched_for;
+    }
+    let mut ranked: Vec<_> = candidates(local).collect();
+    ranked.sort_unstable();
+    let ranked = || ranked.iter().map(|(_, member)| *member);
+    let lately = now.saturating_sub(LATELY);
+    let mut asked = Vec::from_iter(ranked().next());
+    // Only once the best has had its chance, or the first to answer would often be a worse one.
+    if waves > 0 {
+        asked.extend(ranked().find(|it| local.detector.has_answered_in_time(*it, lately)));
+        asked.extend(ranked().find(|it| Some(*it) == in_reach));
+        asked.extend(local.rng.choice(ranked()));
+        asked.sort_unstable();
+        asked.dedup();
+    }
+    for member in asked {
+        if waves == 0 || local.pay(member, Purpose::Retry) {
+            ask_to_open(local, member);
+        }
+    }
+    searched_for
+}
+
+fn ask_to_open(local: &mut Local, member: NodeId) {
+    let id = local.chains.opening.unwrap_or_else(|| local.new_id());
+    local.chains.opening = Some(id);
+    let sent = local.now;
+    local.ask(member, Traffic::Request, ChainMessage::Open { id, sent });
+}
+
+/// Takes a chain that a member has opened, if it is better than those that the node has.
+fn opened(local: &mut Local, witness: NodeId, chain: Id, took: Duration) {
+    let is_far_worse = |own: &Own| {
+        local.is_down(own.witness) && local.detector.silence(own.witness, local.now) >= 2 * took
+    };
+    let (own, rank) = (&local.chains.own, rank(local, witness));
+    let is_better = match own.iter().find(|own| is_prompt(local, own)) {
+        _ if own.iter().all(is_far_worse) => true,
+        _ if took > IN_TIME || local.health(witness) != Health::Healthy => false,
+        Some(best) => own.len() == 1 || rank.is_well_above(best.rank),
+        None => true,
+    };
+    if !is_better || !local.view.is_present(witness) || own.iter().any(|it| it.witness == witness) {
+        return;
+    }
+    if own.len() >= MAX_CHAINS {
+        let down = own.iter().rposition(|own| local.is_down(own.witness));
+        let farther = || own.iter().rposition(|own| rank.is_well_above(own.rank));
+        let Some(place) = down.or_else(farther) else {
+            return;
+        };
+        end(local, place);
+    }
+    begin(local, witness, chain);
+}
+
+/// Says whether the message proves that this process has been put back to a snapshot.
+#[must_use]
+pub(crate) fn receive(local: &mut Local, from: ReplyTo, message: ChainMessage) -> bool {
+    if let ChainMessage::Opened { sent, .. } | ChainMessage::Ruled { sent, .. } = message {
+        let now = local.now;
+        local
+            .detector
+            .timed(from.node, Wait::Network, now - sent, now);
+    }
+    match message {
+        ChainMessage::Open { id, sent } => {
+            let chain = local.new_id();
+            local.chains.register.open(from.node, chain);
+            local.answer(from, ChainMessage::Opened { id, sent, chain });
+        }
+        ChainMessage::Opened { id, sent, chain } => {
+            if local.chains.opening == Some(id) {
+                opened(local, from.node, chain, local.now - sent);
+            }
+        }
+        ChainMessage::Step { chain, step, sent } => {
+            let ruling = local.chains.register.rule(from.node, chain, step);
+            let ruled = ChainMessage::Ruled {
+                chain,
+                step,
+                sent,
+                ruling,
+            };
+            local.answer(from, ruled);
+        }
+        ChainMessage::Ruled {
+            chain,
+            step,
+            ruling,
+            ..
+        } => {
+            let is_awaited = |own: &Own| {
+                (own.witness, own.id, own.chain.under_way()) == (from.node, chain, Some(step))
+            };
+            let Some(place) = local.chains.own.iter().position(is_awaited) else {
+                return false;
+            };
+            if ruling != Ruling::Confirmed {
+                end(local, place);
+                return ruling == Ruling::Forked;
+            }
+            let was_overdue = is_overdue(local, chain);
+            let own = &mut local.chains.own[place];
+            if was_overdue {
+                own.held_down = local.now + HOLDDOWN;
+            }
+            local.chains.released.extend(own.chain.confirm(step));
+        }
+    }
+    false
+}
+
+/// Begins a step on each chain that has decisions waiting.
+pub(crate) fn begin_steps(local: &mut Local) {
+    for place in 0..local.chains.own.len() {
+        let own = &mut local.chains.own[place];
+        if let Some(step) = own.chain.begin(|| Id(local.entropy.u64(..))) {
+            (own.began, own.tries) = (local.now, 0);
+            local.counters.chain_steps += 1;
+            send(local, place, step, Traffic::Request);
+        }
+    }
+}
+
+fn send(local: &mut Local, place: usize, step: Step, traffic: Traffic) {
+    let own = &mut local.chains.own[place];
+    let pauses = Backoff {
+        first: local.detector.timeout(own.witness, Wait::Network),
+        doublings: 6,
+    };
+    own.due = local.now + pauses.pause(own.tries).min(RESEND_PAUSE.max(pauses.first));
+    own.tries = own.tries.saturating_add(1);
+    let (witness, chain, sent) = (own.witness, own.id, local.now);
+    local.ask(witness, traffic, ChainMessage::Step { chain, step, sent });
+}
+
+/// Sends steps again, and opens a spare chain in case the only one becomes overdue. A witness that is down is left to
+/// the failure detector's pings.
+pub(crate) fn tick(local: &mut Local) {
+    for place in 0..local.chains.own.len() {
+        let own = &local.chains.own[place];
+        if let Some(step) = own.chain.under_way()
+            && local.now >= own.due
+            && !local.is_down(own.witness)
+        {
+            let wants_spare = own.tries == 1 && local.chains.own.len() == 1;
+            send(local, place, step, Traffic::Hedge);
+            if wants_spare && let Some((_, member)) = candidates(local).min() {
+                ask_to_open(local, member);
+            }
+        }
+    }
+}
+
+/// Opens a chain before the first write needs one, and whenever a much better witness has turned up.
+pub(crate) fn beat(local: &mut Local) {
+    if local.now < local.chains.next_look_nearer || local.phase().is_gone() {
+        return;
+    }
+    local.chains.next_look_nearer = local.now + LOOK_NEARER;
+    follow_members(local);
+    let Some(((false, rank, _), member)) = candidates(local).min() else {
+        return;
+    };
+    let best = local.chains.own.first();
+    if best.is_none_or(|best| rank.is_well_above(self::rank(local, best.witness))) {
+        ask_to_open(local, member);
+    }
+}

@@ -1,0 +1,408 @@
+//! A machine is put back to a memory snapshot and does not notice. No dot may be issued twice all the same.
+
+use cartwheel_checker::{Read, Request, Write};
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, Packet, Revert, Shape, add, cart, millis, seconds};
+
+use crate::{may_bring_rows, neighbours};
+
+const A: Host = 0;
+const B: Host = 1;
+const C: Host = 2;
+
+fn on_every_owner(item: &str) -> Write {
+    Write {
+        w: 3,
+        ..add(item, 1)
+    }
+}
+
+/// The cart has a pen, whose dot its first owner issued. Calling it again gives the snapshot to go back to. The ledger
+/// is off, so that a story runs on to what a shopper would see.
+fn at_snapshot(key: &Key, nodes_per_dc: usize) -> Cluster {
+    let shape = Shape {
+        nodes_per_dc,
+        audit: false,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    let owner = cluster.owners(key)[0];
+    cluster.save(owner, key, on_every_owner("pen"));
+    cluster.run_for(seconds(1));
+    assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(owner)));
+    cluster
+}
+
+fn answer_to(cluster: &mut Cluster, host: Host, key: &Key, write: Write) -> String {
+    let write = cluster.begin(host, key, write);
+    cluster.wait(write);
+    cluster.says(write)
+}
+
+/// What the cart holds once all its owners agree.
+fn in_the_end(cluster: &mut Cluster, key: &Key) -> String {
+    cluster.heal();
+    cluster.run_for(seconds(5));
+    cluster.settle();
+    let read = Read {
+        r: 3,
+        strict: true,
+        ..Read::default()
+    };
+    let read = cluster.read_with(cluster.owners(key)[1], key, read);
+    assert_ne!(cluster.says(read), "refused");
+    cluster.says(read)
+}
+
+/// The mug was saved before the revert. `tv` is the answer to the write after it.
+fn assert_nothing_is_lost(cluster: &mut Cluster, key: &Key, tv: &str) {
+    let cart = in_the_end(cluster, key);
+    assert!(
+        cart.contains("1 mug") && (!tv.starts_with("saved") || cart.contains("1 tv")),
+        "a saved write is lost: the tv was {tv}, and the cart has {cart}"
+    );
+}
+
+/// Runs `ask` at A, and takes B's first reply of that kind off the network.
+fn late_reply(cluster: &mut Cluster, kind: &'static str, ask: impl Fn(&mut Cluster)) -> Packet {
+    cluster.hold(move |packet| packet.from == B && packet.to == A && packet.kind == kind);
+    ask(cluster);
+    assert!(cluster.run_until(seconds(1), |cluster| !cluster.held().is_empty()));
+    let late = cluster.take_held().remove(0);
+    cluster.release();
+    late
+}
+
+/// B's reply to a read in the lost past echoes the number that the write's first message now has.
+#[test]
+fn a_late_echo_from_the_lost_past_ends_no_saved_write() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 1);
+    let late = late_reply(&mut cluster, "found", |cluster| {
+        let read = Read {
+            r: 2,
+            ..Read::default()
+        };
+        cluster.submit(A, &cart("other"), Request::Read(read));
+    });
+    cluster.save(A, &key, on_every_owner("mug"));
+    cluster.run_for(seconds(3));
+    cluster.revert(A, at_snapshot(&key, 1), Revert::ClockGoesBack);
+    cluster.isolate(&[A]);
+    let write = cluster.begin(A, &key, add("tv", 1));
+    cluster.run_for(millis(1));
+    cluster.deliver(late);
+    cluster.run_for(millis(100));
+    cluster.mend_all();
+    cluster.wait(write);
+    let tv = cluster.says(write);
+    assert_nothing_is_lost(&mut cluster, &key, &tv);
+}
+
+/// If the tv's write had the id that the mug's had, the node would take B's word for the one as its word for the other.
+#[test]
+fn a_late_acknowledgement_from_the_lost_past_confirms_no_other_write() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 1);
+    let late = late_reply(&mut cluster, "stored", |cluster| {
+        cluster.save(A, &key, add("mug", 1));
+    });
+    cluster.run_for(seconds(3));
+    cluster.revert(A, at_snapshot(&key, 1), Revert::ClockGoesBack);
+    let write = cluster.begin(A, &key, add("tv", 1));
+    cluster.run_for(millis(1));
+    cluster.deliver(late);
+    cluster.wait(write);
+    let tv = cluster.says(write);
+    assert_nothing_is_lost(&mut cluster, &key, &tv);
+}
+
+/// Both witnesses are healthy, and no message is late.
+#[test]
+fn a_write_to_one_node_after_an_unseen_revert_ends_no_write_that_is_on_every_owner() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 1);
+    cluster.save(A, &key, on_every_owner("mug"));
+    cluster.run_for(seconds(60));
+    cluster.revert(A, at_snapshot(&key, 1), Revert::ClockGoesBack);
+    let tv = answer_to(
+        &mut cluster,
+        A,
+        &key,
+        Write {
+            w: 1,
+            ..add("tv", 1)
+        },
+    );
+    assert_nothing_is_lost(&mut cluster, &key, &tv);
+}
+
+/// The coordinator has not heard from the issuer since the snapshot. The other owners have, but the delta comes to them
+/// from the coordinator, so they take it. No message is late, and the quorums are the usual ones.
+#[test]
+fn dots_that_a_reverted_issuer_gives_another_coordinator_end_no_saved_write() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 3);
+    let issuer = cluster.owners(&key)[0];
+    let [coordinator, _] = neighbours(&cluster, issuer);
+    // In a large cluster most pairs of nodes do not speak for a minute at a time.
+    cluster.cut(&[issuer], &[coordinator]);
+    cluster.save(issuer, &key, on_every_owner("mug"));
+    cluster.run_for(seconds(1));
+    cluster.mend_all();
+    cluster.revert(issuer, at_snapshot(&key, 3), Revert::ClockGoesBack);
+    let tv = answer_to(&mut cluster, coordinator, &key, add("tv", 1));
+    assert_nothing_is_lost(&mut cluster, &key, &tv);
+}
+
+/// A snapshot is taken before an upgrade, the nodes are restarted one by one, and one machine is then put back. Both
+/// peers have heard from its later life, and have not restarted since. They cannot tell its old life from a new one.
+fn revert_after_a_rolling_restart(key: &Key) -> Cluster {
+    let mut cluster = at_snapshot(key, 1);
+    cluster.save(A, key, on_every_owner("mug"));
+    for host in cluster.hosts() {
+        cluster.restart(host);
+        cluster.settle();
+    }
+    cluster.run_for(seconds(60));
+    cluster.revert(A, at_snapshot(key, 1), Revert::ClockGoesBack);
+    // Time enough to hear from both.
+    cluster.run_for(millis(700));
+    cluster
+}
+
+#[test]
+fn a_machine_that_is_put_back_to_before_a_rolling_restart_ends_no_saved_write() {
+    let key = cart("k");
+    let mut cluster = revert_after_a_rolling_restart(&key);
+    let tv = answer_to(&mut cluster, A, &key, add("tv", 1));
+    assert_nothing_is_lost(&mut cluster, &key, &tv);
+}
+
+#[test]
+fn a_machine_that_is_put_back_to_before_a_rolling_restart_finds_out() {
+    let mut cluster = revert_after_a_rolling_restart(&cart("k"));
+    cluster.run_for(seconds(60));
+    let reverts = cluster.node(A).unwrap().counters().reverts;
+    assert!(reverts > 0, "the revert went unnoticed");
+}
+
+/// As [`at_snapshot`], but A has lately heard nothing from B, whose link to it is cut one way.
+fn at_snapshot_deaf_to_b(key: &Key) -> Cluster {
+    let mut cluster = at_snapshot(key, 1);
+    cluster.cut(&[B], &[A]);
+    cluster.run_for(seconds(1));
+    assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
+    cluster
+}
+
+/// A and C save a mug, C stops, and A is reverted. B heard from A in the past that is lost, and sees A's numbers come
+/// again. But A then uses them up before B can say so, and its echo of B has not gone back.
+fn revert_behind_a_one_way_cut(key: &Key, revert: Revert) -> Cluster {
+    let mut cluster = at_snapshot_deaf_to_b(key);
+    cluster.hold(|packet| packet.to == B && may_bring_rows(packet));
+    assert_eq!(answer_to(&mut cluster, A, key, add("mug", 1)), "saved");
+    cluster.run_for(seconds(3));
+    cluster.crash(C);
+    // Nothing that C sent is still on its way at the revert.
+    cluster.run_for(millis(100));
+    cluster.take_held();
+    cluster.release();
+    cluster.revert(A, at_snapshot_deaf_to_b(key), revert);
+    cluster.run_for(seconds(8));
+    cluster.mend_all();
+    cluster.run_for(seconds(5));
+    cluster
+}
+
+#[test]
+fn a_witness_that_is_heard_again_after_a_one_way_cut_ends_the_stale_reads() {
+    let key = cart("k");
+    let mut cluster = revert_behind_a_one_way_cut(&key, Revert::ClockRunsOn);
+    assert_ne!(cluster.shows(B, &key), "1 pen", "the read is stale");
+}
+
+#[test]
+fn a_witness_that_is_heard_again_after_a_one_way_cut_stores_no_dot_twice() {
+    let key = cart("k");
+    let mut cluster = revert_behind_a_one_way_cut(&key, Revert::ClockGoesBack);
+    let tv = answer_to(&mut cluster, A, &key, add("tv", 1));
+    assert_nothing_is_lost(&mut cluster, &key, &tv);
+}
+
+#[test]
+fn a_witness_that_has_restarted_confirms_no_step_of_its_old_chains() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 1);
+    cluster.save(A, &key, on_every_owner("mug"));
+    cluster.run_for(seconds(1));
+    cluster.crash(A);
+    [B, C].into_iter().for_each(|host| cluster.restart(host));
+    cluster.revert(A, at_snapshot(&key, 1), Revert::ClockGoesBack);
+    assert!(answer_to(&mut cluster, A, &key, add("tv", 1)).starts_with("saved"));
+    assert_nothing_is_lost(&mut cluster, &key, "saved");
+}
+
+#[test]
+fn a_reverted_node_with_nobody_in_reach_saves_a_write_and_ends_none() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 1);
+    cluster.save(A, &key, on_every_owner("mug"));
+    cluster.isolate(&[A]);
+    cluster.run_for(seconds(1));
+    cluster.revert(A, at_snapshot(&key, 1), Revert::ClockGoesBack);
+    let began = cluster.now();
+    let tv = Write {
+        w: 1,
+        ..add("tv", 1)
+    };
+    assert!(answer_to(&mut cluster, A, &key, tv).starts_with("saved"));
+    assert!(cluster.now() - began < millis(500));
+    assert_nothing_is_lost(&mut cluster, &key, "saved");
+}
+
+/// The write's dots have been granted, and the reply is on its way. In the lost past the coordinator used them, and the
+/// issuer never heard of that. After the revert the reply does not come, so the coordinator would give them back.
+#[test]
+fn a_coordinator_that_is_reverted_in_mid_write_gives_back_no_dots_that_it_had_used() {
+    // In some of these the issuer is the coordinator's witness, and is told more.
+    for number in 0..8 {
+        revert_in_mid_write(cart(&(number / 2).to_string()), number % 2);
+    }
+}
+
+fn revert_in_mid_write(key: Key, neighbour: usize) {
+    let at_snapshot = || {
+        let mut cluster = at_snapshot(&key, 3);
+        let issuer = cluster.owners(&key)[0];
+        let coordinator = neighbours(&cluster, issuer)[neighbour];
+        cluster.hold(|packet| packet.kind == "allocated");
+        let write = cluster.begin(coordinator, &key, add("mug", 1));
+        assert!(cluster.run_until(millis(5), |cluster| !cluster.held().is_empty()));
+        (cluster, write, coordinator)
+    };
+    let (mut cluster, write, coordinator) = at_snapshot();
+    let [issuer, b, c] = cluster.owners(&key).try_into().unwrap();
+    let reply = cluster.take_held().remove(0);
+    cluster.hold(move |packet| packet.to == issuer && may_bring_rows(packet));
+    let cut = cluster.cut(&[coordinator], &[issuer]);
+    cluster.deliver(reply);
+    cluster.wait(write);
+    assert_eq!(cluster.says(write), "saved");
+    cluster.crash(coordinator);
+    cluster.run_for(millis(50));
+    cluster.mend(cut);
+    [b, c].into_iter().for_each(|host| cluster.restart(host));
+
+    // The coordinator hears nothing that it does not need.
+    cluster.hold(move |packet| {
+        let is_needed =
+            packet.kind == "ruled" || packet.kind == "allocated" && packet.from != issuer;
+        packet.to == issuer && may_bring_rows(packet)
+            || packet.to == coordinator && !is_needed
+            || packet.from == coordinator && packet.kind == "store"
+    });
+    cluster.run_for(millis(50));
+    cluster.revert(coordinator, at_snapshot().0, Revert::ClockGoesBack);
+    cluster.run_for(millis(300));
+    cluster.crash(coordinator);
+    cluster.take_held();
+    cluster.release();
+    cluster.save(issuer, &key, add("mug", 1));
+    assert_eq!(in_the_end(&mut cluster, &key), "2 mug, 1 pen");
+}
+
+/// The issuer has dots that were given back. In the lost past a write took them. After the revert none does.
+#[test]
+fn a_reverted_issuer_declares_no_dots_dead_that_it_had_given_to_a_write() {
+    let key = cart("k");
+    let at_snapshot = || {
+        let mut cluster = at_snapshot(&key, 3);
+        let issuer = cluster.owners(&key)[0];
+        let [coordinator, _] = neighbours(&cluster, issuer);
+        cluster.hold(move |packet| packet.from == issuer && packet.kind == "allocated");
+        cluster.save(coordinator, &key, add("mug", 1));
+        cluster.take_held();
+        cluster.release();
+        cluster.run_for(millis(1100));
+        assert_eq!(cluster.counters().get("allocations_returned"), 1);
+        assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(issuer)));
+        (cluster, issuer)
+    };
+    let (mut cluster, issuer) = at_snapshot();
+    cluster.save(issuer, &key, on_every_owner("mug"));
+    cluster.isolate(&[issuer]);
+    cluster.run_for(millis(100));
+    cluster.revert(issuer, at_snapshot().0, Revert::ClockGoesBack);
+    cluster.begin(issuer, &key, add("tv", 1));
+    cluster.run_for(millis(100));
+    assert!(in_the_end(&mut cluster, &key).contains("2 mug"));
+}
+
+#[test]
+fn a_witness_that_falls_silent_again_and_again_costs_one_actor_and_little_time() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 1);
+    for _ in 0..5 {
+        cluster.isolate(&[B]);
+        for _ in 0..3 {
+            let began = cluster.now();
+            assert_eq!(answer_to(&mut cluster, A, &key, add("pen", 1)), "saved");
+            assert!(cluster.now() - began < millis(150));
+        }
+        cluster.mend_all();
+        cluster.run_for(seconds(3));
+        cluster.save(A, &key, add("pen", 1));
+    }
+    assert_eq!(in_the_end(&mut cluster, &key), "21 pen");
+    assert_eq!(cluster.stored(A, &key).actor_count(), 2);
+}
+
+#[test]
+fn the_writes_that_wait_share_one_step() {
+    let mut cluster = at_snapshot(&cart("k"), 1);
+    let before = cluster.counters().get("chain_steps");
+    for number in 0..100 {
+        cluster.begin(A, &cart(&number.to_string()), add("mug", 1));
+    }
+    cluster.run_for(millis(100));
+    assert_eq!(cluster.counters().get("writes"), 101);
+    assert_eq!(cluster.counters().get("chain_steps") - before, 2);
+}
+
+/// Saves a mug, and then puts back the cart's first owner and every other machine of its data center, among them its
+/// witness. `meanwhile` comes just before that.
+fn revert_a_data_center(key: &Key, revert: Revert, meanwhile: impl Fn(&mut Cluster)) -> Cluster {
+    let mut cluster = at_snapshot(key, 3);
+    let owner = cluster.owners(key)[0];
+    cluster.save(owner, key, on_every_owner("mug"));
+    cluster.run_for(seconds(3));
+    meanwhile(&mut cluster);
+    for host in neighbours(&cluster, owner).into_iter().chain([owner]) {
+        cluster.revert(host, at_snapshot(key, 3), revert);
+    }
+    cluster
+}
+
+#[test]
+fn owners_refuse_the_dots_of_a_node_that_is_reverted_together_with_its_witness() {
+    let key = cart("k");
+    let mut cluster = revert_a_data_center(&key, Revert::ClockGoesBack, |_| {});
+    let owner = cluster.owners(&key)[0];
+    let tv = answer_to(&mut cluster, owner, &key, add("tv", 1));
+    assert_nothing_is_lost(&mut cluster, &key, &tv);
+}
+
+#[test]
+fn a_node_that_is_reverted_together_with_its_witness_takes_new_actors_if_it_sees_a_pause() {
+    let key = cart("k");
+    let mut cluster = revert_a_data_center(&key, Revert::ClockRunsOn, |cluster| {
+        let owner = cluster.owners(&key)[0];
+        let [second, third] = neighbours(cluster, owner);
+        cluster.isolate(&[owner, second, third]);
+        cluster.run_for(millis(100));
+    });
+    let owner = cluster.owners(&key)[0];
+    let tv = answer_to(&mut cluster, owner, &key, add("tv", 1));
+    assert_nothing_is_lost(&mut cluster, &key, &tv);
+}
