@@ -160,7 +160,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Wrong answers
 
-- [A read can miss a degraded write](bug-reads-miss-degraded-writes.md) (open).
+- [A read can miss a degraded write](bug-reads-miss-degraded-writes.md) (fixed).
 - [A degraded Redis read answered anyway](bug-redis-reads-were-stale-in-silence.md) (fixed): it now waits, and then fails with `-TRYAGAIN`.
 - [A suspended machine read stale data](bug-suspended-machine-reads-stale.md) (fixed): quorum reads are now the default.
 - [Local reads can be stale without saying so](bug-leases-read-stale.md) (open).

@@ -1,6 +1,6 @@
 # A read can miss a degraded write
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: fixed.*
 
 ## How it showed
 
@@ -10,16 +10,41 @@ the old line for good, and `HINCRBY` answers too little.
 
 ## Cause
 
-A read asks the nearest R owners, and no fallback (`protocol/src/coordinator/read/quorum.rs`). Nothing tells it that a write is on fewer than W owners,
-and hints go at a fixed pace (`background/handoffs.rs`).
+A read asked the nearest R owners, and no fallback. Nothing told it that a write was on fewer than W owners, and hints go at a fixed pace.
 
 ## Fix
 
-None has been made yet.
+The owners keep a **mark** for such a write, with its dots and the fallbacks that hold it (`protocol/src/marks/`). A read that has not found a mark's dots
+asks its holders, and so does a listing. If a holder is down, or has just started and may have lost its disk, the read hears every owner instead.
+
+The write's coordinator takes the mark to the owners before it answers, and they pass it on to those that it could not reach. If it reached none, the
+holders go on trying. Only a holder's own word ends its part in a mark, once it has handed the partition to W owners. Nothing is stored: catching up
+brings marks, holders remind the owners, and a holder that restarts has its partitions marked whole. So has a node whose table is full.
+
+A holder that has been unreachable for 2.5 s is passed over, and the read is not degraded for that. Otherwise a data center that was cut off twice would
+stop the Redis reads of the other two. That is [the case that no store can avoid](../docs/known-defects.md#what-no-store-can-do).
 
 ## Tests
 
-These are expected to fail:
+`testing/sim/tests/traps/marks.rs` has fourteen stories. The first two were expected to fail until now:
 
 - `a_strict_read_after_a_heal_finds_a_degraded_write_that_one_owner_has`
 - `a_strict_read_of_every_owner_finds_a_degraded_write_that_only_fallbacks_have`
+
+The checker now holds every read to a degraded write, from 2 s after the last cut or slow link, while fewer than W nodes are away. It used to excuse them all.
+
+## Cost
+
+- A healthy read or write sends no more messages, and three to four more bytes in each.
+- A degraded write waits for one more round trip to the owners that lack it. If they are silent it waits until it is 1.2 s old, in the first 1.6 s of a cut.
+- A read that lacks a marked write takes one more round trip, until read repair has mended its owner.
+- Up to 256 keys in a partition, and a megabyte on a node, have marks of their own. After a longer outage every read of a partition asks its holders, until they have handed it off.
+- The protocol between nodes has four more messages.
+
+## Attempts that failed
+
+- **Marks on whole partitions, with no dots.** Every story passed. But after a data center's rejoin nearly every read asked two fallbacks, which made 3.5 times
+  the usual packets where the limit is 2, and slow disks everywhere made 11 times, and the cluster did not recover. Marking keys would hardly have helped, since
+  the keys that are read are those that were written. With the dots, a read can see that an owner has the write already.
+- **Waiting only 150 ms for the owners to take a mark.** When one data center's links became 900 ms slow, the other two answered strict reads before the mark came.
+- We did not try making each read wait for every owner. It finds nothing that only fallbacks have, and one slow node would hold up all the reads of its keys.

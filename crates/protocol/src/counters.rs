@@ -38,6 +38,10 @@ counters! {
     writes,
     /// Writes saved degraded
     degraded_writes,
+    /// Degraded writes, or convoys of them, whose keys were marked so that reads find them
+    writes_marked,
+    /// Fallbacks that reads asked, because a mark named them
+    holders_asked,
     /// Writes refused
     refused_writes,
     /// Writes answered with a client error, because they would have grown a cart beyond max_cart_bytes

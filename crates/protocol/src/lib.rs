@@ -17,6 +17,7 @@
 //! - `membership`: the member list and its ring. `identity`: whether the process has been paused, reverted or replaced.
 //! - `health`: the failure detector. `budget`: pays for every resend, hedge and ping. `pacing`: holds background work back.
 //! - `readiness`: how far this node's copy of each partition can be trusted. `leases`: let an owner answer a read alone.
+//! - `marks`: lead reads to the fallbacks that hold degraded writes.
 //! - `store`: rows and their Merkle trees, laid out on a disk. `issuer`: never issues a dot twice.
 //! - `chains`: has a witness confirm each decision about a dot, since the machine may have been put back to a snapshot.
 //! - `idempotency` and `expiry`: the rules for retried writes, and for deadlines.
@@ -36,6 +37,7 @@ mod issuer;
 mod leases;
 mod listing;
 mod local;
+mod marks;
 mod membership;
 mod message;
 mod message_kinds;

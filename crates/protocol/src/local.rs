@@ -18,6 +18,7 @@ use crate::idempotency::{IdempotencyId, IdempotencyRecord, Twins};
 use crate::identity::{Contacts, Name, StoredName};
 use crate::issuer::Issuer;
 use crate::leases::Leases;
+use crate::marks::{self, Marks};
 use crate::membership::View;
 use crate::message::{Body, ForExpiry, Id, ReplicaResponse};
 use crate::pacing::{Links, Markers, Pacer};
@@ -91,6 +92,7 @@ pub(crate) struct Local {
     pub partitions: PartitionStates,
     pub leases: Leases,
     pub chains: Chains,
+    pub marks: Marks,
     /// On the driver's clock. See [`Node::keep_rows`](crate::Node::keep_rows).
     pub keeps_rows_until: Time,
     pub pacer: Pacer,
@@ -155,6 +157,7 @@ impl Local {
             partitions: PartitionStates::new(layout),
             leases: Leases::default(),
             chains: Chains::default(),
+            marks: Marks::default(),
             keeps_rows_until: now,
             pacer: Pacer::new(settings.pacing, now),
             links: Links::new(dc, layout.datacenters.len()),
@@ -215,6 +218,7 @@ impl Local {
             .restore(stored.ownerships, is_same_ring, &mut self.store);
         self.partitions
             .follow(&self.view, self.dc, self.me, &mut self.store);
+        marks::hold_every_hint(self);
     }
 
     fn read_name(&mut self, stored: Option<&StoredName>) {

@@ -21,6 +21,7 @@ use crate::expiry::{Evidence, Handover, Witness};
 use crate::idempotency::{IdempotencyRecord, KeyedRequest, RecordReport, Twins};
 use crate::identity::Envelope;
 use crate::leases::{Holders, LeaseMessage};
+use crate::marks::{Custody, Mark, MarkMessage};
 use crate::message_kinds::message_kinds;
 use crate::readiness::{PartitionState, PreviousOwners, Readiness};
 use crate::report::ReportWanted;
@@ -30,7 +31,7 @@ use crate::store::{
 };
 use crate::{Time, Traffic};
 
-pub const WIRE_VERSION: u8 = 6;
+pub const WIRE_VERSION: u8 = 7;
 /// The oldest [`WIRE_VERSION`] that may share a cluster with this build. It may be lower than this build's own only if
 /// every change since is a new last variant, and the protocols keep their promises while older peers drop those unread.
 /// `scripts/upgrade` tests that.
@@ -98,6 +99,10 @@ impl Message {
             Body::Chain(ChainMessage::Opened { .. }) => "opened chain",
             Body::Chain(ChainMessage::Step { .. }) => "step",
             Body::Chain(ChainMessage::Ruled { .. }) => "ruled",
+            Body::Marks(MarkMessage::Mark { .. }) => "mark",
+            Body::Marks(MarkMessage::Marked { .. }) => "marked",
+            Body::Marks(MarkMessage::Inquire { .. }) => "inquire",
+            Body::Marks(MarkMessage::Holding { .. }) => "holding",
             Body::Request(ReplicaRequest::Read { .. }) => "read",
             Body::Request(ReplicaRequest::Allocate { .. }) => "allocate",
             Body::Request(ReplicaRequest::Cancel { .. }) => "cancel",
@@ -156,6 +161,7 @@ pub(crate) enum Body {
     Wake(WakeMessage),
     Lease(LeaseMessage),
     Chain(ChainMessage),
+    Marks(MarkMessage),
 }
 
 impl Body {
@@ -175,7 +181,9 @@ impl Body {
             Self::Chain(message) => message.is_reply(),
             _ => matches!(
                 self,
-                Self::Response(_) | Self::Gossip(GossipMessage::Pong(..))
+                Self::Response(_)
+                    | Self::Gossip(GossipMessage::Pong(..))
+                    | Self::Marks(MarkMessage::Marked { .. } | MarkMessage::Holding { .. })
             ),
         }
     }
@@ -267,6 +275,8 @@ pub(crate) enum ReplicaRequest {
         have: Option<Digest>,
         even_unfit: bool,
         evidence: Evidence,
+        /// The reply repeats it.
+        round: u16,
     },
     /// "Your [`ReplicaResponse::AlreadySent`] has come, and the page has not."
     Missed {
@@ -340,6 +350,8 @@ pub(crate) struct StoreRequest {
     pub report: Option<ReportWanted>,
     /// One for each write in the delta that may be retried.
     pub records: Vec<IdempotencyRecord>,
+    /// The write may end on too few owners, so a fallback is to take itself for a [holder](crate::marks).
+    pub is_needed: bool,
     /// The replica's note to itself of what it found among the records, while they go to its disk.
     #[serde(skip)]
     pub twins: Option<Vec<Twins>>,
@@ -440,7 +452,7 @@ pub(crate) enum ReplicaResponse {
 }
 
 /// How far a replica's answer to a read counts.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Vote {
     /// The digest of the owners that the replica believes in.
     pub owners: u32,
@@ -449,6 +461,12 @@ pub(crate) struct Vote {
     pub is_vouched_for: bool,
     /// How many other owners it speaks for, under leases.
     pub leased_votes: u8,
+    /// Those whose writes its own copy may lack.
+    pub marks: SmallVec<[Mark; 0]>,
+    /// From a node that is no owner. Its page, if it sends one, has any hints.
+    pub custody: Option<Custody>,
+    /// The question's.
+    pub round: u16,
 }
 
 /// When a request was made, on its sender's clock, and how it travels. The reply repeats it, so the sender can tell
@@ -504,6 +522,8 @@ pub(crate) struct Acknowledgement {
     pub is_vouched_for: bool,
     /// Those who answer reads of the partition on the node's word, and so must have the write too.
     pub holders: Holders,
+    /// It was told that it is needed, and so knows that it is a [holder](crate::marks).
+    pub is_holder: bool,
 }
 
 /// Why a node did not do as it was asked.
@@ -545,6 +565,7 @@ pub(crate) enum RepairMessage {
         /// Sorted. A partition in which the sender votes has none unless it is listed. Any other is listed only by a former voter.
         previous_owners: Vec<(Partition, PreviousOwners)>,
         roots: Vec<(u16, Vec<Print>)>,
+        marks: Vec<Mark>,
     },
     Describe {
         id: Id,
@@ -683,4 +704,4 @@ macro_rules! into_body {
     )*};
 }
 
-into_body!(GossipMessage => Gossip, WakeMessage => Wake, LeaseMessage => Lease, ChainMessage => Chain, ReplicaRequest => Request, ReplicaResponse => Response, RepairMessage => Background);
+into_body!(GossipMessage => Gossip, WakeMessage => Wake, LeaseMessage => Lease, ChainMessage => Chain, MarkMessage => Marks, ReplicaRequest => Request, ReplicaResponse => Response, RepairMessage => Background);

@@ -16,6 +16,7 @@ use crate::expiry::WallClock;
 use crate::gossip::{Dismissal, Gossip, RollCall};
 use crate::identity::{Claim, Departure, Gate, PauseDetector};
 use crate::local::{Local, ReplyTo};
+use crate::marks::MarkMessage;
 use crate::message::{Body, RepairMessage};
 use crate::parked::{Parked, Waiting};
 use crate::readiness::Readiness;
@@ -24,7 +25,7 @@ use crate::store::{Hold, StoreUnavailable};
 use crate::time::millis;
 use crate::{
     Counters, Message, OldRows, Output, Pacing, Recovered, Recovery, Request, Settings, Status,
-    Ticket, Time, Traffic, WrongMember, leases, status,
+    Ticket, Time, Traffic, WrongMember, leases, marks, status,
 };
 
 /// How often timers are looked at while requests are under way, while only background work is, and
@@ -142,6 +143,7 @@ impl Node {
             self.replica.beat(local);
             leases::beat(local);
             chains::beat(local);
+            marks::beat(local);
             self.background.beat(local);
             // A read can end without being made, as when the disk fails.
             self.resume();
@@ -457,6 +459,10 @@ impl Node {
                     self.found_reverted(from.node);
                 }
             }
+            Body::Marks(MarkMessage::Marked {
+                write: Some(write), ..
+            }) => self.coordinator.marked(local, from.node, write),
+            Body::Marks(message) => marks::receive(local, from.node, message),
             Body::Wake(message) => self.receive_wake_message(from.node, &message),
         }
     }

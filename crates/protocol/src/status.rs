@@ -61,6 +61,8 @@ pub struct Status {
     pub awaiting_witness: usize,
     /// Other nodes' chains that this node is the witness of.
     pub chains_witnessed: usize,
+    /// How many keys, or whole partitions, this node knows to have degraded writes that are still on fallbacks.
+    pub marks: usize,
     /// Writes whose idempotency records are not yet known to be safe on the owners.
     pub unconfirmed_records: usize,
     /// Partitions with idempotency records that this node must deliver, whether their owners are in reach or not.
@@ -132,6 +134,7 @@ pub(crate) fn of(
         awaiting_witness: local.chains.held(),
         chains_witnessed: local.chains.witnessed(),
         outstanding_keys: local.chains.issuers().map(|it| it.outstanding_keys()).sum(),
+        marks: local.marks.table.len(),
         unconfirmed_records: local.store.awaiting().len(),
         undelivered_partitions: local.store.overdue().len(),
         erasure_wait: background.erasure_wait(local),

@@ -217,6 +217,29 @@ pub(crate) mod read {
     ]));
 }
 
+/// Those of the marks that lead reads to degraded writes.
+pub(crate) mod marks {
+    use super::{Duration, is_rising, millis, write};
+
+    /// How long a degraded write waits for owners to take its marks. It waits for its fallbacks until the next age too.
+    pub const AWAIT_OWNERS_FOR: Duration = write::STORING.short_deadline;
+    pub const AWAIT_HOLDERS_UNTIL_AGE: Duration = millis(1700);
+    /// It does not wait for an owner that has been silent for this long. So a command that has read first still ends in time.
+    pub const LONGEST_SILENCE: Duration = millis(1600);
+    /// Between the tries to bring an owner a mark that nobody else will.
+    pub const TELL_AGAIN_AFTER: Duration = millis(200);
+    /// A node reminds one owner and asks one holder in each turn, and none twice in a round.
+    pub const TURN: Duration = millis(200);
+    pub const ROUND: Duration = millis(1000);
+    /// How long a holder's marks stand after it has started or been removed. Repair spreads the owners' copies meanwhile.
+    pub const SUSPICION: Duration = millis(30_000);
+
+    const _: () = assert!(is_rising(&[
+        AWAIT_HOLDERS_UNTIL_AGE.saturating_add(AWAIT_OWNERS_FOR),
+        write::ANSWER_WITHIN
+    ]));
+}
+
 /// Those of read leases.
 pub(crate) mod leases {
     use super::{ACKNOWLEDGEMENT_LIFE, Duration, health, identity, is_rising, millis, sum, write};

@@ -1,10 +1,15 @@
 //! The small print: when the faults let the store refuse a write, be late with it or lose it.
 
+use std::ops::Range;
+
 use crate::{Fault, FaultKind, History, Operation, Outcome, SECOND, Settled, Setup, Time};
 
 /// A node that comes back behind a slow link cannot be told from one that is still away, until a round trip has
 /// been made. This is the longest round trip that the store promises to put up with at a stroke.
 pub const SLOWEST_NEWS: Time = 8_800 * (SECOND / 1000);
+
+/// How long after a fault's end the news of a degraded write may take to reach its owners.
+const NEWS_OF_A_WRITE: Time = 2 * SECOND;
 
 pub(crate) struct Excuses<'h> {
     setup: &'h Setup,
@@ -13,6 +18,8 @@ pub(crate) struct Excuses<'h> {
     losses: Vec<Loss<'h>>,
     repaired: Vec<Time>,
     settled: &'h [Settled],
+    /// See [`Excuses::times_in_reach`].
+    in_reach: Vec<Range<Time>>,
     /// When the first and the last operation started.
     first_start: Time,
     last_start: Time,
@@ -53,9 +60,15 @@ impl<'h> Excuses<'h> {
             losses,
             repaired,
             settled,
+            in_reach: times_in_reach(history),
             first_start,
             last_start,
         }
+    }
+
+    /// The times at which any write that is on W nodes has a copy within every coordinator's reach.
+    pub fn times_in_reach(&self) -> &[Range<Time>] {
+        &self.in_reach
     }
 
     pub fn first_loss_from(&self, start: Time) -> Option<Time> {
@@ -221,6 +234,44 @@ impl<'h> Excuses<'h> {
             (fault.start..=end).contains(&at)
         })
     }
+}
+
+/// No link is in trouble then, no processor is slow, and fewer than W nodes are away.
+fn times_in_reach(History { setup, faults, .. }: &History) -> Vec<Range<Time>> {
+    let span = |fault: &Fault| fault.start..fault.end.saturating_add(NEWS_OF_A_WRITE);
+    let is_in_reach = |at: Time| {
+        let mut away = Vec::new();
+        for fault in faults.iter().filter(|fault| span(fault).contains(&at)) {
+            match &fault.kind {
+                FaultKind::Down(node)
+                | FaultKind::Paused(node)
+                | FaultKind::DiskFailing(node)
+                | FaultKind::DiskLost { node, .. } => insert(&mut away, node),
+                FaultKind::Cut { .. }
+                | FaultKind::SlowLink { .. }
+                | FaultKind::Slow(_)
+                | FaultKind::Replaced(_)
+                | FaultKind::RevertedUnwitnessed(_) => return false,
+                FaultKind::SlowDisk(_)
+                | FaultKind::Joining(_)
+                | FaultKind::Leaving(_)
+                | FaultKind::WrongClock(_) => {}
+            }
+        }
+        away.len() < setup.w.into()
+    };
+    let ends = faults.iter().map(span).flat_map(|it| [it.start, it.end]);
+    let mut changes = Vec::from_iter(ends.chain([0, Time::MAX]));
+    changes.sort_unstable();
+    changes.dedup();
+    let mut times = Vec::<Range<Time>>::new();
+    for pair in changes.windows(2).filter(|pair| is_in_reach(pair[0])) {
+        match times.last_mut() {
+            Some(last) if last.end == pair[0] => last.end = pair[1],
+            _ => times.push(pair[0]..pair[1]),
+        }
+    }
+    times
 }
 
 fn insert<'h>(set: &mut Vec<&'h str>, node: &'h str) {

@@ -24,6 +24,18 @@ pub(crate) fn saves(
         strength: if degraded { 0 } else { write.w },
         excused: lost,
     }];
+    // A degraded write binds reads as any other does, whenever a copy of it is in their reach.
+    if degraded && write.w >= history.setup.w {
+        let times = excuses.times_in_reach().iter();
+        saves.extend(times.filter(|time| time.end > end).map(|time| {
+            let out_of_reach = Some(time.end).filter(|at| *at < Time::MAX);
+            Save {
+                at: time.start.max(end),
+                strength: history.setup.w,
+                excused: lost.into_iter().chain(out_of_reach).min(),
+            }
+        }));
+    }
     // A node with an old or empty disk catches up with an owner that votes before it answers at all.
     let on_all_owners = |at, strength, since| {
         let excused = lost

@@ -161,6 +161,12 @@ impl Handoff {
         (owners.count() > self.owners.len() / 2).then_some(self.began)
     }
 
+    /// Whether its recipients include `w` of the owners, or all of them.
+    pub fn is_to_quorum(&self, w: usize) -> bool {
+        let owners = self.recipients().filter(|node| self.owners.contains(node));
+        owners.count() >= w.min(self.owners.len())
+    }
+
     pub fn is_to_all_keepers(&self) -> bool {
         self.is_to_all_keepers
     }
@@ -559,6 +565,7 @@ impl Handoff {
             return Ok(());
         }
         local.partitions.stop_answering(self.partition);
+        local.marks.note_release(self.partition, local.now);
         // A row that is cold stays in the chunk, for the next attempt.
         self.chunk.retain(|Held { key, digest, .. }| {
             let Ok(released) = local.store.release(key, *digest) else {

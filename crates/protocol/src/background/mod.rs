@@ -176,6 +176,11 @@ impl Background {
             .links
             .pay(local.view.dc_of(from), links::bytes_of(&reply));
         self.repair.overhear(local, &reply);
+        if let RepairMessage::Compared { marks, .. } = &reply {
+            for mark in marks {
+                crate::marks::take(local, mark.clone());
+            }
+        }
         if self.is_ready(local) {
             match reply {
                 RepairMessage::Handed {

@@ -63,6 +63,10 @@ pub(super) fn compare(
         .filter(|(_, previous)| *previous != PreviousOwners::NONE)
         .collect();
 
+    let marks = partitions.iter().filter(|_| matches!(lens, Lens::Whole));
+    let marks = marks.flat_map(|it| local.marks.table.in_partition(*it));
+    let marks = marks.cloned().collect();
+
     let mut roots = Vec::new();
     for (index, (group, theirs)) in partitions.chunks(GROUP).zip(groups).enumerate() {
         let mine: Vec<_> = group
@@ -87,6 +91,7 @@ pub(super) fn compare(
             states,
             previous_owners,
             roots,
+            marks,
         },
     );
 }

@@ -223,6 +223,7 @@ impl Syncs {
                 states,
                 previous_owners,
                 roots,
+                ..
             } => {
                 if self
                     .comparisons

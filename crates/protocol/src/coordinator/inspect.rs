@@ -138,6 +138,7 @@ impl Inspection {
                 *node,
                 traffic,
                 ReplicaRequest::Read {
+                    round: 0,
                     id: self.id,
                     key,
                     page,

@@ -7,7 +7,7 @@ use cartwheel_ring::Space;
 
 use super::read::quorum::{self, Tally};
 use crate::local::Local;
-use crate::{Evidence, Found, Moment, Read, expiry};
+use crate::{Evidence, Found, Moment, Read, expiry, marks};
 
 /// The answer, if the read is of a cart that is in memory and has no deadline, and the node's leases make up its quorum.
 pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
@@ -33,7 +33,8 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
         .filter(|row| row.len() <= read.max_bytes)?;
     let decoded = local.store.decode(&read.key, &row).ok()?;
     let has_tokens = |row: &Row| read.after.is_empty() || row.covers(&read.after);
-    (has_tokens(&decoded) && !expiry::is_involved(&decoded)).then(|| Found {
+    let is_behind = (marks::on_key(local, &read.key).iter()).any(|it| it.is_news_to(&decoded));
+    (has_tokens(&decoded) && !is_behind && !expiry::is_involved(&decoded)).then(|| Found {
         row,
         decoded,
         values: Vec::new(),

@@ -5,12 +5,16 @@
 //! are fit to answer. The page ends at the first place that one of them has not covered.
 //!
 //! A key is live in a merge only if it is live in one of the copies, so replicas send nothing about deleted keys.
+//! The holders of degraded writes are asked too, as [`hints`] says. One of them may have a removal, so only a read can
+//! then tell which keys are live.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use cartwheel_ring::{Key, NodeId, Owners, Partition};
 
 use super::Progress;
+use super::hints::{self, Heard, Holders};
 use super::read::quorum::{self, Tally, Verdict};
 use crate::backoff::Backoff;
 use crate::budget::Purpose;
@@ -35,6 +39,8 @@ pub(super) struct Listing {
     /// Where the page ends if no owner stops sooner.
     end: Place,
     began: Time,
+    /// The same, on the clock that counts pauses.
+    really_began: Time,
     pub wake: Time,
     groups: Vec<Group>,
 }
@@ -44,17 +50,20 @@ struct Group {
     owners: Owners,
     request: ListRequest,
     asked: Vec<Asked>,
+    holders: Holders,
     is_complete: bool,
+    is_degraded: bool,
 }
 
-/// An owner that has been asked.
+/// An owner or a holder that has been asked.
 struct Asked {
     node: NodeId,
     tries: u32,
     /// When to ask it again.
     due: Time,
     is_awaited: bool,
-    has_replied: bool,
+    is_owner: bool,
+    heard: Heard,
     /// Its best reply so far.
     held: Option<KeysHeld>,
 }
@@ -87,12 +96,16 @@ impl Listing {
                     from,
                     partitions: Vec::new(),
                     limit: 0,
+                    is_to_holder: false,
+                    round: 0,
                 };
                 groups.push(Group {
                     owners,
                     request,
                     asked: Vec::new(),
+                    holders: Holders::default(),
                     is_complete: false,
+                    is_degraded: false,
                 });
             } else if groups[at].owners != owners {
                 // Replies name their group by its digest, so a second group with the same one waits for the next page.
@@ -111,6 +124,7 @@ impl Listing {
             is_strict: strict,
             end,
             began: local.now,
+            really_began: local.real_now,
             wake: local.now,
             groups,
         }
@@ -127,7 +141,7 @@ impl Listing {
         let Some(group) = self.groups.iter_mut().find(is_its_group) else {
             return Progress::UnderWay;
         };
-        group.take_reply(local.now, from, response.held);
+        group.take_reply(local, from, response, local.real_now - self.really_began);
         let outcome = group.advance(local, self.began, self.is_strict);
         self.conclude(local, outcome)
     }
@@ -165,7 +179,8 @@ impl Listing {
                 copies.entry(&live.key).or_default().push(live);
             }
             for (key, copies) in copies {
-                let all_agree = copies.len() == group.answers().count()
+                let all_agree = group.holders.is_empty()
+                    && copies.len() == group.answers().count()
                     && copies
                         .iter()
                         .all(|copy| copy.digest == copies[0].digest && copy.key_type.is_some());
@@ -190,12 +205,24 @@ impl Listing {
         Listed {
             keys,
             next,
-            degraded: answers().any(|held| held.readiness < Readiness::Quorum),
+            degraded: self.groups.iter().any(|group| group.is_degraded),
         }
     }
 }
 
 impl Asked {
+    /// Whether there is nothing more to ask of it.
+    fn is_done(&self) -> bool {
+        self.has_voted() || (!self.is_owner && self.heard != Heard::NotYet)
+    }
+
+    fn question(&self, request: &ListRequest) -> ReplicaRequest {
+        ReplicaRequest::List(ListRequest {
+            is_to_holder: !self.is_owner,
+            ..request.clone()
+        })
+    }
+
     fn has_voted(&self) -> bool {
         self.held
             .as_ref()
@@ -208,22 +235,46 @@ impl Group {
         self.asked.iter().filter_map(|asked| asked.held.as_ref())
     }
 
-    fn take_reply(&mut self, now: Time, from: NodeId, held: Option<KeysHeld>) {
+    fn take_reply(&mut self, local: &Local, from: NodeId, response: ListResponse, age: Duration) {
+        let ListResponse {
+            round,
+            holders,
+            custody,
+            held,
+            ..
+        } = response;
+        let is_current = |asked: &Asked| !asked.is_owner || round == self.request.round;
         let Some(asked) = self
             .asked
             .iter_mut()
-            .find(|asked| asked.node == from && !asked.has_voted())
+            .find(|asked| asked.node == from && !asked.is_done() && is_current(asked))
         else {
             return;
         };
-        (asked.is_awaited, asked.has_replied, asked.due) = (false, true, now + ASK_AGAIN_AFTER);
+        (asked.is_awaited, asked.due) = (false, local.now + ASK_AGAIN_AFTER);
         // A reply that covers nothing would have the client ask for the same page for ever.
         let held = held.filter(|held| held.rest.is_none_or(|rest| rest > self.request.from));
         asked.held = held.or(asked.held.take());
+        asked.heard = match asked.held {
+            Some(_) => custody.map_or(Heard::InFull, Heard::of_holder),
+            None => Heard::InPart,
+        };
+        self.holders.extend(local, holders);
+        if custody.is_some_and(|custody| hints::may_have_let_go(custody, age)) {
+            self.request.round = self.request.round.wrapping_add(1);
+            self.asked.retain(|asked| !asked.is_owner);
+        }
     }
 
     fn advance(&mut self, local: &mut Local, began: Time, is_strict: bool) -> Result<(), Refusal> {
+        let heard = |node| {
+            let asked = self.asked.iter().find(|asked| asked.node == node);
+            asked.map_or(Heard::NotYet, |asked| asked.heard)
+        };
+        let needs = self.holders.needs(local, &self.owners, heard);
         let mut tally = Tally {
+            awaits_holders: needs.more_replies,
+            wants_every_owner: needs.every_owner,
             r: local.settings.r,
             owners: self.owners.len(),
             is_strict,
@@ -232,10 +283,11 @@ impl Group {
             has_tokens: true,
             ..Tally::default()
         };
-        tally.has_copy =
-            self.answers().count() >= quorum::votes_needed(&tally).min(tally.owners).max(1);
+        let copies = (self.asked.iter()).filter(|asked| asked.is_owner && asked.held.is_some());
+        tally.has_copy = copies.count() >= quorum::votes_needed(&tally).min(tally.owners).max(1);
         if quorum::is_complete(&tally) {
-            self.asked.retain(Asked::has_voted);
+            // If a holder could not be heard, an owner that does not vote may have the other copy.
+            (self.asked).retain(|asked| asked.is_done() || needs.every_owner);
             self.is_complete = true;
             return Ok(());
         }
@@ -244,6 +296,7 @@ impl Group {
             return Err(Refusal::Unavailable);
         }
         self.ask_owners(local, &tally);
+        self.ask_holders(local);
         let may_answer = |asked: &&Asked| asked.is_awaited && local.may_yet_answer(asked.node);
         tally.expects_reply = self
             .asked
@@ -254,11 +307,13 @@ impl Group {
             .asked
             .iter()
             .filter(may_answer)
-            .any(|asked| !asked.has_replied);
+            .any(|asked| asked.heard == Heard::NotYet);
         match quorum::verdict(&tally) {
             Verdict::Wait => self.ask_again(local, !tally.expects_reply),
             Verdict::Refused(refusal) => return Err(refusal),
-            Verdict::Answer | Verdict::Degraded | Verdict::AnyCopy => self.is_complete = true,
+            Verdict::Answer | Verdict::Degraded | Verdict::AnyCopy => {
+                (self.is_complete, self.is_degraded) = (true, true)
+            }
         }
         Ok(())
     }
@@ -268,9 +323,12 @@ impl Group {
     fn ask_owners(&mut self, local: &mut Local, tally: &Tally) {
         loop {
             let awaited = || {
-                self.asked
-                    .iter()
-                    .filter(|it| it.is_awaited && !it.has_replied && !local.is_down(it.node))
+                self.asked.iter().filter(|it| {
+                    it.is_owner
+                        && it.is_awaited
+                        && it.heard == Heard::NotYet
+                        && !local.is_down(it.node)
+                })
             };
             let on_time = awaited()
                 .filter(|asked| asked.tries == 1 && local.now < asked.due)
@@ -293,23 +351,38 @@ impl Group {
             } else {
                 Traffic::Request
             };
-            local.ask(node, traffic, ReplicaRequest::List(self.request.clone()));
-            let due = local.now + local.detector.timeout(node, Wait::Network);
-            self.asked.push(Asked {
-                node,
-                tries: 1,
-                due,
-                is_awaited: true,
-                has_replied: false,
-                held: None,
-            });
+            self.ask(local, node, traffic);
         }
+    }
+
+    fn ask_holders(&mut self, local: &mut Local) {
+        let is_unasked = |node: &NodeId| {
+            !self.owners.contains(node) && self.asked.iter().all(|asked| asked.node != *node)
+        };
+        for holder in Vec::from_iter(self.holders.in_reach(local).filter(is_unasked)) {
+            watch(local, &[holder]);
+            self.ask(local, holder, Traffic::Request);
+        }
+    }
+
+    fn ask(&mut self, local: &mut Local, node: NodeId, traffic: Traffic) {
+        let asked = Asked {
+            node,
+            tries: 1,
+            due: local.now + local.detector.timeout(node, Wait::Network),
+            is_awaited: true,
+            is_owner: self.owners.contains(&node),
+            heard: Heard::NotYet,
+            held: None,
+        };
+        local.ask(node, traffic, asked.question(&self.request));
+        self.asked.push(asked);
     }
 
     /// Repeats questions whose replies are late, and with `even_answered` those whose replies were no votes.
     fn ask_again(&mut self, local: &mut Local, even_answered: bool) {
         for asked in &mut self.asked {
-            if asked.has_voted() || local.now < asked.due || !(asked.is_awaited || even_answered) {
+            if asked.is_done() || local.now < asked.due || !(asked.is_awaited || even_answered) {
                 continue;
             }
             if local.is_down(asked.node) {
@@ -327,11 +400,7 @@ impl Group {
                 };
                 asked.due = local.now + backoff.pause(asked.tries).min(LONGEST_RESEND_PAUSE);
                 (asked.tries, asked.is_awaited) = (asked.tries + 1, true);
-                local.ask(
-                    asked.node,
-                    Traffic::Hedge,
-                    ReplicaRequest::List(self.request.clone()),
-                );
+                local.ask(asked.node, Traffic::Hedge, asked.question(&self.request));
             }
         }
     }

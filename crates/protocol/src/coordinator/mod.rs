@@ -2,6 +2,7 @@
 
 mod convoy;
 mod expiring;
+mod hints;
 mod inspect;
 mod leased_read;
 mod list;
@@ -254,6 +255,15 @@ impl Coordinator {
             self.allocations.close(id);
             writing.cancel_allocations(local, &mut self.allocations);
             writing.take_grants(local, &mut self.size_checks, issuer, grants, &dead);
+            self.advance_write(local, write);
+            self.start_convoys(local);
+        }
+    }
+
+    /// A node has taken the mark of a degraded write.
+    pub fn marked(&mut self, local: &mut Local, from: NodeId, write: Id) {
+        if let Some(writing) = self.writes.get_mut(&write) {
+            writing.marked(from);
             self.advance_write(local, write);
             self.start_convoys(local);
         }

@@ -1,11 +1,12 @@
 //! What a coordinator and a replica say to each other to list keys.
 
 use cartwheel_causal::KeyType;
-use cartwheel_ring::{Key, Partition, Space};
+use cartwheel_ring::{Key, NodeId, Partition, Space};
 use serde::{Deserialize, Serialize};
 
 use super::Id;
 use crate::Place;
+use crate::marks::Custody;
 use crate::readiness::Readiness;
 use crate::store::Digest;
 
@@ -21,13 +22,21 @@ pub(crate) struct ListRequest {
     /// In order.
     pub partitions: Vec<Partition>,
     pub limit: u16,
+    /// The receiver is named by a [mark](crate::marks), and is to list its hints.
+    pub is_to_holder: bool,
+    pub round: u16,
 }
 
-/// The reply to a [`ListRequest`], whose `id` and `owners` it repeats.
+/// The reply to a [`ListRequest`], whose `id`, `owners` and `round` it repeats.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct ListResponse {
     pub id: Id,
     pub owners: u32,
+    pub round: u16,
+    /// The holders that its marks name, in any of the partitions.
+    pub holders: Vec<NodeId>,
+    /// The least that a holder can say of any of them.
+    pub custody: Option<Custody>,
     /// `None` if the replica is not fit to answer for the first partition, or believes in other owners there.
     pub held: Option<KeysHeld>,
 }

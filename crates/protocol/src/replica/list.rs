@@ -1,5 +1,6 @@
 //! A replica's part in listing keys: the live keys of some partitions, for a bounded amount of work.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use cartwheel_causal::{Row, Timestamp};
@@ -9,7 +10,7 @@ use crate::local::Local;
 use crate::message::{KeysHeld, ListRequest, ListResponse, LiveKey};
 use crate::readiness::Readiness;
 use crate::store::{Scanned, StoreUnavailable};
-use crate::{List, Place, may_have_expired};
+use crate::{List, Place, marks, may_have_expired};
 
 /// A row counts once toward the limit, and once more for each so many bytes of its name and of its contents.
 const NAME_BYTES_A_ROW: usize = 64;
@@ -22,14 +23,26 @@ pub(super) fn list(
 ) -> Result<ListResponse, StoreUnavailable> {
     let partitions =
         &request.partitions[..request.partitions.len().min(List::MAX_PARTITIONS.into())];
-    let readiness = partitions.first().map_or(Readiness::WriteOnly, |first| {
+    let exists = |partition: &Partition| local.partitions.has(*partition);
+    let is_holder = request.is_to_holder && partitions.iter().all(exists);
+    let custodies = (partitions.iter().filter(|_| is_holder)).map(|it| marks::custody(local, *it));
+    let custody = custodies.flatten().min_by_key(|it| it.undisturbed_for);
+    let first = partitions.first().filter(|_| !request.is_to_holder);
+    let readiness = first.map_or(Readiness::WriteOnly, |first| {
         readiness_in(local, *first, request)
     });
-    let held = (readiness > Readiness::WriteOnly)
+    let marks = partitions
+        .iter()
+        .flat_map(|it| local.marks.table.in_partition(*it));
+    let holders = BTreeSet::from_iter(marks.flat_map(|mark| mark.holders.clone()));
+    let held = (readiness > Readiness::WriteOnly || custody.is_some())
         .then(|| collect_keys(local, request, partitions, readiness));
     Ok(ListResponse {
         id: request.id,
         owners: request.owners,
+        round: request.round,
+        holders: holders.into_iter().collect(),
+        custody,
         held: held.transpose()?,
     })
 }

@@ -23,7 +23,7 @@ use crate::message::{
 use crate::readiness::Readiness;
 use crate::store::{Digest, Origin, PageStart, StoreUnavailable};
 use crate::time::millis;
-use crate::{Evidence, Map, Time, Traffic};
+use crate::{Evidence, Map, Time, Traffic, marks};
 
 /// A copy with more gaps than writes in flight explain is missing a share of a hot key's writes, as a
 /// fallback does. Each gap costs it a run, so it asks an owner for the whole row, at most this often.
@@ -60,6 +60,7 @@ impl Replica {
                 have,
                 even_unfit,
                 evidence,
+                round,
             } => {
                 let found = read(
                     local,
@@ -72,6 +73,7 @@ impl Replica {
                     have,
                     even_unfit,
                     evidence,
+                    round,
                 )?;
                 if !local.store.has_unsynced_expiry(key) {
                     self.large_pages.reply(local, from, found);
@@ -208,6 +210,7 @@ impl Replica {
             ref report,
             ref records,
             ref twins,
+            is_needed,
         } = *request;
         let are_records_sound = records
             .iter()
@@ -235,7 +238,11 @@ impl Replica {
         }
         local.counters.hints_stored += u64::from(!local.partitions.of(partition).is_owner);
 
-        let acknowledgement = acknowledge(local, stamp, partition);
+        let mut acknowledgement = acknowledge(local, stamp, partition);
+        if is_needed {
+            marks::hold(local, key, &row);
+            acknowledgement.is_holder = true;
+        }
 
         let has_long_memory = local.partitions.of(partition).readiness == Readiness::Quorum
             && local
@@ -331,6 +338,7 @@ fn acknowledge(local: &Local, stamp: Stamp, partition: Partition) -> Acknowledge
         owners: votes.then(|| owners.digest()),
         is_vouched_for,
         holders,
+        is_holder: false,
     }
 }
 
@@ -412,6 +420,10 @@ fn send_decline(local: &mut Local, from: ReplyTo, id: Id, reason: Decline) {
     local.answer(from.by_datagram(), ReplicaResponse::Declined { id, reason });
 }
 
+#[expect(
+    clippy::too_many_arguments,
+    reason = "they are the fields of the request"
+)]
 fn read(
     local: &mut Local,
     id: Id,
@@ -420,17 +432,25 @@ fn read(
     have: Option<Digest>,
     even_unfit: bool,
     evidence: Evidence,
+    round: u16,
 ) -> Result<ReplicaResponse, StoreUnavailable> {
     let partition = local.partition_of(key);
     let mut readiness = local.partitions.of(partition).readiness;
+    let custody = marks::custody(local, partition);
+    let has_hints = custody.is_some() && local.store.row_count(partition) > 0;
     let is_wanted = local.store.is_open()
         && !local.has_holes_in(partition)
-        && (readiness > Readiness::WriteOnly || even_unfit);
+        && (readiness > Readiness::WriteOnly || even_unfit || has_hints);
     if !is_wanted {
         readiness = Readiness::WriteOnly;
     }
     let is_news = is_wanted && have != Some(local.store.digest(key)?);
     let page = is_news.then(|| local.store.page(key, page)).transpose()?;
+    let mut marks = marks::on_key(local, key);
+    if is_wanted && !marks.is_empty() {
+        let row = local.store.row(key)?;
+        marks.retain(|mark| mark.is_news_to(&row));
+    }
     let witness = local.witness(key, evidence)?;
     let owners = local.view.ring().owners(partition);
     let is_vouched_for = local.is_vouched_for(&owners);
@@ -445,6 +465,9 @@ fn read(
         readiness,
         is_vouched_for,
         leased_votes,
+        marks,
+        custody,
+        round,
     };
     Ok(ReplicaResponse::Found {
         id,

@@ -3,6 +3,8 @@
 //! A coordinator that is itself an owner sends the hash of its own row, so a replica that agrees replies
 //! in a few bytes and one that differs replies with its row. Either way it is one round trip. A reply
 //! that is late is asked for again and from the next owner as well, and whichever comes first counts.
+//!
+//! If the owners name fallbacks that hold degraded writes, those are asked too, as [`hints`] says.
 
 mod page;
 pub(super) mod quorum;
@@ -17,11 +19,13 @@ use smallvec::SmallVec;
 pub(super) use self::page::answer;
 use self::quorum::{Tally, Verdict};
 pub(super) use self::repair::ReadRepairs;
+use super::hints::{self, Heard, Holders};
 use crate::backoff::Backoff;
 use crate::budget::Purpose;
 use crate::expiry::{self, Clearance, Evidence, Findings, Witness, Witnesses};
 use crate::health::{Health, Wait};
 use crate::local::{Local, ReplyTo};
+use crate::marks::{self, Mark};
 use crate::membership::{probe, watch};
 use crate::message::{Id, ReplicaRequest, Vote};
 use crate::readiness::Readiness;
@@ -47,7 +51,9 @@ struct Asked {
     is_awaited: bool,
     /// Its first reply is overdue, or it has said that it is waiting for a slow disk.
     is_late: bool,
-    has_replied: bool,
+    heard: Heard,
+    /// The latest that it has answered.
+    round: u16,
     readiness: Readiness,
     /// Which of the read's copies it holds.
     copy: Option<usize>,
@@ -61,6 +67,8 @@ pub(super) struct Reading {
     known_dead: Row,
     owners: Owners,
     began: Time,
+    /// The same, on the clock that counts pauses.
+    really_began: Time,
     pub wake: Time,
     next_look: Time,
     asked: SmallVec<[Asked; 3]>,
@@ -77,6 +85,9 @@ pub(super) struct Reading {
     has_vouched_vote: bool,
     /// The most other owners that one voter has spoken for.
     leased_votes: usize,
+    marks: SmallVec<[Mark; 0]>,
+    /// An owner must answer this round, and no earlier one will do.
+    round: u16,
     witnesses: Witnesses,
     /// The time that two clocks were known to have reached before the read began.
     agreed_before: Timestamp,
@@ -93,6 +104,7 @@ impl Reading {
             local.partitions.of(partition),
         );
         watch(local, &owners);
+        let marks = marks::on_key(local, &read.key);
         let (asked, copies) = (SmallVec::new(), SmallVec::new());
         let mut reading = Self {
             id,
@@ -100,6 +112,7 @@ impl Reading {
             known_dead,
             owners,
             began: now,
+            really_began: local.real_now,
             wake: now,
             next_look: now + RECHECK,
             asked,
@@ -110,6 +123,8 @@ impl Reading {
             too_large: None,
             has_vouched_vote: false,
             leased_votes: 0,
+            marks,
+            round: 0,
             witnesses: Witnesses::default(),
             agreed_before: local.agreement.time,
             clearance: None,
@@ -154,7 +169,8 @@ impl Reading {
                 due,
                 is_awaited: false,
                 is_late: false,
-                has_replied: true,
+                heard: Heard::InFull,
+                round: 0,
                 readiness,
                 copy: Some(0),
             });
@@ -184,6 +200,9 @@ impl Reading {
             readiness,
             is_vouched_for,
             leased_votes,
+            marks,
+            custody,
+            round,
         }: Vote,
         page: Option<Page>,
     ) {
@@ -196,7 +215,19 @@ impl Reading {
             return;
         };
         (asked.is_awaited, asked.due) = (false, local.now + ASK_AGAIN_AFTER);
-        asked.has_replied = true;
+        let is_first = asked.heard == Heard::NotYet;
+        asked.heard = match custody {
+            Some(custody) => Heard::of_holder(custody),
+            None if readiness > Readiness::WriteOnly => Heard::InFull,
+            None => Heard::InPart,
+        };
+        if is_first {
+            self.marks.extend(marks);
+        }
+        let age = local.real_now - self.really_began;
+        if is_first && custody.is_some_and(|custody| hints::may_have_let_go(custody, age)) {
+            self.round = self.round.saturating_add(1);
+        }
         // Only the first try is sent as a request, so such a reply's round trip is known.
         if traffic == Traffic::Request || asked.tries == 1 {
             local
@@ -207,6 +238,10 @@ impl Reading {
             local.detector.found_catching_up(from, local.now);
         }
         let copy = match page {
+            // Hints add to the owners' copies, and are no answer by themselves.
+            Some(page) if readiness == Readiness::WriteOnly && custody.is_some() && fits => {
+                return self.add_hints(page);
+            }
             Some(page) if readiness == Readiness::WriteOnly && fits => {
                 self.unfit.push(Row::decode(&page.row).unwrap_or_default());
                 return;
@@ -236,8 +271,20 @@ impl Reading {
             Readiness::DegradedOnly
         });
         asked.copy = Some(copy);
+        asked.round = asked.round.max(round);
         if agrees && readiness == Readiness::Quorum {
             self.note_backing(is_vouched_for, leased_votes.into());
+        }
+    }
+
+    fn add_hints(&mut self, page: Page) {
+        if let Ok(row) = Row::decode(&page.row)
+            && !row.is_empty()
+            && self.copies.iter().all(|copy| copy.row != page.row)
+        {
+            let merged = self.merged.take().unwrap_or_default();
+            self.merged = Some(Arc::new(merged.merge(&row)));
+            self.copies.push(page);
         }
     }
 
@@ -326,6 +373,7 @@ impl Reading {
             .for_each(|asked| asked.is_late |= asked.is_awaited && local.now >= asked.due);
         self.wake = local.now + BUDGET_PAUSE;
         self.ask_owners(local, &tally);
+        self.ask_holders(local);
         if !tally.has_copy && !self.expects_reply(local) {
             self.ask_previous_owners(local);
         } else if self.wants_clock(local) && !self.expects_reply(local) {
@@ -335,7 +383,7 @@ impl Reading {
         tally.may_get_reply = self
             .asked
             .iter()
-            .any(|it| !it.has_replied && local.may_yet_answer(it.node));
+            .any(|it| it.heard == Heard::NotYet && local.may_yet_answer(it.node));
         match quorum::verdict(&tally) {
             Verdict::Wait => {}
             Verdict::Answer => return Some(Ok(self.finish(local, repairs, false))),
@@ -373,6 +421,12 @@ impl Reading {
     /// What has come so far. It says nothing yet of the replies that are awaited.
     fn tally(&self, local: &Local) -> Tally {
         let after = &self.read.after;
+        let heard = |node| {
+            let asked = self.asked.iter().find(|asked| asked.node == node);
+            asked.map_or(Heard::NotYet, |asked| asked.heard)
+        };
+        let holders = self.holders(local);
+        let needs = holders.needs(local, &self.owners, heard);
         Tally {
             r: self.read.r.unwrap_or(local.settings.r),
             owners: self.owners.len(),
@@ -388,11 +442,54 @@ impl Reading {
             has_vouched_vote: self.has_vouched_vote,
             leased_votes: self.leased_votes,
             needs_evidence: self.read.evidence != Evidence::None,
-            has_copy: !self.copies.is_empty(),
+            has_copy: self.asked.iter().any(|asked| asked.copy.is_some()),
+            awaits_holders: needs.more_replies || (!holders.is_empty() && self.awaits_round()),
+            wants_every_owner: needs.every_owner,
             has_tokens: after.is_empty()
                 || self.merged.as_ref().is_some_and(|row| row.covers(after)),
             wants_witness: self.wants_clock(local) || self.wants_note(local),
             ..Tally::default()
+        }
+    }
+
+    /// Those of the marks whose writes the read has not found.
+    fn holders(&self, local: &Local) -> Holders {
+        let is_news = |mark: &&Mark| self.merged.as_ref().is_none_or(|row| mark.is_news_to(row));
+        let mut holders = Holders::default();
+        for mark in self.marks.iter().filter(is_news) {
+            holders.extend(local, mark.holders.iter().copied());
+        }
+        holders
+    }
+
+    fn awaits_round(&self) -> bool {
+        let has_answered = |it: &Asked| it.readiness == Readiness::Quorum && it.round == self.round;
+        self.round > 0 && !self.asked.iter().any(has_answered)
+    }
+
+    fn ask_holders(&mut self, local: &mut Local) {
+        let holders = self.holders(local);
+        // The first copy to come may have all the writes.
+        if holders.is_empty() || (self.merged.is_none() && self.expects_reply(local)) {
+            return;
+        }
+        let is_unasked = |node: &NodeId| self.asked.iter().all(|asked| asked.node != *node);
+        let unasked: SmallVec<[_; 2]> = holders.in_reach(local).filter(is_unasked).collect();
+        for holder in unasked {
+            local.counters.holders_asked += 1;
+            watch(local, &[holder]);
+            self.ask(local, holder, Traffic::Request);
+        }
+        let is_voter = |it: &Asked| it.readiness == Readiness::Quorum && !local.is_down(it.node);
+        if self.awaits_round() && !self.asked.iter().any(|it| is_voter(it) && it.is_awaited) {
+            let question = self.question();
+            let voters = self.asked.iter_mut().filter(|it| is_voter(it));
+            if let Some(voter) = voters.min_by_key(|it| local.distance(it.node)) {
+                voter.tries += 1;
+                voter.is_awaited = true;
+                voter.due = local.now + local.detector.timeout(voter.node, Wait::Network);
+                local.ask(voter.node, Traffic::Hedge, question);
+            }
         }
     }
 
@@ -532,7 +629,8 @@ impl Reading {
             due,
             is_awaited: true,
             is_late: false,
-            has_replied: false,
+            heard: Heard::NotYet,
+            round: 0,
             readiness: Readiness::WriteOnly,
             copy: None,
         });
@@ -613,6 +711,7 @@ impl Reading {
             have: self.own,
             even_unfit: self.read.or_any_copy,
             evidence: self.read.evidence,
+            round: self.round,
         }
     }
 

@@ -33,6 +33,10 @@ pub(crate) struct Tally {
     pub has_copy: bool,
     /// The copies include every write whose token the client sent.
     pub has_tokens: bool,
+    /// A holder of degraded writes has yet to be heard, or an owner in its place.
+    pub awaits_holders: bool,
+    /// A holder cannot be heard, and any owner may have the other copy of a write that it holds.
+    pub wants_every_owner: bool,
     /// The read has a use for one more node's clock or note, if that can be had soon.
     pub wants_witness: bool,
     /// A replica that is not down has yet to reply to the latest question.
@@ -85,12 +89,12 @@ pub(crate) fn is_complete(tally: &Tally) -> bool {
 }
 
 fn has_quorum(tally: &Tally) -> bool {
-    has_votes(tally) && tally.has_tokens
+    has_votes(tally) && tally.has_tokens && !tally.awaits_holders
 }
 
 /// How many owners should have voted, or be about to. A token's write may be on any of them.
 pub(crate) fn owners_wanted(tally: &Tally) -> usize {
-    if has_votes(tally) {
+    if tally.wants_every_owner || (has_votes(tally) && (!tally.has_tokens || tally.wants_witness)) {
         tally.owners
     } else {
         votes_needed(tally)

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use super::Replicas;
 use super::holders::{self, Named, Obstacle};
+use super::marking::Marking;
 use super::search::Proven;
 use super::send_window::Stream;
 use super::sloppy_quorum::{
@@ -18,8 +19,10 @@ use crate::backoff::Backoff;
 use crate::budget::Purpose;
 use crate::health::{Wait, WriteDelay};
 use crate::local::Local;
+use crate::marks::{self, Mark};
 use crate::membership::{probe, watch};
 use crate::message::{Acknowledgement, Decline, Id, ReplicaRequest, Size, Stamp};
+use crate::store::Parcel;
 use crate::timing::write::{
     ANSWER_WITHIN, HOLD_FOR_OWNERS, LONGEST_RESEND_PAUSE, MICROS_PER_BYTE, RECHECK, RESEND_PAUSE,
     STALLED_RECHECK, STORING,
@@ -54,6 +57,8 @@ struct Target {
     /// No try before this.
     postponed: Time,
     named: Named,
+    /// As [`Acknowledgement::is_holder`].
+    knows_it_holds: bool,
 }
 
 impl Target {
@@ -68,6 +73,7 @@ impl Target {
             has_gone_by_stream: false,
             postponed: now,
             named: Named::default(),
+            knows_it_holds: false,
         }
     }
 
@@ -124,6 +130,7 @@ pub(super) struct Fanout {
     saved_at_age: Option<Duration>,
     spare_waves: u32,
     needed_waves: u32,
+    marking: Option<Box<Marking>>,
     /// When to [`advance`](Self::advance) again.
     pub wake: Time,
 }
@@ -142,6 +149,7 @@ impl Fanout {
             saved_at_age: None,
             spare_waves: 0,
             needed_waves: 0,
+            marking: None,
             wake: local.now,
         };
         watch(local, &fanout.owners);
@@ -198,6 +206,7 @@ impl Fanout {
             as_owner,
             holding,
         };
+        target.knows_it_holds = acknowledgement.is_holder;
         if holders::concern(self.order.w) {
             target.named.has_write(acknowledgement, local.now);
         }
@@ -269,12 +278,53 @@ impl Fanout {
         }
     }
 
-    /// Brings in fallbacks and sends whatever is due. `store` makes the message that carries the delta.
+    /// With so many owners, reads find the write without marks.
+    fn owners_enough(&self, local: &Local) -> usize {
+        (self.order.w.min(local.settings.w)).min(self.owners.len())
+    }
+
+    /// Marks the key of a write that is degraded, and says whether it may be answered.
+    pub fn mark(&mut self, local: &mut Local, delta: &Parcel) -> bool {
+        let (owners, fallbacks) = self.targets.split_at(self.owners.len());
+        let has_write = |target: &&Target| target.holding().is_some();
+        let enough = self.owners_enough(local);
+        if owners.iter().filter(has_write).count() >= enough {
+            return true;
+        }
+        let shows_write = |owner: &Target| owner.holding().is_some() || owner.named.run.is_some();
+        let marking = self.marking.get_or_insert_with(|| {
+            local.counters.writes_marked += 1;
+            let holders = || fallbacks.iter().filter(has_write);
+            let mark = Mark {
+                subject: marks::subject_of(local, &delta.key),
+                holders: holders().map(|holder| holder.node).collect(),
+                token: delta.open().map(|row| row.nameless()),
+            };
+            let nearest =
+                (self.owners.iter()).min_by_key(|it| (local.health(**it), local.distance(**it)));
+            let owners = (owners.iter()).filter(|it| !shows_write(it) || Some(&it.node) == nearest);
+            let to_tell = owners.chain(holders().filter(|holder| !holder.knows_it_holds));
+            let to_tell = to_tell.map(|target| target.node);
+            Box::new(Marking::new(local.now, self.order.write, mark, to_tell))
+        });
+        let knows = |owner: &&Target| shows_write(owner) || !marking.is_untold(owner.node);
+        let do_enough_know = owners.iter().filter(knows).count() >= enough;
+        marking.advance(local, self.order.arrived, do_enough_know)
+    }
+
+    pub fn marked(&mut self, from: NodeId) {
+        if let Some(marking) = &mut self.marking {
+            marking.marked(from);
+        }
+    }
+
+    /// Brings in fallbacks and sends whatever is due. `store` makes the message that carries the delta, given whether
+    /// fallbacks are likely to be needed.
     pub fn advance(
         &mut self,
         local: &mut Local,
         replicas: &mut Replicas,
-        store: impl Fn(Stamp) -> ReplicaRequest,
+        store: impl Fn(Stamp, bool) -> ReplicaRequest,
     ) -> Tally {
         // The own copy is not late while it is held back.
         let own = self
@@ -286,6 +336,9 @@ impl Fanout {
         if self.add_fallbacks(local, replicas, &tally) {
             tally = self.tally(local, replicas);
         }
+        let is_needed = tally.owners_in_prospect < self.owners_enough(local)
+            && self.targets.len() > self.owners.len();
+        let store = |stamp| store(stamp, is_needed);
         let is_troubled = tally.acknowledged + tally.on_time < self.targets.len();
         let recheck = match is_troubled {
             true if tally.age >= ANSWER_WITHIN => STALLED_RECHECK,
@@ -306,11 +359,11 @@ impl Fanout {
             if target.is_unsent_to(local.me) {
                 own_copy = Some(index);
             } else if self.is_worth_a_try(local, target, &tally) {
-                self.try_if_due(local, replicas, index, &store);
+                self.try_if_due(local, replicas, index, store);
             }
         }
         if let Some(index) = own_copy {
-            self.store_own_copy(local, replicas, index, &store);
+            self.store_own_copy(local, replicas, index, store);
         }
         tally
     }

@@ -10,6 +10,7 @@ mod allocate;
 mod allocations;
 mod fanout;
 mod holders;
+mod marking;
 mod records;
 mod replicate;
 mod search;
@@ -35,7 +36,7 @@ use super::size_check::{self, Doubted, SizeChecks};
 use super::writers::{self, Destination, WriteConvoys, Writer};
 use crate::local::Local;
 use crate::message::{Grant, Id, ReplicaRequest, ReplicaResponse, Size, Stamp};
-use crate::timing::write::LINGER;
+use crate::timing::write::{LINGER, RECHECK};
 use crate::{Refusal, Reply, Ticket, Time, Traffic};
 
 /// What all of a coordinator's writes know of the replicas together.
@@ -253,6 +254,12 @@ impl Writing {
         }
     }
 
+    pub fn marked(&mut self, from: NodeId) {
+        if let Stage::Storing(storing) = &mut self.stage {
+            storing.fanout.marked(from);
+        }
+    }
+
     pub fn advance(
         &mut self,
         local: &mut Local,
@@ -299,7 +306,11 @@ impl Writing {
                     let degraded = match storing.fanout.verdict(local, &tally) {
                         Verdict::Wait => return Progress::UnderWay,
                         Verdict::Saved => false,
-                        Verdict::Degraded => true,
+                        Verdict::Degraded if storing.mark(local) => true,
+                        Verdict::Degraded => {
+                            self.wake = self.wake.min(local.now + RECHECK);
+                            return Progress::UnderWay;
+                        }
                         Verdict::Refused => {
                             storing.fanout.call_off(replicas);
                             let refusal = Refusal::Unconfirmed {

@@ -85,16 +85,22 @@ impl Storing {
 
     pub fn advance(&mut self, local: &mut Local, replicas: &mut Replicas) -> Tally {
         let report = self.report.as_ref().map(|(_, wanted)| wanted);
-        self.fanout.advance(local, replicas, |stamp| {
+        self.fanout.advance(local, replicas, |stamp, is_needed| {
             ReplicaRequest::Store(StoreRequest {
                 id: self.id,
                 stamp,
                 delta: self.parcel.clone(),
                 report: report.cloned(),
                 records: self.records.clone(),
+                is_needed,
                 twins: None,
             })
         })
+    }
+
+    /// Marks the key of a write that is degraded, and says whether it may be answered.
+    pub fn mark(&mut self, local: &mut Local) -> bool {
+        self.fanout.mark(local, &self.parcel)
     }
 
     pub fn take_known(&mut self) -> Option<Arc<Row>> {

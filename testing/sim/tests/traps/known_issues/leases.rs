@@ -153,7 +153,6 @@ fn a_keyed_write_that_a_slow_grantor_saves_late_is_read_at_the_holder() {
 
 /// The write is answered on A and a fallback, and has ended before B's disk wakes. So nobody has C's lease revoked.
 #[test]
-#[should_panic = "a read under a lease is stale"]
 fn a_keyed_write_that_reaches_the_grantor_after_it_has_ended_is_read_at_the_holder() {
     assert_fresh(|key, reads| {
         let (mut cluster, [a, b, c]) = with_c_cut_off_from_a(key, reads, 3);

@@ -15,7 +15,6 @@ use crate::{cart_bound_for, may_bring_rows, neighbours};
 
 /// The client is told that nothing was written, and the ink then appears. Every node is in reach, and only hints are slow.
 #[test]
-#[should_panic = "the retry of a saved write was refused"]
 fn the_retry_of_a_write_that_was_saved_on_fallbacks_is_not_refused() {
     let (key, mut cluster) = (cart("k"), with_small_carts(3));
     let owner = cluster.owners(&key)[0];

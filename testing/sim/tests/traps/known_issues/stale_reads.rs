@@ -1,49 +1,10 @@
 //! A read misses a saved write, although a node that has the write, or knows better, is in reach. A refusal would do.
 
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Revert, Shape, SlowLink, add, cart, millis, remove, seconds};
+use cartwheel_sim::{Cluster, Revert, Shape, SlowLink, add, cart, millis, remove, seconds};
 
-use super::{
-    A, B, C, answer_to, at_snapshot, cluster_of, data_center_of, on_every_owner, read_strictly,
-    shape,
-};
+use super::{A, B, C, answer_to, at_snapshot, cluster_of, on_every_owner, read_strictly, shape};
 use crate::{may_bring_rows, neighbours};
-
-/// Saves a mug on the small side of a cut, which then heals. Hints are held back, as they are behind a long backlog.
-fn save_in_a_cut(cluster: &mut Cluster, side: &[Host], key: &Key) {
-    cluster.isolate(side);
-    cluster.run_for(seconds(10));
-    assert_eq!(
-        answer_to(cluster, side[0], key, add("mug", 1)),
-        "saved (degraded)"
-    );
-    cluster.hold(may_bring_rows);
-    cluster.mend_all();
-    cluster.run_for(seconds(10));
-}
-
-#[test]
-#[should_panic = "the read missed a saved write"]
-fn a_strict_read_after_a_heal_finds_a_degraded_write_that_one_owner_has() {
-    let (key, mut cluster) = (cart("k"), cluster_of(3));
-    let [a, _, c] = cluster.owners(&key).try_into().unwrap();
-    let side = data_center_of(&cluster, c);
-    save_in_a_cut(&mut cluster, &side, &key);
-    assert!(cluster.holders(&key).contains(&c));
-    let shown = read_strictly(&mut cluster, a, &key, 2);
-    assert_ne!(shown, "nothing", "the read missed a saved write");
-}
-
-#[test]
-#[should_panic = "the read missed a saved write"]
-fn a_strict_read_of_every_owner_finds_a_degraded_write_that_only_fallbacks_have() {
-    let (key, mut cluster) = (cart("k"), cluster_of(3));
-    let owner = cluster.owners(&key)[0];
-    let fallbacks = neighbours(&cluster, owner);
-    save_in_a_cut(&mut cluster, &fallbacks, &key);
-    let shown = read_strictly(&mut cluster, owner, &key, 3);
-    assert_ne!(shown, "nothing", "the read missed a saved write");
-}
 
 /// C is cut off while A and B save a removal. Then A is put back, with a clock that is right.
 fn revert_with_one_witness(key: &Key, before: impl Fn(&mut Cluster)) -> Cluster {

@@ -1,0 +1,104 @@
+//! The last step of a degraded write: [marking](crate::marks) its key, so that the next read finds it.
+//!
+//! The mark goes to each owner in reach that lacks the delta, and to the nearest in any case, since an owner passes it on.
+//! If none confirms it, the holders are told to see to that.
+//!
+//! A link that has just become slow looks like one that is cut, and other nodes may read the owners at its far end promptly.
+//! So until enough owners for any read quorum have the mark or the delta, the write waits for all that may be in reach, for as
+//! long as its promised time allows.
+
+use cartwheel_ring::NodeId;
+use smallvec::SmallVec;
+
+use crate::budget::Purpose;
+use crate::health::Wait;
+use crate::local::Local;
+use crate::marks::{Mark, MarkMessage};
+use crate::message::Id;
+use crate::timing::marks::{AWAIT_HOLDERS_UNTIL_AGE, AWAIT_OWNERS_FOR, LONGEST_SILENCE};
+use crate::timing::write::HOLD_UNTIL_AGE;
+use crate::{Time, Traffic};
+
+/// A node that has yet to confirm the mark.
+struct Untold {
+    node: NodeId,
+    /// `None` until the first try.
+    due: Option<Time>,
+}
+
+pub(super) struct Marking {
+    write: Id,
+    mark: Mark,
+    began: Time,
+    untold: SmallVec<[Untold; 2]>,
+    /// An owner has confirmed the mark, or the holders are being told that none has.
+    is_seen_to: bool,
+}
+
+impl Marking {
+    /// `to_tell` has owners, and the holders that do not know that they are.
+    pub fn new(now: Time, write: Id, mark: Mark, to_tell: impl Iterator<Item = NodeId>) -> Self {
+        Self {
+            write,
+            mark,
+            began: now,
+            untold: to_tell.map(|node| Untold { node, due: None }).collect(),
+            is_seen_to: false,
+        }
+    }
+
+    pub fn is_untold(&self, node: NodeId) -> bool {
+        self.untold.iter().any(|untold| untold.node == node)
+    }
+
+    pub fn marked(&mut self, from: NodeId) {
+        self.untold.retain(|untold| untold.node != from);
+        // A holder that is sent the mark passes it on too.
+        self.is_seen_to = true;
+    }
+
+    /// Sends what is due, and says whether the write may be answered. `arrived` is when its first client asked.
+    pub fn advance(
+        &mut self,
+        local: &mut Local,
+        arrived: Time,
+        do_enough_owners_know: bool,
+    ) -> bool {
+        let (write, now) = (self.write, local.now);
+        let is_early = now - self.began < AWAIT_OWNERS_FOR;
+        let is_awaited = |local: &Local, it: &Untold| {
+            !local.is_down(it.node) && (is_early || self.mark.holders.contains(&it.node))
+        };
+        if !self.is_seen_to && !self.untold.iter().any(|it| is_awaited(local, it)) {
+            self.is_seen_to = true;
+            let holders = self.mark.holders.iter();
+            (self.untold).extend(holders.map(|&node| Untold { node, due: None }));
+        }
+        for Untold { node, due } in &mut self.untold {
+            if due.is_some_and(|due| now < due || local.is_down(*node))
+                || !local.is_reachable(*node)
+            {
+                continue;
+            }
+            if due.is_none() || local.pay(*node, Purpose::Write) {
+                let message = MarkMessage::Mark {
+                    sent: now,
+                    write: Some(write),
+                    is_passed_on: true,
+                    marks: vec![self.mark.clone()],
+                };
+                local.ask(*node, Traffic::Request, message);
+            }
+            *due = Some(now + local.detector.timeout(*node, Wait::Network));
+        }
+        let is_out_of_time = !is_early && now - arrived >= AWAIT_HOLDERS_UNTIL_AGE;
+        let may_be_read_soon = |it: &Untold| {
+            !do_enough_owners_know
+                && now - arrived < HOLD_UNTIL_AGE
+                && local.is_reachable(it.node)
+                && local.detector.silence(it.node, now) < LONGEST_SILENCE
+        };
+        is_out_of_time
+            || !(self.untold.iter()).any(|it| is_awaited(local, it) || may_be_read_soon(it))
+    }
+}

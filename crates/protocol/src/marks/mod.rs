@@ -1,0 +1,421 @@
+//! Marks, by which a read finds a write that is saved on too few of its owners.
+//!
+//! A read quorum meets every write that W owners have. A degraded write is on fewer, and its hints may wait for minutes.
+//! So the key's owners keep a **mark**, with the write's dots and the fallbacks that are its **holders**. An owner shows
+//! its marks to each read, and one that lacks those dots asks the holders too (`coordinator/hints.rs`).
+//!
+//! - A mark travels ahead of all paced work. The write's coordinator takes it to the owners in its reach before it answers
+//!   (`coordinator/write/marking.rs`), and they pass it on to the others. So a data center that rejoins needs only the links
+//!   between mirrors. If no owner was in reach, the holders go on trying until one has it. Catching up brings marks too,
+//!   and holders remind the owners slowly, in case all that knew have been lost.
+//! - A holder is one until a handoff that began after the write has reached W owners. A spare copy, made beside W owners,
+//!   marks nothing, or one dead node would keep its keys marked for good.
+//! - Anyone may set a mark, and a needless one costs a read no more than a question. Only a holder's own word strikes it
+//!   off: the owner asks, and spares the marks that have been set since it asked. So messages may come in any order.
+//! - When the [table](table) is full, a mark is on a whole partition and has no dots. Every read there asks its holders.
+//!
+//! Nothing here is stored. A node that starts has each partition in which it has hints marked as a whole.
+
+mod table;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use cartwheel_causal::Row;
+use cartwheel_ring::{Key, NodeId, Partition};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use self::table::Table;
+pub(crate) use self::table::{Mark, Nodes, Subject};
+use crate::local::Local;
+use crate::message::Id;
+use crate::steps::Steps;
+use crate::timing::marks::{ROUND, SUSPICION, TELL_AGAIN_AFTER, TURN};
+use crate::{Map, Time, Traffic};
+
+/// How many peers are sent their marks at each beat.
+const PEERS_PER_BEAT: usize = 64;
+/// A message ends before the mark that would take it past a datagram.
+const MESSAGE_BYTES: usize = 1000;
+/// The most that a peer is sent before it has replied.
+const MESSAGES_AT_ONCE: usize = 32;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum MarkMessage {
+    /// `sent` is on the sender's clock. The reply repeats it, and `write`, which is the write that waits for the reply.
+    Mark {
+        sent: Time,
+        write: Option<Id>,
+        /// The receiver is to see the marks to the other owners.
+        is_passed_on: bool,
+        marks: Vec<Mark>,
+    },
+    Marked {
+        sent: Time,
+        write: Option<Id>,
+        subjects: Vec<Subject>,
+    },
+    /// "In which of my partitions are you still a holder?"
+    Inquire {
+        sent: Time,
+    },
+    Holding {
+        sent: Time,
+        partitions: Steps,
+    },
+}
+
+/// What a node that is no owner can say of the hints that it has shown a read.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Custody {
+    /// It has let go of no row of the partition for this long.
+    pub undisturbed_for: Duration,
+    /// It has started so lately that an owner may still have the only copy of a hint that it has lost.
+    pub is_doubtful: bool,
+}
+
+/// The marks that one owner has yet to confirm.
+#[derive(Default)]
+struct Outbox {
+    /// Each with the time at which it last changed.
+    subjects: BTreeMap<Subject, Time>,
+    last_sent: Option<Time>,
+    /// The replies after which more can be sent at once, if the last sending left some behind.
+    replies_awaited: Option<usize>,
+}
+
+#[derive(Default)]
+pub(crate) struct Marks {
+    pub table: Table,
+    outboxes: BTreeMap<NodeId, Outbox>,
+    /// When rows were last let go of, for the partitions in which that was lately.
+    released: Map<Partition, Time>,
+    /// Since when each holder has been no member.
+    departed: Map<NodeId, Time>,
+    /// The owners and the holders whose turn has yet to come in this round.
+    to_remind: BTreeSet<NodeId>,
+    to_ask: BTreeSet<NodeId>,
+    next_turn: Time,
+    next_round: Time,
+}
+
+impl Marks {
+    /// Rows of the partition are being let go of.
+    pub fn note_release(&mut self, partition: Partition, now: Time) {
+        self.released.insert(partition, now);
+    }
+}
+
+pub(crate) fn subject_of(local: &Local, key: &Key) -> Subject {
+    Subject {
+        partition: local.partition_of(key),
+        key: Some(local.settings.layout.hash_of(key)),
+    }
+}
+
+/// The marks that a read of the key must heed.
+pub(crate) fn on_key(local: &Local, key: &Key) -> SmallVec<[Mark; 0]> {
+    let (table, partition) = (&local.marks.table, local.partition_of(key));
+    if !table.has_any_in(partition) {
+        return SmallVec::new();
+    }
+    let subjects = [Subject::all_of(partition), subject_of(local, key)];
+    let marks = subjects.into_iter().filter_map(|it| table.get(it));
+    marks.cloned().collect()
+}
+
+/// This node has stored a delta that may be on too few owners. Its coordinator tells them.
+pub(crate) fn hold(local: &mut Local, key: &Key, delta: &Row) {
+    let mark = Mark {
+        subject: subject_of(local, key),
+        holders: Nodes::from_iter([local.me]),
+        token: Some(delta.nameless()),
+    };
+    if !local.partitions.of(mark.subject.partition).is_owner {
+        local.marks.table.set(mark, local.now);
+    }
+}
+
+/// A disk does not say which of its hints are of degraded writes.
+pub(crate) fn hold_every_hint(local: &mut Local) {
+    for stray in local.partitions.strays().clone() {
+        let mark = Mark {
+            subject: Subject::all_of(stray),
+            holders: Nodes::from_iter([local.me]),
+            token: None,
+        };
+        let subject = local.marks.table.set(mark, local.now);
+        pass_on(local, subject);
+    }
+}
+
+/// W owners have been given every row of the partition that this node had at `began`.
+pub(crate) fn handed_off(local: &mut Local, partition: Partition, began: Time) {
+    let me = local.me;
+    let is_struck = |holder, last_set| holder == me && last_set < began;
+    local.marks.table.strike(partition, is_struck);
+}
+
+/// Takes a mark on another node's word, and says which of this node's it has become. It may name members that this node has
+/// yet to hear of.
+pub(crate) fn take(local: &mut Local, mut mark: Mark) -> Option<Subject> {
+    let partition = mark.subject.partition;
+    let has_hints = local.partitions.strays().contains(&partition);
+    mark.holders.retain(|it| *it != local.me || has_hints);
+    (local.partitions.has(partition) && !mark.holders.is_empty())
+        .then(|| local.marks.table.set(mark, local.now))
+}
+
+fn pass_on(local: &mut Local, subject: Subject) {
+    let owners = local.view.ring().owners(subject.partition);
+    for &owner in owners.iter().filter(|owner| **owner != local.me) {
+        let outbox = local.marks.outboxes.entry(owner).or_default();
+        outbox.subjects.insert(subject, local.now);
+    }
+}
+
+/// `None` from an owner, and from a node that cannot read its disk.
+pub(crate) fn custody(local: &Local, partition: Partition) -> Option<Custody> {
+    if !local.store.is_open() || local.partitions.of(partition).is_owner {
+        return None;
+    }
+    let running_for = local.now - local.run_began;
+    let released = local.marks.released.get(&partition);
+    let undisturbed_for = released.map_or(SUSPICION, |released| local.now - *released);
+    Some(Custody {
+        undisturbed_for: undisturbed_for.min(running_for),
+        is_doubtful: running_for < SUSPICION,
+    })
+}
+
+pub(crate) fn receive(local: &mut Local, from: NodeId, message: MarkMessage) {
+    match message {
+        MarkMessage::Mark {
+            sent,
+            write,
+            is_passed_on,
+            marks,
+        } => {
+            let subjects = marks.iter().map(|mark| mark.subject).collect();
+            for mark in marks {
+                if let Some(subject) = take(local, mark).filter(|_| is_passed_on) {
+                    pass_on(local, subject);
+                }
+            }
+            let marked = MarkMessage::Marked {
+                sent,
+                write,
+                subjects,
+            };
+            local.send(from, Traffic::Request, marked);
+        }
+        MarkMessage::Marked { sent, subjects, .. } => confirmed(local, from, sent, &subjects),
+        // An owner may have the only other copy of what a disk has lost, and a mark makes reads ask every owner.
+        MarkMessage::Inquire { .. }
+            if !local.store.is_open() || local.now - local.run_began < SUSPICION => {}
+        MarkMessage::Inquire { sent } => {
+            let is_held = |it: &Partition| own_marks(local, *it).next().is_some();
+            let held = partitions_of(local, from).filter(is_held);
+            let partitions = Steps::to(&Vec::from_iter(held));
+            let holding = MarkMessage::Holding { sent, partitions };
+            local.send(from, Traffic::Request, holding);
+        }
+        MarkMessage::Holding { sent, partitions } => {
+            let (table, held) = (
+                &mut local.marks.table,
+                BTreeSet::from_iter(partitions.partitions()),
+            );
+            for partition in Vec::from_iter(table.partitions().filter(|it| !held.contains(it))) {
+                table.strike(partition, |holder, last_set| {
+                    holder == from && last_set < sent
+                });
+            }
+        }
+    }
+}
+
+/// The marked partitions that `owner` owns.
+fn partitions_of(local: &Local, owner: NodeId) -> impl Iterator<Item = Partition> {
+    let is_owned = move |it: &Partition| local.view.ring().owners(*it).contains(&owner);
+    local.marks.table.partitions().filter(is_owned)
+}
+
+fn own_marks(local: &Local, partition: Partition) -> impl Iterator<Item = &Mark> {
+    let marks = local.marks.table.in_partition(partition);
+    marks.filter(|mark| mark.holders.contains(&local.me))
+}
+
+fn confirmed(local: &mut Local, from: NodeId, sent: Time, subjects: &[Subject]) {
+    for subject in subjects
+        .iter()
+        .filter(|it| local.partitions.has(it.partition))
+    {
+        // An owner that a holder has told tells the others.
+        let is_holder = !local.partitions.of(subject.partition).is_owner;
+        let owners = local.view.ring().owners(subject.partition);
+        for owner in (owners.iter().filter(|_| is_holder)).chain([&from]) {
+            if let Some(Outbox { subjects, .. }) = local.marks.outboxes.get_mut(owner)
+                && subjects.get(subject).is_some_and(|changed| *changed < sent)
+            {
+                subjects.remove(subject);
+            }
+        }
+    }
+    let outbox = local.marks.outboxes.get_mut(&from);
+    if let Some(awaited) = outbox.and_then(|outbox| outbox.replies_awaited.as_mut()) {
+        *awaited = awaited.saturating_sub(1);
+        if *awaited == 0 {
+            send_outbox(local, from);
+        }
+    }
+}
+
+pub(crate) fn beat(local: &mut Local) {
+    let now = local.now;
+    let is_due = |(owner, outbox): &(&NodeId, &Outbox)| {
+        !outbox.subjects.is_empty()
+            && outbox
+                .last_sent
+                .is_none_or(|at| now - at >= TELL_AGAIN_AFTER)
+            && !local.is_cut_off(**owner)
+    };
+    let due = local.marks.outboxes.iter().filter(is_due);
+    let mut due = Vec::from_iter(due.map(|(owner, outbox)| (outbox.last_sent, *owner)));
+    due.sort_unstable();
+    for (_, owner) in due.into_iter().take(PEERS_PER_BEAT) {
+        send_outbox(local, owner);
+    }
+    if now >= local.marks.next_round {
+        local.marks.next_round = now + ROUND;
+        forget_old(local);
+        line_up(local);
+    }
+    if now >= local.marks.next_turn {
+        local.marks.next_turn = now + TURN;
+        take_turns(local);
+    }
+}
+
+fn send_outbox(local: &mut Local, owner: NodeId) {
+    let Some(outbox) = local.marks.outboxes.get(&owner) else {
+        return;
+    };
+    let marks = (outbox.subjects.keys()).filter_map(|it| local.marks.table.get(*it));
+    let messages = pack(local, owner, marks);
+    if let Some(outbox) = local.marks.outboxes.get_mut(&owner) {
+        outbox.last_sent = Some(local.now);
+        outbox.replies_awaited = Some(messages.len()).filter(|it| *it == MESSAGES_AT_ONCE);
+    }
+    for marks in messages {
+        let is_holder = |mark: &Mark| !local.partitions.of(mark.subject.partition).is_owner;
+        let is_passed_on = marks.iter().any(is_holder);
+        send(local, owner, marks, is_passed_on);
+    }
+}
+
+/// As many of the marks as may be sent at once.
+fn pack<'a>(local: &Local, to: NodeId, marks: impl Iterator<Item = &'a Mark>) -> Vec<Vec<Mark>> {
+    let most = if local.is_down(to) {
+        1
+    } else {
+        MESSAGES_AT_ONCE
+    };
+    let (mut messages, mut bytes) = (Vec::<Vec<Mark>>::new(), MESSAGE_BYTES);
+    for mark in marks {
+        if bytes + mark.bytes() > MESSAGE_BYTES {
+            if messages.len() == most {
+                break;
+            }
+            messages.push(Vec::new());
+            bytes = 0;
+        }
+        bytes += mark.bytes();
+        messages
+            .last_mut()
+            .expect("one has begun")
+            .push(mark.clone());
+    }
+    messages
+}
+
+fn send(local: &mut Local, owner: NodeId, marks: Vec<Mark>, is_passed_on: bool) {
+    let message = MarkMessage::Mark {
+        sent: local.now,
+        write: None,
+        is_passed_on,
+        marks,
+    };
+    local.send(owner, Traffic::Request, message);
+}
+
+fn forget_old(local: &mut Local) {
+    let (me, now, view, marks) = (local.me, local.now, &local.view, &mut local.marks);
+    marks.released.retain(|_, at| now - *at < SUSPICION);
+    let departed = marks
+        .table
+        .holders()
+        .into_iter()
+        .filter(|it| *it != me && !view.is_present(*it));
+    let since = |holder| (holder, marks.departed.get(&holder).copied().unwrap_or(now));
+    marks.departed = departed.map(since).collect();
+    for partition in Vec::from_iter(marks.table.partitions()) {
+        let has_hints = local.partitions.strays().contains(&partition);
+        let is_owner = local.partitions.of(partition).is_owner;
+        marks.table.strike(partition, |holder, last_set| {
+            match marks.departed.get(&holder) {
+                _ if holder == me => !has_hints,
+                Some(since) => now - *since >= SUSPICION,
+                // This node's ring may be behind that of the one that told it.
+                None => !is_owner && now - last_set >= SUSPICION,
+            }
+        });
+    }
+    marks.outboxes.retain(|owner, Outbox { subjects, .. }| {
+        subjects.retain(|subject, _| marks.table.get(*subject).is_some());
+        !subjects.is_empty() && view.is_present(*owner)
+    });
+}
+
+/// Begins another round of reminders or of inquiries, if the last is over.
+fn line_up(local: &mut Local) {
+    let table = &local.marks.table;
+    if table.is_empty() {
+        return;
+    }
+    if local.marks.to_remind.is_empty() {
+        let held = (table.partitions()).filter(|it| own_marks(local, *it).next().is_some());
+        let owners = held.flat_map(|it| local.view.ring().owners(it).to_vec());
+        local.marks.to_remind = owners.filter(|it| *it != local.me).collect();
+    }
+    if local.marks.to_ask.is_empty() {
+        let owned = (table.partitions()).filter(|it| local.partitions.of(*it).is_owner);
+        let marks = owned.flat_map(|it| table.in_partition(it));
+        local.marks.to_ask = marks.flat_map(|mark| mark.holders.clone()).collect();
+    }
+}
+
+/// Reminds one owner of the marks that this node is a holder of, and asks one holder whether it still is.
+fn take_turns(local: &mut Local) {
+    let is_worth_trying = |local: &Local, it| local.view.is_present(it) && !local.is_cut_off(it);
+    while let Some(owner) = local.marks.to_remind.pop_first() {
+        if is_worth_trying(local, owner) {
+            let marks = partitions_of(local, owner).flat_map(|it| own_marks(local, it));
+            let mut marks = Vec::from_iter(marks.map(|mark| mark.subject));
+            // Not all of them may fit.
+            local.rng.shuffle(&mut marks);
+            let marks = marks.iter().filter_map(|it| local.marks.table.get(*it));
+            for marks in pack(local, owner, marks) {
+                send(local, owner, marks, false);
+            }
+            break;
+        }
+    }
+    while let Some(holder) = local.marks.to_ask.pop_first() {
+        if is_worth_trying(local, holder) {
+            let sent = local.now;
+            local.send(holder, Traffic::Request, MarkMessage::Inquire { sent });
+            break;
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! The marks that one node knows of.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cartwheel_causal::Row;
+use cartwheel_ring::{KeyHash, NodeId, Partition};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::Time;
+
+/// Beyond either of these, a further mark is on its whole partition. There is at most one such for each partition.
+const MAX_KEYS_IN_PARTITION: usize = 256;
+const MAX_BYTES: usize = 1 << 20;
+/// A mark whose token would have more runs goes without one.
+const MAX_TOKEN_RUNS: usize = 1024;
+
+/// A few members.
+pub(crate) type Nodes = SmallVec<[NodeId; 3]>;
+
+/// What a mark is on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Subject {
+    pub partition: Partition,
+    /// `None` for every key of the partition.
+    pub key: Option<KeyHash>,
+}
+
+impl Subject {
+    pub fn all_of(partition: Partition) -> Self {
+        Self {
+            partition,
+            key: None,
+        }
+    }
+}
+
+/// That these fallbacks hold degraded writes.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    pub subject: Subject,
+    pub holders: Nodes,
+    /// The dots of those writes, if they are known. A read that has them all need not ask the holders.
+    pub token: Option<Row>,
+}
+
+impl Mark {
+    /// About what it takes in a message.
+    pub fn bytes(&self) -> usize {
+        let token_bytes = |token: &Row| 9 * token.actor_count() + 4 * token.run_count();
+        20 + 9 * self.holders.len() + self.token.as_ref().map_or(0, token_bytes)
+    }
+
+    /// Whether a read that has found `row` may lack one of its writes.
+    pub fn is_news_to(&self, row: &Row) -> bool {
+        self.token.as_ref().is_none_or(|token| !row.covers(token))
+    }
+}
+
+struct Entry {
+    mark: Mark,
+    last_set: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct Table {
+    partitions: BTreeMap<Partition, BTreeMap<Option<KeyHash>, Entry>>,
+    bytes: usize,
+}
+
+impl Table {
+    pub fn is_empty(&self) -> bool {
+        self.partitions.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.partitions.values().map(BTreeMap::len).sum()
+    }
+
+    pub fn has_any_in(&self, partition: Partition) -> bool {
+        self.partitions.contains_key(&partition)
+    }
+
+    pub fn partitions(&self) -> impl Iterator<Item = Partition> {
+        self.partitions.keys().copied()
+    }
+
+    pub fn get(&self, subject: Subject) -> Option<&Mark> {
+        let entry = self.partitions.get(&subject.partition)?.get(&subject.key)?;
+        Some(&entry.mark)
+    }
+
+    pub fn in_partition(&self, partition: Partition) -> impl Iterator<Item = &Mark> {
+        let entries = self.partitions.get(&partition).into_iter();
+        entries.flat_map(BTreeMap::values).map(|entry| &entry.mark)
+    }
+
+    pub fn holders(&self) -> BTreeSet<NodeId> {
+        let marks = self.partitions().flat_map(|it| self.in_partition(it));
+        marks.flat_map(|mark| mark.holders.clone()).collect()
+    }
+
+    /// Joins a mark to those that are known, and says which one has taken it in.
+    pub fn set(&mut self, mut mark: Mark, now: Time) -> Subject {
+        let entries = self.partitions.entry(mark.subject.partition).or_default();
+        let is_full = entries.len() >= MAX_KEYS_IN_PARTITION || self.bytes >= MAX_BYTES;
+        if mark.subject.key.is_none() || (is_full && !entries.contains_key(&mark.subject.key)) {
+            (mark.subject.key, mark.token) = (None, None);
+        }
+        if let Some(Entry { mark: known, .. }) = entries.remove(&mark.subject.key) {
+            self.bytes -= known.bytes();
+            let tokens = mark.token.zip(known.token);
+            mark.token = tokens.map(|(new, known)| known.merge(&new));
+            mark.holders.extend(known.holders);
+        }
+        mark.holders.sort_unstable();
+        mark.holders.dedup();
+        let has_room = self.bytes < 2 * MAX_BYTES;
+        mark.token = (mark.token).filter(|token| has_room && token.run_count() <= MAX_TOKEN_RUNS);
+        self.bytes += mark.bytes();
+        let (subject, last_set) = (mark.subject, now);
+        entries.insert(subject.key, Entry { mark, last_set });
+        subject
+    }
+
+    /// Strikes holders off a partition's marks, given when each mark was last set. One that has none left is dropped.
+    pub fn strike(&mut self, partition: Partition, is_struck: impl Fn(NodeId, Time) -> bool) {
+        let Some(entries) = self.partitions.get_mut(&partition) else {
+            return;
+        };
+        entries.retain(|_, Entry { mark, last_set }| {
+            self.bytes -= mark.bytes();
+            mark.holders.retain(|holder| !is_struck(*holder, *last_set));
+            self.bytes += if mark.holders.is_empty() {
+                0
+            } else {
+                mark.bytes()
+            };
+            !mark.holders.is_empty()
+        });
+        if entries.is_empty() {
+            self.partitions.remove(&partition);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_table_marks_whole_partitions_and_forgets_no_holder() {
+        let (mut table, now) = (Table::default(), Time::default());
+        for number in 0..200_000_u32 {
+            let mut key = KeyHash::default();
+            key[..4].copy_from_slice(&number.to_le_bytes());
+            let subject = Subject {
+                partition: Partition(number as u16 % 256),
+                key: Some(key),
+            };
+            let holder = NodeId((number % 7).into());
+            let mark = Mark {
+                subject,
+                holders: Nodes::from_iter([holder]),
+                token: Some(Row::default()),
+            };
+            let taken = table.set(mark, now);
+            assert!(taken == subject || taken == Subject::all_of(subject.partition));
+            assert!(table.get(taken).unwrap().holders.contains(&holder));
+        }
+        assert!(table.bytes < MAX_BYTES + 256 * 100, "{}", table.bytes);
+        for partition in Vec::from_iter(table.partitions()) {
+            table.strike(partition, |_, _| true);
+        }
+        assert!(table.is_empty() && table.bytes == 0);
+    }
+}

@@ -1,0 +1,299 @@
+//! A read finds a degraded write whose holder is in reach, however long its hints wait.
+
+use cartwheel_checker::{Read, Write};
+use cartwheel_protocol::{List, Place, Reads};
+use cartwheel_ring::{Key, Partition, Space};
+use cartwheel_sim::{Cluster, Host, Shape, SlowLink, add, cart, millis, seconds};
+
+use crate::{beside, may_bring_rows, neighbours, nine};
+
+fn answer_to(cluster: &mut Cluster, host: Host, key: &Key, write: Write) -> String {
+    let write = cluster.begin(host, key, write);
+    cluster.wait(write);
+    cluster.says(write)
+}
+
+fn strictly(r: u8) -> Read {
+    Read {
+        r,
+        strict: true,
+        ..Read::default()
+    }
+}
+
+fn read_strictly(cluster: &mut Cluster, host: Host, key: &Key, r: u8) -> String {
+    let read = cluster.read_with(host, key, strictly(r));
+    cluster.says(read)
+}
+
+fn data_center_of(cluster: &Cluster, owner: Host) -> Vec<Host> {
+    [&neighbours(cluster, owner)[..], &[owner]].concat()
+}
+
+/// Saves a mug on the small side of a cut. Hints are then held back, as they are behind a long backlog.
+fn save_in_a_cut(cluster: &mut Cluster, side: &[Host], key: &Key) {
+    // A holder that has just started makes reads take more care.
+    cluster.run_for(seconds(30));
+    cluster.isolate(side);
+    cluster.run_for(seconds(10));
+    assert_eq!(
+        answer_to(cluster, side[0], key, add("mug", 1)),
+        "saved (degraded)"
+    );
+    cluster.hold(may_bring_rows);
+}
+
+fn heal(cluster: &mut Cluster) {
+    cluster.mend_all();
+    cluster.run_for(seconds(1));
+}
+
+fn marks(cluster: &Cluster) -> usize {
+    let nodes = cluster.hosts().filter_map(|host| cluster.node(host));
+    nodes.map(|node| node.status().marks).sum()
+}
+
+#[test]
+fn a_strict_read_after_a_heal_finds_a_degraded_write_that_one_owner_has() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    let side = data_center_of(&cluster, c);
+    save_in_a_cut(&mut cluster, &side, &key);
+    heal(&mut cluster);
+    assert!(cluster.holders(&key).contains(&c));
+    assert_eq!(read_strictly(&mut cluster, a, &key, 2), "1 mug");
+    cluster.finish();
+    cluster.run_for(seconds(5));
+    assert_eq!(marks(&cluster), 0, "they go with the hints");
+}
+
+#[test]
+fn a_strict_read_of_every_owner_finds_a_degraded_write_that_only_fallbacks_have() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    let fallbacks = neighbours(&cluster, a);
+    save_in_a_cut(&mut cluster, &fallbacks, &key);
+    heal(&mut cluster);
+    assert_eq!(read_strictly(&mut cluster, a, &key, 3), "1 mug");
+    for host in cluster.hosts() {
+        assert_eq!(cluster.shows(host, &key), "1 mug");
+    }
+    cluster.finish();
+}
+
+#[test]
+fn a_read_under_a_lease_finds_a_write_that_only_fallbacks_have() {
+    let shape = Shape {
+        reads: Reads::Local,
+        ..Shape::default()
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    let a = cluster.owners(&key)[0];
+    let fallbacks = neighbours(&cluster, a);
+    cluster.isolate(&fallbacks);
+    cluster.save(fallbacks[0], &key, add("mug", 1));
+    for _ in 0..5 {
+        cluster.shows(a, &key);
+        cluster.run_for(seconds(1));
+    }
+    cluster.hold(may_bring_rows);
+    heal(&mut cluster);
+    assert_eq!(cluster.shows(a, &key), "1 mug");
+    cluster.finish();
+}
+
+#[test]
+fn the_third_owner_is_heard_in_place_of_holders_that_have_died() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    let side = data_center_of(&cluster, c);
+    save_in_a_cut(&mut cluster, &side, &key);
+    side[..2].iter().for_each(|host| cluster.crash(*host));
+    heal(&mut cluster);
+    assert_eq!(read_strictly(&mut cluster, a, &key, 2), "1 mug");
+    cluster.finish();
+}
+
+#[test]
+fn the_third_owner_is_heard_in_place_of_holders_that_have_lost_their_disks() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    let side = data_center_of(&cluster, c);
+    save_in_a_cut(&mut cluster, &side, &key);
+    side[..2].iter().for_each(|host| cluster.wipe(*host));
+    side[..2].iter().for_each(|host| cluster.start(*host));
+    heal(&mut cluster);
+    cluster.run_for(seconds(5));
+    assert_eq!(read_strictly(&mut cluster, a, &key, 2), "1 mug");
+}
+
+#[test]
+fn holders_that_restart_are_found() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    let fallbacks = neighbours(&cluster, a);
+    save_in_a_cut(&mut cluster, &fallbacks, &key);
+    fallbacks.iter().for_each(|host| cluster.restart(*host));
+    heal(&mut cluster);
+    assert_eq!(read_strictly(&mut cluster, a, &key, 2), "1 mug");
+    cluster.finish();
+}
+
+/// No reminder comes, as in a cluster so large that an owner's turn is a minute away.
+#[test]
+fn marks_outlast_the_restart_of_each_owner_in_turn() {
+    let key = cart("k");
+    let (mut cluster, owners) = nine(&key);
+    let fallbacks = neighbours(&cluster, owners[0]);
+    save_in_a_cut(&mut cluster, &fallbacks, &key);
+    heal(&mut cluster);
+    cluster.take_held();
+    cluster.release();
+    let is_handoff = |kind| matches!(kind, "survey" | "offer" | "give" | "store");
+    cluster.hold(move |packet| packet.kind == "mark" || is_handoff(packet.kind));
+    for owner in owners {
+        cluster.restart(owner);
+        cluster.run_for(seconds(10));
+    }
+    assert_eq!(read_strictly(&mut cluster, owners[1], &key, 2), "1 mug");
+    cluster.finish();
+}
+
+#[test]
+fn holders_remind_owners_that_have_all_restarted_together() {
+    let key = cart("k");
+    let (mut cluster, owners) = nine(&key);
+    let fallbacks = neighbours(&cluster, owners[0]);
+    save_in_a_cut(&mut cluster, &fallbacks, &key);
+    heal(&mut cluster);
+    cluster.take_held();
+    cluster.release();
+    cluster.hold(|packet| matches!(packet.kind, "survey" | "offer" | "give" | "store"));
+    owners.iter().for_each(|owner| cluster.restart(*owner));
+    cluster.run_for(seconds(10));
+    assert_eq!(read_strictly(&mut cluster, owners[1], &key, 2), "1 mug");
+    cluster.finish();
+}
+
+/// The owners answer before the handoff, and the holders after it.
+#[test]
+fn a_read_asks_the_owners_again_if_the_holders_have_just_let_go() {
+    let key = cart("k");
+    let (mut cluster, [a, b, _]) = nine(&key);
+    let fallbacks = neighbours(&cluster, a);
+    save_in_a_cut(&mut cluster, &fallbacks, &key);
+    heal(&mut cluster);
+    cluster.hold(move |packet| packet.kind == "read" && fallbacks.contains(&packet.to));
+    let read = cluster.submit(b, &key, cartwheel_checker::Request::Read(strictly(2)));
+    cluster.run_for(millis(200));
+    let mut held = cluster.take_held();
+    cluster.release();
+    cluster.hold(move |packet| packet.kind == "read" && packet.from == b);
+    held.retain(|packet| packet.kind != "read");
+    held.into_iter().for_each(|packet| cluster.deliver(packet));
+    let have_let_go = |it: &Cluster| {
+        fallbacks
+            .iter()
+            .all(|host| it.stored(*host, &key).is_empty())
+    };
+    assert!(cluster.run_until(seconds(30), have_let_go));
+    let mut held = cluster.take_held();
+    cluster.release();
+    held.retain(|packet| fallbacks.contains(&packet.to));
+    held.into_iter().for_each(|packet| cluster.deliver(packet));
+    cluster.wait(read);
+    assert_eq!(cluster.says(read), "1 mug");
+    cluster.finish();
+}
+
+#[test]
+fn more_keys_than_a_partition_has_marks_for_are_all_found() {
+    let key = cart("k");
+    let (mut cluster, [a, b, _]) = nine(&key);
+    let fallbacks = neighbours(&cluster, a);
+    cluster.isolate(&fallbacks);
+    cluster.run_for(seconds(10));
+    let keys = Vec::from_iter((0..400).map(|number| beside(&key, number)));
+    for key in &keys {
+        cluster.save(fallbacks[0], key, add("mug", 1));
+    }
+    cluster.hold(may_bring_rows);
+    heal(&mut cluster);
+    assert!(cluster.node(b).unwrap().status().marks <= 257);
+    for key in &keys {
+        assert_eq!(cluster.shows(b, key), "1 mug");
+    }
+    cluster.finish();
+}
+
+/// A replica shows a keyed write only once its record is on disk.
+#[test]
+fn a_read_at_once_finds_a_write_that_its_owners_disks_were_too_slow_for() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    [a, b, c].into_iter().for_each(|it| cluster.hang_disk(it));
+    for (number, shown) in [(1, "1 mug"), (2, "2 mug"), (3, "3 mug")] {
+        let write = Write {
+            idempotency_key: Some(number),
+            ..add("mug", 1)
+        };
+        assert_eq!(answer_to(&mut cluster, a, &key, write), "saved (degraded)");
+        assert_eq!(read_strictly(&mut cluster, c, &key, 2), shown);
+    }
+    cluster.finish();
+}
+
+/// Its coordinator cannot tell that from a cut, and the other two owners answer each other as promptly as ever.
+#[test]
+fn a_write_from_behind_a_link_that_has_just_become_slow_is_read_beyond_it() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    let side = data_center_of(&cluster, c);
+    let others = Vec::from_iter(cluster.hosts().filter(|host| !side.contains(host)));
+    let link = SlowLink {
+        delay: millis(900),
+        ..SlowLink::default()
+    };
+    cluster.slow_link(&side, &others, link);
+    for number in 0..5 {
+        let key = beside(&key, number);
+        cluster.save(c, &key, add("mug", 1));
+        assert_eq!(read_strictly(&mut cluster, a, &key, 2), "1 mug");
+    }
+    cluster.finish();
+}
+
+#[test]
+fn a_spare_copy_for_a_dead_owner_marks_nothing() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    cluster.crash(c);
+    cluster.run_for(seconds(10));
+    for _ in 0..10 {
+        assert_eq!(answer_to(&mut cluster, a, &key, add("mug", 1)), "saved");
+    }
+    cluster.run_for(seconds(1));
+    assert!(cluster.holders(&key).len() > 2);
+    assert_eq!(marks(&cluster), 0);
+    cluster.finish();
+}
+
+#[test]
+fn a_listing_has_a_cart_that_only_fallbacks_have() {
+    let key = cart("k");
+    let (mut cluster, [a, b, _]) = nine(&key);
+    let fallbacks = neighbours(&cluster, a);
+    save_in_a_cut(&mut cluster, &fallbacks, &key);
+    heal(&mut cluster);
+    let partition = cluster.layout().partition_of(&key);
+    let list = List {
+        space: Space::Cart,
+        from: Place::start_of(partition),
+        until: Partition(partition.0 + 1),
+        limit: 10,
+        strict: true,
+    };
+    let listed = cluster.list(b, list).unwrap();
+    assert_eq!(Vec::from_iter(listed.keys.iter().map(|it| &it.key)), [&key]);
+    cluster.finish();
+}
