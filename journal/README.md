@@ -179,7 +179,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Expired sessions came back, and overwritten strings showed again](bug-sessions-came-back.md) (fixed): a Redis write now carries the time of two clocks.
 - [A line can outlive its cart's deadline](bug-line-outlives-its-cart.md) (open).
 - [An `EXPIRE` that answers 0 can still give a deadline](bug-expire-answers-zero.md) (open).
-- [A read gives up on slow owners](bug-read-gives-up-on-slow-owners.md) (open).
+- [A read gives up on slow owners](bug-read-gives-up-on-slow-owners.md) (fixed).
 - [A line's details could make its cart unreadable](bug-unparsable-details.md) (fixed): they are now refused if a strict JSON parser would refuse them.
 
 ### Hangs, crashes and refusals

@@ -1,6 +1,6 @@
 # A read gives up on slow owners
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: fixed.*
 
 ## How it showed
 
@@ -9,13 +9,21 @@ removal while every node was up and in reach. Nearly all of those writes were de
 
 ## Cause
 
-`verdict`, in `crates/protocol/src/coordinator/read/quorum.rs`, settles for a degraded answer after `DEGRADE_AFTER`, which is one second, even while it expects a reply.
+`verdict`, in `crates/protocol/src/coordinator/read/quorum.rs`, settled for a degraded answer after `DEGRADE_AFTER`, which is one second, even while it expected a reply.
 That was a choice: a shop gets its cart in time, with a flag. But the requirement is that a fault costs time and never a right answer.
 
 ## Fix
 
-None has been tried. The read could wait for every owner that is not down, as a `strict` one does. It would then take as long as the second slowest owner.
+A read waits for each replica that is not down and has yet to answer, for up to 8.8 s. That is the longest round trip that the store puts up with anywhere.
 
 ## Tests
 
-`a_read_waits_for_slow_owners_that_have_a_saved_write`, which is expected to fail.
+`a_read_waits_for_slow_owners_that_have_a_saved_write`, which was expected to fail until now.
+
+## Cost
+
+Behind slow links or disks a read takes as long as its second slowest owner, and so does a Redis command that reads first. A client that times out sooner gets no answer.
+
+## Attempts that failed
+
+Waiting without end. An owner that answers pings, and whose pages never arrive, then kept a read unanswered for good.

@@ -194,8 +194,10 @@ pub(crate) mod write {
 pub(crate) mod read {
     use super::{Duration, is_rising, millis};
 
-    /// While owners that are alive have yet to reply: when to settle for a degraded answer.
+    /// When to settle for a degraded answer, while replicas say that they are catching up.
     pub const DEGRADE_AFTER: Duration = millis(1000);
+    /// And while one that is not down has yet to answer. That is as long as any round trip is waited for.
+    pub const SLOW_REPLY_PATIENCE: Duration = super::health::GIVE_UP_UNANSWERED;
     /// How long one of Redis's own reads waits for owners that are down. The least patient stock client waits for two
     /// seconds, and so may a write whose reply is behind the read's.
     pub const STOCK_PATIENCE: Duration = millis(1800);

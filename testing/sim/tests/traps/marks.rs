@@ -5,7 +5,7 @@ use cartwheel_protocol::{List, Place, Reads};
 use cartwheel_ring::{Key, Partition, Space};
 use cartwheel_sim::{Cluster, Host, Shape, SlowLink, add, cart, millis, seconds};
 
-use crate::{beside, may_bring_rows, neighbours, nine};
+use crate::{beside, may_bring_rows, neighbours, nine, three};
 
 fn answer_to(cluster: &mut Cluster, host: Host, key: &Key, write: Write) -> String {
     let write = cluster.begin(host, key, write);
@@ -295,5 +295,21 @@ fn a_listing_has_a_cart_that_only_fallbacks_have() {
     };
     let listed = cluster.list(b, list).unwrap();
     assert_eq!(Vec::from_iter(listed.keys.iter().map(|it| &it.key)), [&key]);
+    cluster.finish();
+}
+
+/// The owners that have the mug are slow to answer, and nothing is cut or down.
+#[test]
+fn a_read_waits_for_slow_owners_that_have_a_saved_write() {
+    let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+    let link = SlowLink {
+        delay: millis(900),
+        ..SlowLink::default()
+    };
+    cluster.slow_links_of(&[b, c], link);
+    cluster.run_for(seconds(10));
+    cluster.hold(move |packet| packet.to == a && may_bring_rows(packet));
+    cluster.save(b, &key, add("mug", 1));
+    assert_eq!(cluster.shows(a, &key), "1 mug");
     cluster.finish();
 }

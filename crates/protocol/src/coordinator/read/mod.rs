@@ -59,6 +59,12 @@ struct Asked {
     copy: Option<usize>,
 }
 
+impl Asked {
+    fn is_expected(&self, local: &Local) -> bool {
+        self.is_awaited && !local.is_down(self.node) && local.may_yet_answer(self.node)
+    }
+}
+
 /// One read, from its first question to its answer.
 pub(super) struct Reading {
     id: Id,
@@ -380,6 +386,10 @@ impl Reading {
             self.ask_for_clock(local);
         }
         tally.expects_reply = self.expects_reply(local);
+        tally.expects_first_reply = self
+            .asked
+            .iter()
+            .any(|it| it.heard == Heard::NotYet && it.is_expected(local));
         tally.may_get_reply = self
             .asked
             .iter()
@@ -512,9 +522,7 @@ impl Reading {
     }
 
     fn expects_reply(&self, local: &Local) -> bool {
-        self.asked
-            .iter()
-            .any(|it| it.is_awaited && !local.is_down(it.node) && local.may_yet_answer(it.node))
+        self.asked.iter().any(|it| it.is_expected(local))
     }
 
     /// Takes note of the other owners that stand behind a reply, by having lately taken its sender for a member, or by a lease.

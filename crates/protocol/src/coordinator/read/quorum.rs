@@ -6,7 +6,9 @@
 use std::time::Duration;
 
 use crate::Refusal;
-use crate::timing::read::{DEGRADE_AFTER, READINESS_PATIENCE, STOCK_PATIENCE, TOKEN_PATIENCE};
+use crate::timing::read::{
+    DEGRADE_AFTER, READINESS_PATIENCE, SLOW_REPLY_PATIENCE, STOCK_PATIENCE, TOKEN_PATIENCE,
+};
 
 /// Where a read stands.
 #[derive(Debug, Clone, Copy, Default)]
@@ -41,6 +43,8 @@ pub(crate) struct Tally {
     pub wants_witness: bool,
     /// A replica that is not down has yet to reply to the latest question.
     pub expects_reply: bool,
+    /// One of those has never replied.
+    pub expects_first_reply: bool,
     /// A replica has never replied, and has not been given up on.
     pub may_get_reply: bool,
 }
@@ -117,7 +121,12 @@ pub(crate) fn verdict(tally: &Tally) -> Verdict {
     }
     let is_as_good_as_it_gets =
         !tally.expects_reply && (tally.has_tokens || tally.age >= TOKEN_PATIENCE);
-    if can_degrade(tally) && (is_as_good_as_it_gets || tally.age >= DEGRADE_AFTER) {
+    let patience = if tally.expects_first_reply {
+        SLOW_REPLY_PATIENCE
+    } else {
+        DEGRADE_AFTER
+    };
+    if can_degrade(tally) && (is_as_good_as_it_gets || tally.age >= patience) {
         return Verdict::Degraded;
     }
     // A read that takes any copy has a write waiting behind it, and that is promised in time.
@@ -210,8 +219,30 @@ mod tests {
             ("R votes", two_votes, Answer),
             ("a second vote is on its way", expecting(one_vote), Wait),
             (
-                "a second vote is a second late",
+                "an owner has been catching up for a second",
                 after(1000, expecting(one_vote)),
+                Degraded,
+            ),
+            (
+                "an owner is only slow",
+                after(
+                    8799,
+                    Tally {
+                        expects_first_reply: true,
+                        ..expecting(one_vote)
+                    },
+                ),
+                Wait,
+            ),
+            (
+                "an owner answers nothing but pings",
+                after(
+                    8800,
+                    Tally {
+                        expects_first_reply: true,
+                        ..expecting(one_vote)
+                    },
+                ),
                 Degraded,
             ),
             (

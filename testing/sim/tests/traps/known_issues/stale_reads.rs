@@ -1,10 +1,10 @@
 //! A read misses a saved write, although a node that has the write, or knows better, is in reach. A refusal would do.
 
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Revert, Shape, SlowLink, add, cart, millis, remove, seconds};
+use cartwheel_sim::{Cluster, Revert, Shape, SlowLink, cart, millis, remove, seconds};
 
 use super::{A, B, C, answer_to, at_snapshot, cluster_of, on_every_owner, read_strictly, shape};
-use crate::{may_bring_rows, neighbours};
+use crate::neighbours;
 
 /// C is cut off while A and B save a removal. Then A is put back, with a clock that is right.
 fn revert_with_one_witness(key: &Key, before: impl Fn(&mut Cluster)) -> Cluster {
@@ -108,27 +108,4 @@ fn a_member_that_is_cut_off_with_two_replaced_owners_gives_no_stale_strict_read(
     );
     let shown = read_strictly(&mut cluster, member, &key, 2);
     assert_ne!(shown, "1 pen", "a strict read showed a removed item");
-}
-
-/// The owners that have the mug are slow to answer, and nothing is cut or down.
-#[test]
-#[should_panic = "the read gave up on owners that were only slow"]
-fn a_read_waits_for_slow_owners_that_have_a_saved_write() {
-    let (key, mut cluster) = (cart("k"), cluster_of(1));
-    cluster.save(A, &key, on_every_owner("pen"));
-    cluster.slow_links_of(
-        &[B, C],
-        SlowLink {
-            delay: millis(900),
-            ..SlowLink::default()
-        },
-    );
-    cluster.run_for(seconds(10));
-    cluster.hold(move |packet| packet.to == A && may_bring_rows(packet));
-    cluster.save(B, &key, add("mug", 1));
-    let shown = cluster.shows(A, &key);
-    assert!(
-        shown.contains("mug") || shown == "refused",
-        "the read gave up on owners that were only slow: {shown}"
-    );
 }
