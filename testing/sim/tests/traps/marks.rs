@@ -175,9 +175,8 @@ fn holders_remind_owners_that_have_all_restarted_together() {
     cluster.finish();
 }
 
-/// The owners answer before the handoff, and the holders after it.
-#[test]
-fn a_read_asks_the_owners_again_if_the_holders_have_just_let_go() {
+/// The owners answer before the handoff, and the holders after it. `meanwhile` is given the read's coordinator, an owner.
+fn read_across_a_handoff(meanwhile: impl Fn(&mut Cluster, Host)) {
     let key = cart("k");
     let (mut cluster, [a, b, _]) = nine(&key);
     let fallbacks = neighbours(&cluster, a);
@@ -197,6 +196,7 @@ fn a_read_asks_the_owners_again_if_the_holders_have_just_let_go() {
             .all(|host| it.stored(*host, &key).is_empty())
     };
     assert!(cluster.run_until(seconds(30), have_let_go));
+    meanwhile(&mut cluster, b);
     let mut held = cluster.take_held();
     cluster.release();
     held.retain(|packet| fallbacks.contains(&packet.to));
@@ -204,6 +204,21 @@ fn a_read_asks_the_owners_again_if_the_holders_have_just_let_go() {
     cluster.wait(read);
     assert_eq!(cluster.says(read), "1 mug");
     cluster.finish();
+}
+
+#[test]
+fn a_read_asks_the_owners_again_if_the_holders_have_just_let_go() {
+    read_across_a_handoff(|_, _| {});
+}
+
+/// It would go on asking itself, and never finish the event.
+#[test]
+fn a_coordinator_that_has_stopped_voting_meanwhile_asks_another_owner_again() {
+    read_across_a_handoff(|cluster, coordinator| {
+        cluster.fill_disk(coordinator);
+        cluster.save(coordinator, &beside(&cart("k"), 1), add("pen", 1));
+        assert!(!cluster.node(coordinator).unwrap().status().disk_works);
+    });
 }
 
 #[test]

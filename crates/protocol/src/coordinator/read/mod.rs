@@ -94,6 +94,8 @@ pub(super) struct Reading {
     marks: SmallVec<[Mark; 0]>,
     /// An owner must answer this round, and no earlier one will do.
     round: u16,
+    /// The latest round that an owner has been asked for at once. Further tries are paced, as for any question.
+    round_begun: u16,
     witnesses: Witnesses,
     /// The time that two clocks were known to have reached before the read began.
     agreed_before: Timestamp,
@@ -131,6 +133,7 @@ impl Reading {
             leased_votes: 0,
             marks,
             round: 0,
+            round_begun: 0,
             witnesses: Witnesses::default(),
             agreed_before: local.agreement.time,
             clearance: None,
@@ -491,7 +494,10 @@ impl Reading {
             self.ask(local, holder, Traffic::Request);
         }
         let is_voter = |it: &Asked| it.readiness == Readiness::Quorum && !local.is_down(it.node);
-        if self.awaits_round() && !self.asked.iter().any(|it| is_voter(it) && it.is_awaited) {
+        if self.round > self.round_begun
+            && !self.asked.iter().any(|it| is_voter(it) && it.is_awaited)
+        {
+            self.round_begun = self.round;
             let question = self.question();
             let voters = self.asked.iter_mut().filter(|it| is_voter(it));
             if let Some(voter) = voters.min_by_key(|it| local.distance(it.node)) {
