@@ -38,6 +38,7 @@ different shoppers overlap and both stop, each one's retry gives way to the othe
 - `merges_that_race_for_two_carts_move_each_line_into_one_at_most`
 - `a_merge_that_is_retried_with_its_key_leaves_what_the_guest_has_added_since`
 - `a_retry_finishes_an_attempt_that_stopped_though_the_guest_has_changed`
+- `a_retry_after_a_crash_follows_what_the_guest_has_set_and_removed`
 
 ## Cost
 

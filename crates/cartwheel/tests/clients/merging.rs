@@ -12,7 +12,9 @@ use serde_json::{Value, json};
 use crate::resp::Redis;
 use crate::{BINARY, NODE, PATIENCE, assert_has, one_node, redis, three_nodes};
 
+const CENTRAL: &str = "central-1";
 const WEST: &str = "west-1";
+const OWNER_MISSING: &str = "-UNAVAILABLE a merge needs every owner";
 
 #[test]
 fn a_merge_moves_lines_and_details_and_a_retry_moves_nothing_more() -> Result<()> {
@@ -129,10 +131,11 @@ fn attempts_that_race_through_every_node_merge_once() -> Result<()> {
     Ok(())
 }
 
-/// Neither side can know what the other has saved, so both are refused until the split has healed.
+/// The west's merge is under way when the split comes, and the east's reads another quantity. Neither side can begin a
+/// merge during the split, since it cannot know what the other has saved.
 #[test]
 fn merges_on_both_sides_of_a_split_count_each_unit_once() -> Result<()> {
-    let mut cluster = three_nodes()?;
+    let mut cluster = three_nodes_and_a_rigged_disk(CENTRAL)?;
     let (mut east, mut west) = (
         redis(&cluster)?,
         Redis::connect(cluster.node("west-1").redis_addr)?,
@@ -151,16 +154,18 @@ fn merges_on_both_sides_of_a_split_count_each_unit_once() -> Result<()> {
         );
         Ok(())
     })?;
-    cluster.cut_off(&cluster.names_in("west"))?;
+    let first = "CART.MERGE ada guest ID another-login W 3";
+    cut_a_merge_short(&mut cluster, &mut west, CENTRAL, first, "102")?;
     east.call("HINCRBY guest mug 10")?;
     let merges = [
         "CART.MERGE ada guest ID one-login",
         "CART.MERGE ada guest ID another-login W 1",
     ];
     for (redis, merge) in [&mut east, &mut west].into_iter().zip(merges) {
-        assert_has(redis.say(merge)?, "-UNAVAILABLE a merge needs every owner");
+        assert_has(redis.say(merge)?, OWNER_MISSING);
     }
     assert_eq!(east.say("HGETALL guest")?, "[mug 12 note gift pen 3]");
+    assert_eq!(east.say("HGETALL ada")?, "[mug 102 note gift pen 3]");
     cluster.heal()?;
     cluster.settle()?;
     for (redis, merge) in [&mut east, &mut west].into_iter().zip(merges) {
@@ -201,20 +206,82 @@ fn a_merge_into_a_full_cart_is_refused_and_moves_nothing() -> Result<()> {
     Ok(())
 }
 
-/// An owner may be taken for missing just after it is back.
-fn merge_in_the_end(redis: &mut Redis, command: &str) -> Result<()> {
+/// Gives the first answer other than that an owner is missing, which one may seem to be just after it is back.
+fn merge_when_all_are_back(redis: &mut Redis, command: &str) -> Result<String> {
     wait_for("a merge", PATIENCE, || {
         let reply = redis.say(command)?;
-        anyhow::ensure!(reply.starts_with('['), "{reply}");
-        Ok(())
+        anyhow::ensure!(!reply.starts_with(OWNER_MISSING), "{reply}");
+        Ok(reply)
     })
+}
+
+fn merge_in_the_end(redis: &mut Redis, command: &str) -> Result<()> {
+    let reply = merge_when_all_are_back(redis, command)?;
+    assert!(reply.starts_with("[:0 "), "{reply}");
+    Ok(())
+}
+
+fn three_nodes_and_a_rigged_disk(stalling: &str) -> Result<Cluster> {
+    let mut cluster = three_nodes()?;
+    cluster.stop(stalling)?;
+    cluster.rig_reads(stalling)?;
+    cluster.restart(stalling)?;
+    cluster.settle()?;
+    Ok(cluster)
+}
+
+/// Has a merge at W = 3 store its write to `ada` and then fail, as if its node had crashed there. The write waits for the
+/// disk of `stalling`, until it shows so many mugs. The west is then cut off from the others, and stays so.
+fn cut_a_merge_short(
+    cluster: &mut Cluster,
+    merger: &mut Redis,
+    stalling: &str,
+    command: &str,
+    mugs: &str,
+) -> Result<()> {
+    let mut onlooker = redis(cluster)?;
+    cluster.hang_syncs(stalling)?;
+    let reply = thread::scope(|scope| {
+        let merge = scope.spawn(|| merge_when_all_are_back(merger, command));
+        cluster.wait_for("the shopper's lines", |_| {
+            anyhow::ensure!(onlooker.say("HGET ada mug")? == mugs);
+            Ok(())
+        })?;
+        cluster.cut_off(&[WEST])?;
+        merge.join().unwrap()
+    })?;
+    assert_has(reply, "-UNCONFIRMED");
+    cluster.mend_disk(stalling)
+}
+
+#[test]
+fn a_retry_finishes_an_attempt_that_stopped_though_the_guest_has_changed() -> Result<()> {
+    let mut cluster = three_nodes_and_a_rigged_disk(WEST)?;
+    let mut redis = redis(&cluster)?;
+    redis.call("HINCRBY guest mug 2")?;
+    for in_cart in ["2", "12"] {
+        let merge = "CART.MERGE ada guest ID login W 3";
+        cut_a_merge_short(&mut cluster, &mut redis, WEST, merge, in_cart)?;
+        redis.call("HINCRBY guest mug 10")?;
+        cluster.heal()?;
+        cluster.settle()?;
+        assert_eq!(redis.say("HGET ada mug")?, in_cart);
+    }
+    assert_eq!(redis.say("HGETALL guest")?, "[mug 22]");
+    let mut other = Redis::connect(cluster.node(CENTRAL).redis_addr)?;
+    merge_in_the_end(&mut other, "CART.MERGE ada guest ID login")?;
+    assert_eq!(
+        [redis.say("HGETALL ada")?, redis.say("HGETALL guest")?],
+        ["[mug 22]", "[]"]
+    );
+    Ok(())
 }
 
 /// Kills a merge's node once the shopper has the lines. Gives the number of a guest who still has them too.
 fn stop_a_merge_halfway(cluster: &mut Cluster) -> Result<usize> {
     // Answers to the east are slow, which leaves time for that. On a busy machine it may take another try.
     let slow = json!({"links": [{"to": "east", "delay_ms": 200}]});
-    for node in ["central-1", WEST] {
+    for node in [CENTRAL, WEST] {
         let mut http = cluster.client(node);
         http.send_json("PUT", "/v1/admin/links", &[], &slow)?
             .json()?;
@@ -240,7 +307,7 @@ fn stop_a_merge_halfway(cluster: &mut Cluster) -> Result<usize> {
 }
 
 #[test]
-fn a_retry_finishes_an_attempt_that_stopped_though_the_guest_has_changed() -> Result<()> {
+fn a_retry_after_a_crash_follows_what_the_guest_has_set_and_removed() -> Result<()> {
     let mut cluster = three_nodes()?;
     let n = stop_a_merge_halfway(&mut cluster)?;
     let mut redis = Redis::connect(cluster.node(WEST).redis_addr)?;

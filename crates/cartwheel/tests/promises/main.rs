@@ -157,10 +157,12 @@ fn every_test_that_the_documents_name_exists() -> Result<()> {
         include_str!("../../../../docs/known-defects.md"),
         include_str!("../../../../SECURITY.md")
     );
+    let cluster = Cluster::start(spec(1))?;
+    let metrics = String::from_utf8(cluster.client("east-1").get("/metrics")?.body)?;
     let is_test_name = |word: &&str| {
         word.matches('_').count() > 2
             && !word.contains(char::is_whitespace)
-            && !word.starts_with("cartwheel_")
+            && !metrics.contains(&format!("# TYPE {word} "))
     };
     for name in document.split('`').filter(is_test_name) {
         let mut grep = std::process::Command::new("grep");
@@ -173,7 +175,7 @@ fn every_test_that_the_documents_name_exists() -> Result<()> {
         ]);
         ensure!(
             grep.status()?.success(),
-            "a document names {name}, and there is no such test"
+            "a document names {name}, and there is no such test or metric"
         );
     }
     Ok(())
