@@ -1,6 +1,6 @@
 # One Redis connection can lose its own order
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: fixed.*
 
 ## How it showed
 
@@ -9,14 +9,34 @@ A connection's first write is saved on fallbacks. Its next command on that key r
 
 ## Cause
 
-A connection remembers nothing of its earlier writes, so a later command's read need not include them (`api/src/redis/execution.rs`).
+A connection remembered nothing of its earlier writes, so a later command's read need not include them. A write that was not degraded was missed too, by a read that was.
 
 ## Fix
 
-None has been made yet.
+A connection keeps the delta of each write that it has saved, and merges its deltas into every read of that key, and into the quantity that an add is told: `api/src/own_writes.rs`.
+So it waits for nobody, and works when every copy is out of reach. If the merged cart may have expired, the read counts as degraded, since only owners can tell.
+
+The memory is bounded, and nothing is forgotten without a trace.
+
+- Of more than 8 KiB for one key, only the dots are kept. A read that lacks them is degraded, and no write is built on it.
+- Beyond 1 MiB, the oldest keys move to a Bloom filter. A write to a key in the filter makes a strict read. If that fails, so does the write, and the connection is closed, since its filter would never clear.
+- Keys with degraded writes go last, and to a second filter, since even a strict read may miss those. That closes the connection at its next lull.
+
+A merge of a guest's cart is refused if the guest's owners lack a write of its connection.
 
 ## Tests
 
-This is expected to fail:
-
 - `a_connections_del_removes_what_it_has_just_added`
+- `hset_replaces_its_connections_value_when_every_owner_has_gone_out_of_reach`
+- `no_write_is_built_on_a_read_that_lacks_a_write_too_large_to_remember`
+- `a_connection_that_has_forgotten_a_write_refuses_to_overtake_it_and_is_closed`
+
+## Cost
+
+- Each Redis write costs a copy of its delta and a place in a table, and each read a look there. All connections together keep up to a quarter of `--client-buffer-mib` more, and then 10 KiB each.
+- A pooled connection that has written many thousands of keys has a full filter. When its data center is cut off, its first `HSET` or `DEL` fails, with any others that are under way, and the client must reconnect.
+  During the outage it is closed again after every 2,000 keys or so. To spare it, the node would have to know which writes have reached every owner.
+
+## Attempts that failed
+
+On paper, we passed each write's token to later reads as `after`. That only finds out that a write is missing. Every later `HSET` of the key would then fail until the fallbacks had handed over.

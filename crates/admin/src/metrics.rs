@@ -247,6 +247,11 @@ impl Page {
             |pool| pool.waiting,
         );
         self.gauge(
+            "cartwheel_client_own_write_bytes",
+            "What Redis connections remember of their own writes",
+        )
+        .is(reading.own_write_bytes);
+        self.gauge(
             "cartwheel_tokens_file_works",
             "0 while the tokens file is missing, wrong or open to all",
         )

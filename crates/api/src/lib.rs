@@ -15,6 +15,7 @@ mod listener;
 mod listing;
 mod merge;
 mod options;
+mod own_writes;
 mod presence;
 mod redis;
 mod store;

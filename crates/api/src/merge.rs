@@ -11,6 +11,7 @@ use cartwheel_ring::Key;
 use crate::check::{self, MAX_CHANGES, MAX_QUANTITY, Wrong};
 use crate::fields;
 use crate::limits::{Client, MemoryPermit, ReplyMemory, SMALL_ROW_BYTES, read_within_budget};
+use crate::own_writes::OwnWrites;
 use crate::store::{self, Failure, Store};
 
 /// An attempt claims anew when its lines have changed under it, but only so often.
@@ -86,6 +87,7 @@ impl Merge {
         &self,
         store: &Store,
         memory: &(impl ReplyMemory + Sync),
+        own_writes: &OwnWrites<'_>,
     ) -> Result<Merged, Failure> {
         let client = memory.client();
         let mut attempt = Attempt::new(
@@ -94,7 +96,7 @@ impl Merge {
             self.idempotency_key.as_deref(),
             rand::random(),
         );
-        let planned = match self.claim(store, memory, &mut attempt).await {
+        let planned = match self.claim(store, memory, own_writes, &mut attempt).await {
             Ok(planned) => planned,
             Err(failure) => {
                 // If this fails too, the claim stays until the merge is repeated.
@@ -110,15 +112,18 @@ impl Merge {
         };
         let mut merged = Merged::default();
         if !planned.graft.is_empty() {
-            let saved = store
+            let mut saved = store
                 .write(client, write(&self.cart, planned.graft))
                 .await?;
+            own_writes.remember(&self.cart, &mut saved);
             merged.token = Some(store.receipt(&self.cart, &saved).0);
             merged.degraded = saved.degraded;
         }
         if !planned.clearing.is_empty() {
             let write = write(&self.guest, planned.clearing);
-            merged.degraded |= store.write(client, write).await?.degraded;
+            let mut saved = store.write(client, write).await?;
+            own_writes.remember(&self.guest, &mut saved);
+            merged.degraded |= saved.degraded;
         }
         Ok(merged)
     }
@@ -128,6 +133,7 @@ impl Merge {
         &self,
         store: &Store,
         memory: &(impl ReplyMemory + Sync),
+        own_writes: &OwnWrites<'_>,
         attempt: &mut Attempt,
     ) -> Result<Move, Failure> {
         let client = memory.client();
@@ -136,6 +142,7 @@ impl Merge {
             let guest = &*carts.guest.decoded;
             // The writes are built on that read. Once the graft is made, the clearing must follow.
             client.ensure_present()?;
+            own_writes.ensure_seen_in(&self.guest, guest)?;
             check_movable(guest)?;
             match attempt.next(guest, carts.guest.moment.hidden()) {
                 Step::Yield => return Err(Inexact::Contested.into()),

@@ -37,6 +37,10 @@ pub enum Failure {
     )]
     Abandoned,
     #[error(
+        "an earlier write of this connection may be out of reach, so nothing was written; try again shortly"
+    )]
+    MayLackOwnWrite,
+    #[error(
         "the write was saved, but so long after the old deadline that the key may have expired first; read it to find out"
     )]
     RenewedLate,

@@ -196,6 +196,10 @@ impl Found {
 pub struct Saved {
     /// The write's dots, to be signed as its token.
     pub token: Row,
+    /// The write as the replicas got it, without an object's value.
+    pub delta: Row,
+    /// Whether as many owners have it as the cluster's W, so that a read which is not degraded will find it.
+    pub is_on_quorum: bool,
     /// The updated context, if the write had one.
     pub context: Option<Context>,
     /// If asked for: the fields that the write added to, as it and the replicas that confirmed it and are fit to answer

@@ -14,6 +14,7 @@ use super::parameters::{KeyPath, WriteQuery};
 use super::{Problem, Reservation};
 use crate::listener::Shared;
 use crate::merge::{Merge, Merged};
+use crate::own_writes::OwnWrites;
 
 /// The guest's lines are saved in the cart, and have left the guest's.
 #[derive(Serialize, ToSchema)]
@@ -55,6 +56,10 @@ pub async fn merge_carts(
         uri.path().rsplit('/').nth(2).unwrap_or_default(),
     )?;
     let merge = Merge::new(cart, guest, query.w, header(&headers, IDEMPOTENCY_KEY)?)?;
-    let Merged { token, degraded } = merge.run(&shared.store, reservation.client()).await?;
+    // An HTTP request follows no other, whatever connection it comes on.
+    let no_writes = OwnWrites::new(&shared.limits);
+    let Merged { token, degraded } = merge
+        .run(&shared.store, reservation.client(), &no_writes)
+        .await?;
     Ok(Json(MergeReceipt { token, degraded }))
 }

@@ -25,9 +25,10 @@ pub enum Rejection {
     ForeignOrigin,
     ClosedDuringPause,
     Abandoned,
+    ForgottenWrite,
 }
 
-const REJECTIONS: [&str; 14] = [
+const REJECTIONS: [&str; 15] = [
     "too_many_connections",
     "displaced",
     "stranger_evicted",
@@ -42,6 +43,7 @@ const REJECTIONS: [&str; 14] = [
     "foreign_origin",
     "closed_during_pause",
     "abandoned",
+    "forgotten_write",
 ];
 
 /// A count for each [`Rejection`].
@@ -80,6 +82,8 @@ pub struct Reading {
     pub unauthenticated_bytes: usize,
     /// What the other connections hold beside the pools.
     pub connection_buffer_bytes: usize,
+    /// What Redis connections remember of their writes.
+    pub own_write_bytes: usize,
     pub pools: Vec<PoolReading>,
     /// How often a client was turned away, or held back, for each reason.
     pub rejected: Vec<(&'static str, u64)>,
@@ -112,6 +116,7 @@ impl Meters {
             unauthenticated_connections: self.limits.connections_in(Group::Strangers),
             unauthenticated_bytes: self.limits.buffers.strangers.load(Relaxed),
             connection_buffer_bytes: self.limits.buffers.clients.load(Relaxed),
+            own_write_bytes: self.limits.own_write_bytes.load(Relaxed),
             pools: Pool::ALL.map(|pool| self.limits.budget.read(pool)).into(),
             rejected: REJECTIONS.into_iter().zip(rejected).collect(),
             replaced_versions: self.limits.replaced_versions.load(Relaxed),

@@ -24,8 +24,8 @@ mod reads;
 mod scheduler;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 pub use self::client::{Client, Metered, Slot};
@@ -51,6 +51,9 @@ pub struct Limits {
     lines: Lines,
     rejections: Rejections,
     replaced_versions: AtomicU64,
+    /// What Redis connections remember of their writes, and how much they may beyond a little each.
+    pub own_write_bytes: AtomicUsize,
+    pub own_write_budget: usize,
     pub scheduler: Arc<Scheduler>,
     pub size_hints: SizeHints,
     pub timeout: Duration,
@@ -65,6 +68,8 @@ impl Limits {
             lines: Lines::default(),
             rejections: Rejections::default(),
             replaced_versions: AtomicU64::default(),
+            own_write_bytes: AtomicUsize::default(),
+            own_write_budget: budget_bytes / 4,
             scheduler: Arc::default(),
             size_hints: SizeHints::default(),
             timeout,

@@ -105,6 +105,11 @@ impl Connection<'_> {
             self.pipeline.announce_first(&self.output);
         }
 
+        // Only between commands, as far as the node can tell.
+        let is_between_commands =
+            is_waiting && self.input.is_empty() && !self.session.is_in_transaction();
+        self.session.is_over |= is_between_commands && self.environment.own_writes.is_spent();
+
         let is_quiet = self.pipeline.depth() == 0 && sent.all;
         let lacks_input = self.input.len() < self.needed;
         if is_quiet && (self.session.is_over || (self.has_ended && lacks_input)) {

@@ -9,14 +9,17 @@ use cartwheel_protocol::{self as node, Edit, Found, Read, Saved, Write};
 use cartwheel_ring::Key;
 use cartwheel_runtime::Stopped;
 
+use super::freshness::Freshness;
 use super::waiters::{Sequence, Waiters};
 use crate::limits::{Client, MemoryPermit, ReplyMemory, read_within_budget};
+use crate::own_writes::OwnWrites;
 use crate::store::{self, Failure, Store};
 
 /// What the commands of one connection share.
 pub struct Environment<'a> {
     pub store: &'a Store,
     pub client: &'a Arc<Client>,
+    pub own_writes: OwnWrites<'a>,
     front: Mutex<Front>,
 }
 
@@ -32,6 +35,7 @@ impl<'a> Environment<'a> {
         Self {
             store,
             client,
+            own_writes: OwnWrites::new(&client.limits),
             front: Mutex::default(),
         }
     }
@@ -68,7 +72,14 @@ impl Execution<'_> {
         read: Read,
         known_bytes: Option<usize>,
     ) -> (Result<node::Reply, Stopped>, Option<MemoryPermit>) {
-        read_within_budget(&self.environment.store.handle, self, read, known_bytes).await
+        let Environment {
+            store, own_writes, ..
+        } = self.environment;
+        let (key, is_strict) = (read.key.clone(), read.strict);
+        let (mut outcome, permit) =
+            read_within_budget(&store.handle, self, read, known_bytes).await;
+        own_writes.take_in(&key, is_strict, &mut outcome);
+        (outcome, permit)
     }
 
     pub async fn read(&self, read: Read) -> Result<Snapshot, Failure> {
@@ -88,11 +99,37 @@ impl Execution<'_> {
         })
     }
 
+    /// Makes the read that a write is built on, which must have the connection's earlier writes.
+    pub async fn read_before_writing(
+        &self,
+        mut read: Read,
+        bytes: Option<usize>,
+    ) -> Result<Snapshot, Failure> {
+        let (own_writes, key) = (&self.environment.own_writes, read.key.clone());
+        let is_made_strict = !read.strict && own_writes.may_have_forgotten(&key);
+        if is_made_strict {
+            Freshness::Required.apply(&mut read);
+            read.or_any_copy = false;
+        }
+        let snapshot = match self.read_expecting(read, bytes).await {
+            Err(Failure::Refused(_)) if is_made_strict => return Err(own_writes.give_up()),
+            outcome => outcome?,
+        };
+        own_writes.ensure_seen_in(&key, &snapshot.found.decoded)?;
+        Ok(snapshot)
+    }
+
     pub async fn write(&self, write: Write) -> Result<Saved, Failure> {
-        self.environment
-            .store
-            .write(self.environment.client, write)
-            .await
+        let Environment {
+            store,
+            client,
+            own_writes,
+            ..
+        } = self.environment;
+        let key = write.key.clone();
+        let mut saved = store.write(client, write).await?;
+        own_writes.remember(&key, &mut saved);
+        Ok(saved)
     }
 
     /// Writes changes with the context of the row that they were worked out against.

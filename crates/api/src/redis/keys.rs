@@ -35,11 +35,17 @@ impl Counting {
     pub async fn run(self, key: Key, execution: Execution<'_>, turn: Turn) -> Result<i64, Failure> {
         turn.come().await;
         let mut read = Read::of(key.clone());
-        match self {
-            Self::Exists(freshness) => freshness.apply(&mut read),
-            Self::Delete => read.evidence = Evidence::Clocks,
+        let snapshot = match self {
+            Self::Exists(freshness) => {
+                freshness.apply(&mut read);
+                execution.read(read).await
+            }
+            Self::Delete => {
+                read.evidence = Evidence::Clocks;
+                execution.read_before_writing(read, None).await
+            }
         }
-        let snapshot = execution.read(read).await.map_err(freshness::explain)?;
+        .map_err(freshness::explain)?;
         let row = &*snapshot.found.decoded;
         if let Self::Delete = self {
             let changes = [Change::Clear]

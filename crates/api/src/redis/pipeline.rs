@@ -87,6 +87,8 @@ enum Place {
     Answered(Reply),
     Asked {
         pending: Pending,
+        key: Key,
+        is_strict: bool,
         shape: Shape,
         turn: Option<Turn>,
     },
@@ -224,7 +226,10 @@ impl<'a> Pipeline<'a> {
                 })
             }
             Work::Merge(merge) => self.run(execution, async move {
-                let outcome = merge.run(execution.environment.store, &execution).await;
+                let Environment {
+                    store, own_writes, ..
+                } = execution.environment;
+                let outcome = merge.run(store, &execution, own_writes).await;
                 let outcome = outcome
                     .map(|merged| _ = reply.array(2).flag(merged.degraded).optional(merged.token));
                 (answered(outcome, reply), None)
@@ -318,7 +323,9 @@ impl<'a> Pipeline<'a> {
 
     /// Ready if it has written the reply of the first command.
     fn poll_head(&mut self, cx: &mut Context, output: &mut Output, has_more: bool) -> Poll<()> {
-        let store = self.environment.store;
+        let Environment {
+            store, own_writes, ..
+        } = self.environment;
         let Some(Queued {
             place, protocol, ..
         }) = self.places.front_mut()
@@ -331,8 +338,15 @@ impl<'a> Pipeline<'a> {
         let start_in_buffer = reply.bytes.len();
         let rest = match place {
             Place::Running => return Poll::Pending,
-            Place::Asked { pending, shape, .. } => {
-                let outcome = ready!(pending.poll_unpin(cx));
+            Place::Asked {
+                pending,
+                key,
+                is_strict,
+                shape,
+                ..
+            } => {
+                let mut outcome = ready!(pending.poll_unpin(cx));
+                own_writes.take_in(key, *is_strict, &mut outcome);
                 if matches!(outcome, Ok(node::Reply::TooLarge { .. })) {
                     self.take_outcome(0, outcome);
                     self.repeat_large_reads(cx);
@@ -418,9 +432,16 @@ impl<'a> Pipeline<'a> {
     /// would cost the connection a round trip.
     fn repeat_large_reads(&mut self, cx: &mut Context) {
         for at in 0..self.places.len() {
-            if let Place::Asked { pending, .. } = &mut self.places[at].place
-                && let Poll::Ready(outcome) = pending.poll_unpin(cx)
+            if let Place::Asked {
+                pending,
+                key,
+                is_strict,
+                ..
+            } = &mut self.places[at].place
+                && let Poll::Ready(mut outcome) = pending.poll_unpin(cx)
             {
+                let own_writes = &self.environment.own_writes;
+                own_writes.take_in(key, *is_strict, &mut outcome);
                 self.take_outcome(at, outcome);
             }
         }
@@ -486,9 +507,16 @@ impl<'a> Pipeline<'a> {
         turn: Option<Turn>,
         protocol: Protocol,
     ) -> Place {
-        let Environment { store, client, .. } = self.environment;
-        let mut is_small = true;
+        let Environment {
+            store,
+            client,
+            own_writes,
+            ..
+        } = self.environment;
+        let key = request.key().expect("a listing is a survey").clone();
+        let (mut is_small, mut is_strict) = (true, false);
         if let Request::Read(read) = &mut request {
+            is_strict = read.strict;
             read.max_bytes = SMALL_ROW_BYTES;
             is_small = client.limits.size_hints.expects_small(&read.key);
         }
@@ -499,6 +527,8 @@ impl<'a> Pipeline<'a> {
             if let Some(room) = self.rooms.pop().or_else(|| store.handle.room()) {
                 return Place::Asked {
                     pending: room.submit(request),
+                    key,
+                    is_strict,
                     shape,
                     turn,
                 };
@@ -512,7 +542,11 @@ impl<'a> Pipeline<'a> {
             let (outcome, permit) = match request {
                 Request::Read(read) => execution.fetch(read, None).await,
                 request => match client.ensure_nothing_dropped() {
-                    Ok(()) => (client.call(&store.handle, request).await, None),
+                    Ok(()) => {
+                        let mut outcome = client.call(&store.handle, request).await;
+                        own_writes.take_in(&key, is_strict, &mut outcome);
+                        (outcome, None)
+                    }
                     failure => return (answered(failure, Reply::new(protocol)), None),
                 },
             };

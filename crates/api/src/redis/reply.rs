@@ -116,6 +116,7 @@ impl Reply {
             Failure::Refused(Refusal::Unavailable | Refusal::OnlyDegraded)
             | Failure::Inexact(_)
             | Failure::CannotList
+            | Failure::MayLackOwnWrite
             | Failure::ReadStopped => "UNAVAILABLE",
             Failure::MayBeStale => "TRYAGAIN",
         };

@@ -61,6 +61,10 @@ impl<'a> Session<'a> {
         }
     }
 
+    pub fn is_in_transaction(&self) -> bool {
+        self.transaction.is_some()
+    }
+
     /// The memory that an open transaction takes.
     pub fn queued_bytes(&self) -> usize {
         self.transaction.as_ref().map_or(0, Transaction::bytes)

@@ -163,7 +163,9 @@ pub async fn read_strings(
             stream::iter(reads.clone()).map(|read| client.call(handle, Request::Read(read)));
         let outcomes: Vec<_> = calls.buffered(KEYS_AT_ONCE).collect().await;
         let mut rows = Vec::new();
-        for (read, outcome) in reads.iter_mut().zip(outcomes) {
+        for (read, mut outcome) in reads.iter_mut().zip(outcomes) {
+            let own_writes = &execution.environment.own_writes;
+            own_writes.take_in(&read.key, read.strict, &mut outcome);
             match outcome {
                 Ok(node::Reply::TooLarge { bytes, .. }) => read.max_bytes = bytes + bytes / 8,
                 outcome => rows.push(store::found(outcome).map_err(freshness::explain)?.decoded),

@@ -215,10 +215,11 @@ impl Batch {
         let mut room = None;
         loop {
             let began = Instant::now();
-            let snapshot = execution
-                .read_expecting(read.clone(), room)
-                .await
-                .map_err(freshness::explain)?;
+            let snapshot = match self.access() {
+                Access::Read => execution.read_expecting(read.clone(), room).await,
+                _ => execution.read_before_writing(read.clone(), room).await,
+            }
+            .map_err(freshness::explain)?;
             let may_show = !snapshot.found.degraded || self.freshness == Freshness::Waived;
             let max_bytes = 2 * room.unwrap_or(SMALL_ROW_BYTES).max(snapshot.found.bytes());
             let (mut draft, mut replies) = (

@@ -71,51 +71,6 @@ fn a_merge_follows_a_removal_that_only_fallbacks_have() {
     });
 }
 
-/// The adds are saved on fallbacks, which then stop. Of so many carts, some have no copy on the coordinator.
-#[test]
-#[should_panic = "DEL left what its own connection had added"]
-fn a_connections_del_removes_what_it_has_just_added() {
-    run(|| {
-        let mut cluster = cluster_of(3)?;
-        let owners = cluster.owners("carts/0")?;
-        let mut keys = Vec::new();
-        for number in 0..200 {
-            if cluster.owners(&format!("carts/{number}"))? == owners {
-                keys.push(number);
-            }
-        }
-        let mut fallbacks = cluster.names();
-        fallbacks.retain(|name| !owners.contains(name));
-        let door = fallbacks.remove(0);
-        let mut redis = Redis::connect(cluster.node(&door).redis_addr)?;
-
-        cluster.cut_off(&owners)?;
-        for key in &keys {
-            ensure!(redis.say(&format!("HINCRBY {key} mug 1"))? == ":1");
-        }
-        cluster.kill_all(&fallbacks)?;
-        cluster.heal()?;
-        for key in &keys {
-            cluster.wait_for("DEL to be answered", |_| {
-                ensure!(redis.say(&format!("DEL {key}"))?.starts_with(':'));
-                Ok(())
-            })?;
-        }
-        cluster.restart_all(&fallbacks)?;
-        cluster.settle()?;
-        for key in &keys {
-            let cart =
-                cluster.wait_for("a read", |cluster| strict_read(cluster, &key.to_string()))?;
-            assert_eq!(
-                cart["items"],
-                json!({}),
-                "DEL left what its own connection had added"
-            );
-        }
-        Ok(())
-    });
-}
-
 #[test]
 #[should_panic = "the add was confirmed and does not show"]
 fn hincrby_on_text_is_refused_or_shows() {

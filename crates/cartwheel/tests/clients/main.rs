@@ -12,6 +12,7 @@ mod libraries;
 mod listing;
 mod lowering;
 mod merging;
+mod own_order;
 mod redis;
 mod resp;
 mod security;

@@ -195,7 +195,8 @@ impl Writer {
         self.was_degraded = was_degraded;
     }
 
-    pub fn saved(self, known: Option<&Arc<Row>>, degraded: bool) -> Saved {
+    pub fn saved(self, known: Option<&Arc<Row>>, degraded: bool, has_usual_w: bool) -> Saved {
+        let degraded = degraded || self.was_degraded;
         let update = |old: Context| match &self.issuers_dead {
             Some(dead) => old.updated(&self.delta.merge(dead)),
             None => old.updated(&self.delta),
@@ -204,7 +205,9 @@ impl Writer {
             token: self.delta.nameless(),
             context: self.context.map(update),
             known: known.filter(|_| self.report).cloned(),
-            degraded: degraded || self.was_degraded,
+            degraded,
+            is_on_quorum: has_usual_w && !degraded,
+            delta: self.delta,
         }
     }
 }

@@ -457,7 +457,8 @@ fn answer_writers(
             .map(|request| records.aliases_of(request))
             .unwrap_or_default();
         if aliases.is_empty() {
-            let (ticket, saved) = (writer.ticket, writer.saved(known.as_ref(), degraded));
+            let (ticket, has_usual_w) = (writer.ticket, convoy.route.w >= local.settings.w);
+            let saved = writer.saved(known.as_ref(), degraded, has_usual_w);
             local.counters.writes += 1;
             local.counters.degraded_writes += u64::from(saved.degraded);
             local.reply(ticket, Reply::Saved(saved));

@@ -1,0 +1,167 @@
+//! A Redis connection's later commands see its earlier writes, wherever those are.
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::{Cluster, Spec};
+use serde_json::{Value, json};
+
+use crate::resp::Redis;
+use crate::{BINARY, NODE, assert_has};
+
+/// Nine nodes, some keys that have the same owners, and a connection to a node that is none of them.
+struct Stage {
+    cluster: Cluster,
+    keys: Vec<usize>,
+    owners: Vec<String>,
+    /// All the others, but the node with the connection.
+    fallbacks: Vec<String>,
+    door: String,
+    redis: Redis,
+}
+
+impl Stage {
+    fn new() -> Result<Self> {
+        let cluster = Cluster::start(Spec {
+            nodes_per_dc: 3,
+            ..Spec::new(BINARY)
+        })?;
+        let owners = cluster.owners("carts/0")?;
+        let mut keys = Vec::new();
+        for number in 0..200 {
+            if cluster.owners(&format!("carts/{number}"))? == owners {
+                keys.push(number);
+            }
+        }
+        let mut fallbacks = cluster.names();
+        fallbacks.retain(|name| !owners.contains(name));
+        let door = fallbacks.remove(0);
+        let redis = Redis::connect(cluster.node(&door).redis_addr)?;
+        Ok(Self {
+            cluster,
+            keys,
+            owners,
+            fallbacks,
+            door,
+            redis,
+        })
+    }
+
+    /// Sends a command for every key in one pipeline, and gives the replies.
+    fn for_each_key(&mut self, command: &str) -> Result<Vec<String>> {
+        let commands = self
+            .keys
+            .iter()
+            .map(|key| command.replace('#', &key.to_string()));
+        let replies = self.redis.pipeline(&Vec::from_iter(commands))?;
+        Ok(replies.iter().map(ToString::to_string).collect())
+    }
+
+    #[track_caller]
+    fn expect(&mut self, command: &str, reply: &str) -> Result<()> {
+        assert_eq!(
+            self.for_each_key(command)?,
+            vec![reply; self.keys.len()],
+            "{command}"
+        );
+        Ok(())
+    }
+
+    /// Repeats a command for each key until the owners have answered it.
+    fn insist(&mut self, command: &str) -> Result<Vec<String>> {
+        let for_key = |key: &usize| {
+            self.cluster.wait_for(command, |_| {
+                let reply = self.redis.say(&command.replace('#', &key.to_string()))?;
+                ensure!(!reply.starts_with('-'), "{reply}");
+                Ok(reply)
+            })
+        };
+        self.keys.iter().map(for_key).collect()
+    }
+
+    /// The owners come back, and the fallbacks that have the writes stop. Of so many carts, some have no copy on the coordinator.
+    fn lose_the_fallbacks(&mut self) -> Result<()> {
+        self.cluster.kill_all(&self.fallbacks)?;
+        self.cluster.heal()
+    }
+
+    fn expect_in_the_end(mut self, items: Value, complaint: &str) -> Result<()> {
+        self.cluster.settle()?;
+        for key in &self.keys {
+            let path = format!("{key}?strict=true&r=3");
+            let cart =
+                (self.cluster).wait_for("a read", |it| it.client(NODE).cart(&path)?.json())?;
+            assert_eq!(cart["items"], items, "{complaint}");
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn a_connections_del_removes_what_it_has_just_added() -> Result<()> {
+    let mut stage = Stage::new()?;
+    stage.cluster.cut_off(&stage.owners)?;
+    stage.expect("HINCRBY # mug 1", ":1")?;
+    stage.lose_the_fallbacks()?;
+    let (shown, removed) = (stage.insist("HGETALL #")?, stage.insist("DEL #")?);
+    stage.cluster.restart_all(&stage.fallbacks)?;
+    let count = stage.keys.len();
+    stage.expect_in_the_end(json!({}), "DEL left what its own connection had added")?;
+    assert_eq!(
+        [shown, removed],
+        [vec!["[mug 1]"; count], vec![":1"; count]]
+    );
+    Ok(())
+}
+
+#[test]
+fn hset_replaces_its_connections_value_when_every_owner_has_gone_out_of_reach() -> Result<()> {
+    let mut stage = Stage::new()?;
+    stage.expect("HSET # tv 5", ":1")?;
+    stage.cluster.cut_off(&stage.owners)?;
+    stage.for_each_key("HSET # tv 2")?;
+    stage.cluster.heal()?;
+    stage.expect_in_the_end(json!({"tv": 2}), "the connection's earlier value won")
+}
+
+#[test]
+fn no_write_is_built_on_a_read_that_lacks_a_write_too_large_to_remember() -> Result<()> {
+    let mut stage = Stage::new()?;
+    stage.expect(&format!("HSET # tv 5 photo {}", "x".repeat(20_000)), ":2")?;
+    stage.cluster.cut_off(&stage.owners)?;
+    // A fallback may have been given a copy, if an owner was slow.
+    let replies = stage.for_each_key("HSET # tv 2")?;
+    stage.cluster.heal()?;
+    for (key, reply) in stage.keys.iter().zip(replies) {
+        if reply.starts_with('-') {
+            assert_has(reply, "-UNAVAILABLE an earlier write of this connection");
+            stage.cluster.wait_for("HSET", |_| {
+                ensure!(stage.redis.say(&format!("HSET {key} tv 2"))? == ":0");
+                Ok(())
+            })?;
+        }
+    }
+    stage.expect_in_the_end(json!({"tv": 2}), "the connection's earlier value won")
+}
+
+#[test]
+fn a_connection_that_has_forgotten_a_write_refuses_to_overtake_it_and_is_closed() -> Result<()> {
+    let mut stage = Stage::new()?;
+    stage.expect("HSET # tv 5", ":1")?;
+    let padding = "x".repeat(4000);
+    for batch in 0..20 {
+        let others = (0..20).map(|n| format!("HSET other{batch}.{n} note {padding}"));
+        stage.redis.pipeline(&Vec::from_iter(others))?;
+    }
+    let mut http = stage.cluster.client(&stage.door);
+    let bytes = http.metric("cartwheel_client_own_write_bytes", &[])?;
+    assert!((1.0..=f64::from(1 << 20)).contains(&bytes), "{bytes}");
+    // With no fault it makes no difference.
+    stage.expect("HSET # tv 4", ":0")?;
+
+    stage.cluster.cut_off(&stage.owners)?;
+    let reply = stage.redis.say("HSET 0 tv 2")?;
+    assert_has(reply, "-UNAVAILABLE an earlier write of this connection");
+    assert!(stage.redis.receive().is_err());
+    let mut fresh = Redis::connect(stage.cluster.node(&stage.door).redis_addr)?;
+    assert_has(fresh.say("HSET 0 pen 1")?, ":1");
+    Ok(())
+}
