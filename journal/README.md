@@ -175,7 +175,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A failing Redis read made clients repeat the adds beside it](bug-tryagain-repeats-adds.md) (fixed): it gets `-TRYAGAIN` only where a resend is harmless, and fails before the client times out.
 - [A request can be seen in part](bug-request-seen-in-part.md) (open).
 - [A full cart can refuse wrongly](bug-full-cart-refuses-wrongly.md) (open).
-- [`HINCRBY` can give a wrong answer](bug-hincrby-answers-wrongly.md) (open).
+- [`HINCRBY` can give a wrong answer](bug-hincrby-answers-wrongly.md): it is now refused on text, answered in turn, and nil when the quantity is not known.
 - [Expired sessions came back, and overwritten strings showed again](bug-sessions-came-back.md) (fixed): a Redis write now carries the time of two clocks.
 - [A line can outlive its cart's deadline](bug-line-outlives-its-cart.md) (open).
 - [An `EXPIRE` that answers 0 can still give a deadline](bug-expire-answers-zero.md) (open).

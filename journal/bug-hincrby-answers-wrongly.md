@@ -1,6 +1,6 @@
 # `HINCRBY` can give a wrong answer
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: fixed.*
 
 ## How it showed
 
@@ -14,12 +14,26 @@ and share one report (`api/src/redis/key_order.rs`).
 
 ## Fix
 
-None has been made yet.
+- **Text and strings.** The node that is asked for the add's dots gives none if its copy has text in that field, or only a string. The coordinator then makes the read of a [size check](cart-limit.md), and refuses the add only if that
+  is not degraded and agrees. In any doubt the add is saved, as before, and so it is if its own connection has made a degraded write to the key. Nothing is saved and taken back.
+- **Pipelines.** An add waits for any earlier add of its connection to the same line. Those that wait together run together, as a *wave* (`api/src/redis/wave.rs`). Each is answered with what they all
+  have learnt, less the units of the later ones.
+- **No report.** A replica that is fit to report now says so even when it has no news. If none has, the answer is nil. The add is saved, so an error would be wrong too, and would make clients send it again.
 
 ## Tests
 
-These are expected to fail:
-
-- `hincrby_on_text_is_refused_or_shows`
+- `hincrby_on_text_is_refused`
+- `an_add_is_not_refused_for_text_that_has_been_removed_out_of_sight`
+- `adds_to_text_to_strings_and_in_a_row_are_answered_as_on_redis`
 - `pipelined_adds_are_answered_in_turn`
-- `hincrby_counts_the_whole_line_in_an_outage_after_the_local_owner_has_restarted`
+- `hincrby_gives_no_quantity_in_an_outage_after_the_local_owner_has_restarted`
+
+## Cost
+
+- An add that follows another to the same line in a pipeline can take two round trips, where it took one, and twice as long in a fault. A transaction of adds no longer overlaps other adds to its key.
+- Redis never answers `HINCRBY` with nil, and typed clients may throw on it. That happens for keys with no owner in reach that has caught up, or whose owners are all late.
+- A byte in each request for dots, and in each confirmation of an add.
+
+## Attempts that failed
+
+On paper, an add with no report made a read for its answer. That read waits for the owners that the write has just given up on, so the add would pass its two seconds and mostly learn nothing.

@@ -141,6 +141,13 @@ impl<'a> OwnWrites<'a> {
         self.memory().forgotten.may_have(key)
     }
 
+    /// Whether a read that is not degraded may lack one of the writes to this key.
+    pub fn may_be_missed(&self, key: &Key) -> bool {
+        let memory = self.memory();
+        memory.forgotten_degraded.may_have(key)
+            || memory.keys.get(key).is_some_and(|own| own.is_degraded)
+    }
+
     /// Call when a command has failed for that reason.
     pub fn give_up(&self) -> Failure {
         self.limits.count(Rejection::ForgottenWrite);

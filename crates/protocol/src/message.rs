@@ -366,6 +366,8 @@ pub(crate) struct Wanted {
     /// Present once the coordinator has checked the cart's size and accepted the write. That holds unless the issuer's
     /// copy, with what it has promised, has outgrown this.
     pub checked_up_to: Option<u64>,
+    /// Until it has been checked, it is to get no dots for a field that holds no number.
+    pub needs_numbers: bool,
 }
 
 /// An issuer's answer to one write.
@@ -375,7 +377,7 @@ pub(crate) enum Grant {
     Dots(Allocation),
     /// Its idempotency key has been used for a different request.
     KeyReused,
-    /// It could take the issuer's copy past the limit, and the issuer has no record of it.
+    /// It could take the issuer's copy past the limit, or adds to text there, and the issuer has no record of it.
     MayBeFull(Fullness),
 }
 

@@ -4,15 +4,31 @@
 //! otherwise report units that were deleted long ago.
 
 use bytes::Bytes;
-use cartwheel_causal::{Field, Row};
+use cartwheel_causal::{Field, KeyType, Row, STRING_FIELD, Value};
 use cartwheel_ring::Key;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::Refusal;
 use crate::expiry::{REPORTED_FIELDS, is_involved};
 use crate::local::Local;
 use crate::readiness::Readiness;
 use crate::store::{Digest, StoreUnavailable};
+
+/// Why Redis would refuse to add to these fields of a cart, if it would.
+pub(crate) fn why_no_number<'a>(
+    cart: &Row,
+    mut fields: impl Iterator<Item = &'a Field>,
+) -> Option<Refusal> {
+    if cart.has_line(STRING_FIELD) && cart.key_type() == Some(KeyType::String) {
+        return Some(Refusal::OnlyAString);
+    }
+    let is_text = |field: &Field| {
+        cart.line(field)
+            .is_some_and(|line| matches!(line.value(), Value::Bytes(_)))
+    };
+    fields.any(is_text).then_some(Refusal::NotANumber)
+}
 
 /// Asks for a report with the confirmation of a write.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -56,7 +72,7 @@ pub(crate) fn report(
 }
 
 impl ReportWanted {
-    /// The report to send, unless it would tell the coordinator nothing.
+    /// The report to send, if the node is fit to make one. It has no bytes if the coordinator knows as much.
     pub(crate) fn news(
         &self,
         local: &mut Local,
@@ -65,6 +81,11 @@ impl ReportWanted {
     ) -> Result<Option<Bytes>, StoreUnavailable> {
         let encoded =
             report(local, key, &self.fields, delta)?.map(|report| Bytes::from(report.encode()));
-        Ok(encoded.filter(|encoded| local.store.digest_of(key, encoded) != self.known))
+        Ok(encoded.map(
+            |encoded| match local.store.digest_of(key, &encoded) == self.known {
+                true => Bytes::new(),
+                false => encoded,
+            },
+        ))
     }
 }

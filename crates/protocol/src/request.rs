@@ -102,6 +102,8 @@ pub struct Write {
     pub idempotency_key: Option<Bytes>,
     /// Whether to fill in [`Saved::known`].
     pub report: bool,
+    /// Refuse it if a field that it names is known to hold no number, or the key to hold only a string.
+    pub needs_numbers: bool,
     /// The driver fills it in, if the write [assigns](Self::assigns) anything and its client has left it at 0.
     pub timestamp: Timestamp,
 }
@@ -115,6 +117,7 @@ impl Write {
             w: None,
             idempotency_key: None,
             report: false,
+            needs_numbers: false,
             timestamp: Timestamp::default(),
         }
     }
@@ -203,7 +206,7 @@ pub struct Saved {
     /// The updated context, if the write had one.
     pub context: Option<Context>,
     /// If asked for: the fields that the write added to, as it and the replicas that confirmed it and are fit to answer
-    /// reads know them.
+    /// reads know them. `None` if no such replica has confirmed it.
     pub known: Option<Arc<Row>>,
     pub degraded: bool,
 }
@@ -234,11 +237,23 @@ pub enum Refusal {
          or raise max_cart_bytes in the cluster file and restart the nodes one at a time"
     )]
     CartFull { limit: usize },
+    /// Nothing was written. Only a write that [asks for it](Write::needs_numbers) is refused so.
+    #[error("hash value is not an integer")]
+    NotANumber,
+    /// The same.
+    #[error("Operation against a key holding the wrong kind of value")]
+    OnlyAString,
 }
 
 impl Refusal {
     /// Whether the request was at fault, and not the cluster.
     pub fn is_client_error(self) -> bool {
-        matches!(self, Self::IdempotencyKeyReused | Self::CartFull { .. })
+        matches!(
+            self,
+            Self::IdempotencyKeyReused
+                | Self::CartFull { .. }
+                | Self::NotANumber
+                | Self::OnlyAString
+        )
     }
 }

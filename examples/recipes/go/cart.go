@@ -16,7 +16,7 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
-// add adds once, however often it is sent. It returns the line's quantity.
+// add adds once, however often it is sent. It returns the line's quantity, or 0 if no owner could say.
 func add(ctx context.Context, store *redis.ClusterClient, cart, item string, quantity any) (int64, error) {
 	key := uuid.NewString()
 	// Well within the two minutes that a key is remembered.
@@ -24,6 +24,9 @@ func add(ctx context.Context, store *redis.ClusterClient, cart, item string, qua
 	defer cancel()
 	for {
 		total, err := store.Do(ctx, "CART.ADD", cart, item, quantity, "ID", key).Int64()
+		if errors.Is(err, redis.Nil) {
+			return 0, nil
+		}
 		var reply redis.Error
 		isFinal := errors.As(err, &reply) && !redis.HasErrorPrefix(err, "UNCONFIRMED")
 		if err == nil || isFinal || ctx.Err() != nil {

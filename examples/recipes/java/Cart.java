@@ -13,8 +13,8 @@ import redis.clients.jedis.exceptions.JedisDataException;
 import redis.clients.jedis.exceptions.JedisException;
 
 public class Cart {
-  /** Adds once, however often it is sent. Returns the line's quantity. */
-  static long add(UnifiedJedis store, String cart, String item, long quantity) throws InterruptedException {
+  /** Adds once, however often it is sent. Returns the line's quantity, or null if no owner could say. */
+  static Long add(UnifiedJedis store, String cart, String item, long quantity) throws InterruptedException {
     var command = new CommandArguments("CART.ADD"::getBytes).key(cart).add(item).add(quantity);
     command.add("ID").add(UUID.randomUUID().toString());
     var giveUp = Instant.now().plusSeconds(60); // well within the two minutes that a key is remembered

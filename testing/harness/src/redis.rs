@@ -100,7 +100,11 @@ pub(crate) fn stock(client: &mut Client, key: &Key, change: &Change) -> Result<A
         }
     };
     ask(client, &words, |reply| {
-        let quantity = u64::try_from(reply.as_i64()?).ok();
+        let quantity = match (reply, change) {
+            // It is saved, and no owner could say what the line holds.
+            (Value::Null, Change::Add(..)) => None,
+            _ => u64::try_from(reply.as_i64()?).ok(),
+        };
         let reported = quantity.filter(|_| matches!(change, Change::Add(..) | Change::Lower(..)));
         Some(json!({"degraded": true, "reported": reported}))
     })

@@ -27,7 +27,8 @@ pub enum Shape {
     /// A line's quantity, as those who confirmed a write know it.
     Quantity { key: Key, field: Field },
     /// The same for `HINCRBY`, which takes its add back if the sum turns out not to fit in 64 bits.
-    Increment { key: Key, field: Field },
+    /// `later` is how many of those units belong to later commands of its connection.
+    Increment { key: Key, field: Field, later: u64 },
 }
 
 impl Shape {
@@ -37,8 +38,8 @@ impl Shape {
         outcome: &'a Result<node::Reply, Stopped>,
     ) -> Option<(&'a Key, &'a Saved)> {
         match (self, outcome) {
-            (Self::Increment { key, field }, Ok(node::Reply::Saved(saved)))
-                if overflows(saved, field) =>
+            (Self::Increment { key, field, later }, Ok(node::Reply::Saved(saved)))
+                if overflows(saved, field, *later) =>
             {
                 Some((key, saved))
             }
@@ -83,25 +84,34 @@ impl Shape {
                     .bulk(token)
                     .optional(context);
             }
-            Self::Quantity { field, .. } | Self::Increment { field, .. } => {
-                _ = reply.integer(quantity_after_add(&store::saved(outcome)?, field))
+            Self::Quantity { field, .. } => {
+                quantity_after_add(&store::saved(outcome)?, field, 0, reply)
+            }
+            Self::Increment { field, later, .. } => {
+                quantity_after_add(&store::saved(outcome)?, field, *later, reply)
             }
         }
         Ok(())
     }
 }
 
-/// What `HINCRBY` answers with. An add needs no read, so it is kept even beside a value that is no number.
-pub fn quantity_after_add(saved: &Saved, field: &[u8]) -> i64 {
-    let number = |line: Line| match line.value() {
-        Value::Number(number) => number,
-        Value::Bytes(_) => line.added.try_into().unwrap_or(i64::MAX),
+/// Writes what `HINCRBY` answers with, leaving out so many `later` units. An add that is kept beside a value that is no
+/// number gets the sum of such adds.
+///
+/// If the quantity is not known, the answer is nil. After an error, the client would send the add again.
+pub fn quantity_after_add(saved: &Saved, field: &[u8], later: u64, reply: &mut Reply) {
+    let Some(known) = &saved.known else {
+        reply.value(None);
+        return;
     };
-    saved
-        .known
-        .as_ref()
-        .and_then(|known| known.line(field))
-        .map_or(0, number)
+    let number = |mut line: Line| {
+        line.added = line.added.saturating_sub(later);
+        match line.value() {
+            Value::Number(number) => number,
+            Value::Bytes(_) => line.added.try_into().unwrap_or(i64::MAX),
+        }
+    };
+    reply.integer(known.line(field).map_or(0, number));
 }
 
 /// Whether the quantities that an add was told of belong to a cart that has expired or is past its deadline, by this node's clock.
@@ -110,7 +120,7 @@ pub fn may_have_expired(saved: &Saved) -> bool {
 }
 
 /// Whether the field's value and the units added to it come to more than a number can show.
-pub fn overflows(saved: &Saved, field: &[u8]) -> bool {
+pub fn overflows(saved: &Saved, field: &[u8], later: u64) -> bool {
     saved
         .known
         .as_ref()
@@ -123,7 +133,7 @@ pub fn overflows(saved: &Saved, field: &[u8]) -> bool {
                 .max();
             assigned
                 .unwrap_or(0)
-                .checked_add_unsigned(line.added)
+                .checked_add_unsigned(line.added.saturating_sub(later))
                 .is_none()
         })
 }

@@ -45,6 +45,13 @@ impl<'a> Environment<'a> {
         !self.front.lock().unwrap().waiters.is_empty()
     }
 
+    /// Call when a request's turn has come. An add is not refused for text that this connection may have removed.
+    pub fn prepare(&self, request: &mut node::Request) {
+        if let node::Request::Write(write) = request {
+            write.needs_numbers = write.needs_numbers && !self.own_writes.may_be_missed(&write.key);
+        }
+    }
+
     pub fn announce_first(&self, command: Sequence) {
         let mut front = self.front.lock().unwrap();
         front.first = Some(command);

@@ -134,6 +134,7 @@ pub fn hincrby(_: &Checker, args: Args) -> Parsed {
     let shape = Shape::Increment {
         key: key.clone(),
         field: field.clone(),
+        later: 0,
     };
     let write = Write::of(
         key,
@@ -145,6 +146,7 @@ pub fn hincrby(_: &Checker, args: Args) -> Parsed {
     Ok(Work::Hash(Ask {
         request: Request::Write(Write {
             report: true,
+            needs_numbers: true,
             ..write
         }),
         shape,

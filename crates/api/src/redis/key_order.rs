@@ -6,20 +6,28 @@
 //! ```text
 //! [HINCRBY HINCRBY] [HGETALL HLEN] [HSET] [HDEL] [HGET]
 //! ```
+//!
+//! But adds to one line would see each other in their answers. So they share a group only as a [`Wave`], which
+//! gathers while the group before it runs.
 
 use std::sync::Arc;
 
+use cartwheel_causal::Field;
 use cartwheel_ring::Key;
 use foldhash::HashMap;
+use smallvec::SmallVec;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::wave::{Member, Wave};
 
 /// A group's members each hold one of its permits, so whoever can get them all knows that it is over.
 const PERMITS: u32 = 1 << 24;
+/// The most adds in a group that is no wave.
+const MOST_FIELDS: usize = 32;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Access {
     Read,
-    Add,
     Alone,
 }
 
@@ -30,8 +38,15 @@ pub struct KeyOrder {
     sweep_at: usize,
 }
 
+enum Kind {
+    Other(Access),
+    /// Adds that have all begun, each to a field of its own.
+    Adds(SmallVec<[Field; 1]>),
+    Wave(Arc<Wave>),
+}
+
 struct Group {
-    access: Access,
+    kind: Kind,
     members: Arc<Semaphore>,
     before: Option<Arc<Semaphore>>,
 }
@@ -44,34 +59,69 @@ pub struct Turn {
 
 impl KeyOrder {
     pub fn take(&mut self, key: &Key, access: Access) -> Turn {
+        match self.groups.get(&key.table_hash()) {
+            Some(
+                group @ Group {
+                    kind: Kind::Other(Access::Read),
+                    ..
+                },
+            ) if access == Access::Read => group.turn(),
+            _ => self.start_group(key, Kind::Other(access)),
+        }
+    }
+
+    /// An add that has to wait gets a place in a wave.
+    pub fn take_for_add(&mut self, key: &Key, field: &Field) -> (Turn, Option<Member>) {
+        let latest = self.groups.get_mut(&key.table_hash());
+        let Some(group) = latest.filter(|group| !group.is_over()) else {
+            return (
+                self.start_group(key, Kind::Adds([field.clone()].into())),
+                None,
+            );
+        };
+        match &mut group.kind {
+            Kind::Adds(fields) if fields.len() < MOST_FIELDS && !fields.contains(field) => {
+                fields.push(field.clone());
+                return (group.turn(), None);
+            }
+            Kind::Wave(wave) if let Some(member) = wave.join() => {
+                return (group.turn(), Some(member));
+            }
+            _ => {}
+        }
+        let wave = Arc::<Wave>::default();
+        let member = wave.join();
+        (self.start_group(key, Kind::Wave(wave)), member)
+    }
+
+    fn start_group(&mut self, key: &Key, kind: Kind) -> Turn {
         if self.groups.len() >= self.sweep_at {
-            self.groups
-                .retain(|_, group| group.members.available_permits() < PERMITS as usize);
+            self.groups.retain(|_, group| !group.is_over());
             self.sweep_at = 2 * self.groups.len() + 16;
             self.groups.shrink_to(self.sweep_at);
         }
-        let fresh = |before| Group {
-            access,
+        let before = self.groups.get(&key.table_hash());
+        let group = Group {
+            kind,
             members: Arc::new(Semaphore::new(PERMITS as usize)),
-            before,
+            before: before.map(|group| group.members.clone()),
         };
-        let group = self
-            .groups
-            .entry(key.table_hash())
-            .and_modify(|group| {
-                if group.access != access || access == Access::Alone {
-                    *group = fresh(Some(group.members.clone()));
-                }
-            })
-            .or_insert_with(|| fresh(None));
-        let membership = group
-            .members
-            .clone()
-            .try_acquire_owned()
-            .expect("nobody waits for the latest group");
+        let turn = group.turn();
+        self.groups.insert(key.table_hash(), group);
+        turn
+    }
+}
+
+impl Group {
+    fn is_over(&self) -> bool {
+        self.members.available_permits() == PERMITS as usize
+    }
+
+    fn turn(&self) -> Turn {
+        let membership = self.members.clone().try_acquire_owned();
         Turn {
-            _membership: membership,
-            before: group.before.clone(),
+            _membership: membership.expect("nobody waits for the latest group"),
+            before: self.before.clone(),
         }
     }
 }
@@ -100,15 +150,15 @@ mod tests {
     #[test]
     fn a_group_waits_for_all_of_the_one_before_and_for_no_other_key() {
         let mut turns = KeyOrder::default();
-        let mut take = |name: &str, access| {
-            turns.take(&Key::new(Space::Cart, name.as_bytes()).unwrap(), access)
-        };
+        let key = |name: &str| Key::new(Space::Cart, name.as_bytes()).unwrap();
+        let [add, other_add] =
+            [b"mug", b"pen"].map(|field| turns.take_for_add(&key("a"), &field[..].into()).0);
+        let mut take = |name: &str, access| turns.take(&key(name), access);
         let has_come = |turn: &Turn| {
             assert_eq!(turn.come().now_or_never().is_some(), turn.has_come());
             turn.has_come()
         };
 
-        let (add, other_add) = (take("a", Access::Add), take("a", Access::Add));
         assert!(has_come(&add) && has_come(&other_add));
         assert!((0..1000).all(|n| has_come(&take(&n.to_string(), Access::Alone))));
         let [read, set, other_set] =

@@ -36,6 +36,7 @@ mod transaction;
 mod unsupported;
 mod view;
 mod waiters;
+mod wave;
 
 pub use commands::Spec;
 pub use connection::serve_connection;

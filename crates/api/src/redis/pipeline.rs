@@ -31,6 +31,7 @@ use super::reply::{Protocol, Reply};
 use super::strings::read_strings;
 use super::view::View;
 use super::waiters::Sequence;
+use super::wave::Member;
 use crate::limits::{MemoryPermit, Pool, ReplyMemory, SMALL_ROW_BYTES, memory_to_read};
 use crate::store::{Failure, Store};
 
@@ -194,14 +195,14 @@ impl<'a> Pipeline<'a> {
         );
         let mut reply = Reply::new(protocol);
         let place = match work {
-            Work::Own(ask) => self.ask(execution, ask, None, protocol),
+            Work::Own(ask) => self.ask(execution, ask, None, None, protocol),
             Work::Hash(ask) => {
-                let access = if reads { Access::Read } else { Access::Add };
-                let turn = ask
-                    .request
-                    .key()
-                    .map(|key| self.key_order.take(key, access));
-                self.ask(execution, ask, turn, protocol)
+                let key = ask.request.key().expect("a listing is a survey");
+                let (turn, member) = match &ask.shape {
+                    Shape::Increment { field, .. } => self.key_order.take_for_add(key, field),
+                    _ => (self.key_order.take(key, Access::Read), None),
+                };
+                self.ask(execution, ask, Some(turn), member, protocol)
             }
             Work::Count { counting, keys } => {
                 let sum = self.count(execution, counting, keys);
@@ -503,8 +504,12 @@ impl<'a> Pipeline<'a> {
     fn ask(
         &mut self,
         execution: Execution<'a>,
-        Ask { mut request, shape }: Ask,
+        Ask {
+            mut request,
+            mut shape,
+        }: Ask,
         turn: Option<Turn>,
+        member: Option<Member>,
         protocol: Protocol,
     ) -> Place {
         let Environment {
@@ -521,10 +526,12 @@ impl<'a> Pipeline<'a> {
             is_small = client.limits.size_hints.expects_small(&read.key);
         }
         if is_small
+            && member.is_none()
             && !client.presence.has_dropped_a_write()
             && turn.as_ref().is_none_or(Turn::has_come)
         {
             if let Some(room) = self.rooms.pop().or_else(|| store.handle.room()) {
+                self.environment.prepare(&mut request);
                 return Place::Asked {
                     pending: room.submit(request),
                     key,
@@ -539,7 +546,9 @@ impl<'a> Pipeline<'a> {
             if let Some(turn) = &turn {
                 turn.come().await;
             }
-            let (outcome, permit) = match request {
+            member.iter().for_each(Member::begin);
+            execution.environment.prepare(&mut request);
+            let (mut outcome, permit) = match request {
                 Request::Read(read) => execution.fetch(read, None).await,
                 request => match client.ensure_nothing_dropped() {
                     Ok(()) => {
@@ -550,6 +559,14 @@ impl<'a> Pipeline<'a> {
                     failure => return (answered(failure, Reply::new(protocol)), None),
                 },
             };
+            if let (
+                Some(member),
+                Ok(node::Reply::Saved(saved)),
+                Shape::Increment { field, later, .. },
+            ) = (member, &mut outcome, &mut shape)
+            {
+                *later = member.finish(field, saved).await;
+            }
             (
                 conclude(execution, Fetched { outcome, shape }, protocol).await,
                 permit,

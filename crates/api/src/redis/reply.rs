@@ -109,7 +109,9 @@ impl Reply {
             Failure::Wrong(_)
             | Failure::Abandoned
             | Failure::Inexact(Inexact::Contested)
-            | Failure::Refused(Refusal::IdempotencyKeyReused | Refusal::CartFull { .. }) => "ERR",
+            | Failure::Refused(
+                Refusal::IdempotencyKeyReused | Refusal::CartFull { .. } | Refusal::NotANumber,
+            ) => "ERR",
             Failure::Refused(Refusal::Unconfirmed { .. })
             | Failure::WriteStopped
             | Failure::RenewedLate => "UNCONFIRMED",
@@ -118,6 +120,7 @@ impl Reply {
             | Failure::CannotList
             | Failure::MayLackOwnWrite
             | Failure::ReadStopped => "UNAVAILABLE",
+            Failure::Refused(Refusal::OnlyAString) => "WRONGTYPE",
             Failure::MayBeStale => "TRYAGAIN",
         };
         self.error(code, failure)

@@ -7,7 +7,7 @@
 use std::time::Instant;
 
 use cartwheel_causal::{Change, Field};
-use cartwheel_protocol::{Edit, Evidence, Read, Request, Write};
+use cartwheel_protocol::{Edit, Evidence, Read, Refusal, Request, Write};
 use cartwheel_ring::Key;
 
 use super::ask::{Ask, Shape, may_have_expired, overflows, quantity_after_add};
@@ -161,8 +161,6 @@ impl Batch {
     pub fn access(&self) -> Access {
         if self.steps.iter().all(|step| step.changes() == 0) {
             Access::Read
-        } else if self.steps.iter().all(|step| step.as_add().is_some()) {
-            Access::Add
         } else {
             Access::Alone
         }
@@ -194,7 +192,8 @@ impl Batch {
         reply: &mut Reply,
     ) -> Result<Option<MemoryPermit>, Failure> {
         turn.come().await;
-        if self.access() == Access::Add && self.add_without_reading(execution, reply).await? {
+        let only_adds = self.steps.iter().all(|step| step.as_add().is_some());
+        if only_adds && self.add_without_reading(execution, reply).await? {
             return Ok(None);
         }
         let limits = &execution.environment.client.limits;
@@ -299,7 +298,7 @@ impl Batch {
     }
 
     /// Each add is answered with the final quantity, less the adds that follow it. If one overflowed, all are taken
-    /// back and the result is false: only a read can tell which of them fit.
+    /// back and the result is false: only a read can tell which of them fit. It is false too if one found no number.
     async fn add_without_reading(
         &self,
         execution: Execution<'_>,
@@ -312,24 +311,28 @@ impl Batch {
         });
         let write = Write {
             report: true,
+            needs_numbers: !execution.environment.own_writes.may_be_missed(&self.key),
             ..Write::of(self.key.clone(), Edit::Cart(changes.collect()))
         };
         execution.environment.client.ensure_nothing_dropped()?;
-        let mut saved = execution.write(write).await?;
+        let mut saved = match execution.write(write).await {
+            Err(Failure::Refused(Refusal::NotANumber | Refusal::OnlyAString)) => return Ok(false),
+            outcome => outcome?,
+        };
         if may_have_expired(&saved) {
             execution
                 .learn_what_is_left(self.key.clone(), &mut saved)
                 .await;
         }
-        if adds.iter().any(|(field, _)| overflows(&saved, field)) {
+        if adds.iter().any(|(field, _)| overflows(&saved, field, 0)) {
             execution.take_back(self.key.clone(), &saved).await?;
             return Ok(false);
         }
         reply.array(adds.len());
         for (index, (field, _)) in adds.iter().enumerate() {
             let later = adds[index + 1..].iter().filter(|(other, _)| other == field);
-            let later: i64 = later.map(|(_, quantity)| i64::from(*quantity)).sum();
-            reply.integer(quantity_after_add(&saved, field).saturating_sub(later));
+            let later = later.map(|(_, quantity)| u64::from(*quantity)).sum();
+            quantity_after_add(&saved, field, later, reply);
         }
         Ok(true)
     }

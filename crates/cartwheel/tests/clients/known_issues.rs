@@ -71,49 +71,8 @@ fn a_merge_follows_a_removal_that_only_fallbacks_have() {
     });
 }
 
-#[test]
-#[should_panic = "the add was confirmed and does not show"]
-fn hincrby_on_text_is_refused_or_shows() {
-    run(|| {
-        let cluster = one_node(&[])?;
-        let replies =
-            redis(&cluster)?.pipeline(&["HSET k mug blue", "HINCRBY k mug 3", "HGET k mug"])?;
-        let replies = Vec::from_iter(replies.iter().map(ToString::to_string));
-        assert_ne!(
-            replies,
-            [":1", ":3", "blue"],
-            "the add was confirmed and does not show"
-        );
-        Ok(())
-    });
-}
-
-/// One read of the socket brings all of a pipeline, so its adds share a convoy.
-#[test]
-#[should_panic = "adds were answered with each other's sums"]
-fn pipelined_adds_are_answered_in_turn() {
-    run(|| {
-        let cluster = three_nodes()?;
-        let mut redis = redis(&cluster)?;
-        for key in 0..20 {
-            let replies = redis.pipeline(&vec![format!("HINCRBY {key} mug 1"); 20])?;
-            let replies = Vec::from_iter(replies.iter().map(ToString::to_string));
-            ensure!(
-                replies.iter().all(|reply| reply.starts_with(':')),
-                "{replies:?}"
-            );
-            let in_turn = Vec::from_iter((1..=20).map(|sum| format!(":{sum}")));
-            assert_eq!(
-                replies, in_turn,
-                "adds were answered with each other's sums"
-            );
-        }
-        Ok(())
-    });
-}
-
 /// Only the west's two nodes run, and they can save an add. Gives the answer to a command, after `upset` has had the cart's owner there.
-fn in_the_west_alone(
+pub fn in_the_west_alone(
     command: &str,
     upset: impl Fn(&mut Cluster, &str) -> Result<()>,
 ) -> Result<String> {
@@ -140,17 +99,6 @@ fn hdel_is_saved_in_an_outage_after_the_local_owner_has_restarted() {
     run(|| {
         let answer = in_the_west_alone("HDEL k mug", Cluster::restart)?;
         assert!(answer.starts_with(':'), "the removal was refused: {answer}");
-        Ok(())
-    });
-}
-
-/// The cart has one mug, and the disk that shows it is in reach. An error would do.
-#[test]
-#[should_panic = "HINCRBY answered with just what it added"]
-fn hincrby_counts_the_whole_line_in_an_outage_after_the_local_owner_has_restarted() {
-    run(|| {
-        let answer = in_the_west_alone("HINCRBY k mug 10", Cluster::restart)?;
-        assert_ne!(answer, ":10", "HINCRBY answered with just what it added");
         Ok(())
     });
 }

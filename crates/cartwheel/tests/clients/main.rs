@@ -1,6 +1,7 @@
 //! The front doors of real nodes, as clients find them.
 
 mod abandoned;
+mod adding;
 mod bad_input;
 mod bounds;
 mod details;

@@ -99,7 +99,8 @@ impl Stage {
 fn a_connections_del_removes_what_it_has_just_added() -> Result<()> {
     let mut stage = Stage::new()?;
     stage.cluster.cut_off(&stage.owners)?;
-    stage.expect("HINCRBY # mug 1", ":1")?;
+    // With no owner in reach the add is saved, and the quantity is not known.
+    stage.expect("HINCRBY # mug 1", "$-1")?;
     stage.lose_the_fallbacks()?;
     let (shown, removed) = (stage.insist("HGETALL #")?, stage.insist("DEL #")?);
     stage.cluster.restart_all(&stage.fallbacks)?;

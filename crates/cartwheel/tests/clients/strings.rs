@@ -62,7 +62,8 @@ fn concurrent_writes_are_all_kept_until_a_set_replaces_and_counts_them() -> Resu
 fn a_string_is_no_line_and_no_client_can_name_its_field() -> Result<()> {
     let cluster = one_node(&[])?;
     let (mut redis, mut http) = (redis(&cluster)?, cluster.client(NODE));
-    redis.pipeline(&["SET k 7", "HINCRBY k mug 1"])?;
+    redis.call("SET k 7")?;
+    redis.call("CART.ADD k mug 1")?;
     for command in [&b"HGET"[..], b"HDEL"] {
         redis.send(&frame([command, b"k", b"\xff"]))?;
         assert_has(redis.receive()?, "UTF-8");

@@ -95,7 +95,6 @@ fn deadline_command(random: &mut StdRng, key: &str) -> String {
         "", "", "", "", " NX", " XX", " GET", " KEEPTTL", " PERSIST", " EX",
     ]);
     let shown = pick(&["TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME"]);
-    // A positive `HINCRBY` cannot tell that a key is a string, so only these two keys become strings.
     let may_be_string = matches!(key, "mixed" | "k");
     match random.random_range(0..12) {
         0 | 1 if may_be_string => format!("SET {key} v {option} {time}{more}"),
@@ -167,7 +166,6 @@ fn random_commands(random: &mut StdRng) -> Vec<String> {
             format!("TTL {key}"),
             format!("TTL {other}"),
         ],
-        // The read between keeps two adds from overlapping. With no read, an add cannot tell that a key is a string.
         0..4 if key != "mixed" => vec![format!("HINCRBY {key} {x} {m}"), format!("HLEN {key}")],
         0..4 | 23 | 24 => vec![format!("SET mixed {text}{options}")],
         25 => vec![format!("GET {key}"), format!("TYPE {key}")],
@@ -454,6 +452,41 @@ fn adds_that_overflow_in_a_transaction_fail_alone() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn adds_to_text_to_strings_and_in_a_row_are_answered_as_on_redis() -> Result<()> {
+    let cluster = three_nodes()?;
+    let ((_server, mut real), mut ours) = (real_redis(&cluster)?, redis(&cluster)?);
+    let nearly_full = format!("HSET a big {}", i64::MAX - 3);
+    let commands = [
+        "HSET a mug blue tea 02 tv 2",
+        "HINCRBY a mug 1",
+        "HINCRBY a tv 1",
+        "HINCRBY a tea 1",
+        "HINCRBY a tv 10",
+        "HINCRBY a pen 1",
+        "HINCRBY a tv 100",
+        "MULTI",
+        "HINCRBY a mug 1",
+        "HINCRBY a tv 1",
+        "EXEC",
+        "HINCRBY a tv 1",
+        &nearly_full,
+        "HINCRBY a big 2",
+        "HINCRBY a big 2",
+        "HMGET a mug tea tv pen big",
+        "SET s text",
+        "HINCRBY s mug 1",
+        "MULTI",
+        "HINCRBY s mug 1",
+        "EXEC",
+        "TYPE s",
+        "DEL s",
+        "HINCRBY s mug 1",
+    ];
+    assert_eq!(ours.pipeline(&commands)?, real.pipeline(&commands)?);
+    Ok(())
+}
+
 /// Commands on no key, whose replies must be Redis's.
 const SAME_REPLIES: [&str; 23] = [
     "PING",
@@ -556,18 +589,8 @@ fn the_known_differences_are_as_documented() -> Result<()> {
     let ((_server, mut real), mut ours) = (real_redis(&cluster)?, redis(&cluster)?);
     let long_item = format!("HSET g {} 1", "x".repeat(1025));
     for (commands, theirs, mine) in [
-        (
-            &["HSET a mug blue", "HINCRBY a mug 1"][..],
-            "-ERR hash value is not an integer",
-            ":1",
-        ),
-        (&["HINCRBY b mug 1000001"], ":1000001", "-ERR"),
+        (&["HINCRBY b mug 1000001"][..], ":1000001", "-ERR"),
         (&["HSET e pen 1 mug 1", "HKEYS e"], "[pen mug]", "[mug pen]"),
-        (
-            &["SET s text", "HINCRBY s mug 1"],
-            "-WRONGTYPE Operation against a key holding the wrong kind of value",
-            ":1",
-        ),
         (&["HINCRBYFLOAT u mug 0.5"], "0.5", "-ERR"),
         (&["HSCAN none 0 COUNT 0"], "[0 []]", "-ERR"),
         (&["HRANDFIELD none -10001"], "[]", "-ERR"),

@@ -19,6 +19,8 @@
 //! A value that replaces nothing is kept beside the others, and may be empty, or a quantity, which a full cart accepts.
 //! So their number has a bound of its own, [`most_surplus_values`](crate::Settings::most_surplus_values). A write that passes it is treated as over the ceiling.
 //! So is one that grows a cart whose expired lines, which may wait a whole outage to be destroyed, are over it by themselves.
+//!
+//! A write that [needs numbers](crate::Write::needs_numbers) takes the first step too, if the issuer finds text. It is refused only if a read that is not degraded agrees.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -31,6 +33,7 @@ use super::readers::{Asker, ReadConvoys, Readers};
 use super::writers::{Destination, WriteConvoys, Writer};
 use crate::local::Local;
 use crate::message::{Fullness, Id};
+use crate::report::why_no_number;
 use crate::timing::write::{
     AWAIT_RECORD_FOR, CHECK_SIZE_UNTIL_AGE, MICROS_PER_BYTE, RECHECK_SIZE_AFTER,
 };
@@ -149,6 +152,7 @@ impl SizeChecks {
 
         let ceiling = local.settings.ceiling();
         let hides_too_much = cart.moment.hidden_bytes > ceiling;
+        let is_degraded = cart.degraded;
         let cart = MeasuredCart::of(&cart.decoded);
         let limit = local.settings.max_cart_bytes;
         let (mut fitting, mut keyed, mut far_over) =
@@ -159,6 +163,13 @@ impl SizeChecks {
             false => batch.undecided_up_to(local),
         };
         for mut writer in std::mem::take(&mut batch.writers) {
+            if writer.needs_numbers
+                && !is_degraded
+                && let Some(refusal) = why_no_number(cart.row, writer.plan.fields())
+            {
+                local.reply(writer.ticket, Reply::Refused(refusal));
+                continue;
+            }
             let is_piling_up = piles_up(cart, &writer, local.settings.most_surplus_values())
                 || (hides_too_much
                     && !writer.plan.clears()

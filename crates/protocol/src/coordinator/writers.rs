@@ -32,6 +32,7 @@ pub(super) struct Destination {
 pub(super) struct Writer {
     pub ticket: Ticket,
     pub report: bool,
+    pub needs_numbers: bool,
     /// If it may be retried, and has yet to hear whether it has twins.
     pub request: Option<KeyedRequest>,
     pub size_check: SizeCheck,
@@ -69,6 +70,7 @@ impl Writer {
             context,
             w,
             report,
+            needs_numbers,
             timestamp,
             ..
         } = write;
@@ -106,6 +108,7 @@ impl Writer {
         let mut writer = Self {
             ticket,
             report,
+            needs_numbers,
             // A write with no new dots is the same delta at every attempt, so it needs no record.
             request: request.filter(|_| !needs.is_empty()),
             size_check,
@@ -170,6 +173,7 @@ impl Writer {
             timestamp: self.allocation.timestamp,
             request: self.request,
             checked_up_to: self.checked_up_to(),
+            needs_numbers: self.needs_numbers,
         }
     }
 

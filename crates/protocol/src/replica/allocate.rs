@@ -17,6 +17,7 @@ use crate::idempotency::IdempotencyRecord;
 use crate::issuer::{Issued, Issuer, Requester};
 use crate::local::{Local, ReplyTo};
 use crate::message::{Decline, Fullness, Grant, Id, ReplicaRequest, ReplicaResponse, Wanted};
+use crate::report::why_no_number;
 use crate::store::{Parcel, StoreUnavailable, read_all};
 
 /// Where one write's dots come from.
@@ -81,6 +82,7 @@ pub(super) fn allocate(
             let mut sources = sources(writes, records);
             let growth = if key.space() == Space::Cart && !is_blind {
                 let (promised, limit) = (promises.bytes(key, &row), local.settings.max_cart_bytes);
+                hold_back_adds_to_text(&row, writes, &mut sources);
                 hold_back_surplus(
                     &row,
                     writes,
@@ -270,6 +272,23 @@ fn sources(writes: &[Wanted], all_recorded: Records) -> SmallVec<[Source; 1]> {
         );
     }
     sources
+}
+
+/// Withholds new dots from each unchecked write that needs numbers, and would find none in `cart`.
+fn hold_back_adds_to_text(cart: &Row, writes: &[Wanted], sources: &mut [Source]) {
+    let stored = LazyCell::new(|| saturate(cart.cart_bytes()));
+    for (write, source) in writes.iter().zip(sources) {
+        if write.needs_numbers
+            && write.checked_up_to.is_none()
+            && matches!(source, Source::New)
+            && why_no_number(cart, write.needs.iter().map(|need| &need.field)).is_some()
+        {
+            *source = Source::MayBeFull(Fullness {
+                stored: *stored,
+                promised: 0,
+            });
+        }
+    }
 }
 
 /// Withholds new dots from each unchecked write, if `cart` has as many surplus values as it may.

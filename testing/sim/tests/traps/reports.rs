@@ -46,7 +46,7 @@ fn an_old_disk_has_no_say_in_the_quantity_that_an_add_reports() {
                 ..add("mug", 1)
             },
         );
-        assert_eq!(cluster.operation(added).reported, Some(1));
+        assert_eq!(cluster.operation(added).reported, None);
     }
     cluster.finish();
 }

@@ -25,6 +25,8 @@ pub(super) struct Storing {
     pub fanout: Fanout,
     /// What the replicas know of the fields to report, with the digest that spares them from saying the same.
     report: Option<(Row, ReportWanted)>,
+    /// Without one, all that is known is the delta itself.
+    has_a_report: bool,
 }
 
 impl Storing {
@@ -42,9 +44,11 @@ impl Storing {
         reported: SmallVec<[Field; 1]>,
     ) -> Self {
         let (key, partition) = (&parcel.key, local.partition_of(&parcel.key));
+        let mut has_a_report = false;
         let report = (!reported.is_empty()).then(|| {
             // If its own copy cannot be read just now, the replicas' reports will do.
             let own = report(local, key, &reported, &delta).ok().flatten();
+            has_a_report = own.is_some();
             let known =
                 own.unwrap_or_else(|| delta.only_fields(reported.iter().map(|field| &field[..])));
             let wanted = ReportWanted {
@@ -71,15 +75,19 @@ impl Storing {
             records,
             fanout,
             report,
+            has_a_report,
         }
     }
 
     /// Takes in the row that a replica sent with its acknowledgement.
     pub fn reported(&mut self, row: Option<Bytes>) {
-        if let (Some((known, _)), Some(Ok(row))) =
-            (&mut self.report, row.map(|row| Row::decode(&row)))
-        {
-            *known = known.merge(&row);
+        let (Some((known, _)), Some(row)) = (&mut self.report, row) else {
+            return;
+        };
+        if row.is_empty() {
+            self.has_a_report = true;
+        } else if let Ok(row) = Row::decode(&row) {
+            (*known, self.has_a_report) = (known.merge(&row), true);
         }
     }
 
@@ -104,6 +112,7 @@ impl Storing {
     }
 
     pub fn take_known(&mut self) -> Option<Arc<Row>> {
-        self.report.take().map(|(known, _)| Arc::new(known))
+        let (known, _) = self.report.take()?;
+        self.has_a_report.then(|| Arc::new(known))
     }
 }

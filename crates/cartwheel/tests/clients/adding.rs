@@ -1,0 +1,63 @@
+//! What a positive `HINCRBY` is answered with, though it makes no read.
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::Cluster;
+
+use crate::known_issues::in_the_west_alone;
+use crate::resp::Redis;
+use crate::{one_node, redis, three_nodes};
+
+#[test]
+fn hincrby_on_text_is_refused() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let replies =
+        redis(&cluster)?.pipeline(&["HSET k mug blue", "HINCRBY k mug 3", "HGET k mug"])?;
+    let replies = Vec::from_iter(replies.iter().map(ToString::to_string));
+    assert_eq!(replies, [":1", "-ERR hash value is not an integer", "blue"]);
+    Ok(())
+}
+
+#[test]
+fn an_add_is_not_refused_for_text_that_has_been_removed_out_of_sight() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let mut east = redis(&cluster)?;
+    east.call("HSET k mug blue")?;
+    cluster.settle()?;
+    cluster.cut_off(&["west-1"])?;
+    assert_eq!(east.say("DEL k")?, ":1");
+    // One node cannot save it, but tries.
+    let reply = Redis::connect(cluster.node("west-1").redis_addr)?.say("HINCRBY k mug 3")?;
+    assert!(reply.starts_with("-UNCONFIRMED"), "{reply}");
+    Ok(())
+}
+
+/// One read of the socket brings all of a pipeline, so its adds share a convoy.
+#[test]
+fn pipelined_adds_are_answered_in_turn() -> Result<()> {
+    let cluster = three_nodes()?;
+    let mut redis = redis(&cluster)?;
+    for (key, count) in (0..20).map(|key| (key, 20)).chain([(20, 3000)]) {
+        let replies = redis.pipeline(&vec![format!("HINCRBY {key} mug 1"); count])?;
+        let replies = Vec::from_iter(replies.iter().map(ToString::to_string));
+        ensure!(
+            replies.iter().all(|reply| reply.starts_with(':')),
+            "{replies:?}"
+        );
+        let in_turn = Vec::from_iter((1..=count).map(|sum| format!(":{sum}")));
+        assert_eq!(
+            replies, in_turn,
+            "adds were answered with each other's sums"
+        );
+    }
+    Ok(())
+}
+
+/// The cart has one mug, on a disk that may be old.
+#[test]
+fn hincrby_gives_no_quantity_in_an_outage_after_the_local_owner_has_restarted() -> Result<()> {
+    assert_eq!(
+        in_the_west_alone("HINCRBY k mug 10", Cluster::restart)?,
+        "$-1"
+    );
+    Ok(())
+}
