@@ -134,7 +134,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [One machine's wrong clock expired carts](bug-one-machines-clock.md) (fixed): clocks and notes count by machine.
 - [Concurrent decrements count as one](bug-concurrent-decrements.md) (open).
 - [An abandoned command removed a later add](bug-abandoned-command.md) (fixed): a node now looks at the connection between a request's read and its write.
-- [A close behind a full socket is not seen](bug-close-behind-a-full-socket.md) (open): TCP delivers it after commands that the node has no room for.
+- [A close behind a full socket is not seen](bug-close-behind-a-full-socket.md): after a stall, a connection now reads ahead to find it.
 - [A handoff left fewer than W copies](bug-handoff-below-w.md) (fixed): stand-ins keep rows while the owners are too few.
 - [The cluster was "Settled" while a saved write had one copy](bug-settled-with-one-copy.md) (fixed, but for a rolled-back disk): owners now compare after a disk is lost.
 - [A memory snapshot can lose a saved write](bug-revert-loses-a-write.md) (fixed, unless the node's witness is put back too).

@@ -30,7 +30,7 @@ The history checker used to let an unanswered command read for as long as any fa
 - One system call for each such write.
 - A node cannot tell a half closed connection from a closed one. So `echo DEL cart | nc -N` now gets an error, as does any client that closes before the answer to a command that reads
   first. Reads and adds are served as before, and so is an `HSET` of new items. The test of half closing used to send a lowering and `DEL` too.
-- A command still runs late if the node cannot see the close: the client keeps the connection, a proxy hides it, or it is lost or [waits behind a full socket](bug-close-behind-a-full-socket.md).
+- A command still runs late if the node cannot see the close: the client keeps the connection, a proxy hides it, or it is lost.
 
 ## Attempts that failed
 
@@ -42,5 +42,5 @@ To serve a half closed connection whenever the read was quick would let the bug 
 
 - The fix refused an `HSET` of a new item from a client that half closes, although that is an add and can take nothing away. Such a write is now made. Like an `HINCRBY`, it may then run late.
   `a_client_that_half_closes_may_add_and_read_unless_the_node_was_paused_meanwhile` fails without that.
-- [A close behind a full socket](bug-close-behind-a-full-socket.md) still lets a `DEL` remove a later add.
+- [A close behind a full socket](bug-close-behind-a-full-socket.md) still let a `DEL` remove a later add. That has since been fixed.
 - The checker's changed test is stricter than before: the same histories, and fewer outcomes allowed.

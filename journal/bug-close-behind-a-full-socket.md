@@ -1,6 +1,6 @@
 # A close behind a full socket is not seen
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: fixed.*
 
 ## How it showed
 
@@ -14,15 +14,28 @@ from a closed socket, but the first reply is that of the `DEL` itself.
 
 ## Fix
 
-None has been built. Two ways were considered:
+A connection keeps track of when a close would last have shown: its socket was empty, or it had sent a reply. If that was half a second ago, or the node has been paused, and commands are unread, it
+lets no command go on until it has read ahead into memory (`api/src/redis/look_ahead.rs`). It stops when the close comes, the flow dries up, or more has come than the client's kernel can have held. The usual
+look for a close then gives the right answer, so a client that is still there loses only time.
 
-- Refuse the write whenever unread commands are waiting after a delay. That fails the pipelines of clients that are still there, after every stall.
-- Read ahead until the socket is empty, or until more has come than two kernels can hold. That refuses nothing, but takes about 10 MB for each such connection, which must be reserved without a deadlock.
+The memory is taken only if it is free, so nothing can deadlock. If there is none, or the client has yet to authenticate, writes that could take something away fail with `-UNAVAILABLE`, until a reply has had time to draw a reset.
+
+A pause of under a third of a second goes unnoticed. So a connection that wakes to 32 KiB of commands, or has stalled for 50 ms with as much, reads ahead too, but takes 5 ms of quiet for the end, and refuses nothing.
+
+Nothing reads ahead over HTTP. There such a write is refused if 16 KiB is unread behind it.
 
 ## Tests
 
-`a_del_does_not_run_when_the_close_waits_behind_a_full_socket`, which is expected to fail.
+- `a_del_does_not_run_when_the_close_waits_behind_a_full_socket`
+- `a_request_behind_which_the_socket_has_filled_runs_only_if_its_client_is_there`
 
 ## Cost
 
-None.
+- A connection with unread commands waits 0.1 to 0.5 s more after each stall, and may take some 5 MB of the common pool for each.
+- A burst of over 48 KiB that has commands which read before they write waits 5 to 25 ms more.
+- A pipeline that is far longer than a connection's share of memory, and stalls again and again, has some removals refused. `cartwheel_client_rejections_total` counts them as `backlogged`.
+- A close behind a full socket can still go unseen for 50 ms, or for half a second if memory is short or the client is far away. So can one that a slow network has not delivered after half a second of reading, or that waits behind a send buffer of over 4.5 MiB.
+
+## Attempts that failed
+
+On paper, we refused the write whenever commands were unread after a delay. That fails the pipelines of clients that are still there, after every stall, so it is only the last resort.

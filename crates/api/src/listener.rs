@@ -328,7 +328,7 @@ async fn serve_connection(
             http::serve_connection(&mut *stream, router, &shared, client, &stop).await
         }
         Service::Redis => {
-            let pauses = redis::PauseWatch::new(&shared.store.handle, &client.presence, arrived);
+            let pauses = redis::PauseWatch::new(&shared.store.handle, arrived);
             Box::pin(redis::serve_connection(
                 &mut *stream,
                 pauses,

@@ -141,7 +141,7 @@ impl Merge {
             let carts = self.read(store, memory, attempt.has_claimed()).await?;
             let guest = &*carts.guest.decoded;
             // The writes are built on that read. Once the graft is made, the clearing must follow.
-            client.ensure_present()?;
+            client.ensure_present(guest)?;
             own_writes.ensure_seen_in(&self.guest, guest)?;
             check_movable(guest)?;
             match attempt.next(guest, carts.guest.moment.hidden()) {

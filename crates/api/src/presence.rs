@@ -7,6 +7,8 @@
 //!
 //! A connection that is half closed looks the same as one that is closed, and is treated the same. So a write that
 //! only adds is let through, as one that needs no read is: it can take nothing from the cart.
+//!
+//! A close cannot be seen while it waits behind a full socket. Where one may do so, such a write fails: see [`Doubt`].
 
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::sync::Mutex;
@@ -20,12 +22,27 @@ use crate::fields;
 use crate::limits::{Client, Rejection};
 use crate::store::Failure;
 
+/// With this much unread, an HTTP connection's socket may be full.
+const FULL_SOCKET_BYTES: usize = 16 << 10;
+
+/// Whether a close may be waiting behind what is unread.
+#[derive(Clone, Copy, Default)]
+pub enum Doubt {
+    /// Nothing reads ahead on this connection. HTTP clients send nothing behind a write before they have its answer.
+    #[default]
+    IfBacklogged,
+    None,
+    /// The connection has stalled, and could not read far enough ahead.
+    Raised,
+}
+
 /// Whether one connection's client is still there.
 #[derive(Default)]
 pub struct Presence {
     /// Present for as long as the socket is open.
     socket: Mutex<Option<RawFd>>,
     has_dropped_a_write: AtomicBool,
+    doubt: Mutex<Doubt>,
 }
 
 impl Presence {
@@ -40,13 +57,34 @@ impl Presence {
 
     /// Whether the client has closed or half closed the connection, even if what it sent before is still unread.
     pub fn has_hung_up(&self) -> bool {
+        self.ask(|socket| shows(socket, PollFlags::RDHUP))
+            .unwrap_or(true)
+    }
+
+    /// What the kernel holds that the node has yet to read.
+    pub fn unread_bytes(&self) -> usize {
+        let unread = self.ask(|socket| rustix::io::ioctl_fionread(socket).ok());
+        unread.flatten().unwrap_or(0) as usize
+    }
+
+    /// `None` if the socket is closed.
+    fn ask<T>(&self, question: impl FnOnce(BorrowedFd) -> T) -> Option<T> {
         let socket = self.socket.lock().unwrap();
-        socket.is_none_or(|socket| {
-            // SAFETY: the socket is detached before it is closed, and that needs the lock.
-            #[allow(unsafe_code)]
-            let socket = unsafe { BorrowedFd::borrow_raw(socket) };
-            shows(socket, PollFlags::RDHUP)
-        })
+        // SAFETY: the socket is detached before it is closed, and that needs the lock.
+        #[allow(unsafe_code)]
+        socket.map(|socket| question(unsafe { BorrowedFd::borrow_raw(socket) }))
+    }
+
+    pub fn set_doubt(&self, doubt: Doubt) {
+        *self.doubt.lock().unwrap() = doubt;
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        match *self.doubt.lock().unwrap() {
+            Doubt::IfBacklogged => self.unread_bytes() >= FULL_SOCKET_BYTES,
+            Doubt::None => false,
+            Doubt::Raised => true,
+        }
     }
 
     pub fn has_dropped_a_write(&self) -> bool {
@@ -56,11 +94,17 @@ impl Presence {
 
 impl Client {
     /// Call after a read, and before the write that is built on it.
-    pub fn ensure_present(&self) -> Result<(), Failure> {
+    pub fn ensure_present(&self, read: &Row) -> Result<(), Failure> {
         if self.presence.has_hung_up() {
             self.presence.has_dropped_a_write.store(true, Relaxed);
         }
-        self.ensure_nothing_dropped()
+        self.ensure_nothing_dropped()?;
+        // A doubt is no reason to refuse a write that finds nothing to take away.
+        if self.presence.is_in_doubt() && read.lines().next().is_some() {
+            self.limits.count(Rejection::Backlogged);
+            return Err(Failure::Backlogged);
+        }
+        Ok(())
     }
 
     /// Like [`Self::ensure_present`], but lets through changes that only add to what was read.
@@ -73,7 +117,7 @@ impl Client {
         if changes.iter().all(only_adds) {
             self.ensure_nothing_dropped()
         } else {
-            self.ensure_present()
+            self.ensure_present(read)
         }
     }
 

@@ -37,6 +37,10 @@ pub enum Failure {
     )]
     Abandoned,
     #[error(
+        "nothing was written, because so much is unread on this connection that the node cannot tell whether it is still open; send the write again"
+    )]
+    Backlogged,
+    #[error(
         "an earlier write of this connection may be out of reach, so nothing was written; try again shortly"
     )]
     MayLackOwnWrite,

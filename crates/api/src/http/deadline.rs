@@ -136,7 +136,7 @@ async fn replace_deadline(
         w: query.w,
         ..Write::of(key.clone(), Edit::Cart(vec![change]))
     };
-    reservation.client().ensure_present()?;
+    reservation.client().ensure_present(row)?;
     let saved = store.write(reservation.client(), write).await?;
     if deadline.is_some() {
         check_renewal(&found, began.elapsed())?;

@@ -72,6 +72,7 @@ impl From<Failure> for Problem {
             | Failure::Inexact(_)
             | Failure::CannotList
             | Failure::MayBeStale
+            | Failure::Backlogged
             | Failure::MayLackOwnWrite
             | Failure::ReadStopped
             | Failure::RenewedLate

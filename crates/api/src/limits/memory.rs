@@ -236,6 +236,12 @@ impl MemoryPermit {
         bytes <= capacity / SPARE_SHARES && self.try_grow_within(bytes, capacity / 2)
     }
 
+    /// The same for something that may be as large as a connection's whole share.
+    pub fn try_grow_beside_pipelines(&mut self, bytes: usize) -> bool {
+        let capacity = self.accounts().capacity;
+        self.try_grow_within(bytes, capacity / 2)
+    }
+
     /// `ceiling` is for all that the credential holds of the pool.
     fn try_grow_within(&mut self, bytes: usize, ceiling: usize) -> bool {
         debug_assert_eq!(self.pool, Pool::Common);

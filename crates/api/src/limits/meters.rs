@@ -25,10 +25,11 @@ pub enum Rejection {
     ForeignOrigin,
     ClosedDuringPause,
     Abandoned,
+    Backlogged,
     ForgottenWrite,
 }
 
-const REJECTIONS: [&str; 15] = [
+const REJECTIONS: [&str; 16] = [
     "too_many_connections",
     "displaced",
     "stranger_evicted",
@@ -43,6 +44,7 @@ const REJECTIONS: [&str; 15] = [
     "foreign_origin",
     "closed_during_pause",
     "abandoned",
+    "backlogged",
     "forgotten_write",
 ];
 

@@ -7,7 +7,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::mem::MaybeUninit;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
@@ -17,6 +17,7 @@ use tokio::io::ReadBuf;
 
 use super::execution::Environment;
 use super::frame::{Frame, NoFrame};
+use super::look_ahead::LookAhead;
 use super::output::Output;
 use super::pauses::PauseWatch;
 use super::pipeline::{Envelope, MAX_START_BYTES, Pipeline};
@@ -43,6 +44,8 @@ pub async fn serve_connection(
     let mut connection = Connection {
         stream,
         pauses,
+        was_paused: false,
+        look_ahead: LookAhead::new(client),
         environment: &environment,
         session: Session::new(shared, client),
         permit: MemoryPermit::empty(client),
@@ -64,6 +67,9 @@ pub async fn serve_connection(
 struct Connection<'a> {
     stream: &'a mut dyn Stream,
     pauses: PauseWatch<'a>,
+    /// Since the connection's commands last went on.
+    was_paused: bool,
+    look_ahead: LookAhead<'a>,
     environment: &'a Environment<'a>,
     session: Session<'a>,
     /// For the pipeline and the output, beyond the allowance.
@@ -83,17 +89,34 @@ struct Connection<'a> {
 impl Connection<'_> {
     fn go_round(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
         self.request_memory.take_turn(cx);
+        let had_bytes = self.input.len();
         let read = self.read(cx);
         // After the read, so that whatever was sent during a pause is covered by the look that follows it.
-        if self.pauses.finds_client_gone(cx) {
+        let has_just_woken = self.pauses.was_paused(cx);
+        self.was_paused |= has_just_woken;
+        self.look_ahead
+            .notice_stall(has_just_woken, self.input.len() - had_bytes);
+        // Only a command that is a future builds a write on a read. After a pause, adds are dropped too.
+        let look =
+            match self.pipeline.has_futures() || (self.was_paused && self.needed <= READ_BYTES) {
+                true => self.look_ahead.poll_look(cx, self.stream),
+                false => Poll::Ready(Ok(())),
+            };
+        if self.was_paused && self.environment.client.presence.has_hung_up() {
             self.environment
                 .client
                 .limits
                 .count(Rejection::ClosedDuringPause);
             return Poll::Ready(Ok(()));
         }
-        let is_waiting = read?.is_pending();
+        let is_waiting = read?.is_pending() && self.look_ahead.is_empty();
+        ready!(look)?;
+        self.was_paused = false;
         let has_started = self.start_commands(cx);
+        if self.look_ahead.is_due() && self.pipeline.has_futures() {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         // After a short read this finds nothing, without a system call, and saves the round that would find that out.
         let reads_again = !is_waiting && self.input.is_empty() && self.wants_input();
         let is_waiting = is_waiting || (reads_again && self.read(cx)?.is_pending());
@@ -104,6 +127,8 @@ impl Connection<'_> {
         if self.pipeline.has_futures() {
             self.pipeline.announce_first(&self.output);
         }
+
+        self.look_ahead.end_round(is_waiting || !sent.all, sent.any);
 
         // Only between commands, as far as the node can tell.
         let is_between_commands =
@@ -184,7 +209,7 @@ impl Connection<'_> {
         // Reading onto the stack lets a connection that sends little keep a small buffer.
         let mut chunk = [const { MaybeUninit::uninit() }; READ_BYTES];
         let mut chunk = ReadBuf::uninit(&mut chunk[..room]);
-        ready!(Pin::new(&mut *self.stream).poll_read(cx, &mut chunk))?;
+        ready!(self.look_ahead.poll_read(cx, self.stream, &mut chunk))?;
         self.has_ended = chunk.filled().is_empty();
         self.input
             .reserve(self.needed.saturating_sub(self.input.len()));

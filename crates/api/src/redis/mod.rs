@@ -6,7 +6,7 @@
 //!
 //! The commands are parsed in `hashes`, `strings`, `keys`, `deadlines`, `scan`, `own`, `cluster` and `info`. Those that only read are answered
 //! by `view`, and those that read and then write by `draft`. A command is dropped only if its client
-//! has closed the connection: see `presence` and `pauses`.
+//! has closed the connection: see `presence`, `pauses` and `look_ahead`.
 
 mod ask;
 mod cluster;
@@ -21,6 +21,7 @@ mod hashes;
 mod info;
 mod key_order;
 mod keys;
+mod look_ahead;
 mod output;
 mod own;
 mod pattern;

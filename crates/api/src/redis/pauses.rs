@@ -12,12 +12,11 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use rustix::event::PollFlags;
 
-use crate::presence::{Presence, shows};
+use crate::presence::shows;
 
 /// Has one connection look at its socket after each pause.
 pub struct PauseWatch<'a> {
     handle: &'a Handle,
-    presence: &'a Presence,
     /// The connection has looked since every pause up to this one.
     seen: PauseEpoch,
     /// Wakes an idle connection to look. If it looked only at its next command, it would blame an old pause for
@@ -27,25 +26,24 @@ pub struct PauseWatch<'a> {
 
 impl<'a> PauseWatch<'a> {
     /// `arrived` is from before the client connected.
-    pub fn new(handle: &'a Handle, presence: &'a Presence, arrived: PauseEpoch) -> Self {
+    pub fn new(handle: &'a Handle, arrived: PauseEpoch) -> Self {
         Self {
             handle,
-            presence,
             seen: arrived,
             next_pause: handle.pause_after(arrived).fuse().boxed(),
         }
     }
 
-    /// Whether the node has been paused since the last call, and the client has closed or half closed the connection.
-    pub fn finds_client_gone(&mut self, cx: &mut Context) -> bool {
+    /// Whether the node has been paused since the last call.
+    pub fn was_paused(&mut self, cx: &mut Context) -> bool {
         // The epoch moves on at once, even if this task wakes before the node has announced the pause.
         let epoch = self.handle.pause_epoch();
         let was_paused = epoch != self.seen;
         if was_paused {
-            *self = Self::new(self.handle, self.presence, epoch);
+            *self = Self::new(self.handle, epoch);
         }
         _ = self.next_pause.poll_unpin(cx);
-        was_paused && self.presence.has_hung_up()
+        was_paused
     }
 }
 

@@ -118,6 +118,7 @@ impl Reply {
             Failure::Refused(Refusal::Unavailable | Refusal::OnlyDegraded)
             | Failure::Inexact(_)
             | Failure::CannotList
+            | Failure::Backlogged
             | Failure::MayLackOwnWrite
             | Failure::ReadStopped => "UNAVAILABLE",
             Failure::Refused(Refusal::OnlyAString) => "WRONGTYPE",

@@ -1,9 +1,9 @@
 //! What becomes of a request whose client has closed the connection, and of one whose client waits.
 
 use std::io::{Read, Write};
-use std::net::Shutdown;
+use std::net::{Shutdown, TcpStream};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use cartwheel_harness::Cluster;
@@ -369,5 +369,82 @@ fn a_client_that_sends_a_long_pipeline_before_it_reads_is_served() -> Result<()>
     let replies = redis(&cluster)?.pipeline(&commands.collect::<Vec<_>>())?;
     assert_eq!(replies[3998].to_string(), ":0");
     assert_eq!(redis(&cluster)?.say("HGET 199 mug")?, "2000");
+    Ok(())
+}
+
+/// Sends `filler` until the socket takes no more. Gives how many bytes that was.
+fn fill(mut socket: &TcpStream, filler: &[u8]) -> Result<usize> {
+    let (fillers, mut sent) = (filler.repeat(1000), 0);
+    socket.set_nonblocking(true)?;
+    while let Ok(length) = socket.write(&fillers[sent % fillers.len()..]) {
+        sent += length;
+    }
+    socket.set_nonblocking(false)?;
+    Ok(sent)
+}
+
+/// The client has closed its side, but the end of the stream waits behind commands that the node has no room for.
+#[test]
+fn a_del_does_not_run_when_the_close_waits_behind_a_full_socket() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    // A read just after a pause may be degraded and miss the add, so one try is not certain.
+    for key in 0..10 {
+        let mut redis = redis(&cluster)?;
+        redis.call("PING")?;
+        cluster.pause(NODE)?;
+        redis.send(format!("DEL {key}\r\n").as_bytes())?;
+        fill(redis.0.get_ref(), b"PING\r\n")?;
+        redis.0.get_ref().shutdown(Shutdown::Write)?;
+        cluster
+            .client(OTHERS[1])
+            .add(&key.to_string(), "mug", 1)?
+            .json()?;
+        cluster.resume(NODE)?;
+        assert!(
+            !redis.receive().is_ok_and(|it| it.to_string() == ":1"),
+            "a DEL that was sent before the close removed a later add"
+        );
+    }
+    Ok(())
+}
+
+/// The node itself runs on. A command's read is held up, and the socket fills behind it.
+#[test]
+fn a_request_behind_which_the_socket_has_filled_runs_only_if_its_client_is_there() -> Result<()> {
+    const PING: &[u8] = b"PING\r\n";
+    const HTTP: &str =
+        "PUT /v1/carts/http/deadline HTTP/1.1\r\ncontent-length: 14\r\n\r\n{\"seconds\": 0}";
+    let mut cluster = three_nodes()?;
+    let mut shopper = elsewhere(&cluster)?;
+    for key in ["gone", "there", "http"] {
+        shopper.call(&format!("CART.ADD {key} mug 1"))?;
+    }
+    cluster.settle()?;
+    cluster.slow_down(&[NODE], Duration::from_millis(400))?;
+    let (mut gone, mut there) = (redis(&cluster)?, redis(&cluster)?);
+    let mut http = connect(cluster.node(NODE).http_addr)?;
+    let began = Instant::now();
+    send(&mut gone, "DEL KEY", "gone")?;
+    fill(gone.0.get_ref(), PING)?;
+    gone.0.get_ref().shutdown(Shutdown::Write)?;
+    http.write_all(HTTP.as_bytes())?;
+    fill(&http, b"GET /health/live HTTP/1.1\r\n\r\n")?;
+    http.shutdown(Shutdown::Write)?;
+    // Otherwise their reads may rightly have ended before they closed.
+    let were_prompt = began.elapsed() < Duration::from_millis(250);
+    let echo = format!("ECHO {}\r\n", "x".repeat(200));
+    send(&mut there, "DEL KEY", "there")?;
+    let echoes = fill(there.0.get_ref(), echo.as_bytes())? / echo.len();
+
+    // Each request is over when its answer begins.
+    _ = (gone.receive(), http.read_exact(&mut [0]));
+    assert_eq!(there.receive()?.to_string(), ":1");
+    for _ in 0..echoes {
+        assert_eq!(there.receive()?.to_string().len(), 200);
+    }
+    cluster.heal()?;
+    cluster.settle()?;
+    let left = [shopper.say("EXISTS gone")?, shopper.say("EXISTS http")?];
+    assert!(left == [":1"; 2] || !were_prompt, "{left:?}");
     Ok(())
 }

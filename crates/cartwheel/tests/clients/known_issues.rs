@@ -2,8 +2,6 @@
 //! expected to fail at its last assertion. None depends on a race, so a busy machine cannot make one pass.
 
 use std::fs;
-use std::io::Write;
-use std::net::Shutdown;
 use std::os::unix::fs::PermissionsExt;
 
 use anyhow::{Result, ensure};
@@ -113,37 +111,6 @@ fn hdel_is_saved_with_no_copy_in_reach() {
             cluster.restart(owner)
         })?;
         assert!(answer.starts_with(':'), "the removal was refused: {answer}");
-        Ok(())
-    });
-}
-
-/// The client has closed its side, but the end of the stream waits behind commands that the node has no room for.
-#[test]
-#[should_panic = "a DEL that was sent before the close removed a later add"]
-fn a_del_does_not_run_when_the_close_waits_behind_a_full_socket() {
-    run(|| {
-        let mut cluster = three_nodes()?;
-        // A read just after a pause may be degraded and miss the add, so one try is not certain.
-        for key in 0..10 {
-            let mut redis = redis(&cluster)?;
-            redis.call("PING")?;
-            cluster.pause(NODE)?;
-            redis.send(format!("DEL {key}\r\n").as_bytes())?;
-            let mut socket = redis.0.get_ref();
-            socket.set_nonblocking(true)?;
-            while socket.write_all(&b"PING\r\n".repeat(1000)).is_ok() {}
-            socket.set_nonblocking(false)?;
-            socket.shutdown(Shutdown::Write)?;
-            cluster
-                .client(WEST)
-                .add(&key.to_string(), "mug", 1)?
-                .json()?;
-            cluster.resume(NODE)?;
-            assert!(
-                !redis.receive().is_ok_and(|it| it.to_string() == ":1"),
-                "a DEL that was sent before the close removed a later add"
-            );
-        }
         Ok(())
     });
 }
