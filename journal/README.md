@@ -188,6 +188,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A pipeline that was sent whole could deadlock](bug-pipeline-deadlocks.md) (fixed): a large reply waited for the client to read the one before.
 - [A transaction of 40 KB took gigabytes](bug-keepttl-takes-gigabytes.md) (fixed): each `SET` with `KEEPTTL` removed every field of the cart again.
 - [Some writes are refused or late with W nodes in reach](bug-writes-refused-with-w-in-reach.md) (open).
+- [`HDEL` and `DEL` were refused for a whole outage](bug-removals-refused-after-a-restart.md): they now take their context from a restarted owner's disk.
 - [A node that is cut off can refuse late](bug-late-refusal.md) (open).
 - [One dead member keeps new owners from voting](bug-dead-member-stops-new-owners.md) (fixed, unless every guide restarts during the move): the last voters go on guiding.
 - [A bad sector and a restart stop two owners until an operator acts](bug-bad-sector-and-restart.md) (open): each waits for the other to vote.

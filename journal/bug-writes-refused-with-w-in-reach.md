@@ -4,13 +4,13 @@
 
 ## How it showed
 
-In a data center that is cut off, `HDEL` and `DEL` fail until the heal once the key's owner there has restarted. Any write is refused if its links
+A write is refused if its links
 suddenly take 10 s for a round trip, or 4 s just after a heal or its peers' start. A process that takes a name at a new address holds writes
 for up to 3 s. [Random search](../docs/known-defects.md#answers-and-refusals) finds more such refusals and late writes.
 
 ## Cause
 
-A removal needs a read, and an owner that has not caught up answers none (`api/src/redis/transaction.rs`). A silent node counts as unreachable after a
+A silent node counts as unreachable after a
 fixed time. A new process waits for the silence of the old one before it does anything (`protocol/src/identity/contest.rs`).
 
 A write waits only 1.8 s for peers that already count as unreachable. So one that was sent that long before a heal is refused just after it. On ordinary links,
@@ -18,13 +18,12 @@ none that was sent after a heal or a start was refused, in the simulator or on r
 
 ## Fix
 
-None has been made yet.
+None has been made yet, but for [removals after a restart](bug-removals-refused-after-a-restart.md).
 
 ## Tests
 
 These are expected to fail:
 
-- `hdel_is_saved_in_an_outage_after_the_local_owner_has_restarted`
 - `a_write_waits_for_a_link_that_has_suddenly_become_very_slow`
 - `a_write_just_after_a_heal_waits_for_a_slow_link`
 - `a_write_just_after_its_peers_start_waits_for_a_slow_link`

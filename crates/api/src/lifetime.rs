@@ -114,6 +114,7 @@ mod tests {
             values: Vec::new(),
             next: None,
             degraded: false,
+            source: Default::default(),
             moment,
         };
         let is_confirmed =

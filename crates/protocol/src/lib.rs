@@ -72,7 +72,9 @@ pub use message::{Message, NotAMessage, OLDEST_PEER_VERSION, WIRE_VERSION};
 pub use message_kinds::{KindSent, MessagesSent};
 pub use node::Node;
 pub use output::{Destination, Output, Traffic};
-pub use request::{Edit, Found, Inspected, Read, Refusal, Reply, Request, Saved, Ticket, Write};
+pub use request::{
+    Edit, Found, Inspected, Read, Refusal, Reply, Request, Saved, Source, Ticket, Write,
+};
 pub use settings::{
     DEFAULT_MAX_CART_BYTES, HIGHEST_MAX_CART_BYTES, Pacing, Reads, Settings, quorums,
 };

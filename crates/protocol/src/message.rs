@@ -469,6 +469,8 @@ pub(crate) struct Vote {
     pub custody: Option<Custody>,
     /// The question's.
     pub round: u16,
+    /// Its disk has voted for the partition, in this run or an earlier one. So its copy may be old, but is not a fragment.
+    pub has_moved_in: bool,
 }
 
 /// When a request was made, on its sender's clock, and how it travels. The reply repeats it, so the sender can tell

@@ -178,6 +178,18 @@ pub struct Found {
     pub next: Option<PageCursor>,
     pub degraded: bool,
     pub moment: Moment,
+    pub source: Source,
+}
+
+/// The best that went into a read's answer. Only one that takes [any copy](Read::or_any_copy) settles for less than the first.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Source {
+    #[default]
+    FitCopy,
+    /// An owner that has yet to catch up since it started. What it has may be long gone, and must not be shown.
+    OldDisk,
+    /// Only the writes that fallbacks and new owners happen to have, or nothing.
+    Fragments,
 }
 
 impl Found {

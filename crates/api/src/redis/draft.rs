@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cartwheel_causal::{CannotLower, Change, Field, Lowering, Plan, Row, Value, whole_number};
-use cartwheel_protocol::{DEADLINE, Deadline, Found, Moment, is_expiry_field};
+use cartwheel_protocol::{DEADLINE, Deadline, Found, Moment, Source, is_expiry_field};
 
 use super::deadlines::{Conditions, Scale};
 use super::reply::Reply;
@@ -101,6 +101,11 @@ impl Step {
         )
     }
 
+    /// Whether it only takes out what was read, and says no more than how much that was.
+    pub fn is_removal(&self) -> bool {
+        matches!(self, Self::Remove(_) | Self::Delete)
+    }
+
     /// Whether its reply is what the key holds, and not just an account of what it changed.
     pub fn shows_contents(&self) -> bool {
         matches!(
@@ -151,6 +156,8 @@ pub struct Draft<'a> {
     unseen_renewal: Option<Deadline>,
     /// A command went ahead only because the key had not expired.
     needs_the_key: bool,
+    /// The read had a copy that is fit to be shown.
+    knows_quantities: bool,
     moment: &'a Moment,
     now: Now,
     pub changes: Vec<Change>,
@@ -177,6 +184,7 @@ impl<'a> Draft<'a> {
             was_deleted: false,
             unseen_renewal: None,
             needs_the_key: false,
+            knows_quantities: found.source == Source::FitCopy,
             moment: &found.moment,
             now,
             changes,
@@ -423,7 +431,10 @@ impl<'a> Draft<'a> {
     fn increment(&mut self, field: &Field, change: Change, result: i64, reply: &mut Reply) {
         self.put(field, Some(result.to_string().into()));
         self.record(change);
-        reply.integer(result);
+        match self.knows_quantities {
+            true => reply.integer(result),
+            false => reply.value(None),
+        };
     }
 
     fn assign(&mut self, field: &Field, value: &Bytes) {
@@ -553,6 +564,7 @@ mod tests {
             values: Vec::new(),
             next: None,
             degraded: false,
+            source: Source::FitCopy,
             moment,
         };
         let set = Step::SetString(SetString {

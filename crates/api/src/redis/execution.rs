@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::task::Poll;
 
 use cartwheel_causal::{Change, Context};
-use cartwheel_protocol::{self as node, Edit, Found, Read, Saved, Write};
+use cartwheel_protocol::{self as node, Edit, Found, Read, Refusal, Saved, Source, Write};
 use cartwheel_ring::Key;
 use cartwheel_runtime::Stopped;
 
@@ -124,6 +124,28 @@ impl Execution<'_> {
         };
         own_writes.ensure_seen_in(&key, &snapshot.found.decoded)?;
         Ok(snapshot)
+    }
+
+    /// The same for a removal, which makes do with an owner's disk that has not caught up. With less it fails, since
+    /// its client would take a checkout for done.
+    pub async fn read_before_removing(
+        &self,
+        read: Read,
+        bytes: Option<usize>,
+    ) -> Result<Snapshot, Failure> {
+        match self.read_before_writing(read.clone(), bytes).await {
+            Err(Failure::Refused(Refusal::Unavailable)) => {}
+            outcome => return outcome,
+        }
+        let read = Read {
+            or_any_copy: true,
+            ..read
+        };
+        let snapshot = self.read_before_writing(read, bytes).await?;
+        match snapshot.found.source {
+            Source::FitCopy | Source::OldDisk => Ok(snapshot),
+            Source::Fragments => Err(Refusal::Unavailable.into()),
+        }
     }
 
     pub async fn write(&self, write: Write) -> Result<Saved, Failure> {

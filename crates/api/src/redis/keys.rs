@@ -42,7 +42,7 @@ impl Counting {
             }
             Self::Delete => {
                 read.evidence = Evidence::Clocks;
-                execution.read_before_writing(read, None).await
+                execution.read_before_removing(read, None).await
             }
         }
         .map_err(freshness::explain)?;

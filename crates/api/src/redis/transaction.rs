@@ -175,6 +175,13 @@ impl Batch {
                 .all(|step| step.is_blind() || step.is_plain_expire())
     }
 
+    /// Whether it needs its read only to know what to remove.
+    fn is_removal(&self) -> bool {
+        let needs_no_more =
+            |step: &Step| step.is_removal() || step.is_blind() || step.is_plain_expire();
+        self.steps.iter().any(Step::is_removal) && self.steps.iter().all(needs_no_more)
+    }
+
     /// Whether it is to fail whole if its read is degraded. An add is not refused for the sake of a read beside it:
     /// that read fails alone. But nothing is removed on the strength of contents that the client never got.
     fn stands_on_its_read(&self) -> bool {
@@ -216,6 +223,7 @@ impl Batch {
             let began = Instant::now();
             let snapshot = match self.access() {
                 Access::Read => execution.read_expecting(read.clone(), room).await,
+                _ if self.is_removal() => execution.read_before_removing(read.clone(), room).await,
                 _ => execution.read_before_writing(read.clone(), room).await,
             }
             .map_err(freshness::explain)?;

@@ -91,16 +91,6 @@ pub fn in_the_west_alone(
     Redis::connect(cluster.node(WEST).redis_addr)?.say(command)
 }
 
-#[test]
-#[should_panic = "the removal was refused"]
-fn hdel_is_saved_in_an_outage_after_the_local_owner_has_restarted() {
-    run(|| {
-        let answer = in_the_west_alone("HDEL k mug", Cluster::restart)?;
-        assert!(answer.starts_with(':'), "the removal was refused: {answer}");
-        Ok(())
-    });
-}
-
 /// No store can do this.
 #[test]
 #[should_panic = "the removal was refused"]

@@ -15,6 +15,7 @@ mod lowering;
 mod merging;
 mod own_order;
 mod redis;
+mod removing;
 mod resp;
 mod security;
 mod sharing;

@@ -40,6 +40,7 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
         values: Vec::new(),
         next: None,
         degraded: false,
+        source: crate::Source::FitCopy,
         moment: Moment::default(),
     })
 }

@@ -468,6 +468,7 @@ fn read(
         marks,
         custody,
         round,
+        has_moved_in: local.partitions.of(partition).has_moved_in(),
     };
     Ok(ReplicaResponse::Found {
         id,

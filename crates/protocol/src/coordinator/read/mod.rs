@@ -34,7 +34,7 @@ use crate::timing::BUDGET_PAUSE;
 use crate::timing::read::{
     ASK_AGAIN_AFTER, DEGRADE_AFTER, LONGEST_RESEND_PAUSE, RECHECK, TOKEN_PATIENCE,
 };
-use crate::{Found, Moment, Read, Reads, Refusal, Time, Traffic};
+use crate::{Found, Moment, Read, Reads, Refusal, Source, Time, Traffic};
 
 /// How far down each data center's preference list to look for a previous owner.
 const PREVIOUS_OWNERS_ASKED: usize = 4;
@@ -85,6 +85,8 @@ pub(super) struct Reading {
     merged: Option<Arc<Row>>,
     /// The copies that are not fit to answer, if the read will make do with any.
     unfit: Vec<Row>,
+    /// The best of those.
+    unfit_source: Source,
     /// The size of a page that was beyond the read's `max_bytes`, and so was neither decoded nor kept.
     pub too_large: Option<usize>,
     /// Whether an owner has voted that another owner has lately taken for a member.
@@ -128,6 +130,7 @@ impl Reading {
             own: None,
             merged: None,
             unfit: Vec::new(),
+            unfit_source: Source::Fragments,
             too_large: None,
             has_vouched_vote: false,
             leased_votes: 0,
@@ -212,6 +215,7 @@ impl Reading {
             marks,
             custody,
             round,
+            has_moved_in,
         }: Vote,
         page: Option<Page>,
     ) {
@@ -253,6 +257,9 @@ impl Reading {
             }
             Some(page) if readiness == Readiness::WriteOnly && fits => {
                 self.unfit.push(Row::decode(&page.row).unwrap_or_default());
+                if has_moved_in {
+                    self.unfit_source = Source::OldDisk;
+                }
                 return;
             }
             _ if readiness == Readiness::WriteOnly || !fits => return,
@@ -408,7 +415,13 @@ impl Reading {
                         .iter()
                         .fold(merged, |merged, copy| Arc::new(merged.merge(copy))),
                 );
-                return Some(Ok(self.finish(local, repairs, true)));
+                let source = if tally.has_copy {
+                    Source::FitCopy
+                } else {
+                    self.unfit_source
+                };
+                let found = self.finish(local, repairs, true);
+                return Some(Ok(Found { source, ..found }));
             }
             Verdict::Refused(refusal) => return Some(Err(refusal)),
         }

@@ -7,7 +7,7 @@ use cartwheel_causal::{Dot, Row};
 use cartwheel_ring::Space;
 
 use crate::store::Page;
-use crate::{Found, Moment, Read};
+use crate::{Found, Moment, Read, Source};
 
 /// The answer, from the merged row in both its forms and the replicas' pages, with the dot of each value.
 ///
@@ -29,6 +29,7 @@ pub(in crate::coordinator) fn answer(
                 values: Vec::new(),
                 next: None,
                 degraded,
+                source: Source::FitCopy,
                 moment: Moment::default(),
             },
             Vec::new(),
@@ -67,6 +68,7 @@ pub(in crate::coordinator) fn answer(
             values: bare,
             next: next.map(|until| whole.cursor_after(&read.page, until)),
             degraded,
+            source: Source::FitCopy,
             moment: Moment::default(),
         },
         values,

@@ -1,0 +1,55 @@
+//! Removals that have no context of their own, when no owner in reach has caught up.
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::{Cluster, Spec};
+use serde_json::json;
+
+use crate::known_issues::in_the_west_alone;
+use crate::resp::Redis;
+use crate::{BINARY, NODE, assert_has};
+
+#[test]
+fn hdel_is_saved_in_an_outage_after_the_local_owner_has_restarted() -> Result<()> {
+    let answer = in_the_west_alone("HDEL k mug", Cluster::restart)?;
+    assert!(answer.starts_with(':'), "the removal was refused: {answer}");
+    Ok(())
+}
+
+#[test]
+fn a_disk_that_has_not_caught_up_says_what_to_remove_and_shows_no_quantity() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        ..Spec::new(BINARY)
+    })?;
+    // These have the same owners.
+    let keys = ["{k}1", "{k}2", "{k}3"];
+    let mut east = Redis::connect(cluster.node(NODE).redis_addr)?;
+    for key in keys {
+        east.call(&format!("CART.WRITE {key} W 3 ADD mug 40 ADD pen 40"))?;
+    }
+    cluster.settle()?;
+    let owners = cluster.owners("carts/%7Bk%7D1")?;
+    let owner = owners.iter().find(|name| name.starts_with("west")).unwrap();
+    let others = ["east-1", "east-2", "central-1", "central-2"];
+    cluster.kill_all(&others)?;
+    cluster.kill(owner)?;
+    cluster.restart(owner)?;
+    let mut west = Redis::connect(cluster.node("west-1").redis_addr)?;
+    cluster.wait_for("an add to be saved", |_| {
+        ensure!(west.say("HINCRBY {k}4 mug 1")? == "$-1");
+        Ok(())
+    })?;
+
+    assert_eq!(west.say("DEL {k}1 {k}2")?, ":2");
+    let transaction = ["MULTI", "HDEL {k}3 mug", "HINCRBY {k}3 pen 1", "EXEC"];
+    assert_eq!(west.pipeline(&transaction)?[3].to_string(), "[:1 $-1]");
+    assert_has(west.say("HINCRBY {k}3 pen -1")?, "-UNAVAILABLE");
+    cluster.restart_all(&others)?;
+    cluster.settle()?;
+    for (key, items) in [(1, json!({})), (2, json!({})), (3, json!({"pen": 41}))] {
+        let path = format!("%7Bk%7D{key}?strict=true&r=3");
+        let cart = cluster.wait_for("a read", |it| it.client(NODE).cart(&path)?.json())?;
+        assert_eq!(cart["items"], items);
+    }
+    Ok(())
+}
