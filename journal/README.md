@@ -153,7 +153,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 - [A revoked machine stopped the cluster through a joiner](bug-revoked-machine-through-a-joiner.md) (fixed in part): a node asks what is revoked before it believes callers.
 - [A removal left a credential valid](bug-removal-leaves-a-credential.md) (fixed): a removal closes the name, and only its number opens it again.
-- [One token can slow the others, and a readable credential is accepted](bug-one-token-stalls-others.md) (open).
+- [One token can slow the others, and a readable credential is accepted](bug-one-token-stalls-others.md): fixed, but for floods of handshakes.
 - [A flood of `/metrics` slowed every other token](bug-metrics-flood.md) (fixed): requests that wait together share one page.
 - [A salvage kept deleted objects for good](bug-values-without-rows.md) (fixed): values whose rows were lost are now deleted.
 - [Expired carts can outstay `--erase-within`](bug-sweep-outlasts-erasure.md) (open).

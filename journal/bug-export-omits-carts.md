@@ -38,4 +38,4 @@ That refusal was the finding, and the round replaced it. Merely to allow one abs
 
 Twelve nodes were then tried under writes, with one dead, just after a cut in which 3,001 carts had been saved. Two exports at once each had all 8,001 carts. With a second node dead, an export failed and named both.
 
-A second attack, on the round itself, found by reading no way for it to end too soon. But a read token can [keep it from ending](bug-one-token-stalls-others.md).
+A second attack, on the round itself, found by reading no way for it to end too soon. But a read token could [keep it from ending](bug-one-token-stalls-others.md), which has since been fixed.

@@ -1,6 +1,6 @@
 # One token can slow the others, and a readable credential is accepted
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: fixed, but for floods of handshakes.*
 
 ## How it showed
 
@@ -15,14 +15,21 @@ the last had done (`protocol/src/background/settling.rs`). Nothing looks at the 
 
 ## Fix
 
-None has been made yet, but for [a flood of `/metrics`](bug-metrics-flood.md).
+- `HSCAN` matches one line at a time, and gives up the thread whenever its turn is over.
+- A round of settling is replaced only once it waits for nobody who is up, or has made no progress for 10 s. Until then a client that wants a newer one is told that every member is awaited. The node remembers
+  whom each round was done with, so an earlier client finds its answer even after a newer round has begun.
+- A credential file that is open to every user is refused, as a tokens file is.
+
+[A flood of `/metrics`](bug-metrics-flood.md) was fixed before. Nothing has been done about the floods of handshakes.
 
 ## Tests
-
-These are expected to fail:
 
 - `a_costly_hscan_pattern_lets_others_in`
 - `a_round_of_settling_ends_although_another_client_keeps_asking_for_a_new_one`
 - `a_credential_file_that_every_user_can_read_is_refused`
 
 No test yet shows the floods, whose effect depends on the machine's speed.
+
+## Cost
+
+An import or export may wait for another client's round before its own. A read token can still keep rounds going one after another, at the pace of background work.

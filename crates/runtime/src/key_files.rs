@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use base64::Engine;
@@ -17,6 +18,8 @@ pub enum KeyFileError {
     Read(PathBuf, io::Error),
     #[error("cannot write {0} ({1})")]
     Write(PathBuf, io::Error),
+    #[error("{0} holds a private key and is open to every user; run `chmod 600 {0}`")]
+    OpenToAll(PathBuf),
     #[error("{0} is not this cluster's admission key")]
     OtherAdmissionKey(PathBuf),
     #[error("{0} is no credential file, or is damaged: make another with `cartwheel admit`")]
@@ -86,6 +89,10 @@ impl ClusterFile {
 }
 
 pub fn load_credential_file(path: &Path) -> Result<NodeKey, KeyFileError> {
+    // The file's group may read it: that is how Kubernetes hands one to a container.
+    if fs::metadata(path).is_ok_and(|it| it.is_file() && it.permissions().mode() & 0o007 != 0) {
+        return Err(KeyFileError::OpenToAll(path.into()));
+    }
     // The parser's own message would quote the file.
     let damaged = || KeyFileError::Damaged(path.into());
     let CredentialFile {

@@ -9,11 +9,13 @@ use cartwheel_causal::{CannotLower, Change, Field, Lowering, Plan, Row, Value, w
 use cartwheel_protocol::{DEADLINE, Deadline, Found, Moment, Source, is_expiry_field};
 
 use super::deadlines::{Conditions, Scale};
+use super::pattern::Pattern;
 use super::reply::Reply;
 use super::view::{Contents, ReplyTooLarge, View};
 use crate::check::Wrong;
 use crate::fields;
 use crate::lifetime::{Now, When};
+use crate::limits::Scheduler;
 
 pub const NOT_AN_INTEGER: &str = "hash value is not an integer";
 pub const OVERFLOW: &str = "increment or decrement would overflow";
@@ -21,6 +23,11 @@ pub const OVERFLOW: &str = "increment or decrement would overflow";
 /// One command on one key.
 pub enum Step {
     Show(View),
+    /// `HSCAN` with a pattern. It is slow, so it is [matched](Draft::match_lines) apart, and then shown.
+    Match {
+        pattern: Pattern,
+        with_values: bool,
+    },
     /// Its arguments are wrong in a way that Redis reports only when it runs the command.
     Fail(String),
     /// A positive `HINCRBY`.
@@ -79,7 +86,7 @@ impl Step {
     /// The most fields that it changes.
     pub fn changes(&self) -> usize {
         match self {
-            Self::Show(_) | Self::Fail(_) | Self::ShowDeadline(_) => 0,
+            Self::Show(_) | Self::Match { .. } | Self::Fail(_) | Self::ShowDeadline(_) => 0,
             Self::Set { pairs, .. } => pairs.len(),
             Self::Remove(items) => items.len(),
             _ => 1,
@@ -111,6 +118,7 @@ impl Step {
         matches!(
             self,
             Self::Show(_)
+                | Self::Match { .. }
                 | Self::ShowDeadline(_)
                 | Self::TakeString
                 | Self::TouchString(_)
@@ -194,6 +202,27 @@ impl<'a> Draft<'a> {
         }
     }
 
+    /// Turns a [`Step::Match`] into the step that shows its lines. Other connections run meanwhile.
+    pub async fn match_lines(&self, step: &Step, scheduler: &Scheduler) -> Option<Step> {
+        let &Step::Match {
+            ref pattern,
+            with_values,
+        } = step
+        else {
+            return None;
+        };
+        let mut matches = Vec::new();
+        for (field, _) in self.hash().unwrap_or_default() {
+            matches.push(pattern.matches(field));
+            scheduler.take_break().await;
+        }
+        let matches = Some(matches);
+        Some(Step::Show(View::Scan {
+            matches,
+            with_values,
+        }))
+    }
+
     /// Writes one command's reply. As in Redis, a command that fails changes nothing, and later ones go on.
     pub fn take(&mut self, step: &Step, reply: &mut Reply) -> Result<(), ReplyTooLarge> {
         let existed = self.exists();
@@ -237,6 +266,7 @@ impl<'a> Draft<'a> {
         let lines_before = self.line_count;
         match step {
             Step::Show(view) => view.show(self, reply, self.max_reply_bytes)?,
+            Step::Match { .. } => unreachable!("it is matched first"),
             Step::Fail(error) => _ = reply.error("ERR", error),
             Step::Delete => {
                 reply.flag(self.exists());

@@ -76,13 +76,22 @@ pub fn hscan(_: &Checker, args: Args) -> Parsed {
             _ => return bad_argument("syntax error"),
         };
     }
-    show(
-        args[0],
-        View::Scan {
-            pattern,
-            with_values,
-        },
-    )
+    match pattern {
+        Some(pattern) => step(
+            args[0],
+            Step::Match {
+                pattern,
+                with_values,
+            },
+        ),
+        None => show(
+            args[0],
+            View::Scan {
+                matches: None,
+                with_values,
+            },
+        ),
+    }
 }
 
 pub fn hrandfield(_: &Checker, args: Args) -> Parsed {

@@ -283,24 +283,21 @@ impl Batch {
         replies: &mut Reply,
         execution: Execution<'_>,
     ) -> Result<(), ReplyTooLarge> {
+        let scheduler = &execution.environment.client.limits.scheduler;
         if !self.is_transaction {
-            return draft.take(&self.steps[0], replies);
+            let matched = draft.match_lines(&self.steps[0], scheduler).await;
+            return draft.take(matched.as_ref().unwrap_or(&self.steps[0]), replies);
         }
         replies.array(self.steps.len());
         for step in &self.steps {
             if may_show || !step.shows_contents() {
-                draft.take(step, replies)?;
+                let matched = draft.match_lines(step, scheduler).await;
+                draft.take(matched.as_ref().unwrap_or(step), replies)?;
             } else {
                 // Not `TRYAGAIN`, on which a client might send the adds again.
                 replies.error("UNAVAILABLE", "the writes of this transaction are saved, but this read may have been stale; send it again by itself");
             }
-            execution
-                .environment
-                .client
-                .limits
-                .scheduler
-                .take_break()
-                .await;
+            scheduler.take_break().await;
         }
         Ok(())
     }

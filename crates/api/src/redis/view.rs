@@ -7,7 +7,6 @@ use cartwheel_causal::{Field, Row, Value};
 use rand::seq::IndexedRandom;
 use smallvec::SmallVec;
 
-use super::pattern::Pattern;
 use super::reply::{Protocol, Reply};
 use crate::fields;
 
@@ -80,7 +79,8 @@ pub enum View {
     ValueLength(Field),
     /// `HSCAN`. A cart is read whole, so the first page has everything, as Redis's does for a small hash.
     Scan {
-        pattern: Option<Pattern>,
+        /// Whether each line matches the pattern, if there is one.
+        matches: Option<Vec<bool>>,
         with_values: bool,
     },
     RandomField,
@@ -175,15 +175,11 @@ impl View {
                 }));
             }
             Self::Scan {
-                pattern,
+                matches,
                 with_values,
             } => {
-                let mut lines = lines();
-                lines.retain(|(field, _)| {
-                    pattern
-                        .as_ref()
-                        .is_none_or(|pattern| pattern.matches(field))
-                });
+                let (mut lines, mut matches) = (lines(), matches.iter().flatten());
+                lines.retain(|_| matches.next().is_none_or(|it| *it));
                 reply
                     .array(2)
                     .bulk("0")

@@ -1,9 +1,6 @@
 //! The open bugs of `docs/known-defects.md` that only real nodes can show. Each test asks for the right answer, and is
 //! expected to fail at its last assertion. None depends on a race, so a busy machine cannot make one pass.
 
-use std::fs;
-use std::os::unix::fs::PermissionsExt;
-
 use anyhow::{Result, ensure};
 use cartwheel_harness::{Cluster, Spec};
 use serde_json::{Value, json};
@@ -144,22 +141,6 @@ fn a_redis_clients_own_resend_of_hincrby_counts_once() {
             ":2",
             "the resend added again"
         );
-        Ok(())
-    });
-}
-
-#[test]
-#[should_panic = "the credential was accepted"]
-fn a_credential_file_that_every_user_can_read_is_refused() {
-    run(|| {
-        let folder = tempfile::tempdir()?;
-        let path = folder.path().join("credential.toml");
-        let key = cartwheel_runtime::AdmissionKey::generate().admit(NODE, "east", 0);
-        cartwheel_runtime::create_credential_file(&path, &key)?;
-        cartwheel_runtime::load_credential_file(&path)?;
-        fs::set_permissions(&path, fs::Permissions::from_mode(0o644))?;
-        let loaded = cartwheel_runtime::load_credential_file(&path);
-        assert!(loaded.is_err(), "the credential was accepted");
         Ok(())
     });
 }

@@ -462,3 +462,16 @@ fn a_web_page_cannot_drive_a_node_that_has_no_tokens() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_credential_file_that_every_user_can_read_is_refused() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let path = folder.path().join("credential.toml");
+    let key = cartwheel_runtime::AdmissionKey::generate().admit(NODE, "east", 0);
+    cartwheel_runtime::create_credential_file(&path, &key)?;
+    cartwheel_runtime::load_credential_file(&path)?;
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o644))?;
+    let loaded = cartwheel_runtime::load_credential_file(&path);
+    assert!(loaded.is_err(), "the credential was accepted");
+    Ok(())
+}

@@ -422,33 +422,24 @@ fn a_client_is_served_ahead_of_a_flood_of_tls_handshakes_which_another_thread_ma
     Ok(till.wait().map(drop)?)
 }
 
-/// The open bugs of `docs/known-defects.md` in sharing a node. Each test is expected to fail.
-mod known_issues {
-    use super::*;
-    use crate::known_issues::run;
+/// Matching the pattern takes some hundred million steps, which is far more work than the till's reads are.
+#[test]
+fn a_costly_hscan_pattern_lets_others_in() -> Result<()> {
+    let shop = Shop::open("read", &[])?;
+    let (mut attacker, mut till) = (shop.redis(&shop.attacker)?, shop.redis(&shop.till)?);
+    let name = "a".repeat(1000);
+    let fields: String = (0..900).map(|field| format!(" {name}{field} 1")).collect();
+    assert_eq!(till.say(&format!("HSET long{fields}"))?, ":900");
+    let scan = format!("HSCAN long 0 MATCH *{}b", "a".repeat(126));
+    assert_eq!(attacker.say(&scan)?, "[0 []]");
 
-    /// Matching the pattern takes some hundred million steps, which is far more work than the till's reads are.
-    #[test]
-    #[should_panic = "the scan held the thread"]
-    fn a_costly_hscan_pattern_lets_others_in() {
-        run(|| {
-            let shop = Shop::open("read", &[])?;
-            let (mut attacker, mut till) = (shop.redis(&shop.attacker)?, shop.redis(&shop.till)?);
-            let name = "a".repeat(1000);
-            let fields: String = (0..900).map(|field| format!(" {name}{field} 1")).collect();
-            assert_eq!(till.say(&format!("HSET long{fields}"))?, ":900");
-            let scan = format!("HSCAN long 0 MATCH *{}b", "a".repeat(126));
-            assert_eq!(attacker.say(&scan)?, "[0 []]");
-
-            shop.read_during(500, "other", || {
-                attacker.send(format!("{scan}\r\n").as_bytes())
-            })?;
-            attacker.0.get_ref().set_nonblocking(true)?;
-            assert!(
-                attacker.0.get_ref().peek(&mut [0]).is_err(),
-                "the scan held the thread"
-            );
-            Ok(())
-        });
-    }
+    shop.read_during(500, "other", || {
+        attacker.send(format!("{scan}\r\n").as_bytes())
+    })?;
+    attacker.0.get_ref().set_nonblocking(true)?;
+    assert!(
+        attacker.0.get_ref().peek(&mut [0]).is_err(),
+        "the scan held the thread"
+    );
+    Ok(())
 }

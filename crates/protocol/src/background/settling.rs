@@ -22,6 +22,8 @@ use crate::time::millis;
 
 /// A round ends when nobody has asked about it for this long.
 const LIFETIME: Duration = Duration::from_secs(30);
+/// A round that has made no progress for this long gives way to a newer one.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
 /// A peer is not asked again sooner than this.
 const ASK_INTERVAL: Duration = millis(250);
 
@@ -30,6 +32,10 @@ pub(super) struct Settling {
     /// Of the latest round of either kind.
     number: u64,
     round: Option<Round>,
+    /// How much that round still awaited when it last made progress, and when that was.
+    progress: (usize, Time),
+    /// For each member that an earlier round was done with, under the same member list: when that round began.
+    done_with: BTreeMap<NodeId, Time>,
     after_loss: Option<Round>,
     /// Each member's disk, as of the member list with this digest.
     disks: (Digest, Vec<(NodeId, u32)>),
@@ -47,8 +53,10 @@ struct Round {
 }
 
 impl Settling {
-    /// The peers that the round still waits for, each with a number of partitions. It begins a new one unless the last
-    /// began `within` that time.
+    /// The peers that no round which began `within` that time is done with, each with a number of partitions.
+    ///
+    /// If the last round is older, a new one begins, but not before that one has done what it can. Otherwise a client
+    /// that kept asking for new rounds would keep every other client's from ending.
     pub fn awaited(
         &mut self,
         local: &Local,
@@ -56,19 +64,49 @@ impl Settling {
         now: Time,
         within: Duration,
     ) -> BTreeMap<NodeId, usize> {
-        self.round
-            .take_if(|it| now - it.began > within || it.members != local.view.digest());
+        let members = || {
+            local
+                .view
+                .members()
+                .present()
+                .map(|(id, _)| id)
+                .filter(|id| *id != local.me)
+        };
+        self.round.take_if(|it| it.members != local.view.digest());
+        match &mut self.round {
+            None => self.done_with.clear(),
+            Some(round) => {
+                let mut awaited = round.awaited(local, handoffs);
+                let left = awaited.values().sum();
+                if left < self.progress.0 {
+                    self.progress = (left, now);
+                }
+                let is_at_work = now - self.progress.1 < STUCK_AFTER
+                    && awaited.keys().any(|peer| !local.is_down(*peer));
+                if now - round.began > within && is_at_work {
+                    round.last_wanted = now;
+                    members().for_each(|id| *awaited.entry(id).or_default() += 1);
+                    return awaited;
+                } else if now - round.began > within {
+                    let done = members().filter(|id| !awaited.contains_key(id));
+                    self.done_with.extend(done.map(|id| (id, round.began)));
+                    self.round = None;
+                }
+            }
+        }
         let round = self.round.get_or_insert_with(|| {
             self.number += 1;
+            self.progress = (usize::MAX, now);
             handoffs.owe_all(local);
             Round::new(local, now, self.number)
         });
         round.last_wanted = now;
-        let unsynced = round.unsynced.iter();
-        let mut awaited = BTreeMap::from_iter(unsynced.map(|(peer, left)| (*peer, left.len())));
-        for owner in handoffs.owed(local) {
-            *awaited.entry(owner).or_default() += 1;
-        }
+        let mut awaited = round.awaited(local, handoffs);
+        awaited.retain(|peer, _| {
+            self.done_with
+                .get(peer)
+                .is_none_or(|began| now - *began > within)
+        });
         awaited
     }
 
@@ -139,6 +177,15 @@ impl Round {
             unsynced,
             next_ask: local.now,
         }
+    }
+
+    fn awaited(&self, local: &Local, handoffs: &Handoffs) -> BTreeMap<NodeId, usize> {
+        let unsynced = self.unsynced.iter();
+        let mut awaited = BTreeMap::from_iter(unsynced.map(|(peer, left)| (*peer, left.len())));
+        for owner in handoffs.owed(local) {
+            *awaited.entry(owner).or_default() += 1;
+        }
+        awaited
     }
 
     fn credit<'a>(&mut self, finished: impl Iterator<Item = &'a Synced>) {

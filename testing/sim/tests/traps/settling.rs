@@ -3,7 +3,7 @@
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, Snapshot, add, cart, millis, seconds};
 
-use crate::{neighbours, nine};
+use crate::{neighbours, nine, three};
 
 /// Asks again and again, as an export does. Gives the number of peers that `host` waits for in the end.
 fn awaited_after_a_while(cluster: &mut Cluster, host: Host) -> usize {
@@ -178,4 +178,16 @@ fn a_lost_disk_leaves_no_node_waiting_for_an_owner_that_cannot_vote() {
     assert!(cluster.remove(lost, third));
     cluster.run_for(seconds(60));
     assert!(!cluster.node(third).unwrap().status().lacks_rows);
+}
+
+#[test]
+fn a_round_of_settling_ends_although_another_client_keeps_asking_for_a_new_one() {
+    let (mut cluster, [a, ..]) = three();
+    let has_ended = (1..=600).any(|step| {
+        cluster.run_for(millis(99));
+        cluster.peers_awaited(a, millis(0));
+        cluster.run_for(millis(1));
+        cluster.peers_awaited(a, millis(100 * step)) == 0
+    });
+    assert!(has_ended, "the export's round never ends");
 }

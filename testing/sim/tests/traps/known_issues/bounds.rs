@@ -163,17 +163,3 @@ fn reads_keep_their_p99_through_a_data_centers_outage() {
     let p99: u64 = reads.figure.split(' ').next().unwrap().parse().unwrap();
     assert!(p99 <= 50, "read p99 has passed 50 ms: {}", reads.figure);
 }
-
-/// Each request for a round, with `within_ms=0`, throws away what the last round had done.
-#[test]
-#[should_panic = "the export's round never ends"]
-fn a_round_of_settling_ends_although_another_client_keeps_asking_for_a_new_one() {
-    let mut cluster = cluster_of(1);
-    let has_ended = (1..=600).any(|step| {
-        cluster.run_for(millis(99));
-        cluster.peers_awaited(A, millis(0));
-        cluster.run_for(millis(1));
-        cluster.peers_awaited(A, millis(100 * step)) == 0
-    });
-    assert!(has_ended, "the export's round never ends");
-}
