@@ -20,7 +20,8 @@ The memory is bounded, and nothing is forgotten without a trace.
 
 - Of more than 8 KiB for one key, only the dots are kept. A read that lacks them is degraded, and no write is built on it.
 - Beyond 1 MiB, the oldest keys move to a Bloom filter. A write to a key in the filter makes a strict read. If that fails, so does the write, and the connection is closed, since its filter would never clear.
-- Keys with degraded writes go last, and to a second filter, since even a strict read may miss those. That closes the connection at its next lull.
+- Keys with degraded writes go last, and to a second filter, since even a strict read may miss those. That closes the connection at its next lull, unless it uses only `CART.*`, which have tokens.
+- Adds come before order. So a transaction of adds and `EXPIRE` goes ahead in any case, and a forgotten deadline that is later than its own may win.
 
 A merge of a guest's cart is refused if the guest's owners lack a write of its connection.
 

@@ -18,7 +18,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use cartwheel_causal::Row;
-use cartwheel_protocol::{self as node, Found, Refusal, Reply, Saved};
+use cartwheel_protocol::{self as node, Evidence, Found, Read, Refusal, Reply, Saved};
 use cartwheel_ring::{Key, Space};
 use cartwheel_runtime::{Stopped, clock};
 use foldhash::HashMap;
@@ -49,7 +49,25 @@ struct Memory {
     forgotten: Filter,
     /// Those of the forgotten keys that had a degraded write.
     forgotten_degraded: Filter,
-    is_spent: bool,
+    has_stock_reads: bool,
+    has_given_up: bool,
+}
+
+/// What a request makes of a read that may lack something.
+#[derive(Clone, Copy, Default)]
+pub struct Demands {
+    is_strict: bool,
+    /// It is for one of Redis's commands, and not for `CART.GET`, whose client has tokens to be sure with.
+    is_stock: bool,
+}
+
+impl Demands {
+    pub fn of(read: &Read) -> Self {
+        Self {
+            is_strict: read.strict,
+            is_stock: read.trusts_clocks || read.evidence != Evidence::None,
+        }
+    }
 }
 
 /// The merge of a connection's writes to one key.
@@ -99,13 +117,16 @@ impl<'a> OwnWrites<'a> {
 
     /// Takes in the node's answer to a request. A write is remembered, and a read gets what it lacks. A read that may
     /// still lack something is degraded, or is refused if it was strict.
-    pub fn take_in(&self, key: &Key, is_strict: bool, outcome: &mut Result<Reply, Stopped>) {
+    pub fn take_in(&self, key: &Key, demands: Demands, outcome: &mut Result<Reply, Stopped>) {
         match outcome {
             _ if key.space() != Space::Cart => {}
             Ok(Reply::Saved(saved)) => self.remember(key, saved),
             Ok(Reply::Found(found)) => {
-                self.memory().complete(key, found);
-                if is_strict && found.degraded {
+                let mut memory = self.memory();
+                memory.complete(key, found);
+                memory.has_stock_reads |= demands.is_stock;
+                found.degraded |= demands.is_stock && memory.forgotten_degraded.may_have(key);
+                if demands.is_strict && found.degraded {
                     *outcome = Ok(Reply::Refused(Refusal::OnlyDegraded));
                 }
             }
@@ -151,16 +172,16 @@ impl<'a> OwnWrites<'a> {
     /// Call when a command has failed for that reason.
     pub fn give_up(&self) -> Failure {
         self.limits.count(Rejection::ForgottenWrite);
-        self.memory().is_spent = true;
+        self.memory().has_given_up = true;
         Failure::MayLackOwnWrite
     }
 
     /// Call before a write is built on a read. That must have been strict, if the key [may be forgotten](Self::may_have_forgotten).
     pub fn ensure_seen_in(&self, key: &Key, read: &Row) -> Result<(), Failure> {
-        let memory = self.memory();
-        let is_lacking = memory.forgotten_degraded.may_have(key)
-            || (memory.keys.get(key)).is_some_and(|own| !read.covers(&own.row));
-        match is_lacking {
+        if self.memory().forgotten_degraded.may_have(key) {
+            return Err(self.give_up());
+        }
+        match (self.memory().keys.get(key)).is_some_and(|own| !read.covers(&own.row)) {
             true => Err(Failure::MayLackOwnWrite),
             false => Ok(()),
         }
@@ -168,7 +189,8 @@ impl<'a> OwnWrites<'a> {
 
     /// Whether the connection should be closed.
     pub fn is_spent(&self) -> bool {
-        self.memory().is_spent
+        let memory = self.memory();
+        memory.has_given_up || (memory.has_stock_reads && memory.forgotten_degraded.0.is_some())
     }
 }
 
@@ -213,13 +235,11 @@ impl Memory {
             self.forgotten.add(&key);
             if own.is_degraded {
                 self.forgotten_degraded.add(&key);
-                self.is_spent = true;
             }
         }
     }
 
     fn complete(&self, key: &Key, found: &mut Found) {
-        found.degraded |= self.forgotten_degraded.may_have(key);
         match self.keys.get(key) {
             Some(own) if found.decoded.covers(&own.row) => {}
             Some(own) if own.is_only_dots => found.degraded = true,

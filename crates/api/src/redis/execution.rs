@@ -12,7 +12,7 @@ use cartwheel_runtime::Stopped;
 use super::freshness::Freshness;
 use super::waiters::{Sequence, Waiters};
 use crate::limits::{Client, MemoryPermit, ReplyMemory, read_within_budget};
-use crate::own_writes::OwnWrites;
+use crate::own_writes::{Demands, OwnWrites};
 use crate::store::{self, Failure, Store};
 
 /// What the commands of one connection share.
@@ -82,10 +82,10 @@ impl Execution<'_> {
         let Environment {
             store, own_writes, ..
         } = self.environment;
-        let (key, is_strict) = (read.key.clone(), read.strict);
+        let (key, demands) = (read.key.clone(), Demands::of(&read));
         let (mut outcome, permit) =
             read_within_budget(&store.handle, self, read, known_bytes).await;
-        own_writes.take_in(&key, is_strict, &mut outcome);
+        own_writes.take_in(&key, demands, &mut outcome);
         (outcome, permit)
     }
 

@@ -33,6 +33,7 @@ use super::view::View;
 use super::waiters::Sequence;
 use super::wave::Member;
 use crate::limits::{MemoryPermit, Pool, ReplyMemory, SMALL_ROW_BYTES, memory_to_read};
+use crate::own_writes::Demands;
 use crate::store::{Failure, Store};
 
 /// What a command takes while it is under way, apart from its words and the row that it reads.
@@ -89,7 +90,7 @@ enum Place {
     Asked {
         pending: Pending,
         key: Key,
-        is_strict: bool,
+        demands: Demands,
         shape: Shape,
         turn: Option<Turn>,
     },
@@ -342,12 +343,12 @@ impl<'a> Pipeline<'a> {
             Place::Asked {
                 pending,
                 key,
-                is_strict,
+                demands,
                 shape,
                 ..
             } => {
                 let mut outcome = ready!(pending.poll_unpin(cx));
-                own_writes.take_in(key, *is_strict, &mut outcome);
+                own_writes.take_in(key, *demands, &mut outcome);
                 if matches!(outcome, Ok(node::Reply::TooLarge { .. })) {
                     self.take_outcome(0, outcome);
                     self.repeat_large_reads(cx);
@@ -436,13 +437,13 @@ impl<'a> Pipeline<'a> {
             if let Place::Asked {
                 pending,
                 key,
-                is_strict,
+                demands,
                 ..
             } = &mut self.places[at].place
                 && let Poll::Ready(mut outcome) = pending.poll_unpin(cx)
             {
                 let own_writes = &self.environment.own_writes;
-                own_writes.take_in(key, *is_strict, &mut outcome);
+                own_writes.take_in(key, *demands, &mut outcome);
                 self.take_outcome(at, outcome);
             }
         }
@@ -519,9 +520,9 @@ impl<'a> Pipeline<'a> {
             ..
         } = self.environment;
         let key = request.key().expect("a listing is a survey").clone();
-        let (mut is_small, mut is_strict) = (true, false);
+        let (mut is_small, mut demands) = (true, Demands::default());
         if let Request::Read(read) = &mut request {
-            is_strict = read.strict;
+            demands = Demands::of(read);
             read.max_bytes = SMALL_ROW_BYTES;
             is_small = client.limits.size_hints.expects_small(&read.key);
         }
@@ -535,7 +536,7 @@ impl<'a> Pipeline<'a> {
                 return Place::Asked {
                     pending: room.submit(request),
                     key,
-                    is_strict,
+                    demands,
                     shape,
                     turn,
                 };
@@ -553,7 +554,7 @@ impl<'a> Pipeline<'a> {
                 request => match client.ensure_nothing_dropped() {
                     Ok(()) => {
                         let mut outcome = client.call(&store.handle, request).await;
-                        own_writes.take_in(&key, is_strict, &mut outcome);
+                        own_writes.take_in(&key, demands, &mut outcome);
                         (outcome, None)
                     }
                     failure => return (answered(failure, Reply::new(protocol)), None),

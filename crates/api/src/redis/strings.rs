@@ -17,6 +17,7 @@ use crate::check::{self, Checker, Wrong};
 use crate::fields;
 use crate::lifetime::When;
 use crate::limits::{MemoryPermit, ReplyMemory, memory_to_read};
+use crate::own_writes::Demands;
 use crate::store::{self, Failure};
 
 /// The size that `MGET` first expects of each row.
@@ -165,7 +166,7 @@ pub async fn read_strings(
         let mut rows = Vec::new();
         for (read, mut outcome) in reads.iter_mut().zip(outcomes) {
             let own_writes = &execution.environment.own_writes;
-            own_writes.take_in(&read.key, read.strict, &mut outcome);
+            own_writes.take_in(&read.key, Demands::of(read), &mut outcome);
             match outcome {
                 Ok(node::Reply::TooLarge { bytes, .. }) => read.max_bytes = bytes + bytes / 8,
                 outcome => rows.push(store::found(outcome).map_err(freshness::explain)?.decoded),

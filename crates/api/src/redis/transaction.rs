@@ -175,6 +175,14 @@ impl Batch {
                 .all(|step| step.is_blind() || step.is_plain_expire())
     }
 
+    /// Whether it adds and replaces nothing but a deadline, so that it is not refused for fear of overtaking a write.
+    fn is_an_add(&self) -> bool {
+        let adds = |step: &Step| step.as_add().is_some();
+        self.steps.iter().any(adds)
+            && (self.steps.iter())
+                .all(|step| adds(step) || step.changes() == 0 || step.is_plain_expire())
+    }
+
     /// Whether it needs its read only to know what to remove.
     fn is_removal(&self) -> bool {
         let needs_no_more =
@@ -223,6 +231,7 @@ impl Batch {
             let began = Instant::now();
             let snapshot = match self.access() {
                 Access::Read => execution.read_expecting(read.clone(), room).await,
+                _ if self.is_an_add() => execution.read_expecting(read.clone(), room).await,
                 _ if self.is_removal() => execution.read_before_removing(read.clone(), room).await,
                 _ => execution.read_before_writing(read.clone(), room).await,
             }
