@@ -61,6 +61,7 @@ pub fn check(history: &History) -> Verdict {
     verdict.coverage.keys = keys.len() as u64;
     verdict.coverage.final_copies = history.copies.len() as u64;
     for (key, (operations, copies)) in keys {
+        check_adds_to_text(&operations, &mut verdict);
         if expiry::has_deadlines(&operations) {
             expiry::check_cart(key, &operations, &copies, history, &excuses, &mut verdict);
             continue;
@@ -75,11 +76,43 @@ pub fn check(history: &History) -> Verdict {
     verdict
 }
 
+/// Only an add may be refused for finding text, and only if text had been sent for its field.
+fn check_adds_to_text(operations: &[&Operation], verdict: &mut Verdict) {
+    fn changes(operation: &Operation) -> &[Change] {
+        match &operation.request {
+            Request::Write(write) => &write.changes,
+            Request::Read(_) => &[],
+        }
+    }
+    for refused in operations
+        .iter()
+        .filter(|it| it.outcome == Outcome::NotANumber)
+    {
+        let is_its_text = |change: &Change| {
+            matches!((change, changes(refused)), (Change::Assign(field, value), [Change::Add(item, _)])
+                if field == item && value.parse::<i64>().is_err())
+        };
+        let earlier = operations
+            .iter()
+            .filter(|it| it.start < refused.end && it.outcome != Outcome::NotSent);
+        if !earlier.flat_map(|it| changes(it)).any(is_its_text) {
+            verdict.anomalies.push(Anomaly {
+                kind: AnomalyKind::WronglyRefused,
+                key: refused.key.clone(),
+                operation: Some(refused.id),
+                detail: "its field was said to hold text, and none had been sent".into(),
+            });
+        }
+    }
+}
+
 /// The checks that need no other operation.
 fn check_outcome(operation: &Operation, setup: &Setup, excuses: &Excuses, verdict: &mut Verdict) {
     let coverage = &mut verdict.coverage;
     let (kind, detail) = match (&operation.request, &operation.outcome) {
-        (_, Outcome::NotSent) | (Request::Write(_), Outcome::CartFull) => return,
+        (_, Outcome::NotSent) | (Request::Write(_), Outcome::CartFull | Outcome::NotANumber) => {
+            return;
+        }
         (_, Outcome::Rejected) => (AnomalyKind::WronglyRefused, "called a bad request".into()),
         (
             Request::Read(_),

@@ -200,6 +200,8 @@ pub enum Outcome {
     /// The write would have grown its cart beyond the limit. Nothing was written. The recorder must judge whether the cart
     /// can have been full, and report [`Self::Rejected`] if it does not.
     CartFull,
+    /// An add met a field that holds text. Nothing was written.
+    NotANumber,
     /// A timeout or a broken connection. A write may still appear, at any later time.
     Unanswered,
     /// No connection could be made.

@@ -258,7 +258,8 @@ impl<'h> Story<'h> {
         let &Operation { id, start, end, .. } = operation;
         (start < end).then_some(())?;
         match (&operation.request, &operation.outcome) {
-            (_, Outcome::Rejected | Outcome::CartFull | Outcome::NotSent) => {}
+            (_, Outcome::Rejected | Outcome::CartFull | Outcome::NotANumber | Outcome::NotSent) => {
+            }
             (
                 Request::Read(read),
                 Outcome::Shown {

@@ -24,6 +24,8 @@ impl Window {
             Outcome::Shown { degraded, .. } => (&mut self.read_times, degraded),
             Outcome::Saved { degraded } => (&mut self.write_times, degraded),
             Outcome::Refused | Outcome::Rejected | Outcome::CartFull => return self.refused += 1,
+            // Redis gives the same answer.
+            Outcome::NotANumber => return,
             Outcome::Unanswered => return self.unanswered += 1,
             Outcome::NotSent => return,
         };

@@ -33,6 +33,7 @@ const ATTEMPTS: usize = 4;
 const RETRY_FOR: Time = 100 * SECOND;
 /// How the names of the items that shoppers lower begin.
 const LOWERED_ITEMS: &str = "stock";
+const NOT_A_NUMBER: &str = r#"{"error":"ERR hash value is not an integer"}"#;
 const SHARED_ITEMS: [&str; 3] = ["mug", "cup", "pot"];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -461,6 +462,7 @@ impl Shopper {
         let outcome = match (&answer, &body) {
             (_, Some(body)) => success(key, &request, body, door == Door::Http),
             (Ok(answer), _) if answer.status == 503 => Outcome::Refused,
+            (Ok(answer), _) if answer.body == NOT_A_NUMBER.as_bytes() => Outcome::NotANumber,
             (Ok(answer), _) => {
                 eprintln!(
                     "operation {id}: {}: {}",

@@ -113,7 +113,8 @@ fn a_redis_add_or_set_needs_no_owner_and_a_redis_remove_does() -> Result<()> {
         redis.read_line(&mut reply)?;
         Ok(reply)
     };
-    assert_eq!(ask("HINCRBY cart mug 2")?, ":2\r\n");
+    // It is saved, and only an owner could say how many mugs there now are.
+    assert_eq!(ask("HINCRBY cart mug 2")?, "$-1\r\n");
     assert_eq!(
         [ask("HSET cart pen 5")?, ask("HSET cart pen 2")?],
         [":1\r\n", ":0\r\n"]

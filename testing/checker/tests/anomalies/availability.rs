@@ -97,3 +97,14 @@ fn a_refusal_needs_fewer_than_w_reachable_nodes() {
         [WronglyRefused]
     );
 }
+
+#[test]
+fn an_add_is_refused_for_text_only_where_there_was_some() {
+    let refuse = |s: &mut Script| _ = s.send(None, &[add("mug", 1)], Outcome::NotANumber);
+    let mut s = cart();
+    s.blind(assign("pen", "blue"));
+    s.blind(assign("mug", "2"));
+    assert_eq!(s.with(refuse), [WronglyRefused]);
+    s.blind(assign("mug", "blue"));
+    assert_eq!(s.with(refuse), []);
+}

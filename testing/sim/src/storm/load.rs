@@ -183,7 +183,9 @@ impl Load {
             Outcome::Shown { degraded, .. } | Outcome::Saved { degraded } => {
                 answers.degraded += u64::from(*degraded);
             }
-            Outcome::Refused | Outcome::Rejected | Outcome::CartFull => answers.refused += 1,
+            Outcome::Refused | Outcome::Rejected | Outcome::CartFull | Outcome::NotANumber => {
+                answers.refused += 1
+            }
             Outcome::Unanswered if took >= PATIENCE => {}
             // Its node lost power.
             Outcome::Unanswered | Outcome::NotSent => return,
