@@ -15,7 +15,7 @@ the last had done (`protocol/src/background/settling.rs`). Nothing looks at the 
 
 ## Fix
 
-- `HSCAN` matches one line at a time, and gives up the thread whenever its turn is over.
+- `HSCAN` gives up the thread after every 8,192 steps of matching.
 - A round of settling is replaced only once it waits for nobody who is up, or has made no progress for 10 s. Until then a client that wants a newer one is told that every member is awaited. The node remembers
   whom each round was done with, so an earlier client finds its answer even after a newer round has begun.
 - A credential file that is open to every user is refused, as a tokens file is.

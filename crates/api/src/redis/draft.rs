@@ -15,7 +15,6 @@ use super::view::{Contents, ReplyTooLarge, View};
 use crate::check::Wrong;
 use crate::fields;
 use crate::lifetime::{Now, When};
-use crate::limits::Scheduler;
 
 pub const NOT_AN_INTEGER: &str = "hash value is not an integer";
 pub const OVERFLOW: &str = "increment or decrement would overflow";
@@ -203,7 +202,7 @@ impl<'a> Draft<'a> {
     }
 
     /// Turns a [`Step::Match`] into the step that shows its lines. Other connections run meanwhile.
-    pub async fn match_lines(&self, step: &Step, scheduler: &Scheduler) -> Option<Step> {
+    pub async fn match_lines(&self, step: &Step) -> Option<Step> {
         let &Step::Match {
             ref pattern,
             with_values,
@@ -211,12 +210,8 @@ impl<'a> Draft<'a> {
         else {
             return None;
         };
-        let mut matches = Vec::new();
-        for (field, _) in self.hash().unwrap_or_default() {
-            matches.push(pattern.matches(field));
-            scheduler.take_break().await;
-        }
-        let matches = Some(matches);
+        let fields = Vec::from_iter(self.lines().map(|(field, _)| field));
+        let matches = Some(pattern.match_each(fields).await);
         Some(Step::Show(View::Scan {
             matches,
             with_values,

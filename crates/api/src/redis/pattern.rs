@@ -1,10 +1,14 @@
 //! Redis's patterns: `*`, `?`, `[a-c]`, `[^a-c]`, and `\` to take the next byte as it is.
 
+use tokio::task::yield_now;
+
 use super::syntax;
 use crate::check::Wrong;
 
 /// Matching takes up to this many steps for each byte of text.
 const MAX_PATTERN_BYTES: usize = 128;
+/// About as much work as a few ordinary requests.
+const STEPS_IN_A_TURN: usize = 1 << 13;
 
 /// A pattern over bytes. Any bytes are a valid one.
 pub struct Pattern(Box<[u8]>);
@@ -19,28 +23,70 @@ impl Pattern {
         Ok(Self(pattern.into()))
     }
 
-    pub fn matches(&self, mut text: &[u8]) -> bool {
-        let mut pattern = &self.0[..];
-        // Where to go on if the latest `*` has to take one more byte. No earlier `*` ever needs to.
-        let mut retry = None;
+    pub fn matches(&self, text: &[u8]) -> bool {
+        let mut matching = Matching::new(self, text);
         loop {
-            if let [b'*', rest @ ..] = pattern {
-                pattern = rest;
-                retry = text.get(1..).map(|shorter| (rest, shorter));
-                continue;
-            }
-            let Some((byte, later)) = text.split_first() else {
-                return pattern.is_empty();
-            };
-            if let Some(rest) = after_matching(pattern, *byte) {
-                (pattern, text) = (rest, later);
-            } else if let Some(again) = retry {
-                (pattern, text) = again;
-                retry = text.get(1..).map(|shorter| (pattern, shorter));
-            } else {
-                return false;
+            if let Some(is_match) = matching.step() {
+                return is_match;
             }
         }
+    }
+
+    /// Whether each text matches. Other connections run meanwhile.
+    pub async fn match_each(&self, texts: Vec<&[u8]>) -> Vec<bool> {
+        let (mut matches, mut steps) = (Vec::new(), 0usize);
+        for text in texts {
+            let mut matching = Matching::new(self, text);
+            matches.push(loop {
+                if let Some(is_match) = matching.step() {
+                    break is_match;
+                }
+                steps += 1;
+                if steps.is_multiple_of(STEPS_IN_A_TURN) {
+                    yield_now().await;
+                }
+            });
+        }
+        matches
+    }
+}
+
+/// What is left of a pattern and of a text.
+struct Matching<'a> {
+    pattern: &'a [u8],
+    text: &'a [u8],
+    /// Where to go on if the latest `*` has to take one more byte. No earlier `*` ever needs to.
+    retry: Option<(&'a [u8], &'a [u8])>,
+}
+
+impl<'a> Matching<'a> {
+    fn new(Pattern(pattern): &'a Pattern, text: &'a [u8]) -> Self {
+        Self {
+            pattern,
+            text,
+            retry: None,
+        }
+    }
+
+    /// Gives the answer, once there is one.
+    fn step(&mut self) -> Option<bool> {
+        if let [b'*', rest @ ..] = self.pattern {
+            self.pattern = rest;
+            self.retry = self.text.get(1..).map(|shorter| (rest, shorter));
+            return None;
+        }
+        let Some((byte, later)) = self.text.split_first() else {
+            return Some(self.pattern.is_empty());
+        };
+        if let Some(rest) = after_matching(self.pattern, *byte) {
+            (self.pattern, self.text) = (rest, later);
+        } else if let Some(again) = self.retry {
+            (self.pattern, self.text) = again;
+            self.retry = self.text.get(1..).map(|shorter| (self.pattern, shorter));
+        } else {
+            return Some(false);
+        }
+        None
     }
 }
 

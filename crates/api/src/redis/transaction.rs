@@ -294,13 +294,13 @@ impl Batch {
     ) -> Result<(), ReplyTooLarge> {
         let scheduler = &execution.environment.client.limits.scheduler;
         if !self.is_transaction {
-            let matched = draft.match_lines(&self.steps[0], scheduler).await;
+            let matched = draft.match_lines(&self.steps[0]).await;
             return draft.take(matched.as_ref().unwrap_or(&self.steps[0]), replies);
         }
         replies.array(self.steps.len());
         for step in &self.steps {
             if may_show || !step.shows_contents() {
-                let matched = draft.match_lines(step, scheduler).await;
+                let matched = draft.match_lines(step).await;
                 draft.take(matched.as_ref().unwrap_or(step), replies)?;
             } else {
                 // Not `TRYAGAIN`, on which a client might send the adds again.
