@@ -26,7 +26,7 @@ stop the Redis reads of the other two. That is [the case that no store can avoid
 
 ## Tests
 
-`testing/sim/tests/traps/marks.rs` has fourteen stories. The first two were expected to fail until now:
+`testing/sim/tests/traps/marks.rs` has the stories. The first two were expected to fail until now:
 
 - `a_strict_read_after_a_heal_finds_a_degraded_write_that_one_owner_has`
 - `a_strict_read_of_every_owner_finds_a_degraded_write_that_only_fallbacks_have`
@@ -47,4 +47,7 @@ The checker now holds every read to a degraded write, from 2 s after the last cu
   the usual packets where the limit is 2, and slow disks everywhere made 11 times, and the cluster did not recover. Marking keys would hardly have helped, since
   the keys that are read are those that were written. With the dots, a read can see that an owner has the write already.
 - **Waiting only 150 ms for the owners to take a mark.** When one data center's links became 900 ms slow, the other two answered strict reads before the mark came.
+- **Going by the coordinator's ring alone.** Random search found a coordinator that had not heard of a join, and marked the previous owners. A replica now says whether it
+  takes itself for an owner, and one that does not tells the owners that it believes in.
+- **Asking an owner again at once for as long as it took.** Random search found a coordinator that had stopped voting, and went on asking itself without end.
 - We did not try making each read wait for every owner. It finds nothing that only fallbacks have, and one slow node would hold up all the reads of its keys.

@@ -526,6 +526,15 @@ pub(crate) struct Acknowledgement {
     pub is_vouched_for: bool,
     /// Those who answer reads of the partition on the node's word, and so must have the write too.
     pub holders: Holders,
+    /// From a node that does not take itself for an owner.
+    pub fallback: Option<Fallback>,
+}
+
+/// What a fallback says of itself.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Fallback {
+    /// The digest of the owners that it believes in.
+    pub owners: u32,
     /// It was told that it is needed, and so knows that it is a [holder](crate::marks).
     pub is_holder: bool,
 }

@@ -132,9 +132,7 @@ pub(crate) fn hold(local: &mut Local, key: &Key, delta: &Row) {
         holders: Nodes::from_iter([local.me]),
         token: Some(delta.nameless()),
     };
-    if !local.partitions.of(mark.subject.partition).is_owner {
-        local.marks.table.set(mark, local.now);
-    }
+    local.marks.table.set(mark, local.now);
 }
 
 /// A disk does not say which of its hints are of degraded writes.
@@ -175,6 +173,20 @@ fn pass_on(local: &mut Local, subject: Subject) {
     }
 }
 
+/// A write is waiting, whose coordinator may believe in other owners, or be unable to reach them.
+fn tell_owners_now(local: &mut Local, subject: Subject) {
+    for &owner in local.view.ring().owners(subject.partition).iter() {
+        if let Some(mark) = local
+            .marks
+            .table
+            .get(subject)
+            .filter(|_| !local.is_down(owner))
+        {
+            send(local, owner, vec![mark.clone()], true);
+        }
+    }
+}
+
 /// `None` from an owner, and from a node that cannot read its disk.
 pub(crate) fn custody(local: &Local, partition: Partition) -> Option<Custody> {
     if !local.store.is_open() || local.partitions.of(partition).is_owner {
@@ -201,6 +213,9 @@ pub(crate) fn receive(local: &mut Local, from: NodeId, message: MarkMessage) {
             for mark in marks {
                 if let Some(subject) = take(local, mark).filter(|_| is_passed_on) {
                     pass_on(local, subject);
+                    if write.is_some() && !local.partitions.of(subject.partition).is_owner {
+                        tell_owners_now(local, subject);
+                    }
                 }
             }
             let marked = MarkMessage::Marked {

@@ -18,7 +18,8 @@ use crate::idempotency::RecordReport;
 use crate::issuer::Requester;
 use crate::local::{Local, ReplyTo};
 use crate::message::{
-    Acknowledgement, Decline, Id, ReplicaRequest, ReplicaResponse, Size, Stamp, StoreRequest, Vote,
+    Acknowledgement, Decline, Fallback, Id, ReplicaRequest, ReplicaResponse, Size, Stamp,
+    StoreRequest, Vote,
 };
 use crate::readiness::Readiness;
 use crate::store::{Digest, Origin, PageStart, StoreUnavailable};
@@ -239,9 +240,9 @@ impl Replica {
         local.counters.hints_stored += u64::from(!local.partitions.of(partition).is_owner);
 
         let mut acknowledgement = acknowledge(local, stamp, partition);
-        if is_needed {
+        if let Some(fallback) = acknowledgement.fallback.as_mut().filter(|_| is_needed) {
             marks::hold(local, key, &row);
-            acknowledgement.is_holder = true;
+            fallback.is_holder = true;
         }
 
         let has_long_memory = local.partitions.of(partition).readiness == Readiness::Quorum
@@ -338,7 +339,10 @@ fn acknowledge(local: &Local, stamp: Stamp, partition: Partition) -> Acknowledge
         owners: votes.then(|| owners.digest()),
         is_vouched_for,
         holders,
-        is_holder: false,
+        fallback: (!local.partitions.of(partition).is_owner).then(|| Fallback {
+            owners: owners.digest(),
+            is_holder: false,
+        }),
     }
 }
 

@@ -1,11 +1,11 @@
 //! A read finds a degraded write whose holder is in reach, however long its hints wait.
 
 use cartwheel_checker::{Read, Write};
-use cartwheel_protocol::{List, Place, Reads};
+use cartwheel_protocol::{List, Place, Reads, Traffic};
 use cartwheel_ring::{Key, Partition, Space};
 use cartwheel_sim::{Cluster, Host, Shape, SlowLink, add, cart, millis, seconds};
 
-use crate::{beside, may_bring_rows, neighbours, nine, three};
+use crate::{beside, cart_bound_for, may_bring_rows, neighbours, nine, three};
 
 fn answer_to(cluster: &mut Cluster, host: Host, key: &Key, write: Write) -> String {
     let write = cluster.begin(host, key, write);
@@ -327,4 +327,25 @@ fn a_read_waits_for_slow_owners_that_have_a_saved_write() {
     cluster.save(b, &key, add("mug", 1));
     assert_eq!(cluster.shows(a, &key), "1 mug");
     cluster.finish();
+}
+
+/// Its coordinator takes the previous owners for the owners, and they keep the write as fallbacks.
+#[test]
+fn a_write_through_a_node_that_has_not_heard_of_new_owners_is_read_at_once() {
+    let mut cluster = Cluster::settled(Shape::default(), 0);
+    let key = cart_bound_for(&cluster, &["a4", "b4", "c4"]);
+    let previous = cluster.owners(&key);
+    let [coordinator, _] = neighbours(&cluster, previous[0]);
+    cluster.hold(move |packet| {
+        packet.to == coordinator && packet.traffic == Traffic::Gossip && packet.kind != "pong"
+    });
+    let joiners = [0, 1, 2].map(|dc| cluster.join(dc));
+    cluster.hold(move |packet| {
+        packet.to == coordinator && (packet.kind == "records" || joiners.contains(&packet.from))
+    });
+    cluster.run_for(seconds(20));
+    assert_eq!(cluster.owners_at(coordinator, &key), previous);
+    cluster.hold(|packet| packet.traffic == Traffic::Background);
+    cluster.save(coordinator, &key, add("mug", 1));
+    assert_eq!(read_strictly(&mut cluster, joiners[1], &key, 2), "1 mug");
 }

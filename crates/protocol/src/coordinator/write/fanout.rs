@@ -21,7 +21,7 @@ use crate::health::{Wait, WriteDelay};
 use crate::local::Local;
 use crate::marks::{self, Mark};
 use crate::membership::{probe, watch};
-use crate::message::{Acknowledgement, Decline, Id, ReplicaRequest, Size, Stamp};
+use crate::message::{Acknowledgement, Decline, Fallback, Id, ReplicaRequest, Size, Stamp};
 use crate::store::Parcel;
 use crate::timing::write::{
     ANSWER_WITHIN, HOLD_FOR_OWNERS, LONGEST_RESEND_PAUSE, MICROS_PER_BYTE, RECHECK, RESEND_PAUSE,
@@ -57,8 +57,8 @@ struct Target {
     /// No try before this.
     postponed: Time,
     named: Named,
-    /// As [`Acknowledgement::is_holder`].
-    knows_it_holds: bool,
+    /// As [`Acknowledgement::fallback`].
+    fallback: Option<Fallback>,
 }
 
 impl Target {
@@ -73,7 +73,7 @@ impl Target {
             has_gone_by_stream: false,
             postponed: now,
             named: Named::default(),
-            knows_it_holds: false,
+            fallback: None,
         }
     }
 
@@ -206,7 +206,7 @@ impl Fanout {
             as_owner,
             holding,
         };
-        target.knows_it_holds = acknowledgement.is_holder;
+        target.fallback = acknowledgement.fallback;
         if holders::concern(self.order.w) {
             target.named.has_write(acknowledgement, local.now);
         }
@@ -285,27 +285,48 @@ impl Fanout {
 
     /// Marks the key of a write that is degraded, and says whether it may be answered.
     pub fn mark(&mut self, local: &mut Local, delta: &Parcel) -> bool {
-        let (owners, fallbacks) = self.targets.split_at(self.owners.len());
-        let has_write = |target: &&Target| target.holding().is_some();
-        let enough = self.owners_enough(local);
-        if owners.iter().filter(has_write).count() >= enough {
+        let (owners, enough) = (
+            &self.targets[..self.owners.len()],
+            self.owners_enough(local),
+        );
+        let is_kept = |owner: &&Target| owner.holding().is_some() && owner.fallback.is_none();
+        if owners.iter().filter(is_kept).count() >= enough {
             return true;
         }
-        let shows_write = |owner: &Target| owner.holding().is_some() || owner.named.run.is_some();
+        let shows_write = |owner: &Target| {
+            is_kept(&owner) || (owner.holding().is_none() && owner.named.run.is_some())
+        };
         let marking = self.marking.get_or_insert_with(|| {
             local.counters.writes_marked += 1;
-            let holders = || fallbacks.iter().filter(has_write);
+            let is_holder = |it: &&Target| {
+                it.holding().is_some() && (it.fallback.is_some() || !self.owners.contains(&it.node))
+            };
+            let holders = || self.targets.iter().filter(is_holder);
             let mark = Mark {
                 subject: marks::subject_of(local, &delta.key),
                 holders: holders().map(|holder| holder.node).collect(),
                 token: delta.open().map(|row| row.nameless()),
             };
+            let agrees = |it: &Target| {
+                it.fallback
+                    .is_some_and(|it| it.owners == self.owners.digest())
+            };
+            let is_aware = |it: &Target| agrees(it) && it.fallback.is_some_and(|it| it.is_holder);
             let nearest =
                 (self.owners.iter()).min_by_key(|it| (local.health(**it), local.distance(**it)));
             let owners = (owners.iter()).filter(|it| !shows_write(it) || Some(&it.node) == nearest);
-            let to_tell = owners.chain(holders().filter(|holder| !holder.knows_it_holds));
+            let to_tell = owners
+                .filter(|it| !is_holder(it))
+                .chain(holders().filter(|it| !is_aware(it)));
             let to_tell = to_tell.map(|target| target.node);
-            Box::new(Marking::new(local.now, self.order.write, mark, to_tell))
+            let is_ring_in_doubt = !holders().all(agrees);
+            Box::new(Marking::new(
+                local.now,
+                self.order.write,
+                mark,
+                to_tell,
+                is_ring_in_doubt,
+            ))
         });
         let knows = |owner: &&Target| shows_write(owner) || !marking.is_untold(owner.node);
         let do_enough_know = owners.iter().filter(knows).count() >= enough;

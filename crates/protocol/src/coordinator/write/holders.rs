@@ -119,7 +119,7 @@ mod tests {
 
     fn word(run: u64, sent: Time, holders: &[Holder]) -> Acknowledgement {
         Acknowledgement {
-            is_holder: false,
+            fallback: None,
             stamp: Stamp {
                 sent,
                 size: Size::Small,

@@ -33,17 +33,26 @@ pub(super) struct Marking {
     untold: SmallVec<[Untold; 2]>,
     /// An owner has confirmed the mark, or the holders are being told that none has.
     is_seen_to: bool,
+    /// A holder believes in other owners. It is given the time to tell them.
+    is_ring_in_doubt: bool,
 }
 
 impl Marking {
     /// `to_tell` has owners, and the holders that do not know that they are.
-    pub fn new(now: Time, write: Id, mark: Mark, to_tell: impl Iterator<Item = NodeId>) -> Self {
+    pub fn new(
+        now: Time,
+        write: Id,
+        mark: Mark,
+        to_tell: impl Iterator<Item = NodeId>,
+        is_ring_in_doubt: bool,
+    ) -> Self {
         Self {
             write,
             mark,
             began: now,
             untold: to_tell.map(|node| Untold { node, due: None }).collect(),
             is_seen_to: false,
+            is_ring_in_doubt,
         }
     }
 
@@ -90,6 +99,9 @@ impl Marking {
                 local.ask(*node, Traffic::Request, message);
             }
             *due = Some(now + local.detector.timeout(*node, Wait::Network));
+        }
+        if is_early && self.is_ring_in_doubt {
+            return false;
         }
         let is_out_of_time = !is_early && now - arrived >= AWAIT_HOLDERS_UNTIL_AGE;
         let may_be_read_soon = |it: &Untold| {
