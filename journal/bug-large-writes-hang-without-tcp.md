@@ -1,11 +1,11 @@
 # Large writes hung when TCP failed and UDP worked
 
-*2027-01-05. Status: fixed, but open for a path that drops TCP's large packets.*
+*2027-01-05. Status: fixed.*
 
 ## How it showed
 
 Small messages go by UDP and keep a link up, so a firewall forgets its idle TCP connection, and the next write of 4 KB is late or refused. A node whose
-peer port is open only for UDP says that it is ready, and holds large writes without end.
+peer port is open only for UDP says that it is ready, and holds large writes without end. So does one on a path that drops TCP's large packets and tells nobody.
 
 ## Cause
 
@@ -19,18 +19,21 @@ Each end of a connection sends an empty record at the start, and after 20 s of q
 If a link ends without its connection having worked, the next link to that peer sends every message by stream until one has. A peer without TCP so falls silent.
 It counts as unreachable, as the runbook says, and writes go to other nodes or are refused.
 
-What is left is a path on which a connection is made and small records pass, while full packets vanish. The protocol cannot tell that from a slow link, for which
-a write must wait. A first record as large as the largest packet would show it, at the price of up to 9 KB on every connection. We have not tried that.
+On a path that drops large packets, a connection is made and small records pass, until a large one makes it time out. If datagrams were arriving meanwhile, the end that
+timed out sends only packets of 500 bytes on its next links to that peer, for an hour. The protocols send the message again after the reset, and it arrives.
 
 ## Tests
 
 - `a_large_message_gets_through_a_firewall_that_forgets_idle_connections`
 - `a_peer_without_tcp_falls_silent_until_a_connection_can_be_made`
+- `large_messages_cross_a_path_that_drops_large_tcp_packets`, in which the kernel drops them
 
-This one is expected to fail: `a_large_write_through_a_node_whose_tcp_drops_large_packets_is_answered`.
+The last replaces a story in the simulator, which has no transport. That held back every large message for good, and would have been content with a refusal.
 
 ## Cost
 
+- On such a path the first large message in each direction waits 3 s, and again each hour.
+- Small packets cost a system call for each 500 bytes. A connection that times out for another reason while UDP works, as when its reader is stalled, pays that for an hour too.
 - A node without TCP used to serve small requests, between resets of its links. It now serves none that needs a peer.
 - An idle connection carries 28 bytes each way every 20 s. With links to 600 peers, a node sends 30 to 60 such records a second.
 - A cut that lasts over 20 s now ends idle links too, so they are made again after it.

@@ -34,6 +34,7 @@ struct Shared {
     narrowings: AtomicU64,
     silences: AtomicU64,
     failed_connections: AtomicU64,
+    stalled_connections: AtomicU64,
     refusals: AtomicU64,
     revoked_handshakes: AtomicU64,
     /// When the latest credential that has made a link was issued, by its name.
@@ -147,6 +148,7 @@ impl Control {
             narrowings: Default::default(),
             silences: Default::default(),
             failed_connections: Default::default(),
+            stalled_connections: Default::default(),
             refusals: Default::default(),
             revoked_handshakes: Default::default(),
             latest_credentials: Default::default(),
@@ -321,6 +323,17 @@ impl Control {
     pub(crate) fn warn_of_no_connection(&self, peer: SocketAddr, error: &dyn Display) {
         if let Some(times) = count_for_log(&self.0.failed_connections) {
             tracing::warn!(%peer, times, %error, "a peer answered by UDP, but no TCP connection could be made");
+        }
+    }
+
+    pub(crate) fn warn_of_stalled_connection(&self, peer: SocketAddr) {
+        if let Some(times) = count_for_log(&self.0.stalled_connections) {
+            tracing::warn!(
+                %peer,
+                times,
+                "a TCP connection timed out while UDP worked, so the path may drop large packets: \
+                 this peer is sent small ones for an hour"
+            );
         }
     }
 

@@ -80,6 +80,8 @@ pub enum Refusal {
     OtherKey,
     #[error("its credential is for {name} in {dc}")]
     OtherName { name: String, dc: String },
+    #[error("its hello was for another address")]
+    Misdirected,
 }
 
 impl AdmissionKey {

@@ -32,6 +32,8 @@ pub(crate) struct Dial {
     pub next_hello: Instant,
     /// The last link to this address never had a working connection.
     pub doubts_tcp: bool,
+    /// As [`Link::narrow_until`](crate::link::Link::narrow_until).
+    pub narrow_until: Option<Instant>,
     /// Of the last link to this address.
     round_trip: Duration,
     /// The messages that would be datagrams, and those for streams.
@@ -75,6 +77,7 @@ impl Dial {
             hellos: 0,
             next_hello,
             doubts_tcp: false,
+            narrow_until: None,
             round_trip,
             small: Queue::default(),
             large: Queue::default(),
@@ -103,6 +106,12 @@ impl Dial {
             since,
             share,
         });
+    }
+
+    /// Whether a message waits for whichever node is at the address.
+    pub fn has_message_for_anyone(&self) -> bool {
+        let mut waiting = self.small.messages.iter().chain(&self.large.messages);
+        waiting.any(|it| it.receiver.is_none())
     }
 
     pub fn queued_bytes(&self) -> usize {

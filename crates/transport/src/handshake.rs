@@ -5,6 +5,7 @@
 //! A hello proves nothing about its sender and may be a replay, so it carries no message, and the responder makes
 //! no use of the session until the initiator has sealed something with it.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +29,15 @@ struct Introduction {
     credential: Credential,
     /// In a welcome: the initiator's credential is revoked, by the removal that has this number.
     refused_until: Option<u64>,
+    /// In a hello: the [`mark`] of the address that the responder must advertise. Any other node that is shown the hello
+    /// ignores it. A seed is called without this, since its address need not be the one that it advertises.
+    called: Option<[u8; 8]>,
+}
+
+fn mark(addr: SocketAddr) -> [u8; 8] {
+    // An IPv6 address's scope means nothing on another machine.
+    let hash = blake3::hash(format!("{} {}", addr.ip(), addr.port()).as_bytes());
+    std::array::from_fn(|index| hash.as_bytes()[index])
 }
 
 /// What this node shows in a handshake, and what it asks of the other end.
@@ -44,6 +54,8 @@ pub(crate) struct Identity {
 pub(crate) struct Initiation {
     state: Box<HandshakeState>,
     pub hello: HandshakePacket,
+    /// Only the node that advertises the dialled address will answer.
+    pub is_addressed: bool,
 }
 
 /// The result of a handshake.
@@ -75,14 +87,18 @@ impl Identity {
             admission,
             wire,
         };
-        identity.payload(Some(u64::MAX)).map(|_| identity)
+        identity.payload(Some(u64::MAX), None).map(|_| identity)
     }
 
     pub fn replace_key(&mut self, key: NodeKey) {
         (self.credential, self.private_key) = (key.credential, key.private_key);
     }
 
-    fn payload(&self, refused_until: Option<u64>) -> Option<[u8; PAYLOAD_BYTES]> {
+    fn payload(
+        &self,
+        refused_until: Option<u64>,
+        called: Option<SocketAddr>,
+    ) -> Option<[u8; PAYLOAD_BYTES]> {
         let mut payload = [0; PAYLOAD_BYTES];
         let (card, credential) = (self.card.clone(), self.credential.clone());
         postcard::to_slice(
@@ -91,6 +107,7 @@ impl Identity {
                 card,
                 credential,
                 refused_until,
+                called: called.map(mark),
             },
             &mut payload,
         )
@@ -98,11 +115,21 @@ impl Identity {
         Some(payload)
     }
 
+    /// A hello that any node of the cluster will answer.
     pub fn initiate(&self, cluster_key: ClusterKey) -> Initiation {
+        self.call(cluster_key, None)
+    }
+
+    /// A hello for the node that advertises `addr`, and no other.
+    pub fn initiate_with(&self, addr: SocketAddr, cluster_key: ClusterKey) -> Initiation {
+        self.call(cluster_key, Some(addr))
+    }
+
+    fn call(&self, cluster_key: ClusterKey, called: Option<SocketAddr>) -> Initiation {
         let session = SessionId(random_bytes());
         let mut state = self.begin(session, &cluster_key, true);
         let noise = self
-            .write(&mut state, None)
+            .write(&mut state, None, called)
             .expect("the first message depends on no input");
         let hello = HandshakePacket {
             kind: Kind::Hello,
@@ -114,6 +141,7 @@ impl Identity {
         Initiation {
             state: Box::new(state),
             hello,
+            is_addressed: called.is_some(),
         }
     }
 
@@ -125,7 +153,10 @@ impl Identity {
     ) -> Result<(HandshakePacket, Agreement), Refusal> {
         let mut state = self.begin(hello.session, &hello.cluster_key, false);
         let peer = self.read(&mut state, hello)?;
-        let noise = self.write(&mut state, revocation_of(&peer.credential))?;
+        if peer.called.is_some_and(|it| it != mark(self.card.addr)) {
+            return Err(Refusal::Misdirected);
+        }
+        let noise = self.write(&mut state, revocation_of(&peer.credential), None)?;
         let welcome = HandshakePacket {
             kind: Kind::Welcome,
             noise,
@@ -167,9 +198,10 @@ impl Identity {
         &self,
         state: &mut HandshakeState,
         refused_until: Option<u64>,
+        called: Option<SocketAddr>,
     ) -> Result<Vec<u8>, Refusal> {
         let payload = self
-            .payload(refused_until)
+            .payload(refused_until, called)
             .expect("the longest payload was tried at the start");
         let mut noise = vec![0; NOISE_MESSAGE_BYTES];
         state
@@ -259,7 +291,7 @@ mod tests {
         assert!(!opens(&at_a, &thief_as_b));
 
         let mut state = a.begin(welcome.session, &cluster_key(), true);
-        a.write(&mut state, None).unwrap();
+        a.write(&mut state, None, None).unwrap();
         assert!(
             a.read(&mut state, &welcome).is_err(),
             "the thief, as a, could read the welcome"

@@ -34,6 +34,8 @@ const LONGEST_COUNTED_PAUSE: Duration = Duration::from_secs(2);
 /// A link ends when it has carried nothing for this long, or is this old. So old keys do not stay in memory.
 const LONGEST_IDLE: Duration = Duration::from_secs(600);
 const LONGEST_LIFE: Duration = Duration::from_secs(24 * 3600);
+/// Small TCP packets cost speed, and the timeout may have had another cause. So large ones are tried again after this.
+const NARROW_FOR: Duration = Duration::from_secs(3600);
 
 /// Why a link is reset.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -75,6 +77,8 @@ pub(crate) struct Link {
     /// The last link to this peer never had a working connection. Until this one has, even small messages go by stream.
     /// A peer without TCP so falls silent, and the node does not wait for it to take a large message.
     pub doubts_tcp: bool,
+    /// Until when new links to this peer send only small TCP packets. This one does if it has such a time at its start.
+    pub narrow_until: Option<Instant>,
     /// The parcels for the streams' next frames, by class.
     frames: [Vec<u8>; CLASSES.len()],
     /// By channel.
@@ -94,6 +98,7 @@ impl Link {
         peer: u64,
         route: Route,
         round_trip: Duration,
+        narrow_until: Option<Instant>,
         outlet: &Outlet,
     ) -> Self {
         let now = Instant::now();
@@ -110,6 +115,7 @@ impl Link {
             // The responder waits for this before it uses the session.
             owes_datagram: agreement.is_initiator,
             doubts_tcp: false,
+            narrow_until: narrow_until.filter(|until| now < *until),
             frames: Default::default(),
             connections: Default::default(),
             flows: [Flow::dialled(now, route.shape); 2],
@@ -134,8 +140,20 @@ impl Link {
         foreground.as_ref().is_some_and(Connection::has_worked)
     }
 
+    /// A connection has timed out. If datagrams have come meanwhile, the path is not cut, and may be dropping TCP's large
+    /// packets. Returns whether the next link is to avoid those.
+    pub fn note_timeout(&mut self, now: Instant) -> bool {
+        let is_path_up = now - self.last_datagram < patience(self.round_trip()) * 2 / 3;
+        if is_path_up {
+            self.narrow_until = Some(now + NARROW_FOR);
+        }
+        is_path_up
+    }
+
     pub fn has_expired(&self, now: Instant) -> bool {
-        now - self.last_heard > LONGEST_IDLE || now - self.made > LONGEST_LIFE
+        now - self.last_heard > LONGEST_IDLE
+            || now - self.made > LONGEST_LIFE
+            || self.narrow_until.is_some_and(|until| now >= until)
     }
 
     pub fn queued_bytes_without_giants(&self) -> usize {
@@ -346,7 +364,13 @@ impl Link {
         );
         self.connections[channel as usize].get_or_insert_with(|| {
             let records = Records::new(self.agreement.id, self.agreement.keys.clone(), channel);
-            Connection::start(&outlet.surroundings, records, peer, patience)
+            Connection::start(
+                &outlet.surroundings,
+                records,
+                peer,
+                patience,
+                self.narrow_until.is_some(),
+            )
         })
     }
 

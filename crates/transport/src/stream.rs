@@ -12,6 +12,9 @@
 //!
 //! An empty record is no frame. Each end begins with one, which shows the other that the connection works, and sends
 //! one whenever it has been quiet for a while.
+//!
+//! Some paths drop large packets and tell nobody, and TCP then sends the same packet until it times out. On the
+//! connections that follow, that end sends only [small packets](NARROW_SEGMENT_BYTES).
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
@@ -21,9 +24,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use nix::libc::{MSG_EOR, MSG_NOSIGNAL};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader, Interest};
 use tokio::net::tcp::WriteHalf;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot};
@@ -49,6 +53,8 @@ const LONGEST_STALL: Duration = Duration::from_secs(60);
 const LONGEST_QUIET: Duration = Duration::from_secs(20);
 /// The kernel takes no more than this ahead of what it can send, so that the classes' turns mean something.
 const UNSENT_BYTES: u32 = 64 << 10;
+/// With the headers of IPv6 and TCP, this fits the 576 bytes that a path must carry for a handshake.
+const NARROW_SEGMENT_BYTES: usize = 500;
 
 /// What the tasks of the connections tell the node's loop.
 pub(crate) enum Arrival {
@@ -123,6 +129,8 @@ struct Outbox {
     is_filled: Notify,
     /// Whether a record has come from the peer. To have connected shows less, since a proxy may accept for it.
     has_heard: AtomicBool,
+    /// Whether to send only small packets.
+    is_narrow: bool,
 }
 
 #[derive(Default)]
@@ -155,6 +163,7 @@ impl Connection {
         records: Records,
         peer: Option<SocketAddr>,
         patience: Duration,
+        is_narrow: bool,
     ) -> Self {
         let queues = Mutex::new(Queues {
             patience,
@@ -164,6 +173,7 @@ impl Connection {
             queues,
             is_filled: Notify::new(),
             has_heard: AtomicBool::new(false),
+            is_narrow,
         });
         let (awaited, accepted) = oneshot::channel();
         let (surroundings, its_outbox) = (surroundings.clone(), outbox.clone());
@@ -514,9 +524,21 @@ async fn write(
                     .await
                     .is_err()
             }
+            false if outbox.is_narrow => write_narrowly(socket.as_ref(), &out).await?,
             false => socket.write_all(&out).await?,
         }
     }
+}
+
+/// `MSG_EOR` keeps the kernel from joining two writes in one packet. A smaller `TCP_MAXSEG` would not do, since only
+/// the end that dials can choose that for one connection, and it may not be the one whose packets are lost.
+async fn write_narrowly(socket: &TcpStream, mut bytes: &[u8]) -> io::Result<()> {
+    while !bytes.is_empty() {
+        let segment = &bytes[..bytes.len().min(NARROW_SEGMENT_BYTES)];
+        let send = || SockRef::from(socket).send_with_flags(segment, MSG_EOR | MSG_NOSIGNAL);
+        bytes = &bytes[socket.async_io(Interest::WRITABLE, send).await?..];
+    }
+    Ok(())
 }
 
 #[cfg(test)]

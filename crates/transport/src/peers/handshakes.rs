@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use super::{Alias, FORGET_AFTER, Peers};
 use crate::allowance::Allowance;
 use crate::control::Dropped;
+use crate::credential::Refusal;
 use crate::dial::LONGEST_PAUSE;
 use crate::handshake::Agreement;
 use crate::keys::ClusterKey;
@@ -29,6 +30,8 @@ const MAX_OFFERS: usize = 4096;
 const SOONEST_REPEAT: Duration = Duration::from_millis(50);
 /// A dial holds back no more than its first hellos for the peer's own, since that may be a replay.
 const HELLOS_TO_HOLD: u32 = 2;
+/// So many hellos to a seed at a member's address are for that member alone.
+const ADDRESSED_HELLOS: u32 = 6;
 /// After so many hellos without an answer, the log says what to look at.
 const HELLOS_TO_WARN: u32 = 20;
 
@@ -117,9 +120,15 @@ impl Peers {
                 self.outlet.control().warn_of_silence(addr);
             }
             let cluster_key = self.cluster_keys.borrow()[0];
-            let initiation = dial
-                .initiation
-                .get_or_insert_with(|| self.identity.initiate(cluster_key));
+            // The member list may be out of date, and the address now be a seed's second one.
+            let is_for_anyone = !self.addresses.contains_key(&addr)
+                || (dial.hellos > ADDRESSED_HELLOS && dial.has_message_for_anyone());
+            dial.initiation
+                .take_if(|it| it.is_addressed && is_for_anyone);
+            let initiation = dial.initiation.get_or_insert_with(|| match is_for_anyone {
+                true => self.identity.initiate(cluster_key),
+                false => self.identity.initiate_with(addr, cluster_key),
+            });
             initiation.hello.stamp = now - self.started;
             self.outlet
                 .send_signal(now, route, initiation.hello.encode());
@@ -214,6 +223,10 @@ impl Peers {
             .respond(hello, |credential| self.revocation_of(credential))
         {
             Ok(answered) => answered,
+            Err(Refusal::Misdirected) => {
+                self.control().count_dropped(Dropped::Stale);
+                return true;
+            }
             Err(refusal) => {
                 self.control().refuse(from, &refusal);
                 return true;
@@ -325,7 +338,15 @@ impl Peers {
         }
         self.sessions.insert(agreement.id, addr);
         let route = self.route_to(&agreement.peer);
-        let mut link = Link::new(agreement, peer, route, round_trip, &self.outlet);
+        let narrow_until = self.dials.get(&addr).and_then(|dial| dial.narrow_until);
+        let mut link = Link::new(
+            agreement,
+            peer,
+            route,
+            round_trip,
+            narrow_until,
+            &self.outlet,
+        );
         link.doubts_tcp = self.dials.get(&addr).is_some_and(|dial| dial.doubts_tcp);
         link.is_loaded = true;
         self.loaded.push(addr);

@@ -39,6 +39,7 @@ const MAX_WAITING_ARRIVALS: usize = 256;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// A dial that no message has prompted for this long is forgotten, and so is what a seed's address stood for.
 const FORGET_AFTER: Duration = Duration::from_secs(60);
+const CHECK_ALIAS_AFTER: Duration = Duration::from_secs(1);
 /// Anyone can send a datagram of an unknown session, so the answers to those are rationed.
 const UNKNOWN_INTERVAL: Duration = Duration::from_millis(1);
 const UNKNOWN_BURST: u32 = 1024;
@@ -249,10 +250,7 @@ impl Peers {
         traffic: Traffic,
         message: &[u8],
     ) {
-        let addr = self
-            .aliases
-            .get(&addr)
-            .map_or(addr, |alias| alias.advertised);
+        let addr = self.resolve(addr);
         if self.links.contains_key(&addr) {
             self.send_to(addr, receiver, traffic, message);
         } else if addr != self.identity.card.addr {
@@ -269,6 +267,21 @@ impl Peers {
         } else {
             self.lose(receiver, traffic, message, Dropped::Unreachable);
         }
+    }
+
+    /// The address that `addr` stands for. Anyone can forward a hello for a seed to another node, whose welcome is
+    /// genuine. So an alias is used only while the address itself is called again and again.
+    fn resolve(&mut self, addr: SocketAddr) -> SocketAddr {
+        let Some(alias) = self.aliases.get(&addr) else {
+            return addr;
+        };
+        let now = Instant::now();
+        if now >= alias.learnt + CHECK_ALIAS_AFTER {
+            let dial = self.dials.entry(addr);
+            let dial = dial.or_insert_with(|| Dial::new(now, Duration::ZERO));
+            self.hellos_due.insert((dial.next_hello, addr));
+        }
+        alias.advertised
     }
 
     fn lose(&mut self, receiver: Option<u64>, traffic: Traffic, message: &[u8], reason: Dropped) {
@@ -322,6 +335,7 @@ impl Peers {
         self.report_reset(link.peer);
         let mut dial = Dial::new(Instant::now(), link.round_trip());
         dial.doubts_tcp = !link.has_had_tcp();
+        dial.narrow_until = link.narrow_until;
         self.dials.insert(addr, dial);
         for (traffic, message) in parcel::messages(&link.parcel) {
             self.send_without_link(addr, Some(link.peer), traffic, message);

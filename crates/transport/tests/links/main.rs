@@ -2,7 +2,7 @@
 
 mod attacks;
 mod delivery;
-mod known_issues;
+mod hellos;
 mod network;
 mod paths;
 mod recovery;

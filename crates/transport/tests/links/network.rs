@@ -10,6 +10,7 @@ use std::time::Duration;
 use cartwheel_transport::{
     AdmissionKey, Card, Control, Event, NodeKey, Peers, Settings, Sockets, To, Traffic, WireVersion,
 };
+use socket2::{SockFilter, SockRef};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::time::{Instant, sleep};
@@ -39,6 +40,8 @@ pub struct Way {
     pub forgets_after: Option<Duration>,
     /// New connections lead nowhere, as when the port is open only for UDP.
     pub drops_connections: bool,
+    /// On new connections, in both directions, larger TCP packets vanish and nobody is told.
+    pub largest_segment: Option<u32>,
     /// All that has been sent to the node, by datagram and on each connection.
     pub datagrams: Vec<Vec<u8>>,
     pub connections: Vec<Vec<u8>>,
@@ -226,7 +229,7 @@ async fn relay(to: SocketAddr, way: &Arc<Mutex<Way>>) -> SocketAddr {
         }
     };
     let addr = sockets.0.local_addr().unwrap();
-    socket2::SockRef::from(&*sockets.1)
+    SockRef::from(&*sockets.1)
         .set_recv_buffer_size(4 << 20)
         .unwrap();
     RELAYS.lock().unwrap().insert(to, sockets.1.clone());
@@ -272,6 +275,10 @@ async fn relay_connections(tcp: TcpListener, to: SocketAddr, way: Arc<Mutex<Way>
             let Ok(mut far) = TcpStream::connect(to).await else {
                 return;
             };
+            if let Some(largest) = way.lock().unwrap().largest_segment {
+                drop_packets_over(&near, largest);
+                drop_packets_over(&far, largest);
+            }
             let ((from_near, to_near), (from_far, to_far)) = (near.split(), far.split());
             tokio::select! {
                 () = pump(from_near, to_far, &way, Some(index)) => {}
@@ -282,6 +289,18 @@ async fn relay_connections(tcp: TcpListener, to: SocketAddr, way: Arc<Mutex<Way>
             }
         });
     }
+}
+
+/// The kernel drops them before TCP sees them, so the sender has no acknowledgement.
+fn drop_packets_over(socket: &TcpStream, bytes: u32) {
+    let (load_length, jump_if_greater, keep_bytes) = (0x80, 0x25, 0x06);
+    let program = [
+        SockFilter::new(load_length, 0, 0, 0),
+        SockFilter::new(jump_if_greater, 0, 1, bytes),
+        SockFilter::new(keep_bytes, 0, 0, 0),
+        SockFilter::new(keep_bytes, 0, 0, u32::MAX),
+    ];
+    SockRef::from(socket).attach_filter(&program).unwrap();
 }
 
 async fn pump(

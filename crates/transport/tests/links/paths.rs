@@ -233,3 +233,31 @@ async fn a_peer_without_tcp_falls_silent_until_a_connection_can_be_made() {
         b.turn().await;
     }
 }
+
+/// The end that has dialled sends first, and then the other. Each sends again after a reset, as the protocols do.
+#[tokio::test]
+async fn large_messages_cross_a_path_that_drops_large_tcp_packets() {
+    let (mut a, mut b) = pair().await;
+    for node in [&a, &b] {
+        node.way().largest_segment = Some(556);
+    }
+    a.reaches(&mut b).await;
+    for _ in 0..2 {
+        for bytes in [4 << 10, 300 << 10] {
+            let (message, deadline) = (vec![7; bytes], Instant::now() + LONG_ENOUGH);
+            let mut resets_when_sent = None;
+            while !b.received.drain(..).any(|it| it.bytes == message) {
+                assert!(Instant::now() < deadline, "the message never arrives");
+                if resets_when_sent.replace(a.resets.len()) != Some(a.resets.len()) {
+                    a.send(b.id, Traffic::Request, &message);
+                }
+                a.send(b.id, Traffic::Gossip, b"ping");
+                b.send(a.id, Traffic::Gossip, b"ping");
+                a.turn().await;
+                b.turn().await;
+                sleep(Duration::from_millis(10)).await;
+            }
+        }
+        std::mem::swap(&mut a, &mut b);
+    }
+}
