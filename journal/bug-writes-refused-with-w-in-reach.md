@@ -13,8 +13,11 @@ for up to 3 s. [Random search](../docs/known-defects.md#answers-and-refusals) fi
 A silent node counts as unreachable after a
 fixed time. A new process waits for the silence of the old one before it does anything (`protocol/src/identity/contest.rs`).
 
-A write waits only 1.8 s for peers that already count as unreachable. So one that was sent that long before a heal is refused just after it. On ordinary links,
-none that was sent after a heal or a start was refused, in the simulator or on real processes.
+A write waits only 1.8 s for peers that already count as unreachable. So one that was sent that long before a heal is refused just after it. It does
+[try them all](bug-refused-without-a-try.md) first.
+
+The three tests of slow links cannot pass while a node that has been cut off for ten seconds is to refuse each write within 2 s. Behind a delay of 2 s each way, nothing arrives in the
+2 s after a heal, so the node sees exactly what it would if the cut had gone on. A longer wait would only move the line, and stock Redis clients would then send their adds twice.
 
 ## Fix
 

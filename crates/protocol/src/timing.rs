@@ -124,6 +124,8 @@ pub(crate) mod write {
     pub const SAMPLE_PAUSE: Duration = millis(50);
     pub const SWEEP_PAUSE: Duration = millis(400);
     pub const SWEEP_PAUSE_PER_MEMBER: Duration = millis(20);
+    /// Between probes of the members that were given up on, while writes are about to be refused for want of them.
+    pub const RECALL_PAUSE: Duration = millis(500);
     /// How long the nodes that it has found are ranked for.
     pub const RANKING_LIFE: Duration = millis(20);
 

@@ -389,7 +389,8 @@ impl Fanout {
         tally
     }
 
-    pub fn verdict(&self, local: &mut Local, tally: &Tally) -> Verdict {
+    /// Counts, up to `w`, the members that may yet be able to store the write.
+    fn count_in_reach(&self, local: &Local, w: usize) -> usize {
         let may_store = |node: &&NodeId| {
             let is_ruled_out = match self.target(**node).map(|target| target.state) {
                 Some(State::Declined(reason)) => reason != Decline::BufferFull,
@@ -400,16 +401,12 @@ impl Fanout {
             };
             !is_ruled_out && local.may_yet_answer(**node)
         };
-        let count_in_reach = || {
-            local
-                .view
-                .present()
-                .iter()
-                .filter(may_store)
-                .take(tally.w)
-                .count()
-        };
-        let verdict = sloppy_quorum::verdict(tally, count_in_reach);
+        let members = local.view.present().iter();
+        members.filter(may_store).take(w).count()
+    }
+
+    pub fn verdict(&self, local: &mut Local, tally: &Tally) -> Verdict {
+        let verdict = sloppy_quorum::verdict(tally, || self.count_in_reach(local, tally.w));
         let mut grantors = self
             .targets
             .iter()
@@ -690,6 +687,8 @@ impl Fanout {
             }
             Search::Proven { count, may_widen } => {
                 self.add_proven(local, replicas, count, tally.age);
+                let is_doomed = |local: &Local| self.count_in_reach(local, tally.w) < tally.w;
+                replicas.search.recall(local, is_doomed);
                 if may_widen && self.targets.len() < before + count {
                     replicas.search.widen(local);
                 }

@@ -4,6 +4,9 @@
 //! probes ever larger samples of the members, and stops as soon as no write asks for more. Even the last two healthy
 //! nodes of six hundred find each other within a few round trips. A sweep that finds nobody is repeated, but the
 //! larger the cluster the more seldom, so that all the nodes together never probe one more than 50 times a second.
+//!
+//! A write must not be refused between two sweeps, for want of a member that it has never tried. So a node that has
+//! given up on nearly everybody probes those twice a second, for as long as it has writes to refuse.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -13,7 +16,9 @@ use cartwheel_ring::NodeId;
 use crate::health::WriteDelay;
 use crate::local::Local;
 use crate::message::{ReplicaRequest, Size, Stamp};
-use crate::timing::write::{RANKING_LIFE, SAMPLE_PAUSE, SWEEP_PAUSE, SWEEP_PAUSE_PER_MEMBER};
+use crate::timing::write::{
+    RANKING_LIFE, RECALL_PAUSE, SAMPLE_PAUSE, SWEEP_PAUSE, SWEEP_PAUSE_PER_MEMBER,
+};
 use crate::{Time, Traffic};
 
 const FIRST_SAMPLE: usize = 24;
@@ -35,6 +40,7 @@ pub(super) struct Search {
     sample: usize,
     next_sample: Time,
     next_sweep: Time,
+    next_recall: Time,
     ranking: Vec<Proven>,
     next_ranking: Time,
 }
@@ -51,25 +57,21 @@ impl Search {
             local.counters.searches += 1;
         }
         if !self.unprobed.is_empty() && local.now >= self.next_sample {
-            let stamp = Stamp {
-                sent: local.now,
-                size: Size::Small,
-            };
-            for node in self
-                .unprobed
-                .split_off(self.unprobed.len().saturating_sub(self.sample))
-            {
-                local.ask(
-                    node,
-                    Traffic::Gossip,
-                    ReplicaRequest::Probe {
-                        stamp,
-                        extra_batch: false,
-                    },
-                );
-            }
+            let rest = self.unprobed.len().saturating_sub(self.sample);
+            probe(local, self.unprobed.split_off(rest));
             self.sample *= SAMPLE_GROWTH;
             self.next_sample = local.now + SAMPLE_PAUSE;
+        }
+    }
+
+    /// Probes every member that has been given up on, if that is due and `is_doomed` says that a write will be refused
+    /// unless one of them is back.
+    pub fn recall(&mut self, local: &mut Local, is_doomed: impl FnOnce(&Local) -> bool) {
+        if local.now >= self.next_recall && is_doomed(local) {
+            self.next_recall = local.now + RECALL_PAUSE;
+            let members = local.view.present().iter().copied();
+            let lost = members.filter(|node| !local.may_yet_answer(*node));
+            probe(local, lost.collect());
         }
     }
 
@@ -99,5 +101,17 @@ impl Search {
                 .collect();
         }
         &self.ranking
+    }
+}
+
+fn probe(local: &mut Local, nodes: Vec<NodeId>) {
+    let stamp = Stamp {
+        sent: local.now,
+        size: Size::Small,
+    };
+    for node in nodes {
+        let extra_batch = false;
+        let probe = ReplicaRequest::Probe { stamp, extra_batch };
+        local.ask(node, Traffic::Gossip, probe);
     }
 }
