@@ -189,11 +189,12 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A transaction of 40 KB took gigabytes](bug-keepttl-takes-gigabytes.md) (fixed): each `SET` with `KEEPTTL` removed every field of the cart again.
 - [Some writes are refused or late with W nodes in reach](bug-writes-refused-with-w-in-reach.md) (open).
 - [`HDEL` and `DEL` were refused for a whole outage](bug-removals-refused-after-a-restart.md): they now take their context from a restarted owner's disk.
-- [A node that is cut off can refuse late](bug-late-refusal.md) (open).
+- [A node that was cut off refused late](bug-late-refusal.md) (fixed): a node that hears nobody asks everybody.
+- [A write was refused without a try of a member that was back](bug-refused-without-a-try.md) (fixed).
 - [One dead member keeps new owners from voting](bug-dead-member-stops-new-owners.md) (fixed, unless every guide restarts during the move): the last voters go on guiding.
 - [A bad sector and a restart stop two owners until an operator acts](bug-bad-sector-and-restart.md) (open): each waits for the other to vote.
-- [Large writes hung when TCP failed and UDP worked](bug-large-writes-hang-without-tcp.md) (fixed for a closed port and a firewall, and open for a path that drops large packets).
-- [Membership can get stuck](bug-membership-gets-stuck.md) (open).
+- [Large writes hung when TCP failed and UDP worked](bug-large-writes-hang-without-tcp.md) (fixed).
+- [Membership got stuck](bug-membership-gets-stuck.md) (fixed, except that the member list fills after eight years).
 - [A starved node may never catch up](bug-slow-node-never-catches-up.md) (open).
 - [A large row on a slow link holds up the repair of other keys](bug-large-row-holds-its-stream.md) (open): they share one ordered stream.
 - [Ctrl-C could fail an import that it was meant to finish](bug-ctrl-c-fails-an-import.md) (fixed): the signal interrupted a read from Redis.

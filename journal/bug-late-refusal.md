@@ -1,6 +1,6 @@
-# A node that is cut off can refuse late
+# A node that was cut off refused late
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: fixed.*
 
 ## How it showed
 
@@ -9,8 +9,18 @@ No answer was wrong, but a stock Redis client sends its command again after 2 s.
 
 ## Cause
 
-This has not been traced. A peer is given up on 4.8 s after it was first asked something in vain, and an idle node's random pings may not have reached every peer in ten seconds.
+A write is refused only when nearly every member has been given up on, and that takes 4.8 s from the first time that it was asked in vain. An idle node pings three
+members a second, at random, so the first write had to ask the rest.
+
+## Fix
+
+A node that has heard nothing from any data center for 2.5 s pings every member within two seconds, and again until each has ignored it often enough to be given up on.
+A node that hears even one peer does nothing new, so a data center's outage costs no more than before.
 
 ## Tests
 
-`a_node_that_was_idle_while_it_was_cut_off_refuses_its_first_write_in_time`, which is expected to fail. No fix has been tried.
+`a_node_that_was_idle_while_it_was_cut_off_refuses_its_first_write_in_time`, with 3 to 120 nodes, and a planted bug.
+
+## Cost
+
+A node that is alone sends two or three pings to each member, once. A node that hears some peers, but fewer than W needs, still takes 5 s over its first refusal.

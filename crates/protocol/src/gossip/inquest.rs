@@ -171,7 +171,7 @@ impl Inquest {
             .into_iter()
             .filter(|record| is_revocation_news(members, record))
             .map(|record| (record.id(), record))
-            .take(super::MAX_MEMBERS)
+            .take(super::MAX_NAMES)
             .collect();
         if let Some(own) = revoked.get(&witness) {
             self.dismiss(witness);

@@ -12,6 +12,8 @@ mod inquest;
 #[cfg(test)]
 mod known_issues;
 mod roll;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,11 +39,17 @@ const SEED_INTERVAL: Duration = millis(10_000);
 const CHECKS_PER_BEAT: usize = 2;
 /// About how many members check on a node each time that all of them hear it called unreachable.
 const CHECKERS: usize = 20;
+const BEATS_TO_PING_EVERYBODY: usize = 20;
 const RUMOUR_FANOUT: usize = 4;
 /// More news than this at once means that this node was behind, not that others are.
 const MAX_RUMOUR: usize = 64;
-/// Names ever listed, gone ones included. Beyond this, new names are ignored.
-const MAX_MEMBERS: usize = 1 << 16;
+/// Members that are active or leaving. Beyond this, new ones are ignored.
+const MAX_PRESENT: usize = 1 << 16;
+/// Names ever listed. Beyond this, new names are ignored. That takes eight years of 15 new names an hour.
+///
+/// None is ever forgotten. A credential does not expire, so its revocation must not. And a node that has been away would
+/// bring back a member whose record was gone.
+const MAX_NAMES: usize = 1 << 20;
 const MAX_SEEDS: usize = 256;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -160,6 +168,7 @@ impl Gossip {
                 probe(local, node);
             }
         }
+        ping_everybody_if_alone(local);
         if local.now >= self.next_ping {
             self.next_ping = local.now + PING_INTERVAL;
             random_members(local, 1)
@@ -303,12 +312,14 @@ impl Gossip {
 
     /// Answers a message that was refused because its sender's name is another process's.
     pub fn correct(&mut self, local: &mut Local, from: NodeId, refused: &Body) {
-        // Only a holder of the name's credential can send this.
-        if let Body::Gossip(GossipMessage::Records { records, .. }) = refused
-            && from == local.me
-        {
-            let own = records.iter().filter(|record| record.id() == from);
-            self.hear(local, from, own.cloned());
+        // The sender may be a namesake. Or it may be as far behind on its own name as this process is, and be the only one
+        // that ever tells it of its successor.
+        if let Body::Gossip(GossipMessage::Records { records, .. }) = refused {
+            let (me, listed) = (local.me, local.own_record());
+            let is_wanted = |record: &&Arc<Member>| {
+                record.id() == me && (from == me || record.is_later_than(&listed))
+            };
+            self.hear(local, from, records.iter().filter(is_wanted).cloned());
         }
         // It will not believe that it has a successor until it has its answer.
         if let Body::Gossip(question) = refused {
@@ -409,18 +420,20 @@ impl Gossip {
     }
 
     fn learn(&mut self, local: &mut Local, records: impl IntoIterator<Item = Arc<Member>>) {
-        let mut is_about_me = false;
+        let (mut is_about_me, mut joiners) = (false, 0);
         for record in records {
             let listed = local.view.members().get(record.id());
-            let is_full = local.view.len() + self.inbox.len() >= MAX_MEMBERS;
+            let is_full = local.view.len() + self.inbox.len() >= MAX_NAMES
+                || (!record.phase.is_gone() && local.view.present().len() + joiners >= MAX_PRESENT);
             if listed.is_some_and(|listed| listed.covers(&record)) {
                 continue;
             } else if local.settings.layout.dc_index(&record.dc).is_none()
                 || is_full && listed.is_none()
             {
                 local.counters.members_ignored += 1;
-            } else if self.inbox.len() < MAX_MEMBERS {
+            } else if self.inbox.len() < MAX_NAMES {
                 is_about_me |= record.id() == local.me;
+                joiners += usize::from(listed.is_none() && !record.phase.is_gone());
                 self.inbox.push(record);
             }
         }
@@ -530,7 +543,7 @@ impl Gossip {
     ) -> Result<(), WrongMember> {
         let (id, members) = (NodeId::of(name), local.view.members());
         // A name may have a credential although it has never joined, or this node has not heard that it has.
-        let may_add = matches!(order, Dismissal::Remove { .. }) && local.view.len() < MAX_MEMBERS;
+        let may_add = matches!(order, Dismissal::Remove { .. }) && local.view.len() < MAX_NAMES;
         let listed = members
             .get(id)
             .cloned()
@@ -586,7 +599,7 @@ impl Gossip {
 
 /// Adds a record for each process that `records` replace, while the member list has room.
 fn with_replaced(local: &Local, mut records: Vec<Arc<Member>>) -> Vec<Arc<Member>> {
-    let room = MAX_MEMBERS.saturating_sub(local.view.len() + records.len());
+    let room = MAX_NAMES.saturating_sub(local.view.len() + records.len());
     let replaced_by = |news: &Arc<Member>| {
         absentees::record_of_replaced(local.view.members().get(news.id())?, news)
     };
@@ -639,6 +652,24 @@ fn ping_witnesses(local: &mut Local) {
             }
         }
     }
+}
+
+/// A write is refused only when every member has been asked in vain for seconds. A node that hears nobody asks them all
+/// now, so that its first write does not have to. It asks each as often as giving up takes, and then no more.
+fn ping_everybody_if_alone(local: &mut Local) {
+    let (view, detector) = (&local.view, &local.detector);
+    let is_silent = |dc: usize| {
+        let own = usize::from(dc == local.dc && view.is_present(local.me));
+        view.size_of_dc(dc) == own || detector.has_long_been_silent(dc, local.now)
+    };
+    if !(0..local.settings.layout.datacenters.len()).all(is_silent) {
+        return;
+    }
+    let others = view.present().iter().copied().filter(|it| *it != local.me);
+    let mut due = Vec::from_iter(others.filter_map(|it| Some((detector.too_few_asks(it)?, it))));
+    due.sort_unstable();
+    due.truncate(view.present().len().div_ceil(BEATS_TO_PING_EVERYBODY));
+    due.into_iter().for_each(|(_, node)| ping(local, node));
 }
 
 fn seed_interval(local: &Local) -> Duration {

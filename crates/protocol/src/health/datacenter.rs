@@ -66,11 +66,14 @@ impl Datacenter {
     }
 
     pub fn beat(&mut self, now: Time) {
-        self.is_down =
-            self.ignored_by.len() == WITNESSES && now - self.silent_since >= UNREACHABLE_SILENCE;
+        self.is_down = self.ignored_by.len() == WITNESSES && self.has_long_been_silent(now);
         // A link that has really become longer must be able to say so.
         let steady = self.estimates[Wait::Network as usize].steady_minimum();
         self.min_round_trip = self.min_round_trip.map(|least| (least + DRIFT).max(steady));
+    }
+
+    pub fn has_long_been_silent(&self, now: Time) -> bool {
+        !self.ignored_by.is_empty() && now - self.silent_since >= UNREACHABLE_SILENCE
     }
 
     pub fn is_down(&self) -> bool {

@@ -178,6 +178,20 @@ impl FailureDetector {
         self.datacenters[dc].is_silent(members, now)
     }
 
+    /// Whether nothing has come from a data center for seconds, however few of its members were asked.
+    pub fn has_long_been_silent(&self, dc: usize, now: Time) -> bool {
+        self.datacenters[dc].has_long_been_silent(now)
+    }
+
+    /// How many requests in a row it has left unanswered, if those are too few ever to give it up.
+    pub fn too_few_asks(&self, node: NodeId) -> Option<u32> {
+        let Some(peer) = self.peers.get(&node) else {
+            return Some(0);
+        };
+        let asks = peer.silence.map_or(0, |it| it.unanswered);
+        (asks < asks_needed(peer, &self.datacenters)).then_some(asks)
+    }
+
     /// Whether it has fallen silent, and too few of its members have been asked to call it cut off.
     pub fn lacks_witnesses(&self, dc: usize, members: usize, now: Time) -> bool {
         self.datacenters[dc].lacks_witnesses(members, now)
@@ -348,9 +362,13 @@ impl FailureDetector {
     }
 }
 
-/// Where the whole data center is silent, two ignored requests are evidence enough. Otherwise it takes three.
 fn is_unreachable(peer: &Peer, datacenters: &[Datacenter], now: Time) -> bool {
-    peer.is_unreachable(if datacenters[peer.dc].is_down() { 2 } else { 3 }, now)
+    peer.is_unreachable(asks_needed(peer, datacenters), now)
+}
+
+/// Where the whole data center is silent, two ignored requests are evidence enough. Otherwise it takes three.
+fn asks_needed(peer: &Peer, datacenters: &[Datacenter]) -> u32 {
+    if datacenters[peer.dc].is_down() { 2 } else { 3 }
 }
 
 #[cfg(test)]

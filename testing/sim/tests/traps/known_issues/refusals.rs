@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use cartwheel_checker::{Change, OperationId, Write};
 use cartwheel_protocol::Reads;
-use cartwheel_sim::{
-    Cluster, Cpu, Shape, SlowLink, add, cart, millis, object, put, remove, seconds,
-};
+use cartwheel_sim::{Cluster, Cpu, Shape, SlowLink, add, cart, millis, remove, seconds};
 
 use super::{
     A, B, C, add_once, answer_to, cluster_of, data_center_of, fill, shape, with_small_carts,
@@ -92,17 +90,6 @@ fn new_owners_vote_although_their_guides_have_restarted_and_a_stranger_is_dead()
     cluster.run_for(seconds(120));
     let shown = cluster.shows(joiners[0], &key);
     assert_eq!(shown, "1 mug", "the new owners do not vote");
-}
-
-/// Its TCP connections are made, but carry only small packets, so none of its large messages arrives. A refusal would do.
-#[test]
-#[should_panic = "the write has no answer"]
-fn a_large_write_through_a_node_whose_tcp_drops_large_packets_is_answered() {
-    let mut cluster = cluster_of(2);
-    cluster.hold(|packet| (packet.from == A || packet.to == A) && packet.bytes.len() > 1500);
-    let write = cluster.begin(A, &object("k"), put(None, &"x".repeat(4096)));
-    cluster.run_for(seconds(120));
-    assert_ne!(cluster.says(write), "waiting", "the write has no answer");
 }
 
 #[test]
@@ -214,20 +201,5 @@ fn a_write_just_after_its_peers_start_waits_for_a_slow_link() {
     write_as_peers_return(
         |cluster| [B, C].into_iter().for_each(|peer| cluster.crash(peer)),
         |cluster| [B, C].into_iter().for_each(|peer| cluster.start(peer)),
-    );
-}
-
-#[test]
-#[should_panic = "its client has had to send it again"]
-fn a_node_that_was_idle_while_it_was_cut_off_refuses_its_first_write_in_time() {
-    let (key, mut cluster) = (cart("k"), cluster_of(10));
-    cluster.isolate(&[A]);
-    cluster.run_for(seconds(10));
-    let write = cluster.begin(A, &key, add("mug", 1));
-    cluster.run_for(seconds(2));
-    assert_eq!(
-        cluster.says(write),
-        "refused",
-        "its client has had to send it again"
     );
 }

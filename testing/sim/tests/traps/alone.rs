@@ -1,0 +1,64 @@
+//! A node that reaches nobody: how soon it refuses writes, and how soon it takes them again.
+
+use cartwheel_sim::{Cluster, Host, Shape, SlowLink, add, cart, millis, seconds};
+
+const LONER: Host = 0;
+
+fn cluster_of(nodes_per_dc: usize) -> Cluster {
+    let shape = Shape {
+        nodes_per_dc,
+        ..Shape::default()
+    };
+    Cluster::settled(shape, 0)
+}
+
+#[test]
+fn a_node_that_was_idle_while_it_was_cut_off_refuses_its_first_write_in_time() {
+    for nodes_per_dc in [10, 1, 3, 40] {
+        let (key, mut cluster) = (cart("k"), cluster_of(nodes_per_dc));
+        cluster.isolate(&[LONER]);
+        cluster.run_for(seconds(10));
+        let write = cluster.begin(LONER, &key, add("mug", 1));
+        cluster.run_for(seconds(2));
+        assert_eq!(
+            cluster.says(write),
+            "refused",
+            "its client has had to send it again"
+        );
+    }
+}
+
+/// The node has given every member up, and has lately searched them all for an earlier write. Then one is back.
+#[test]
+fn a_write_is_not_refused_without_a_try_of_every_member() {
+    for (nodes_per_dc, round_trip) in [(1, 1600), (10, 1200), (40, 0), (40, 1200)] {
+        let (key, mut cluster) = (cart("k"), cluster_of(nodes_per_dc));
+        let mut others = Vec::from_iter(cluster.hosts().filter(|host| *host != LONER));
+        let peer = others.pop().unwrap();
+        cluster.cut(&[LONER], &others);
+        cluster.cut(&others, &[LONER]);
+        let cuts = [
+            cluster.cut(&[LONER], &[peer]),
+            cluster.cut(&[peer], &[LONER]),
+        ];
+        cluster.run_for(seconds(12));
+        cluster.begin(LONER, &cart("earlier"), add("mug", 1));
+        cluster.run_for(millis(1500));
+
+        cuts.into_iter().for_each(|cut| cluster.mend(cut));
+        let link = SlowLink {
+            delay: millis(round_trip / 2),
+            ..SlowLink::default()
+        };
+        cluster.slow_links_of(&[LONER], link);
+        // Nothing but this node's own search shows it that the peer is back.
+        cluster.hold(|packet| packet.kind == "ping");
+        let write = cluster.begin(LONER, &key, add("mug", 1));
+        cluster.wait(write);
+        let answer = cluster.says(write);
+        assert!(
+            answer.starts_with("saved"),
+            "{answer}, with {nodes_per_dc} nodes in a data center and {round_trip} ms"
+        );
+    }
+}
