@@ -77,6 +77,15 @@ impl Stage {
         self.keys.iter().map(for_key).collect()
     }
 
+    fn write_to_many_other_keys(&mut self) -> Result<()> {
+        let padding = "x".repeat(4000);
+        for batch in 0..20 {
+            let others = (0..20).map(|n| format!("HSET other{batch}.{n} note {padding}"));
+            self.redis.pipeline(&Vec::from_iter(others))?;
+        }
+        Ok(())
+    }
+
     /// The owners come back, and the fallbacks that have the writes stop. Of so many carts, some have no copy on the coordinator.
     fn lose_the_fallbacks(&mut self) -> Result<()> {
         self.cluster.kill_all(&self.fallbacks)?;
@@ -147,11 +156,7 @@ fn no_write_is_built_on_a_read_that_lacks_a_write_too_large_to_remember() -> Res
 fn a_connection_that_has_forgotten_a_write_refuses_to_overtake_it_and_is_closed() -> Result<()> {
     let mut stage = Stage::new()?;
     stage.expect("HSET # tv 5", ":1")?;
-    let padding = "x".repeat(4000);
-    for batch in 0..20 {
-        let others = (0..20).map(|n| format!("HSET other{batch}.{n} note {padding}"));
-        stage.redis.pipeline(&Vec::from_iter(others))?;
-    }
+    stage.write_to_many_other_keys()?;
     let mut http = stage.cluster.client(&stage.door);
     let bytes = http.metric("cartwheel_client_own_write_bytes", &[])?;
     assert!((1.0..=f64::from(1 << 20)).contains(&bytes), "{bytes}");
@@ -165,4 +170,26 @@ fn a_connection_that_has_forgotten_a_write_refuses_to_overtake_it_and_is_closed(
     let mut fresh = Redis::connect(stage.cluster.node(&stage.door).redis_addr)?;
     assert_has(fresh.say("HSET 0 pen 1")?, ":1");
     Ok(())
+}
+
+/// An open bug of `docs/known-defects.md`. The test is expected to fail.
+mod known_issues {
+    use super::*;
+    use crate::known_issues::run;
+
+    /// The owner that is in reach has the earlier write, but the connection no longer knows what to look for.
+    #[test]
+    #[should_panic = "HSET was refused"]
+    fn hset_is_saved_in_an_outage_on_a_connection_that_has_written_many_keys() {
+        run(|| {
+            let mut stage = Stage::new()?;
+            stage.expect("HSET # tv 5", ":1")?;
+            stage.write_to_many_other_keys()?;
+            stage.cluster.settle()?;
+            stage.cluster.cut_off(&stage.owners[1..])?;
+            let reply = stage.redis.say("HSET 0 tv 2")?;
+            assert!(reply.starts_with(':'), "HSET was refused: {reply}");
+            Ok(())
+        });
+    }
 }
