@@ -15,7 +15,7 @@ and share one report (`api/src/redis/key_order.rs`).
 ## Fix
 
 - **Text and strings.** The node that is asked for the add's dots gives none if its copy has text in that field, or only a string. The coordinator then makes the read of a [size check](cart-limit.md), and refuses the add only if that
-  is not degraded and agrees. In any doubt the add is saved, as before, and so it is if its own connection has made a degraded write to the key. Nothing is saved and taken back.
+  is not degraded and agrees. In any doubt the add is saved, as before, and so it is if its own connection has made a degraded write to the key. An add that lands beside text is answered with nil, since no quantity shows. Nothing is saved and taken back.
 - **Pipelines.** An add waits for any earlier add of its connection to the same line. Those that wait together run together, as a *wave* (`api/src/redis/wave.rs`). Each is answered with what they all
   have learnt, less the units of the later ones.
 - **No report.** A replica that is fit to report now says so even when it has no news. If none has, the answer is nil. The add is saved, so an error would be wrong too, and would make clients send it again.

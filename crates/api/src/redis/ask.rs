@@ -95,23 +95,23 @@ impl Shape {
     }
 }
 
-/// Writes what `HINCRBY` answers with, leaving out so many `later` units. An add that is kept beside a value that is no
-/// number gets the sum of such adds.
+/// Writes what `HINCRBY` answers with, leaving out so many `later` units.
 ///
-/// If the quantity is not known, the answer is nil. After an error, the client would send the add again.
+/// If the quantity is not known, or the add was kept beside a value that is no number, the answer is nil. After an
+/// error, the client would send the add again.
 pub fn quantity_after_add(saved: &Saved, field: &[u8], later: u64, reply: &mut Reply) {
-    let Some(known) = &saved.known else {
-        reply.value(None);
-        return;
-    };
-    let number = |mut line: Line| {
+    let value = |mut line: Line<'_>| {
         line.added = line.added.saturating_sub(later);
         match line.value() {
-            Value::Number(number) => number,
-            Value::Bytes(_) => line.added.try_into().unwrap_or(i64::MAX),
+            Value::Number(number) => Some(number),
+            Value::Bytes(_) => None,
         }
     };
-    reply.integer(known.line(field).map_or(0, number));
+    let known = saved.known.as_ref();
+    match known.and_then(|known| known.line(field).map_or(Some(0), value)) {
+        Some(number) => reply.integer(number),
+        None => reply.value(None),
+    };
 }
 
 /// Whether the quantities that an add was told of belong to a cart that has expired or is past its deadline, by this node's clock.

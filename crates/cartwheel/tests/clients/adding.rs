@@ -61,3 +61,15 @@ fn hincrby_gives_no_quantity_in_an_outage_after_the_local_owner_has_restarted() 
     );
     Ok(())
 }
+
+#[test]
+fn an_add_that_is_kept_beside_text_is_answered_with_no_quantity() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut redis = redis(&cluster)?;
+    redis.call("HSET k mug blue")?;
+    assert_eq!(
+        [redis.say("CART.ADD k mug 3")?, redis.say("HGET k mug")?],
+        ["$-1", "blue"]
+    );
+    Ok(())
+}
