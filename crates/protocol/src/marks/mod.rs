@@ -12,7 +12,7 @@
 //!   marks nothing, or one dead node would keep its keys marked for good.
 //! - Anyone may set a mark, and a needless one costs a read no more than a question. Only a holder's own word strikes it
 //!   off: the owner asks, and spares the marks that have been set since it asked. So messages may come in any order.
-//! - When the [table](table) is full, a mark is on a whole partition and has no dots. Every read there asks its holders.
+//! - When the [table] is full, a mark is on a whole partition and has no dots. Every read there asks its holders.
 //!
 //! Nothing here is stored. A node that starts has each partition in which it has hints marked as a whole.
 
