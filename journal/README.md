@@ -17,7 +17,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Retries, by agreeing first](idempotency.md) (superseded): claiming dots on a majority cost a round trip, and doubled writes when no majority was in reach.
 - [Retries, by merging afterwards](twins.md): replicas that meet two attempts at one write make them count once.
 - [Records in a leave](records-in-a-leave.md): a leaver sends each idempotency record once, to its successor.
-- [Taking one off](lowering.md): a lowering ends units that it saw, where it used to be a `set` that hid adds and outlived a checkout.
+- [Taking one off](lowering.md): a lowering takes units that it saw, where it used to be a `set` that hid adds and outlived a checkout.
 - [Expiry](expiry.md): no clock is believed alone, and an expiry is an ordinary write that ends what two owners held in time.
 - [Old actors](shedding.md): forgetting old tombstones can lose or revive a write, so rows keep them.
 - [Keyed hashes](keyed-hashes.md): a chosen item name could hide a write from repair, so clients' bytes are hashed with SipHash under a secret key.
@@ -132,7 +132,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [An emptied cart or a plain `SET` took another write's deadline](bug-deadline-of-another-write.md) (fixed): a deadline counts only while something that was seen under it is left.
 - [A deadline from before a delete took later adds](bug-deadline-from-before-a-delete.md) (fixed in part): a Redis command that empties a cart now says when.
 - [One machine's wrong clock expired carts](bug-one-machines-clock.md) (fixed): clocks and notes count by machine.
-- [Concurrent decrements count as one](bug-concurrent-decrements.md) (open).
+- [Concurrent decrements count as one](bug-concurrent-decrements.md) (fixed, but for a very old checkout of a line that keeps being lowered).
 - [An abandoned command removed a later add](bug-abandoned-command.md) (fixed): a node now looks at the connection between a request's read and its write.
 - [A close behind a full socket is not seen](bug-close-behind-a-full-socket.md): after a stall, a connection now reads ahead to find it.
 - [A handoff left fewer than W copies](bug-handoff-below-w.md) (fixed): stand-ins keep rows while the owners are too few.

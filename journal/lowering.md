@@ -1,6 +1,6 @@
 # Taking one off
 
-*2027-01-04. Status: current.*
+*2027-01-04. Status: replaced by [tickets and accounts](bug-concurrent-decrements.md), except for what it says of aliases.*
 
 **Decision.** A negative `HINCRBY` ends that many of the added units that its read saw, lowest first, and makes nothing new. It is a `set` only
 if some must come off an assigned value, or if the result is zero or less. Since that ends part of an add, the [aliases](twins.md) between two

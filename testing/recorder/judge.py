@@ -371,16 +371,9 @@ class Key:
             if any(w["reply"] <= 0 for w in saved) and any(w.get("edits") is not None for w in self.writes):  # a clear may have seen the negative value
                 continue
             self.count("D19 B14", len(saved))
-            taken, in_turn, whole_turns, free_at, whole_at = last["taken"].get(line, 0), 0, 0, 0, 0
-            for w in saved:
-                if w["t0"] > free_at:
-                    in_turn, free_at = in_turn + 1, w["t1"]
-                if w["t0"] > whole_at and self.world.is_whole(w["t0"], w["t1"]):
-                    whole_turns, whole_at = whole_turns + 1, w["t1"]
-            if taken < max(1, whole_turns * all(len(p.write["tries"]) == 1 for p in adds)):
-                self.flag("D19 B2 B14", "lowerings that followed each other count as fewer", line, taken, saved)
-            for n in range(taken, len(saved)):
-                self.flag("B2 B14 B21", "a saved lowering is lost " + ("though it began after the last had been answered" if n < in_turn else "beside a concurrent one"), line, taken, saved)
+            taken = last["taken"].get(line, 0)
+            for _ in range(taken, len(saved)):
+                self.flag("D19 B2 B14 B21", "a saved lowering is lost", line, taken, saved)
 
     def full_cart(self):
         for w in self.writes:

@@ -21,6 +21,7 @@ use std::borrow::Borrow;
 
 use smallvec::SmallVec;
 
+use crate::dots::Dots;
 use crate::encoding::{Malformed, put, take};
 use crate::labels::Labels;
 use crate::row::{DEAD, Run, Stage, State};
@@ -149,7 +150,7 @@ impl Aliases {
 }
 
 /// The step from one counter to another, small whichever way it goes.
-fn zigzag(from: u64, to: u64) -> u64 {
+pub(crate) fn zigzag(from: u64, to: u64) -> u64 {
     if to >= from {
         (to - from) << 1
     } else {
@@ -157,7 +158,7 @@ fn zigzag(from: u64, to: u64) -> u64 {
     }
 }
 
-fn unzigzag(from: u64, step: u64) -> u64 {
+pub(crate) fn unzigzag(from: u64, step: u64) -> u64 {
     if step & 1 == 0 {
         from.wrapping_add(step >> 1)
     } else {
@@ -228,6 +229,32 @@ impl Row {
             aliases: self.aliases.clone(),
             ..self.without(&Self::killing(self.duplicate_spans()))
         }
+    }
+
+    /// These dots, and all their twins.
+    pub(crate) fn with_twins(&self, dots: &Dots) -> Dots {
+        let mut all = Vec::from_iter(dots.spans());
+        for alias in self.aliases.iter() {
+            for span in alias {
+                for part in dots.within(*span) {
+                    all.extend(alias.iter().map(|twin| Span {
+                        lane: twin.lane,
+                        start: twin.start + (part.start - span.start),
+                        end: twin.start + (part.end - span.start),
+                    }));
+                }
+            }
+        }
+        all.into_iter().collect()
+    }
+
+    /// These dots, with the first of its twins in the place of each that has any.
+    pub(crate) fn first_twins(&self, dots: Dots) -> Dots {
+        if self.aliases.is_empty() {
+            return dots;
+        }
+        let later = self.aliases.iter().flat_map(|alias| &alias[1..]);
+        self.with_twins(&dots).without(&later.copied().collect())
     }
 
     /// Every span that has an alias, seen or not.

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::context::Fate;
-use crate::{Assignment, Context, Field, Row, Span, Timestamp};
+use crate::labels::Kind;
+use crate::{Assignment, Context, Field, Folding, Row, Span, Timestamp};
 
 /// One thing that a client does to a cart.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize)]
@@ -21,12 +22,13 @@ pub enum Change {
     Add { field: Field, quantity: u32 },
     /// Replaces what the context saw in the field with one value.
     Set { field: Field, value: Bytes },
-    /// Takes out `quantity` added units: first those that the same request adds, and then the dots in `seen`.
-    /// They become superseded in `field`. [`Row::lowering`] makes one for a client.
+    /// Takes `quantity` off: first what the same request adds, then what was read, by tickets, and last what is `owed`
+    /// below zero. It has a `folding` if it needs tickets. [`Row::lowering`] makes one for a client.
     Lower {
         field: Field,
         quantity: u32,
-        seen: Vec<Span>,
+        owed: u32,
+        folding: Option<Box<Folding>>,
     },
     /// Takes out what the context saw in the field.
     Remove { field: Field },
@@ -50,10 +52,21 @@ impl Change {
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Need {
     pub field: Field,
-    /// How many dots: one for an assignment, or one for each unit added.
+    pub purpose: Purpose,
+    /// How many dots: one for an assignment or an account, or one for each unit added or taken off.
     pub dots: u32,
     /// The size of an assignment's value, by which the issuer tells whether the cart may be full.
     pub value_bytes: u32,
+}
+
+/// What new dots are for. Dots for different purposes end at different times, so a busy line has a lane for each.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Purpose {
+    /// Added units, or an assignment.
+    Contents,
+    Owed,
+    Tickets,
+    Account,
 }
 
 /// What an issuer gives to one write. Two attempts at a write that get the same allocation make the same delta.
@@ -90,9 +103,10 @@ pub(crate) struct Effect {
     pub replaces: bool,
     pub assigned: Option<Bytes>,
     pub added: u32,
-    /// How many of the units that were read are taken out, and their dots.
-    pub lowered_by: u64,
-    lowered: Vec<Span>,
+    /// How much is taken off what was read, and how much more below zero.
+    pub tickets: u32,
+    pub owed: u32,
+    folding: Option<Box<Folding>>,
 }
 
 impl Plan {
@@ -113,12 +127,15 @@ impl Plan {
             Change::Lower {
                 field,
                 quantity,
-                seen,
+                owed,
+                folding,
             } => {
                 let effect = self.effect_on(field);
-                effect.lowered_by += u64::from(quantity.saturating_sub(effect.added));
+                let tickets = quantity.saturating_sub(effect.added).saturating_sub(owed);
+                effect.tickets = effect.tickets.saturating_add(tickets);
+                effect.owed = effect.owed.saturating_add(owed);
                 effect.added = effect.added.saturating_sub(quantity);
-                effect.lowered.extend(seen);
+                effect.folding = folding.or(effect.folding.take());
             }
             Change::Set { field, value } => self.effect_on(field).replace_with(Some(value)),
             Change::Remove { field } => self.effect_on(field).replace_with(None),
@@ -164,26 +181,7 @@ impl Plan {
     }
 
     pub fn needs(&self) -> impl Iterator<Item = Need> {
-        self.effects.iter().flat_map(
-            |Effect {
-                 field,
-                 assigned,
-                 added,
-                 ..
-             }| {
-                let need = |dots, value_bytes| Need {
-                    field: field.clone(),
-                    dots,
-                    value_bytes,
-                };
-                let assignment = assigned
-                    .as_ref()
-                    .map(|value| need(1, value.len().try_into().unwrap_or(u32::MAX)));
-                assignment
-                    .into_iter()
-                    .chain((*added > 0).then(|| need(*added, 0)))
-            },
-        )
+        self.effects.iter().flat_map(Effect::needs)
     }
 
     /// Whether the plan removes what was seen of every field that it does not name.
@@ -219,16 +217,9 @@ impl Plan {
         let mut spans = allocation.spans.iter().copied();
         let mut next_span = || spans.next().expect("there is a span for each need");
         let mut parts = SmallVec::<[Row; 2]>::new();
-        for Effect {
-            field,
-            assigned,
-            added,
-            lowered,
-            ..
-        } in &self.effects
-        {
-            parts.extend(lowered.iter().map(|span| Row::superseding(field, *span)));
-            if let Some(value) = assigned {
+        for effect in &self.effects {
+            let field = &effect.field[..];
+            if let Some(value) = &effect.assigned {
                 parts.push(Row::assigning(
                     field,
                     Assignment {
@@ -238,8 +229,19 @@ impl Plan {
                     next_span(),
                 ));
             }
-            if *added > 0 {
+            if effect.added > 0 {
                 parts.push(Row::live(field, next_span()));
+            }
+            let live = |kind, account: &[u8], span| Row::live_as(field, kind, account, span);
+            if effect.owed > 0 {
+                parts.push(live(Kind::Owed, &[], next_span()));
+            }
+            if let Some(folding) = effect.folding() {
+                let tickets = next_span();
+                parts.push(live(Kind::Tickets, &[], tickets));
+                parts.push(live(Kind::Account, &folding.account(tickets), next_span()));
+                let superseded = folding.superseded.spans();
+                parts.extend(superseded.map(|span| Row::superseding(field, span)));
             }
         }
         parts.extend(self.graft.as_deref().cloned());
@@ -253,6 +255,35 @@ impl Plan {
 }
 
 impl Effect {
+    fn folding(&self) -> Option<&Folding> {
+        self.folding.as_deref().filter(|_| self.tickets > 0)
+    }
+
+    /// In the order in which [`Plan::delta`] uses them.
+    fn needs(&self) -> impl Iterator<Item = Need> {
+        let size = |value: &Bytes| value.len().try_into().unwrap_or(u32::MAX);
+        let assigned = self.assigned.as_ref();
+        let accounts = u32::from(self.folding().is_some());
+        let wanted = [
+            (
+                Purpose::Contents,
+                assigned.is_some().into(),
+                assigned.map_or(0, size),
+            ),
+            (Purpose::Contents, self.added, 0),
+            (Purpose::Owed, self.owed, 0),
+            (Purpose::Tickets, accounts * self.tickets, 0),
+            (Purpose::Account, accounts, 0),
+        ];
+        let need = |(purpose, dots, value_bytes)| Need {
+            field: self.field.clone(),
+            purpose,
+            dots,
+            value_bytes,
+        };
+        wanted.into_iter().filter(|it| it.1 > 0).map(need)
+    }
+
     fn fate(&self) -> Option<Fate> {
         self.replaces.then_some(if self.assigned.is_some() {
             Fate::Assigned

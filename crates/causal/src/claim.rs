@@ -227,7 +227,7 @@ fn live_lines(guest: &Row) -> Row {
     }
 }
 
-/// The dots that a `set` or a lowering has ended, as dead. Those leave something live in the line.
+/// The dots that a `set` or a lowering has superseded, as dead. Those leave something live in the line.
 fn replaced(guest: &Row) -> Row {
     guest.rewrite(|run| {
         let label = guest.labels.get(run.state)?;
@@ -236,10 +236,16 @@ fn replaced(guest: &Row) -> Row {
     })
 }
 
+/// The part of `lines` that is among `dots`. A line that is there whole keeps its tickets and accounts, however new.
 fn within(lines: &Row, dots: &Row) -> Row {
+    let outside = lines.without(dots);
+    let inside = lines.without(&outside);
+    let is_whole = |field: &&[u8]| inside.has_line(field) && !outside.has_line(field);
+    let fields = outside.labels.fields(0..outside.labels.len());
+    let lowerings = outside.only_fields(fields.map(|(field, _)| field).filter(is_whole));
     Row {
         aliases: lines.aliases.clone(),
-        ..lines.without(&lines.without(dots))
+        ..inside.merge(&lowerings)
     }
 }
 

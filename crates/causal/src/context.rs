@@ -30,6 +30,10 @@ pub struct Context(Row);
 impl Context {
     /// The context of a client who has read `row`.
     pub fn of(row: &Row) -> Self {
+        Self::of_all(row.for_context().as_ref().unwrap_or(row))
+    }
+
+    fn of_all(row: &Row) -> Self {
         let mut fields = SmallVec::<[_; 16]>::with_capacity(row.labels.len());
         row.labels
             .fields(0..row.labels.len())

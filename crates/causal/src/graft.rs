@@ -10,7 +10,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use crate::labels::{Label, Labels};
+use crate::dots::Dots;
+use crate::labels::{Kind, Label, Labels};
 use crate::row::{Run, Stage};
 use crate::{Actor, Dot, Row, Span, whole_number};
 
@@ -31,7 +32,7 @@ impl Row {
             .for_each(|(label, span)| by_field.entry(label.field).or_default().push((label, span)));
         by_field
             .values()
-            .for_each(|runs| graft_line(source, runs, &mut parts));
+            .for_each(|runs| graft_line(self, source, runs, &mut parts));
         Self::merge_all(&mut parts)
     }
 
@@ -44,48 +45,62 @@ impl Row {
     }
 }
 
-/// Adds to `parts` the rows that bring one line, given its live runs without duplicates.
-fn graft_line(source: &[u8], runs: &[(Label, Span)], parts: &mut Vec<Row>) {
-    // Concurrent sets never add up, so only the largest is brought.
-    let numbers = runs
-        .iter()
-        .filter_map(|(label, span)| Some((number_in(*label)?, Reverse(span.first()))));
-    let largest = numbers.max();
-    let added: u64 = runs
-        .iter()
-        .filter(|(label, _)| label.assignment().is_none())
-        .map(|(_, span)| span.units())
-        .sum();
-    let is_quantity = largest.is_none_or(|(number, _)| number.saturating_add_unsigned(added) > 0);
-    // A line that was set to -3 and then given 5 brings 2 units.
-    let mut owed = largest
-        .filter(|_| is_quantity)
-        .map_or(0, |(number, _)| number.min(0).unsigned_abs());
+/// Adds to `parts` the rows that bring one line, given its live runs without duplicates. What lowerings take stays behind.
+fn graft_line(row: &Row, source: &[u8], runs: &[(Label, Span)], parts: &mut Vec<Row>) {
+    let of_kind = |kind| runs.iter().filter(move |(label, _)| label.kind == kind);
+    let dots_of = |kind| Dots::from_iter(of_kind(kind).map(|(_, span)| *span));
+    let field = runs[0].0.field;
+    let (taken, mut rest) = match of_kind(Kind::Account).next() {
+        Some(_) => (row.books(field)).taken(of_kind(Kind::Assignment).map(|(_, span)| *span)),
+        None => Default::default(),
+    };
+    rest.resize(of_kind(Kind::Assignment).count(), 0);
+    let assignments = || of_kind(Kind::Assignment).zip(rest.iter().copied());
+    let units = dots_of(Kind::Units).without(&row.with_twins(&taken));
+    let mut owed = dots_of(Kind::Owed).count();
 
-    for &(label, mut span) in runs {
-        match number_in(label) {
-            Some(1..) => {
-                for (dot, image) in span.dots().zip(images(source, label, span)) {
-                    let is_largest = largest.is_some_and(|(_, Reverse(largest))| largest == dot);
-                    parts.push(if is_largest {
-                        Row::live(label.field, image)
-                    } else {
-                        Row::killing([image])
-                    });
-                }
-                continue;
-            }
-            Some(_) if is_quantity => continue,
-            None if label.assignment().is_none() => {
-                let paid = owed.min(span.units());
-                (owed, span.start) = (owed - paid, span.start + paid);
-            }
-            _ => {}
+    // Concurrent sets never add up, so only the largest is brought.
+    let numbers = assignments().filter_map(|((label, span), taken)| {
+        let number = number_in(*label)?;
+        let left = number.saturating_sub_unsigned(taken).max(number.min(0));
+        Some((left, Reverse(span.first())))
+    });
+    let largest = numbers.max();
+    let number = largest.map_or(0, |(number, _)| number);
+    let sum = i128::from(number) + i128::from(units.count()) - i128::from(owed);
+    let is_quantity = sum > 0;
+    // A line that was set to -3 and then given 5 brings 2 units.
+    if is_quantity {
+        owed = owed.saturating_add(number.min(0).unsigned_abs());
+    } else {
+        owed = 0;
+    }
+    let paid = units.lowest(owed);
+    owed -= paid.count();
+
+    let mut bring = |label: Label, dots: Dots| {
+        for span in dots.spans().flat_map(|span| images(source, label, span)) {
+            parts.push(Row::of_run(Labels::one(label), Run { span, state: 0 }));
         }
-        let images = images(source, label, span)
-            .into_iter()
-            .filter(|image| image.is_valid());
-        parts.extend(images.map(|span| Row::of_run(Labels::one(label), Run { span, state: 0 })));
+    };
+    bring(Label::units(field), units.without(&paid));
+    if !is_quantity {
+        of_kind(Kind::Owed).for_each(|(label, span)| bring(*label, Dots::from_iter([*span])));
+    }
+    for (label, span) in of_kind(Kind::Assignment) {
+        if number_in(*label).is_none_or(|number| number <= 0 && !is_quantity) {
+            bring(*label, Dots::from_iter([*span]));
+        }
+    }
+    for (&(label, span), taken) in assignments().filter(|(it, _)| number_in(it.0) > Some(0)) {
+        for (dot, image) in span.dots().zip(images(source, label, span)) {
+            let start = taken.saturating_add(owed);
+            if largest.is_none_or(|(_, Reverse(largest))| largest != dot) {
+                parts.push(Row::killing([image]));
+            } else if start < image.end {
+                parts.push(Row::live(field, Span { start, ..image }));
+            }
+        }
     }
 }
 

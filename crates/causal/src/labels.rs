@@ -1,11 +1,12 @@
 //! What a row's dots stand for, unless they are dead.
 //!
-//! A label names a field, and says that some dots are its units, an assignment to it, or superseded in it.
+//! A label names a field, and says that some dots are its units, an assignment to it, a lowering's, or superseded in it.
 //! Labels are sorted in that order, so those of one field are next to each other, and of two labels for one
 //! dot the later is the further state.
 //!
 //! ```text
-//! label      = (field-head << 2 | kind) [field] [length assignment]
+//! label      = (field-head << 2 | tag) [field] [lowering-kind] [length (assignment | account)]
+//! tag        = 0 for units, 1 for an assignment, 2 for superseded, or 3 if a lowering-kind follows
 //! field-head = 0 for the field of the label before, or else 1 + length
 //! assignment = timestamp value
 //! ```
@@ -20,6 +21,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::account::{self, Entry};
 use crate::encoding::{Malformed, put, take};
 use crate::row::State;
 
@@ -45,7 +47,7 @@ pub struct Assignment<'a> {
 pub(crate) struct Label<'a> {
     pub field: &'a [u8],
     pub kind: Kind,
-    /// The encoded timestamp and value, if this is an assignment's label. Otherwise it is empty.
+    /// The encoded timestamp and value, if this is an assignment's label, or the encoded account. Otherwise it is empty.
     assignment: &'a [u8],
 }
 
@@ -77,9 +79,27 @@ fn compare(a: &[u8], b: &[u8]) -> Ordering {
 /// What a label says of its dots.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Kind {
-    Units = 0,
-    Assignment = 1,
-    Superseded = 2,
+    Units,
+    Assignment,
+    /// These three are a lowering's (`lowering.rs`).
+    Owed,
+    Tickets,
+    Account,
+    Superseded,
+}
+
+impl Kind {
+    const TAGGED: [Self; 3] = [Self::Units, Self::Assignment, Self::Superseded];
+    const OF_LOWERINGS: [Self; 3] = [Self::Owed, Self::Tickets, Self::Account];
+
+    /// Whether such dots make a line. Tickets and accounts only take from one.
+    pub fn is_contents(self) -> bool {
+        self <= Self::Owed
+    }
+
+    fn has_value(self) -> bool {
+        matches!(self, Self::Assignment | Self::Account)
+    }
 }
 
 impl<'a> Label<'a> {
@@ -99,8 +119,24 @@ impl<'a> Label<'a> {
         }
     }
 
+    pub fn of_kind(field: &'a [u8], kind: Kind, account: &'a [u8]) -> Self {
+        Self {
+            field,
+            kind,
+            assignment: account,
+        }
+    }
+
+    /// What an account says. No other label has entries.
+    pub fn entries(self) -> Vec<Entry> {
+        match self.kind {
+            Kind::Account => account::decode(self.assignment).unwrap_or_default(),
+            _ => Vec::new(),
+        }
+    }
+
     pub fn assignment(self) -> Option<Assignment<'a>> {
-        let mut value = self.assignment;
+        let mut value = Some(self.assignment).filter(|_| self.kind == Kind::Assignment)?;
         take(&mut value).ok().map(|millis| Assignment {
             timestamp: Timestamp(millis),
             value,
@@ -207,7 +243,9 @@ impl Labels {
         } else {
             1 + label.field.len() as u64
         };
-        put(&mut self.encoded, field_head << 2 | label.kind as u64);
+        let place_in = |kinds: [Kind; 3]| kinds.iter().position(|kind| *kind == label.kind);
+        let tag = place_in(Kind::TAGGED).unwrap_or(Kind::TAGGED.len());
+        put(&mut self.encoded, field_head << 2 | tag as u64);
         let (field_start, field_end) = match same_field {
             Some(last) => (last.field_start, last.field_end),
             None => {
@@ -216,7 +254,10 @@ impl Labels {
                 (start, self.encoded.len() as u32)
             }
         };
-        if label.kind == Kind::Assignment {
+        if let Some(place) = place_in(Kind::OF_LOWERINGS) {
+            self.encoded.push(place as u8);
+        }
+        if label.kind.has_value() {
             put(&mut self.encoded, label.assignment.len() as u64);
         }
         let assignment_start = self.encoded.len() as u32;
@@ -253,6 +294,10 @@ impl Labels {
     /// The kind of the label for a state. `None` for the state of dead dots, which have no label.
     pub fn kind(&self, state: State) -> Option<Kind> {
         self.bounds.get(state as usize).map(|bounds| bounds.kind)
+    }
+
+    pub fn has(&self, kind: Kind) -> bool {
+        self.bounds.iter().any(|bounds| bounds.kind == kind)
     }
 
     /// For each label, the state of the first label that has the same field.
@@ -372,9 +417,6 @@ impl Labels {
         let mut last = None::<Label>;
         for _ in 0..count {
             let head = take(bytes)?;
-            let kind = *[Kind::Units, Kind::Assignment, Kind::Superseded]
-                .get(head as usize & 3)
-                .ok_or(Malformed)?;
             let (field, field_start) = match (head >> 2).checked_sub(1) {
                 None => (
                     last.ok_or(Malformed)?.field,
@@ -389,14 +431,21 @@ impl Labels {
                     (field, start)
                 }
             };
+            let kind = *match Kind::TAGGED.get(head as usize & 3) {
+                Some(kind) => kind,
+                None => (Kind::OF_LOWERINGS.get(usize::from(take_bytes(bytes, 1)?[0])))
+                    .ok_or(Malformed)?,
+            };
             let mut label = Label {
                 field,
                 kind,
                 assignment: &[],
             };
-            if kind == Kind::Assignment {
+            if kind.has_value() {
                 let length = take(bytes)?;
                 label.assignment = take_bytes(bytes, length)?;
+            }
+            if kind == Kind::Assignment {
                 label.assignment().ok_or(Malformed)?;
             }
             if last

@@ -10,9 +10,9 @@
 
 use smallvec::SmallVec;
 
-use crate::labels::Labels;
+use crate::labels::{Kind, Labels};
 use crate::row::{DEAD, Run, State};
-use crate::{Actor, Need, Row, Span};
+use crate::{Actor, Need, Purpose, Row, Span};
 
 /// A line with this many runs from one actor is busy. The number is low because a line's runs in lane 0 stay until the
 /// line is removed: a `set` does not join them.
@@ -24,9 +24,29 @@ const STAYING_RUNS: u8 = 10;
 /// The state of a line that the row does not have yet.
 const NEW: State = DEAD - 1;
 
-/// The span for `units` more of a line that has `runs` from this actor.
-/// `tips` has the last run in each of the actor's lanes. A line is known by the first state of its field.
-fn next_span(tips: &[Run], actor: Actor, state: State, runs: u8, units: u32) -> Option<Span> {
+/// The last run in one of an actor's lanes.
+#[derive(Clone, Copy)]
+struct Tip {
+    span: Span,
+    /// A line is known by the first state of its field.
+    state: State,
+    /// `None` if the run has ended.
+    purpose: Option<Purpose>,
+}
+
+fn purpose_of(kind: Kind) -> Option<Purpose> {
+    match kind {
+        Kind::Units | Kind::Assignment => Some(Purpose::Contents),
+        Kind::Owed => Some(Purpose::Owed),
+        Kind::Tickets => Some(Purpose::Tickets),
+        Kind::Account => Some(Purpose::Account),
+        Kind::Superseded => None,
+    }
+}
+
+/// The span for a need of a line that has `runs` from this actor.
+fn next_span(tips: &[Tip], actor: Actor, state: State, runs: u8, need: &Need) -> Option<Span> {
+    let units = need.dots;
     let after = |last: Span| Span {
         lane: last.lane,
         start: last.end,
@@ -37,14 +57,16 @@ fn next_span(tips: &[Run], actor: Actor, state: State, runs: u8, units: u32) -> 
         start: 0,
         end: units.into(),
     };
-    let extend = |wanted: &dyn Fn(&Run) -> bool| {
+    let extend = |wanted: &dyn Fn(&Tip) -> bool| {
         tips.iter()
             .filter(|tip| wanted(tip))
             .map(|tip| after(tip.span))
             .find(|span| span.is_valid())
     };
 
-    let own = || extend(&|tip| state != NEW && tip.state == state);
+    let own_for =
+        |purpose| extend(&|tip| state != NEW && tip.state == state && tip.purpose == purpose);
+    let own = || own_for(Some(need.purpose)).or_else(|| own_for(None));
     let shared = || match tips.first() {
         Some(tip) if tip.span.lane.number() == 0 => {
             Some(after(tip.span)).filter(|span| span.is_valid())
@@ -67,21 +89,33 @@ fn next_span(tips: &[Run], actor: Actor, state: State, runs: u8, units: u32) -> 
 }
 
 impl Row {
+    /// What an issuer remembers of dots that it has given for a need. It is for [`Row::next_dots`], and never for storing.
+    pub fn issued_for(need: &Need, span: Span) -> Self {
+        let kind = match need.purpose {
+            Purpose::Contents => Kind::Units,
+            Purpose::Owed => Kind::Owed,
+            Purpose::Tickets => Kind::Tickets,
+            Purpose::Account => Kind::Account,
+        };
+        Self::live_as(&need.field, kind, &[], span)
+    }
+
     /// A span for each need. This row must show the last dot that `actor` has issued in each lane of this
     /// key. `None` if the actor has no room left.
     ///
     /// The row is walked once, since a write may name a thousand lines of a cart that has far more.
     pub fn next_dots(&self, actor: Actor, needs: &[&Need]) -> Option<SmallVec<[Span; 1]>> {
-        let mut tips = SmallVec::<[Run; 32]>::new();
+        let mut tips = SmallVec::<[Tip; 32]>::new();
         let mut run_counts = SmallVec::<[u8; 256]>::from_elem(0, self.labels.len());
         let first_states = self.labels.first_states();
         for run in self.runs_of(actor) {
-            let run = Run {
+            let run = Tip {
                 state: first_states
                     .get(run.state as usize)
                     .copied()
                     .unwrap_or(DEAD),
-                ..*run
+                span: run.span,
+                purpose: self.labels.kind(run.state).and_then(purpose_of),
             };
             match tips.last_mut() {
                 Some(tip) if tip.span.lane == run.span.lane => *tip = run,
@@ -96,10 +130,15 @@ impl Row {
         for need in needs {
             let state = self.labels.states_of(&need.field).next().unwrap_or(NEW);
             let runs = run_counts.get(state as usize).copied().unwrap_or(0);
-            let span = next_span(&tips, actor, state, runs, need.dots)?;
+            let span = next_span(&tips, actor, state, runs, need)?;
+            let tip = Tip {
+                span,
+                state,
+                purpose: Some(need.purpose),
+            };
             match tips.binary_search_by_key(&span.lane, |tip| tip.span.lane) {
-                Ok(lane) => tips[lane] = Run { span, state },
-                Err(lane) => tips.insert(lane, Run { span, state }),
+                Ok(lane) => tips[lane] = tip,
+                Err(lane) => tips.insert(lane, tip),
             }
             spans.push(span);
         }

@@ -8,7 +8,7 @@
 //! unseen  ──▶  live  ──▶  superseded  ──▶  dead
 //! ```
 //!
-//! A *superseded* dot was replaced by a `set`, or taken by a lowering. It counts no more than a dead one, but
+//! A *superseded* dot was replaced by a `set`, or is a lowering's that is no longer needed. It counts no more than a dead one, but
 //! remembers its field, so that news of its end travels only with writes to that field (`context.rs`). Most dots skip that state.
 //!
 //! A [`Row`] is that knowledge for all of a key's dots, and merging two rows takes the further state
@@ -19,17 +19,20 @@
 //! - `aliases`: the dots of two attempts at one write, which count once.
 //! - `line`: what a reader is shown. `pages`: the same, for objects. `context`: what a writer has seen.
 //! - `change`: from a client's changes to a delta. `lanes`: which dots a delta should get.
-//! - `lowering`: the change that takes an amount off a line.
+//! - `lowering`: the change that takes an amount off a line. `account`, `books`, `matching`: which units it takes.
 //! - `graft`: the change that adds another cart's lines. `claim`: the steps of a merge that moves them.
 //! - `key_type`: whether a key is a hash, a string or nothing.
 //! - `size`: what a cart counts for against its limit.
 //! - `encoding`, `outlines`, `signing`: rows as bytes.
 
+mod account;
 mod aliases;
+mod books;
 mod change;
 mod claim;
 mod context;
 mod dot;
+mod dots;
 mod encoding;
 mod graft;
 mod key_type;
@@ -37,13 +40,15 @@ mod labels;
 mod lanes;
 mod line;
 mod lowering;
+mod matching;
 mod outlines;
 mod pages;
 mod row;
 mod signing;
 mod size;
 
-pub use change::{Allocation, Change, Need, Plan};
+pub use books::Folding;
+pub use change::{Allocation, Change, Need, Plan, Purpose};
 pub use claim::{Attempt, Step};
 pub use context::Context;
 pub use dot::{Actor, Dot, Lane, Span};

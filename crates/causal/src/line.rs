@@ -4,23 +4,31 @@
 //! sets never add up: a field shows the largest whole number assigned, plus the units that no set saw. If
 //! any value is no whole number, it shows the latest. The other values are still kept. So if a client
 //! that saw only the shown value removes it, another one shows.
+//!
+//! Lowerings take added units first, and the rest from each assigned number that they saw (`lowering.rs`).
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use smallvec::SmallVec;
 
+use crate::books::Books;
 use crate::labels::Kind;
-use crate::row::State;
+use crate::row::{Run, State};
 use crate::{Assignment, Row};
 
 /// All that is live in one field.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Line<'a> {
     pub field: &'a [u8],
-    /// The values that were set. If there are several, they were set concurrently.
+    /// The values as they were set, before any lowering. If there are several, they were set concurrently.
     pub assignments: SmallVec<[Assignment<'a>; 1]>,
-    /// The units that none of the assignments saw.
+    /// The units that none of the assignments saw, and no lowering takes.
     pub added: u64,
+    /// What lowerings take from each assignment. It is empty if the line has no tickets.
+    taken: Vec<u64>,
+    /// What is owed, beyond what added units have paid.
+    owed: u64,
 }
 
 /// What a field shows.
@@ -32,16 +40,60 @@ pub enum Value<'a> {
 }
 
 impl<'a> Line<'a> {
-    pub fn value(&self) -> Value<'a> {
-        let mut largest = None;
-        for assignment in &self.assignments {
-            let Some(number) = whole_number(assignment.value) else {
-                let latest = self.assignments.iter().fold(assignment, Ord::max).value;
-                return whole_number(latest).map_or(Value::Bytes(latest), Value::Number);
-            };
-            largest = largest.max(Some(number));
+    pub(crate) fn empty(field: &'a [u8]) -> Self {
+        Self {
+            field,
+            assignments: SmallVec::new(),
+            added: 0,
+            taken: Vec::new(),
+            owed: 0,
         }
-        Value::Number(largest.unwrap_or(0).saturating_add_unsigned(self.added))
+    }
+
+    pub fn value(&self) -> Value<'a> {
+        if let Some(sum) = self.sum() {
+            return Value::Number(nearest(sum));
+        }
+        let places = 0..self.assignments.len();
+        let latest = places.max_by_key(|it| self.assignments[*it]).unwrap_or(0);
+        let text = Value::Bytes(self.assignments[latest].value);
+        (self.number(latest)).map_or(text, |number| Value::Number(nearest(number)))
+    }
+
+    /// The line as it was before so many units were added to it, some of which may have paid what was owed.
+    #[must_use]
+    pub fn before_adding(self, units: u64) -> Self {
+        Self {
+            added: self.added.saturating_sub(units),
+            owed: self.owed.saturating_add(units.saturating_sub(self.added)),
+            ..self
+        }
+    }
+
+    /// The largest value plus the added units, which need not fit in 64 bits. `None` if any value is no whole number.
+    pub fn sum(&self) -> Option<i128> {
+        let mut largest = None;
+        for place in 0..self.assignments.len() {
+            largest = largest.max(Some(self.number(place)?));
+        }
+        Some(largest.unwrap_or(-i128::from(self.owed)) + i128::from(self.added))
+    }
+
+    /// What lowerings have left of an assignment, if it is a whole number.
+    fn number(&self, place: usize) -> Option<i128> {
+        let number = i128::from(whole_number(self.assignments[place].value)?);
+        let taken = i128::from(self.taken.get(place).copied().unwrap_or(0));
+        Some(number - taken.min(number.max(0)) - i128::from(self.owed))
+    }
+
+    /// The values that were set, less what lowerings have taken from them. The latest is last.
+    pub fn values(&self) -> impl Iterator<Item = Cow<'a, [u8]>> {
+        let mut places = Vec::from_iter(0..self.assignments.len());
+        places.sort_unstable_by_key(|place| self.assignments[*place]);
+        places.into_iter().map(|place| match self.number(place) {
+            Some(number) => nearest(number).to_string().into_bytes().into(),
+            None => self.assignments[place].value.into(),
+        })
     }
 
     /// The value, if it is a whole number above 0.
@@ -60,6 +112,10 @@ impl<'a> Line<'a> {
             _ => true,
         }
     }
+}
+
+fn nearest(number: i128) -> i64 {
+    number.clamp(i64::MIN.into(), i64::MAX.into()) as i64
 }
 
 /// An integer in its one decimal form, as Redis demands: no `+`, no padding and no `-0`.
@@ -107,24 +163,51 @@ impl Row {
     fn lines_of(&self, states: Range<State>) -> impl Iterator<Item = Line<'_>> {
         let dots = self.counted_dots(states.clone());
         let first = states.start as usize;
+        let mut runs_by_state = Vec::new();
         self.labels
             .fields(first..states.end as usize)
             .filter_map(move |(field, places)| {
-                let mut line = Line {
-                    field,
-                    assignments: SmallVec::new(),
-                    added: 0,
-                };
-                for place in places.filter(|place| dots[place - first] > 0) {
-                    match self.labels.kind(place as State)? {
-                        Kind::Units => line.added = dots[place - first],
-                        Kind::Assignment => line
+                let mut line = Line::empty(field);
+                let (mut owed, mut has_account) = (0, false);
+                for place in places.clone() {
+                    match (self.labels.kind(place as State)?, dots[place - first]) {
+                        (Kind::Account, _) => has_account = true,
+                        (Kind::Tickets | Kind::Superseded, _) | (_, 0) => {}
+                        (Kind::Units, count) => line.added = count,
+                        (Kind::Owed, count) => owed = count,
+                        (Kind::Assignment, _) => line
                             .assignments
                             .push(self.labels.get(place as State)?.assignment()?),
-                        Kind::Superseded => {}
                     }
                 }
-                (line.added > 0 || !line.assignments.is_empty()).then_some(line)
+                if line.added == 0 && owed == 0 && line.assignments.is_empty() {
+                    return None;
+                }
+                if has_account {
+                    // The runs are sorted once, however many lines have been lowered.
+                    if runs_by_state.is_empty() {
+                        runs_by_state
+                            .extend(self.runs.iter().filter(|it| states.contains(&it.state)));
+                        runs_by_state.sort_by_key(|run: &Run| run.state);
+                    }
+                    let from =
+                        |place| runs_by_state.partition_point(|it| (it.state as usize) < place);
+                    let runs = &runs_by_state[from(places.start)..from(places.end)];
+                    let is_assigned = |place: &usize| {
+                        self.labels.kind(*place as State) == Some(Kind::Assignment)
+                            && dots[place - first] > 0
+                    };
+                    let assigned = places
+                        .filter(is_assigned)
+                        .map(|it| runs_by_state[from(it)].span);
+                    let (units, rest) = Books::of(self, runs.iter().copied()).taken(assigned);
+                    (line.added, line.taken) = (line.added.saturating_sub(units.count()), rest);
+                }
+                (line.added, line.owed) = (
+                    line.added.saturating_sub(owed),
+                    owed.saturating_sub(line.added),
+                );
+                Some(line)
             })
     }
 

@@ -1,22 +1,21 @@
 //! Lowering a line by an amount, as a negative `HINCRBY` does.
 //!
-//! A lowering ends that many of the added units that its read saw, and makes nothing new. So it cannot hide an add
-//! that it did not see, and it leaves nothing behind that could outlive a concurrent checkout. It takes the lowest
-//! dots first: what has ended in a lane then stays one run, however often the line goes up and down.
+//! A lowering does not choose its units, since a concurrent one might choose the same. It takes a **ticket**, which is
+//! a dot, for each unit that it takes off, and writes an **account** of the units and assignments that it saw. A reader
+//! gives as many tickets as it can a live unit that they saw (`matching.rs`), and is shown the rest. So lowerings add
+//! up, hide no add that they did not see, and take nothing once a checkout has removed what they saw.
 //!
-//! The units become superseded, as those that a `set` replaces do, and not dead. Otherwise a line that is both lowered
-//! and set would leave dead and superseded runs in turn, which never join. A lowering does not repeat the dots that
-//! were superseded before it, since they may be half of a `set` that was never saved (`context.rs`).
+//! A lowering supersedes the accounts that it read, and repeats what they say in its own (`books.rs`). Three things keep
+//! that short. Tickets and units that have used each other up are superseded. Entries are joined where that changes no
+//! answer, as it does not when a line comes back down. And beyond eight entries, the oldest are joined anyway.
 //!
-//! An assigned value is a single dot, and no part of it can be ended. So if a line has too few added
-//! units, the lowering becomes a `set` of the result. It also becomes a `set` if the result is zero or less, because
-//! Redis goes on showing such a field.
-
-use smallvec::SmallVec;
+//! What a lowering knowingly takes below zero is **owed**: dots that each count as minus one, as added units count as one.
+//!
+//! A lowering does not repeat the dots that were superseded before it, since they may be half of a `set` that was never
+//! saved (`context.rs`).
 
 use crate::change::Effect;
-use crate::labels::Label;
-use crate::{Assignment, Change, Line, Plan, Row, Span, Timestamp, Value};
+use crate::{Assignment, Change, Line, Plan, Row, Timestamp, Value};
 
 /// Why a line cannot be lowered.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -49,68 +48,42 @@ impl Row {
         let effect = earlier.effect(field).unwrap_or(&untouched);
         let is_replaced = earlier.clears() || effect.replaces;
         let seen = if is_replaced { None } else { self.line(field) };
-        let mut line = seen.unwrap_or(Line {
-            field,
-            assignments: SmallVec::new(),
-            added: 0,
-        });
+        let is_there = seen.is_some() || effect.owed > 0;
+        let mut line = seen.unwrap_or(Line::empty(field));
         let assigned = effect.assigned.as_deref();
         line.assignments.extend(assigned.map(|value| Assignment {
             timestamp: Timestamp::default(),
             value,
         }));
-        line.added = line.added.saturating_sub(effect.lowered_by);
 
-        let Value::Number(number) = line.value() else {
+        let Value::Number(read) = line.value() else {
             return Err(CannotLower::NotANumber);
         };
+        let left = i128::from(read) - i128::from(effect.tickets) - i128::from(effect.owed);
         // The client has been told that the request's own adds raise the number, whatever the line holds.
-        let step = i64::from(effect.added) - i64::from(amount);
-        let result = number.checked_add(step).ok_or(CannotLower::Overflow)?;
-        // Added units do not always count toward the number: not beside a value that is no number, nor past the
-        // largest number. So the test is whether the line would show the result without them.
-        let rest = line
-            .added
-            .checked_add_signed(step)
-            .map(|added| Line { added, ..line });
-        let takes_units =
-            result > 0 && rest.is_some_and(|rest| rest.value() == Value::Number(result));
-        let change = if takes_units {
-            let seen = self.lowest_units(
-                field,
-                effect.lowered_by,
-                amount.saturating_sub(effect.added).into(),
-            );
-            Change::Lower {
-                field: field.into(),
-                quantity: amount,
-                seen,
-            }
-        } else {
-            Change::assigning_number(field.into(), result)
+        let result = left + i128::from(effect.added) - i128::from(amount);
+        let result = i64::try_from(result).or(Err(CannotLower::Overflow))?;
+
+        // What is shown is not always a sum: not beside a value that is no number, nor past the largest number.
+        let is_a_sum = line.sum() == Some(read.into());
+        let rest = amount.saturating_sub(effect.added);
+        let must_assign = match is_replaced {
+            true => rest > 0 || result <= 0,
+            // Redis goes on showing a field that has come to zero.
+            false => !is_a_sum || (!is_there && result == 0),
+        };
+        if must_assign {
+            let change = Change::assigning_number(field.into(), result);
+            return Ok(Lowering { change, result });
+        }
+        let tickets = left.clamp(0, rest.into()) as u32;
+        let all_tickets = u64::from(effect.tickets) + u64::from(tickets);
+        let change = Change::Lower {
+            field: field.into(),
+            quantity: amount,
+            owed: rest - tickets,
+            folding: (tickets > 0).then(|| Box::new(self.books(field).folding(all_tickets))),
         };
         Ok(Lowering { change, result })
-    }
-
-    /// The dots of `count` added units of a field: the lowest, after the first `skipped`.
-    ///
-    /// A unit that has twins counts once, but every twin that this row has seen is listed. Otherwise a replica that
-    /// has only another twin, and not yet the alias, would confirm the lowering and go on showing the unit.
-    fn lowest_units(&self, field: &[u8], mut skipped: u64, mut count: u64) -> Vec<Span> {
-        let state = self.labels.state_of(Label::units(field));
-        let units = self.rewrite(|run| Some(run).filter(|run| Some(run.state) == state));
-        let units = Self {
-            aliases: self.aliases.clone(),
-            ..units
-        };
-        let mut lowest = Vec::new();
-        for span in units.without_duplicates().live_spans() {
-            let start = span.end.min(span.start.saturating_add(skipped));
-            let end = span.end.min(start + count);
-            skipped -= start - span.start;
-            count -= end - start;
-            lowest.extend((start < end).then_some(Span { start, end, ..span }));
-        }
-        units.live_beyond(&units.merge(&Self::killing(lowest)))
     }
 }

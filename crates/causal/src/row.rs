@@ -61,6 +61,12 @@ impl Row {
         )
     }
 
+    /// The same for any other kind. `account` is empty unless that is the kind.
+    pub(crate) fn live_as(field: &[u8], kind: Kind, account: &[u8], span: Span) -> Self {
+        let label = Label::of_kind(field, kind, account);
+        Self::of_run(Labels::one(label), Run { span, state: 0 })
+    }
+
     /// A row in which `span` is superseded in `field`, and nothing else is known.
     pub(crate) fn superseding(field: &[u8], span: Span) -> Self {
         Self::of_run(
@@ -163,6 +169,11 @@ impl Row {
             .iter()
             .filter(|run| self.stage(run.state) == Stage::Live)
             .map(|run| run.span)
+    }
+
+    /// Whether anything is live, apart from the tickets and accounts of lowerings, which show nothing by themselves.
+    pub fn has_contents(&self) -> bool {
+        self.labels.iter().any(|label| label.kind.is_contents())
     }
 
     /// The lowest dots that the row has seen, as far as they are in one state.
@@ -325,8 +336,8 @@ impl Row {
 
     pub(crate) fn stage(&self, state: State) -> Stage {
         match self.labels.kind(state) {
-            Some(Kind::Units | Kind::Assignment) => Stage::Live,
             Some(Kind::Superseded) => Stage::Superseded,
+            Some(_) => Stage::Live,
             None => Stage::Dead,
         }
     }
@@ -447,6 +458,11 @@ impl fmt::Debug for Row {
                             ..
                         }) => write!(f, "was \"{}\"", field.escape_ascii())?,
                         Some(Label { field, .. }) => write!(f, "\"{}\"", field.escape_ascii())?,
+                    }
+                    if let Some(kind @ (Kind::Owed | Kind::Tickets | Kind::Account)) =
+                        self.labels.kind(*state)
+                    {
+                        write!(f, "({kind:?})")?;
                     }
                     if let Some(assignment) =
                         self.labels.get(*state).and_then(|label| label.assignment())

@@ -5,6 +5,9 @@ mod cart;
 use cart::{Cart, add, remove, set};
 use cartwheel_causal::{CannotLower, Change, Context, Lane, Plan, Row, Span, Value};
 
+/// What a busy line may take, with the accounts of a few concurrent lowerings.
+const MOST_BYTES: usize = 700;
+
 /// One step of a request.
 #[derive(Debug, Clone)]
 enum Step {
@@ -41,35 +44,108 @@ impl Cart {
 }
 
 #[test]
-fn a_lowering_beside_a_checkout_leaves_nothing_unless_the_mugs_were_set() {
+fn a_lowering_beside_a_checkout_leaves_nothing() {
     for checkout in [remove("mug"), Change::Clear] {
-        for (start, mugs) in [
-            (add("mug", 3), None),
-            (set("mug", 3), Some(Value::Number(2))),
-        ] {
+        for (start, by) in [add("mug", 3), set("mug", 3)].into_iter().zip([1, 3]) {
             let (mut cart, seen) = Cart::after(&[start]);
-            cart.send(2, &seen, &[LowerMugs(1)]);
-            assert_eq!(cart.row.quantity(b"mug"), 2);
+            cart.send(2, &seen, &[LowerMugs(by)]);
+            assert_eq!(cart.mugs(), Some(Value::Number(3 - i64::from(by))));
             cart.send(3, &seen, &[Do(checkout.clone())]);
-            assert_eq!(cart.mugs(), mugs);
+            let row = &cart.row;
+            assert_eq!((row.key_type(), row.cart_bytes()), (None, 0));
+            assert!(!row.has_line(b"mug") && !row.has_contents());
+
+            cart.write(3, &Row::default(), &[add("mug", 2)]);
+            assert_eq!(cart.row.quantity(b"mug"), 2, "the next cart is its own");
         }
     }
 }
 
 #[test]
+fn lowerings_that_lose_to_a_checkout_do_not_pile_up() {
+    let mut cart = Cart::default();
+    for _ in 0..1000 {
+        cart.write(1, &Row::default(), &[add("mug", 3)]);
+        let seen = cart.row.clone();
+        cart.write(2, &seen, &[Change::Clear]);
+        cart.send(3, &seen, &[LowerMugs(1)]);
+        assert!(cart.row.encode().len() < 200, "{:?}", cart.row);
+    }
+}
+
+#[test]
 fn lowerings_on_two_sides_of_a_split_hide_no_add() {
-    for (start, mugs) in [(add("mug", 3), 32), (set("mug", 3), 31)] {
+    for start in [add("mug", 3), set("mug", 3)] {
         let (mut cart, seen) = Cart::after(&[start]);
         for (actor, added) in [(2, 10), (3, 20)] {
             let side = seen.merge(&cart.write(actor, &seen, &[add("mug", added)]));
             cart.send(actor, &side, &[LowerMugs(1)]);
         }
-        assert!(
-            (31..=mugs).contains(&cart.row.quantity(b"mug")),
-            "{:?}",
-            cart.row
-        );
+        assert_eq!(cart.row.quantity(b"mug"), 31);
     }
+}
+
+#[test]
+fn concurrent_lowerings_add_up_to_zero_and_knowingly_below_it() {
+    for start in [add("mug", 3), set("mug", 3)] {
+        for (amounts, left) in [([1, 1], 1), ([2, 1], 0), ([3, 3], 0), ([4, 5], -3)] {
+            let (mut cart, seen) = Cart::after(std::slice::from_ref(&start));
+            cart.send(2, &seen, &[LowerMugs(amounts[0])]);
+            cart.send(3, &seen, &[LowerMugs(amounts[1])]);
+            assert_eq!(cart.mugs(), Some(Value::Number(left)), "{amounts:?}");
+            cart.write(1, &Row::default(), &[add("mug", 10)]);
+            assert_eq!(cart.mugs(), Some(Value::Number(left + 10)), "{amounts:?}");
+        }
+    }
+}
+
+/// Each has seen one add more than the last, so that no two accounts are alike.
+#[test]
+fn a_thousand_concurrent_lowerings_all_count_and_the_next_folds_them() {
+    for (by, left) in [(1, 1000), (2, 0)] {
+        let (mut cart, mut adds) = (Cart::default(), Row::default());
+        for turn in 0..1000 {
+            adds = adds.merge(&cart.write(1 + turn % 3, &adds, &[add("mug", 2)]));
+            cart.send(1 + turn % 3, &adds, &[LowerMugs(by)]);
+        }
+        cart.write(1, &Row::default(), &[add("mug", 1)]);
+        assert_eq!(cart.row.quantity(b"mug"), left + 1);
+        cart.send(1, &cart.row.clone(), &[LowerMugs(1)]);
+        assert_eq!(cart.mugs(), Some(Value::Number(left as i64)));
+        assert!(cart.row.encode().len() < MOST_BYTES, "{:?}", cart.row);
+    }
+}
+
+#[test]
+fn two_sides_of_a_long_split_lose_no_lowering() {
+    let (mut cart, start) = Cart::after(&[set("mug", 5)]);
+    for actor in [2, 3] {
+        let mut side = start.clone();
+        for step in [LowerMugs(2), Do(add("mug", 3))].iter().cycle().take(200) {
+            side = side.merge(&cart.send(actor, &side, std::slice::from_ref(step)));
+        }
+    }
+    assert_eq!(cart.row.quantity(b"mug"), 205);
+}
+
+#[test]
+fn a_removal_that_saw_a_lowering_and_not_its_units_leaves_it_standing() {
+    let (mut cart, added) = Cart::after(&[add("mug", 3)]);
+    let lowering = cart.send(2, &added, &[LowerMugs(1)]);
+    cart.write(3, &lowering, &[Change::Clear]);
+    assert_eq!(cart.row.quantity(b"mug"), 2);
+}
+
+#[test]
+fn concurrent_values_are_listed_as_lowerings_have_left_them() {
+    let (mut cart, nothing) = (Cart::default(), Row::default());
+    cart.write(1, &nothing, &[set("mug", 2)]);
+    cart.write(2, &nothing, &[set("mug", 9), add("mug", 1)]);
+    cart.send(3, &cart.row.clone(), &[LowerMugs(4)]);
+    cart.write(1, &nothing, &[set("mug", 5)]);
+    let line = cart.row.line(b"mug").unwrap();
+    assert_eq!(Vec::from_iter(line.values()), [&b"0"[..], b"6", b"5"]);
+    assert_eq!((line.added, line.value()), (0, Value::Number(6)));
 }
 
 #[test]
@@ -81,16 +157,16 @@ fn a_set_beside_a_lowering_replaces_the_units_that_both_saw() {
 }
 
 #[test]
-fn a_lowering_is_a_set_only_if_added_units_cannot_pay_for_it() {
+fn a_lowering_is_a_set_only_if_the_line_shows_less_than_its_sum() {
     for (start, by, result, is_a_set) in [
         (vec![add("mug", 3)], 2, 1, false),
-        (vec![add("mug", 3)], 3, 0, true),
-        (vec![add("mug", 3)], 5, -2, true),
-        (vec![], 1, -1, true),
+        (vec![add("mug", 3)], 3, 0, false),
+        (vec![add("mug", 3)], 5, -2, false),
+        (vec![], 1, -1, false),
         (vec![set("mug", 5), add("mug", 2)], 2, 5, false),
-        (vec![set("mug", 5), add("mug", 2)], 3, 4, true),
+        (vec![set("mug", 5), add("mug", 2)], 3, 4, false),
         (vec![set("mug", -5), add("mug", 9)], 3, 1, false),
-        (vec![set("mug", -5), add("mug", 9)], 4, 0, true),
+        (vec![set("mug", -5), add("mug", 9)], 4, 0, false),
         (
             vec![set("mug", i64::MAX), add("mug", 2)],
             1,
@@ -263,7 +339,7 @@ fn an_alias_that_overlaps_itself_is_merged_at_once() {
     assert_eq!(Row::decode(&row.encode()), Ok(row));
 }
 
-/// The most bytes that the row and its context had in each quarter of a million requests through three actors. The
+/// The most bytes that the row had in each quarter of a million requests through three actors. The
 /// first write leaves a pen in the lane that quiet lines share. Every fourth request has read the row of a while ago.
 fn peaks(mut request: impl FnMut(u64, &Row) -> Step) -> [usize; 4] {
     let ((mut cart, mut stale), mut random) = (Cart::after(&[add("pen", 1)]), 1u64);
@@ -281,12 +357,17 @@ fn peaks(mut request: impl FnMut(u64, &Row) -> Step) -> [usize; 4] {
             &seen,
             &[request(random >> 32 & 0xfff_ffff, &seen)],
         );
-        let bytes = cart
-            .row
-            .encode()
-            .len()
-            .max(Context::of(&cart.row).encode().len());
-        assert!(bytes < 200, "{bytes} bytes after {turn} requests");
+        let context = Context::of(&cart.row).encode().len();
+        assert!(
+            context < 200,
+            "a context of {context} bytes after {turn} requests"
+        );
+        let bytes = cart.row.encode().len();
+        assert!(
+            bytes < MOST_BYTES,
+            "{bytes} bytes after {turn} requests: {:?}",
+            cart.row
+        );
         bytes
     };
     let peaks = [0, 1, 2, 3].map(|quarter| {

@@ -277,21 +277,39 @@ fn attempts_that_keep_failing_leave_few_claims_and_are_all_settled() {
     assert_eq!(world.guest.lines().count(), 0);
 }
 
+#[test]
+fn a_lowering_that_an_attempt_reads_after_its_claim_is_heeded() {
+    let mut world = World::with_guest(&[add("mug", 5)]);
+    let (mut attempt, nothing) = (
+        Attempt::new(&[ADA as u8], GUEST, None, 7 << 40),
+        Row::default(),
+    );
+    for left in [4, 3] {
+        let Step::Claim(claim) = attempt.next(&world.guest, &nothing) else {
+            panic!("{left} mugs and one more are to be claimed");
+        };
+        world.guest = world.guest.merge(&claim);
+        let lowering = world.guest.lowering(&Default::default(), b"mug", 1);
+        world.write(2, &[lowering.unwrap().change]);
+    }
+    let graft = loop {
+        match attempt.next(&world.guest, &nothing) {
+            Step::Claim(claim) => world.guest = world.guest.merge(&claim),
+            Step::Move { graft, .. } => break graft,
+            Step::Yield => panic!("there is no rival"),
+        }
+    };
+    assert_eq!(graft.quantity(b"mug"), 3);
+}
+
 /// A read shows an expired line as superseded, though a renewal may yet bring it back.
 #[test]
 fn a_line_that_is_hidden_by_expiry_is_neither_ended_nor_taken_back() {
     let mut world = World::with_guest(&[add("mug", 2)]);
-    let hiding = Change::Lower {
-        field: b"mug"[..].into(),
-        quantity: 2,
-        seen: world.guest.live_spans().collect(),
-    };
+    let hidden = world.guest.superseded_in(b"mug");
     world.merge_halfway(ADA);
     world.write(2, &[add("pen", 1)]);
-    let (stored, hidden) = (
-        world.guest.clone(),
-        Cart::default().write(3, &Row::default(), &[hiding]),
-    );
+    let stored = world.guest.clone();
     let mut attempt = Attempt::new(&[ADA as u8], GUEST, None, 7 << 40);
     let Step::Claim(claim) = attempt.next(&stored.merge(&hidden), &hidden.seen()) else {
         panic!("the pen is to be claimed");

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cartwheel_causal::{
-    Allocation, Assignment, Change, Context, Dot, Lane, Outlines, Plan, Row, Signer, Span,
+    Allocation, Assignment, Change, Context, Dot, Lane, Need, Outlines, Plan, Row, Signer, Span,
     Timestamp,
 };
 use proptest::prelude::*;
@@ -242,15 +242,18 @@ proptest! {
     }
 
     #[test]
-    fn a_lowering_ends_the_lowest_units_that_count_with_every_twin_that_it_saw(seen in twins(), by in 1..4u32) {
+    fn a_lowering_takes_its_amount_from_every_twin_that_it_saw(seen in twins(), by in 1..4u32) {
         let (row, mugs) = (seen.row(), seen.mugs());
         if mugs.len() > by as usize {
             let plan = Plan::of([row.lowering(&Plan::default(), b"mug", by).unwrap().change]);
-            prop_assert_eq!(plan.needs().count(), 0);
-            let delta = plan.delta(None, &Allocation::default());
-            let lowest = mugs.iter().take(by as usize).flatten().copied().map(span_of);
-            prop_assert_eq!(delta.ended(), Row::killing(lowest));
-            prop_assert_eq!(row.merge(&delta).quantity(b"mug"), mugs.len() as u64 - u64::from(by));
+            let span = |(need, lane): (Need, u64)| Span { lane: Lane(lane), start: 0, end: need.dots.into() };
+            let spans = plan.needs().zip(1 << 40..).map(span).collect();
+            let delta = plan.delta(None, &Allocation { spans, ..Allocation::default() });
+            let last_twins = mugs.iter().filter_map(|twins| twins.iter().max());
+            let mut replica = Vec::from_iter(last_twins.map(|dot| Row::live(b"mug", span_of(*dot))));
+            for row in [row, Row::merge_all(&mut replica)] {
+                prop_assert_eq!(row.merge(&delta).quantity(b"mug"), mugs.len() as u64 - u64::from(by));
+            }
         }
     }
 

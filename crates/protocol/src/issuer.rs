@@ -136,7 +136,7 @@ impl Issuer {
         let mut issued = SmallVec::<[Row; 2]>::from_iter([std::mem::take(&mut outstanding.issued)]);
         for (place, span) in unmet.into_iter().zip(new_spans) {
             spans[place] = Some(span);
-            issued.push(Row::live(&needs[place].field, span));
+            issued.push(Row::issued_for(needs[place], span));
         }
         let issued = Row::merge_all(&mut issued);
         outstanding.issued = if issued.run_count() > MAX_OUTSTANDING_RUNS {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::Time;
 use crate::line::AssignmentId;
-use crate::lowering::{Basis, DeadSoFar, Doubt};
+use crate::lowering::{Basis, Doubt, Taking};
 use crate::story::{LineId, Step, Value};
 
 /// What a client holds after a read, or after a write with a context.
@@ -31,6 +31,8 @@ pub(crate) struct Sight {
     pub is_unknown: bool,
     /// Assignments that it has surely seen, live or dead.
     pub has_seen: Vec<AssignmentId>,
+    /// Whether it may hold units that lowerings have taken.
+    pub is_lowered: bool,
     /// What a lowering would work from, if that is known.
     pub basis: Option<Basis>,
 }
@@ -45,8 +47,7 @@ pub(crate) struct Effect {
     pub reaches: Time,
     /// Wherever it has arrived, at least this many units are dead.
     pub buries: u64,
-    /// A lowering does not repeat what earlier writes ended, so their units add to its own only where those are due.
-    pub dead_so_far: Option<DeadSoFar>,
+    pub taking: Option<Taking>,
     /// Wherever it has arrived, the live units are at least this, less all removals.
     pub floor: u64,
     /// The version of the line that it replaces, if that is known.
@@ -124,6 +125,10 @@ impl Context {
 
 impl Sight {
     pub fn may_hold_anything(&self) -> bool {
-        self.live > 0 || !self.may_hold.is_empty() || self.may_hold_before > 0 || self.is_unknown
+        self.live > 0
+            || self.is_lowered
+            || !self.may_hold.is_empty()
+            || self.may_hold_before > 0
+            || self.is_unknown
     }
 }

@@ -18,7 +18,7 @@
 //! - `story`: one key's operations, with retries and pages joined up.
 //! - `replay`: walks a story in order of time. `context`: what a client saw.
 //! - `line`: the writes to one line. `units`: the arithmetic of its adds and removals. `reading`: what it may show.
-//! - `lowering`: whether a lowering took units, or was a set.
+//! - `lowering`: what a lowering takes, and from what.
 //! - `expiry`: the carts that have deadlines, which are checked apart.
 //! - `listing`: what a field must show, given the values that it holds.
 

@@ -5,10 +5,11 @@
 //! until some write may have.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use crate::Time;
 use crate::context::{Effect, NetChange, Sight};
-use crate::lowering::Doubt;
+use crate::lowering::{Doubt, Drain, Taking};
 use crate::reading::Reading;
 use crate::story::{Value, WriteId};
 use crate::units::{Due, Units};
@@ -28,6 +29,10 @@ pub(crate) struct Line {
     pub has_other_values: bool,
     /// Whether a lowering may have set it to a number that is not known, or is below zero.
     pub may_hold_any_number: bool,
+    /// Whether any write may have removed or set it.
+    was_replaced: bool,
+    /// The amounts of the lowerings that may have taken from any assignment.
+    blind_drains: u64,
     assignments: Vec<Assignment>,
     /// Every value that it has been set to.
     values: BTreeSet<Value>,
@@ -45,6 +50,10 @@ pub(crate) struct Assignment {
     is_in_doubt: bool,
     /// The writes that may have replaced it.
     threats: Vec<WriteId>,
+    /// The lowerings that may take from it.
+    drains: Vec<Drain>,
+    /// How much of the line's `blind_drains` was over before it was made.
+    spared: u64,
 }
 
 /// Whether seeing anything on a line proves that one particular write has arrived.
@@ -121,13 +130,14 @@ impl Line {
                 .max(std::mem::take(&mut sight.may_hold_before));
         }
         if let Some(basis) = sight.basis.take().filter(|_| change.takes > 0) {
-            let (taken, dead_so_far) = change.surely_taken(basis);
-            (effect.removes, effect.reaches) = (change.takes, sight.reaches);
-            (effect.buries, effect.dead_so_far) = (taken, Some(dead_so_far));
-            self.units.allow_partial_copies();
+            let amount = change.takes;
+            (effect.removes, effect.reaches) = (amount, sight.reaches);
+            effect.taking = Some(Taking { amount, basis });
+            self.start_lowering(write, amount, sight);
         }
+        self.was_replaced |= change.replaces || change.doubt != Doubt::None;
         if change.doubt == Doubt::MayBeASet {
-            effect.removes = sight.live;
+            effect.removes = sight.live.max(change.takes);
             sight
                 .may_hold
                 .iter()
@@ -148,6 +158,8 @@ impl Line {
                 original,
                 is_in_doubt,
                 threats: Vec::new(),
+                drains: Vec::new(),
+                spared: if may_be_seen { 0 } else { self.blind_drains },
             });
             self.values.insert(value);
             self.largest_value = self.largest_value.max(value.number().unwrap_or(0));
@@ -173,10 +185,81 @@ impl Line {
         effect
     }
 
+    fn start_lowering(&mut self, write: WriteId, amount: u64, sight: &Sight) {
+        self.units.start_lowering(amount);
+        if sight.may_hold_before > 0 || sight.is_unknown {
+            self.blind_drains += amount;
+            self.threatened_before = self.threatened_before.max(sight.may_hold_before);
+        }
+        for id in BTreeSet::from_iter(sight.may_hold.iter().copied()) {
+            let it = &mut self.assignments[id];
+            let drains = it.drains.iter().map(|drain| drain.amount);
+            let drained = drains.sum::<u64>() + self.blind_drains - it.spared;
+            // A lowering drops an assignment that earlier ones have used up.
+            if drained > 0 && it.value.number().is_some_and(|number| number <= drained) {
+                it.threats.push(write);
+            }
+            it.drains.push(Drain {
+                write,
+                amount,
+                is_sure: sight.has_seen.contains(&id),
+                fewest_seen: sight.seen,
+                most_seen: self.units.added,
+            });
+        }
+    }
+
+    /// Counts in the twin that a retry of a lowering may make.
+    pub fn start_twin_lowering(&mut self, write: WriteId, reaches: Time, amount: u64) {
+        self.units.start_twin_lowering(write, reaches, amount);
+        self.blind_drains += amount;
+    }
+
+    /// What lowerings may have left of an assigned number. `buried` is how many units its own write ended.
+    pub fn left_of(
+        &self,
+        id: AssignmentId,
+        due: &Due,
+        buried: u64,
+        is_due: impl Fn(WriteId) -> bool,
+    ) -> Option<RangeInclusive<u64>> {
+        let it = &self.assignments[self.assignments[id].original];
+        let (number, missing) = (it.value.number()?, self.units.most_missing(due));
+        let (mut most, mut surely, mut units) = (self.blind_drains - it.spared, 0, 0);
+        for drain in &it.drains {
+            most += drain.amount.min(missing.saturating_sub(drain.fewest_seen));
+            // A lowering may have seen one copy and not the other.
+            if drain.is_sure && is_due(drain.write) && !self.is_copy(id) {
+                surely += drain.amount;
+                units = units.max(drain.most_seen.saturating_sub(buried));
+            }
+        }
+        let least = surely.saturating_sub(units + self.units.spare - due.merged);
+        Some(number.saturating_sub(most.max(least))..=number.saturating_sub(least))
+    }
+
+    /// Whether the line must be there, if only as a zero.
+    pub fn must_exist(&self, due: &Due) -> bool {
+        !self.was_replaced && due.added > 0 && due.added == self.units.added
+    }
+
+    /// How many of the units that lowerings take in a read they may give up for some that it lacks. A write with the
+    /// read's context ends the former, and leaves those lowerings standing.
+    pub fn lowered_ahead(&self, due: &Due) -> u64 {
+        match self.units.version(due) {
+            Some(_) => 0,
+            None if self.assignments.is_empty() => {
+                self.units.lowered.min(self.units.added - due.added)
+            }
+            None => self.units.lowered,
+        }
+    }
+
     /// Counts in the copy of an assignment that a retry may make.
     pub fn copy(&mut self, original: AssignmentId) -> AssignmentId {
         self.assignments.push(Assignment {
             threats: Vec::new(),
+            drains: Vec::new(),
             ..self.assignments[original]
         });
         self.assignments.len() - 1
@@ -221,8 +304,10 @@ impl Line {
         &self.assignments[id]
     }
 
-    pub fn was_ever_set_to(&self, value: Value) -> bool {
-        self.values.contains(&value)
+    /// Whether it has been set to this value, or lowerings may have left it.
+    pub fn may_ever_show(&self, value: Value) -> bool {
+        let is_smaller = value.number().is_some_and(|it| it <= self.largest_value);
+        self.values.contains(&value) || (self.units.lowered > 0 && is_smaller)
     }
 
     pub fn was_ever_set_to_text(&self) -> bool {

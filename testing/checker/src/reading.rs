@@ -89,8 +89,8 @@ impl Reading {
 struct Hypothesis {
     /// The assignments that it takes for live, as originals.
     live: Vec<AssignmentId>,
-    /// What they add to the number shown.
-    value: u64,
+    /// What they may add to the number shown.
+    value: RangeInclusive<u64>,
     due: Due,
     units: RangeInclusive<u64>,
 }
@@ -137,33 +137,38 @@ impl<E: Evidence> Judge<'_, E> {
 
     fn read_closely(&self) -> Reading {
         let hypotheses = match self.shown {
-            Shown::Everything { values, .. } => match self.identify(values) {
-                Ok(live) => Vec::from_iter(self.suppose(live, 0)),
-                Err(value) => {
-                    return Reading {
-                        unexpected: Some(value),
-                        ..self.conclude_little()
-                    };
-                }
-            },
-            Shown::Quantity(shown) | Shown::OnlyQuantity(shown) => {
-                let as_the_largest = |&id: &AssignmentId| match self.line.assignment(id).value {
-                    // A zero that stood alone would be listed.
-                    Value::Number(value) if value + shown > 0 => {
-                        self.suppose(vec![self.line.assignment(id).original], value)
+            Shown::Everything { values, added } => {
+                // Units that have all been taken are listed as a zero.
+                let may_be_units =
+                    self.line.units.lowered > 0 && added == 0 && values == [Value::Number(0)];
+                let only_units = may_be_units.then(Vec::new);
+                match self.identify(values) {
+                    Err(value) if !may_be_units => {
+                        return Reading {
+                            unexpected: Some(value),
+                            ..self.conclude_little()
+                        };
                     }
-                    _ => None,
+                    live => (live.into_iter().chain(only_units))
+                        .filter_map(|live| self.suppose(live, 0..=0))
+                        .collect(),
+                }
+            }
+            Shown::Quantity(shown) | Shown::OnlyQuantity(shown) => {
+                let as_the_largest = |&id: &AssignmentId| {
+                    // A zero that stood alone would be listed.
+                    let left = self.left_of(id).filter(|left| left.end() + shown > 0)?;
+                    self.suppose(vec![self.line.assignment(id).original], left)
                 };
-                self.candidates
-                    .iter()
-                    .filter_map(as_the_largest)
-                    .chain(self.suppose(Vec::new(), 0))
-                    .collect()
+                let mut all = Vec::from_iter(self.candidates.iter().filter_map(as_the_largest));
+                all.extend(self.suppose(Vec::new(), 0..=0));
+                all
             }
         };
         let extras = self.line.units.extras(&self.owed.due);
         let numbers = |it: &Hypothesis| {
-            let (least, greatest) = (it.value + it.units.start(), it.value + it.units.end());
+            let least = it.value.start() + it.units.start();
+            let greatest = it.value.end() + it.units.end();
             extras
                 .iter()
                 .map(move |extra| least + extra.start()..=greatest + extra.end())
@@ -175,8 +180,12 @@ impl<E: Evidence> Judge<'_, E> {
         } else {
             self.conclude(&fitting)
         };
+        let is_missing =
+            matches!(self.shown, Shown::OnlyQuantity(0)) && self.line.must_exist(&self.owed.due);
+        let least =
+            |range: RangeInclusive<u64>| u64::from(is_missing).max(*range.start())..=*range.end();
         Reading {
-            allowed: hypotheses.iter().flat_map(numbers).collect(),
+            allowed: hypotheses.iter().flat_map(numbers).map(least).collect(),
             ..reading
         }
     }
@@ -187,7 +196,7 @@ impl<E: Evidence> Judge<'_, E> {
             && !self.line.may_hold_any_number
             && let Some(&value) = values
                 .iter()
-                .find(|value| !self.line.was_ever_set_to(**value))
+                .find(|value| !self.line.may_ever_show(**value))
         {
             return Reading {
                 unexpected: Some(value),
@@ -201,7 +210,7 @@ impl<E: Evidence> Judge<'_, E> {
             .candidates
             .iter()
             .filter(|&&id| self.is_certain(id, |_| false));
-        let certain = Vec::from_iter(certain.map(|&id| self.line.assignment(id).value));
+        let certain = Vec::from_iter(certain.copied());
         let allowed = match self.shown {
             // The number that a lowering sets may include units that have since ended.
             _ if self.line.may_hold_any_number => {
@@ -210,12 +219,12 @@ impl<E: Evidence> Judge<'_, E> {
             _ if self.may_hide_anything() => Some(0..=self.line.largest_value + most),
             Shown::Everything { values, .. } => certain
                 .iter()
-                .all(|value| values.contains(value))
+                .all(|&id| self.is_among(id, values))
                 .then_some(fewest..=most),
             Shown::Quantity(_) | Shown::OnlyQuantity(_) => {
-                let largest = certain
-                    .iter()
-                    .try_fold(0, |largest, value| Some(value.number()?.max(largest)));
+                let largest = certain.iter().try_fold(0, |largest: u64, &id| {
+                    Some(largest.max(*self.left_of(id)?.start()))
+                });
                 largest.map(|largest| largest + fewest..=self.line.largest_value + most)
             }
         };
@@ -229,12 +238,7 @@ impl<E: Evidence> Judge<'_, E> {
     fn identify(&self, values: &[Value]) -> Result<Vec<AssignmentId>, Value> {
         let mut live = Vec::new();
         for listed in values.chunk_by(Value::eq) {
-            let assignments = self.candidates.iter().map(|&id| self.line.assignment(id));
-            let originals = Vec::from_iter(
-                assignments
-                    .filter(|it| it.value == listed[0])
-                    .map(|it| it.original),
-            );
+            let originals = self.originals(|id| self.is_among(id, listed));
             if originals.len() < listed.len() {
                 return Err(listed[0]);
             }
@@ -247,17 +251,48 @@ impl<E: Evidence> Judge<'_, E> {
         Ok(live)
     }
 
-    /// Whether an assignment of this value may be live, if `largest` is what they add to the number shown.
-    fn admits(&self, value: Value, largest: u64) -> bool {
-        match self.shown {
-            Shown::Quantity(_) => value.number().is_some_and(|number| number <= largest),
-            Shown::OnlyQuantity(shown) => value == Value::Number(largest) && shown > 0,
-            Shown::Everything { values, .. } => values.contains(&value),
+    /// What lowerings may have left of an assignment, if it is a number.
+    fn left_of(&self, id: AssignmentId) -> Option<RangeInclusive<u64>> {
+        let buried = self.evidence.effect(self.line.assignment(id).write).buries;
+        let is_due = |write| self.evidence.is_reflected(write);
+        self.line.left_of(id, &self.owed.due, buried, is_due)
+    }
+
+    /// Whether an assignment may be listed as one of these values.
+    fn is_among(&self, id: AssignmentId, values: &[Value]) -> bool {
+        match self.left_of(id) {
+            Some(left) => values
+                .iter()
+                .filter_map(|it| it.number())
+                .any(|it| left.contains(&it)),
+            None => values.contains(&self.line.assignment(id).value),
         }
     }
 
+    /// Whether an assignment may be live, if they add some number in `largest` to the one shown.
+    fn admits(&self, id: AssignmentId, largest: &RangeInclusive<u64>) -> bool {
+        let left = || {
+            self.left_of(id)
+                .filter(|left| left.start() <= largest.end())
+        };
+        match self.shown {
+            Shown::Quantity(_) => left().is_some(),
+            Shown::OnlyQuantity(shown) => {
+                shown > 0 && left().is_some_and(|it| it.end() >= largest.start())
+            }
+            Shown::Everything { values, .. } => self.is_among(id, values),
+        }
+    }
+
+    /// The same, for it or any copy of it.
+    fn may_be_live(&self, id: AssignmentId, largest: &RangeInclusive<u64>) -> bool {
+        let is_copy = |other: &&AssignmentId| self.line.assignment(**other).original == id;
+        let copies = self.candidates.iter().filter(is_copy);
+        copies.chain([&id]).any(|&id| self.admits(id, largest))
+    }
+
     /// None if some assignment must be live that would then have shown.
-    fn suppose(&self, live: Vec<AssignmentId>, value: u64) -> Option<Hypothesis> {
+    fn suppose(&self, live: Vec<AssignmentId>, value: RangeInclusive<u64>) -> Option<Hypothesis> {
         let evidence = self.evidence;
         // A set arrives whole. Unless something may have replaced it, it shows or has removed nothing.
         let is_absent = |write| {
@@ -266,13 +301,11 @@ impl<E: Evidence> Judge<'_, E> {
                 .assignment
                 .filter(|_| !effect.may_be_passed_on)
                 .is_some_and(|id| {
-                    !self.admits(self.line.assignment(id).value, value)
-                        && self.line.threats(id) == Some(&[])
+                    !self.may_be_live(id, &value) && self.line.threats(id) == Some(&[])
                 })
         };
-        let is_missed = |&id: &AssignmentId| {
-            !self.admits(self.line.assignment(id).value, value) && self.is_certain(id, is_absent)
-        };
+        let is_missed =
+            |&id: &AssignmentId| !self.may_be_live(id, &value) && self.is_certain(id, is_absent);
         if self.candidates.iter().any(is_missed) {
             return None;
         }
@@ -310,8 +343,12 @@ impl<E: Evidence> Judge<'_, E> {
         };
         reading.sight.seen = u64::MAX;
         for it in fitting {
-            let units = self.shown.number() - it.value;
-            let fewest = units.saturating_sub(self.spare).max(*it.units.start());
+            let units = self.shown.number() - it.value.start();
+            let fewest = self
+                .shown
+                .number()
+                .saturating_sub(it.value.end() + self.spare);
+            let fewest = fewest.max(*it.units.start());
             reading.fewest_live = reading.fewest_live.min(fewest);
             reading.live.retain(|id| it.live.contains(id));
             reading.sight.live = reading.sight.live.max(units.min(*it.units.end()));
@@ -321,7 +358,7 @@ impl<E: Evidence> Judge<'_, E> {
                 .min(it.due.added.max(fewest + it.due.dead));
         }
         reading.sight.may_hold =
-            self.originals(|value| fitting.iter().any(|it| self.admits(value, it.value)));
+            self.originals(|id| fitting.iter().any(|it| self.admits(id, &it.value)));
         reading
     }
 
@@ -332,13 +369,11 @@ impl<E: Evidence> Judge<'_, E> {
             _ if self.may_hide_anything() => {
                 (self.line.units.most(due), 0, self.originals(|_| true))
             }
-            Shown::Everything { values, .. } => (
-                shown,
-                shown,
-                self.originals(|value| values.contains(&value)),
-            ),
+            Shown::Everything { values, .. } => {
+                (shown, shown, self.originals(|id| self.is_among(id, values)))
+            }
             Shown::Quantity(_) | Shown::OnlyQuantity(_) => {
-                let is_small = |value: Value| value.number().is_some_and(|number| number <= shown);
+                let is_small = |id| self.left_of(id).is_some_and(|left| *left.start() <= shown);
                 (
                     shown,
                     shown.saturating_sub(self.line.largest_value),
@@ -361,11 +396,10 @@ impl<E: Evidence> Judge<'_, E> {
         }
     }
 
-    fn originals(&self, is_wanted: impl Fn(Value) -> bool) -> Vec<AssignmentId> {
-        let assignments = self.candidates.iter().map(|&id| self.line.assignment(id));
-        assignments
-            .filter(|it| is_wanted(it.value))
-            .map(|it| it.original)
+    fn originals(&self, is_wanted: impl Fn(AssignmentId) -> bool) -> Vec<AssignmentId> {
+        let wanted = self.candidates.iter().filter(|&&id| is_wanted(id));
+        wanted
+            .map(|&id| self.line.assignment(id).original)
             .collect()
     }
 

@@ -250,22 +250,23 @@ impl<'s> Replay<'s> {
                         spare += units * write.retries.len() as u64
                     }
                     Step::Set(other, _) if other == line => may_be_assigned = true,
-                    // One that leaves a quantity is a set only if the line had been assigned already.
+                    // One whose result is a number is a set only if the line had been assigned already.
                     Step::Lower(other, _) if other == line => {
-                        may_be_assigned |= write.reported < Some(1)
+                        may_be_assigned |= write.reported.is_none()
                     }
                     _ => {}
                 }
             }
         }
-        let (fewest_units, most_units, may_hold_text) = (0, u64::MAX, may_be_assigned);
         Basis {
             quantity,
-            fewest_units,
-            most_units,
+            fewest_units: if may_be_assigned {
+                0
+            } else {
+                quantity.saturating_sub(spare)
+            },
             may_be_assigned,
-            may_hold_text,
-            spare,
+            may_hold_text: may_be_assigned,
             dead: 0,
             needs: 0,
         }
@@ -277,11 +278,18 @@ impl<'s> Replay<'s> {
         for &(
             line,
             Effect {
-                adds, assignment, ..
+                adds,
+                assignment,
+                taking,
+                reaches,
+                ..
             },
         ) in &progress.effects
         {
             self.lines[line].units.start_retry(adds);
+            if let Some(taking) = taking {
+                self.lines[line].start_twin_lowering(write, reaches, taking.amount);
+            }
             let Some(original) = assignment else { continue };
             let copy = self.lines[line].copy(original);
             self.levels
@@ -349,10 +357,10 @@ impl<'s> Replay<'s> {
             if need <= strength && before < Some(need) {
                 for (line, effect) in &progress.effects {
                     let Level { due, standing } = &mut level[*line];
-                    due.include(effect);
-                    if let Some(dead) = effect.dead_so_far.filter(|dead| need <= dead.needs) {
-                        due.dead = due.dead.max(dead.units);
-                    }
+                    due.include_with(
+                        effect,
+                        effect.taking.is_some_and(|it| need <= it.basis.needs),
+                    );
                     effect
                         .replaces
                         .iter()
@@ -432,10 +440,17 @@ impl<'s> Replay<'s> {
                 self.learn(view, line, due, &owed, &reading);
             }
             let sight = match view.extent {
-                Extent::Whole => Sight {
-                    basis: self.basis(view, line, due, &reading),
-                    ..reading.sight
-                },
+                Extent::Whole => {
+                    let ahead = self.lines[line].lowered_ahead(due);
+                    let seen = reading.sight.seen;
+                    Sight {
+                        basis: self.basis(view, line, due, &reading),
+                        live: reading.sight.live + ahead,
+                        seen: seen.saturating_sub(ahead).max(seen.min(due.added)),
+                        is_lowered: self.lines[line].units.lowered > 0,
+                        ..reading.sight
+                    }
+                }
                 _ => {
                     let (shown, spare) = (
                         view.quantity(line),
@@ -467,16 +482,14 @@ impl<'s> Replay<'s> {
 
     /// What a lowering of a line would work from. `due` is what was due as the view started.
     fn basis(&self, view: &View, line: LineId, due: &Due, reading: &Reading) -> Option<Basis> {
-        let (sight, spare) = (&reading.sight, self.lines[line].units.spare - due.merged);
+        let sight = &reading.sight;
         let may_be_assigned = !sight.may_hold.is_empty() || sight.may_hold_before > 0;
         Some(Basis {
             quantity: Some(view.quantity(line)).filter(|quantity| *quantity > 0)?,
             fewest_units: reading.fewest_live,
-            most_units: sight.live + spare,
             may_be_assigned,
             may_hold_text: !matches!(view.of(line), Shown::OnlyQuantity(_))
                 && self.lines[line].was_ever_set_to_text(),
-            spare,
             dead: due.dead,
             needs: view.needs,
         })
@@ -593,7 +606,7 @@ impl<'s> Replay<'s> {
         let kind = if short {
             self.name_the_shortfall(view, id, &mut detail)
         } else if let Some(value) = reading.unexpected {
-            if line.was_ever_set_to(value) {
+            if line.may_ever_show(value) {
                 AnomalyKind::Revived
             } else {
                 AnomalyKind::NeverWritten

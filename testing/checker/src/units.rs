@@ -3,7 +3,8 @@
 //! The live units are those added less those dead. Adds simply sum. Removals do not, since two of
 //! them may take the same units and no client can tell. So we keep:
 //!
-//! - for the most, the largest number of units that any one due write is known to leave dead;
+//! - for the most, the largest number of units that any one due write is known to leave dead, and what each due
+//!   lowering adds to that, since no two of those take the same unit;
 //! - for the fewest, the sum of all removals, less the overlap that reads have proved.
 //!
 //! A retried write's units are counted once here, and are dead once any copy of them is. The
@@ -34,6 +35,14 @@ pub(crate) struct Due {
 
 impl Due {
     pub fn include(&mut self, effect: &Effect) {
+        self.include_with(effect, false);
+    }
+
+    /// `has_its_past` says whether all is included that was due for the read of a lowering.
+    pub fn include_with(&mut self, effect: &Effect, has_its_past: bool) {
+        if let Some(taking) = effect.taking {
+            self.dead = taking.dead_after(self.dead, has_its_past);
+        }
         self.added += effect.adds;
         self.removed += effect.removes;
         self.writes += 1;
@@ -51,6 +60,8 @@ pub(crate) struct Units {
     /// The largest number that divides each retry's units.
     spare_step: u64,
     removed: u64,
+    /// The part of that which lowerings have asked for.
+    pub lowered: u64,
     writes: u32,
     /// At least this much of `removed` counts some unit again.
     overlap: u64,
@@ -141,9 +152,31 @@ impl Units {
         self.spare_step = greatest_common_divisor(self.spare_step, units);
     }
 
-    /// A lowering may end part of a copy.
-    pub fn allow_partial_copies(&mut self) {
+    /// A lowering may take part of a copy.
+    pub fn start_lowering(&mut self, amount: u64) {
         self.spare_step = 1;
+        self.lowered += amount;
+    }
+
+    /// The twin of a lowering takes units of its own until the two have met.
+    pub fn start_twin_lowering(&mut self, write: WriteId, reaches: Time, units: u64) {
+        let (writes, version, rank) = (vec![write], None, self.writes);
+        self.insert(
+            reaches,
+            Move::Remove(Removal {
+                writes,
+                units,
+                version,
+                rank,
+            }),
+        );
+        self.removed += units;
+        self.lowered += units;
+    }
+
+    /// The most units that a read can lack for any reason: those that have not arrived, and those that were taken.
+    pub fn most_missing(&self, due: &Due) -> u64 {
+        self.added - due.added + self.removed
     }
 
     /// How many units a read may show a second time. Until the line is lowered, a copy is there whole or not at all.

@@ -40,6 +40,7 @@ pub fn rows(input: &[u8]) {
         .next()
         .map_or(Actor::from_random(0), |span| span.lane.actor());
     let needs = [Need {
+        purpose: cartwheel_causal::Purpose::Contents,
         field: field.clone(),
         dots: 1,
         value_bytes: 0,

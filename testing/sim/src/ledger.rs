@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use cartwheel_causal::{Dot, Field, Plan, Row, Span};
+use cartwheel_causal::{Change, Dot, Field, Plan, Row, Span};
 use cartwheel_checker::{OperationId, Time};
 use cartwheel_disk::Disk;
 use cartwheel_protocol::{
@@ -277,6 +277,7 @@ impl Ledger {
             context,
             w,
             idempotency_key,
+            edit,
             ..
         } = write;
         let account = self.accounts.get_mut(&key).expect("it was asked for");
@@ -299,7 +300,12 @@ impl Ledger {
             "write #{id} does not report itself"
         );
 
-        let fresh = token.without(&context.unwrap_or_default().dots());
+        let mut fresh = token.without(&context.unwrap_or_default().dots());
+        let lowers = |change: &Change| matches!(change, Change::Lower { .. });
+        if matches!(&edit, Edit::Cart(changes) if changes.iter().any(lowers)) {
+            // It supersedes the accounts that it read, which its context may leave out.
+            fresh = fresh.without(&token.ended());
+        }
         for other in &account.confirmed {
             let is_retry = idempotency_key.is_some() && idempotency_key == other.idempotency_key;
             let is_apart = || fresh.without(&other.fresh) == fresh;
@@ -430,9 +436,10 @@ impl Account {
     }
 
     /// Those of the dots that were ever live, apart from expiry's records. The store ends those by itself, once they
-    /// count for nothing.
+    /// count for nothing. A lowering also folds tickets and accounts that it read, and that its context leaves out.
     fn lines_among(&self, dots: &Row) -> Row {
         let live = self.ever_live.without(&self.ever_live.without(dots));
+        let live = live.without(&live.bookkeeping());
         let fields = live.lines().map(|line| line.field);
         live.without(&live.only_fields(fields.filter(|field| is_expiry_field(field))))
     }

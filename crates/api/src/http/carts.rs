@@ -165,13 +165,8 @@ impl FieldValue {
 
 impl Concurrent {
     fn of(line: &Line) -> Self {
-        let mut assignments = line.assignments.clone();
-        assignments.sort_unstable();
         Self {
-            values: assignments
-                .iter()
-                .map(|assignment| FieldValue::of(assignment.value))
-                .collect(),
+            values: line.values().map(|value| FieldValue::of(&value)).collect(),
             added: line.added,
         }
     }

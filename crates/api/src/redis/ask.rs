@@ -1,6 +1,6 @@
 //! Commands that are one request to the node, as nearly all are, and the shapes of their replies.
 
-use cartwheel_causal::{Field, Line, Value, whole_number};
+use cartwheel_causal::{Field, Line, Value};
 use cartwheel_protocol::{self as node, Found, Request, Saved};
 use cartwheel_ring::{Key, Space};
 use cartwheel_runtime::{Stopped, clock};
@@ -100,8 +100,8 @@ impl Shape {
 /// If the quantity is not known, or the add was kept beside a value that is no number, the answer is nil. After an
 /// error, the client would send the add again.
 pub fn quantity_after_add(saved: &Saved, field: &[u8], later: u64, reply: &mut Reply) {
-    let value = |mut line: Line<'_>| {
-        line.added = line.added.saturating_sub(later);
+    let value = |line: Line<'_>| {
+        let line = line.before_adding(later);
         match line.value() {
             Value::Number(number) => Some(number),
             Value::Bytes(_) => None,
@@ -125,17 +125,8 @@ pub fn overflows(saved: &Saved, field: &[u8], later: u64) -> bool {
         .known
         .as_ref()
         .and_then(|known| known.line(field))
-        .is_some_and(|line| {
-            let assigned = line
-                .assignments
-                .iter()
-                .filter_map(|assignment| whole_number(assignment.value))
-                .max();
-            assigned
-                .unwrap_or(0)
-                .checked_add_unsigned(line.added.saturating_sub(later))
-                .is_none()
-        })
+        .and_then(|line| line.before_adding(later).sum())
+        .is_some_and(|sum| sum > i64::MAX.into())
 }
 
 fn contents(key: &Key, found: &Found, store: &Store, reply: &mut Reply) {

@@ -176,7 +176,7 @@ impl Execution<'_> {
         let makes_a_row = changes.iter().any(|change| {
             matches!(
                 change,
-                Change::Set { .. } | Change::Add { .. } | Change::Graft(_)
+                Change::Set { .. } | Change::Add { .. } | Change::Lower { .. } | Change::Graft(_)
             )
         });
         if makes_a_row || !(changes.is_empty() || read.is_empty()) {

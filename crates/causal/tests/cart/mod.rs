@@ -23,7 +23,7 @@ pub fn remove(field: &str) -> Change {
 }
 
 /// One replica, which hears of every write and issues under whichever actor it is told to.
-#[derive(Default)]
+#[derive(Default, Clone)]
 pub struct Cart {
     pub row: Row,
     clock: u64,

@@ -292,8 +292,8 @@ impl<'a> Timeline<'a> {
         let spent = Row::killing(self.spells.iter().filter(is_spent).flat_map(Spell::dots));
         let mut dead = self.hidden.merge(&self.spent_records(&spent));
         if self.last_end().is_some() && self.row.merge(&dead).key_type().is_none() {
-            // What was superseded still has the name of its field.
-            dead = dead.merge(&self.row.ended());
+            // What was superseded still has the name of its field, and so has a lowering that outlived its units.
+            dead = dead.merge(&self.row.ended()).merge(&self.row.bookkeeping());
         }
         let dead = dead.merge(&self.row.dead()).without(&over);
         let delta = dead.merge(&over.superseded_in(DESTROYED));

@@ -246,20 +246,22 @@ impl Healed {
             })
         };
 
-        // A shopper saw one twin or both, with their alias or without. Two lowerings may count as one.
+        // A shopper saw one twin or both, with their alias or without.
         let reads = twins
             .iter()
             .chain([&both])
             .flat_map(|read| [read.clone(), read.merge(&meeting)]);
         let reads = reads.filter(|read| read.quantity(b"mug") > 0);
-        let lowerings = Vec::from_iter(reads.map(|read| lower_by_one(&read, holds)));
+        let lowerings = Vec::from_iter(
+            reads.map(|read| [8, 9].map(|lane| lower_by_one(&read, Lane(lane), holds))),
+        );
         let (one_off, two_off) = (mugs.saturating_sub(1), mugs.saturating_sub(2));
         is_left(&[], mugs..=mugs)
-            && lowerings.iter().all(|first| {
+            && lowerings.iter().all(|[first, _]| {
                 is_left(&[first], one_off..=one_off)
                     && lowerings
                         .iter()
-                        .all(|second| is_left(&[first, second], two_off..=one_off))
+                        .all(|[_, second]| is_left(&[first, second], two_off..=two_off))
             })
     }
 }
@@ -289,7 +291,7 @@ fn dots_of(attempt: usize) -> Span {
 }
 
 /// The delta of a shopper who takes one mug off what she has read.
-fn lower_by_one(read: &Row, holds: impl Fn(Rule) -> bool) -> Row {
+fn lower_by_one(read: &Row, lane: Lane, holds: impl Fn(Rule) -> bool) -> Row {
     let lowering = read
         .lowering(&Plan::default(), b"mug", 1)
         .expect("mugs are a number");
@@ -297,29 +299,22 @@ fn lower_by_one(read: &Row, holds: impl Fn(Rule) -> bool) -> Row {
         true => lowering.change,
         false => Change::assigning_number(b"mug"[..].into(), lowering.result),
     };
-    let for_a_set = Allocation {
-        spans: [Span {
-            lane: Lane(9),
-            start: 0,
-            end: 1,
-        }]
-        .into(),
+    let plan = Plan::of([change]);
+    let dot = |(_, start)| Span {
+        lane,
+        start,
+        end: start + 1,
+    };
+    let allocation = Allocation {
+        spans: plan.needs().zip(0..).map(dot).collect(),
         ..Allocation::default()
     };
-    let delta = Plan::of([change]).delta(Some(&Context::of(read)), &for_a_set);
+    let delta = plan.delta(Some(&Context::of(read)), &allocation);
     if holds(Rule::AliasesPairDotWithDot) {
         return delta;
     }
-    // An alias that pairs whole spans ends all of the other twin, as soon as any dot of one has ended.
-    let is_lowered = |attempt: &usize| {
-        delta.covers(&Row::live(
-            b"mug",
-            Span {
-                end: 1,
-                ..dots_of(*attempt)
-            },
-        ))
-    };
+    // An alias that pairs whole spans ends all of the other twin, as soon as any dot of one has been taken.
+    let is_lowered = |attempt: &usize| read.has_seen(dots_of(*attempt));
     let others = ATTEMPTS
         .into_iter()
         .filter(is_lowered)

@@ -93,6 +93,7 @@ impl World {
     fn allocate(&mut self, key: &Key, index: usize) {
         let (field, count) = NEEDS[index];
         let need = Need {
+            purpose: cartwheel_causal::Purpose::Contents,
             field: field.into(),
             dots: count,
             value_bytes: 0,

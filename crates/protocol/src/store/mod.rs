@@ -284,9 +284,9 @@ impl Store {
         Ok(Some(row))
     }
 
-    /// `after` is `row`, encoded. The key's name is stored only if something in that is live.
+    /// `after` is `row`, encoded. The key's name is stored only if that has contents.
     fn replace(&mut self, key: &Key, before: &[u8], row: &Row, after: Bytes) {
-        let (name, key) = (row.live_spans().next().map(|_| key), &self.nameless(key));
+        let (name, key) = (row.has_contents().then_some(key), &self.nameless(key));
         let partition = self.layout.partition_of(key);
         let position = self.layout.position_of(key);
         let digest = Digest::of_row(&self.layout, key, &after);

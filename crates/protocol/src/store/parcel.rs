@@ -69,8 +69,7 @@ impl Parcel {
             || row
                 .live_dots(Dot::FIRST)
                 .eq(self.values.iter().map(|(dot, _)| *dot));
-        let has_what_it_needs =
-            is_complete && (self.key.has_name() || row.live_spans().next().is_none());
+        let has_what_it_needs = is_complete && (self.key.has_name() || !row.has_contents());
         has_what_it_needs.then_some(row)
     }
 

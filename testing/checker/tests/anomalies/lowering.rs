@@ -1,4 +1,4 @@
-//! A lowering takes out added units that it saw. It is a set only if they cannot pay for it.
+//! A lowering takes its amount from what it saw, whatever other lowerings do.
 
 use crate::script::*;
 
@@ -43,11 +43,14 @@ fn lowerings_one_after_another_each_take_exactly_their_amount() {
 }
 
 #[test]
-fn two_concurrent_lowerings_may_count_as_one() {
-    let (mut script, seen) = three_mugs(add);
-    script.edit(seen, lower("mug", 1));
-    script.edit(seen, lower("mug", 1));
-    assert_eq!(script.mugs_allowed(), [1, 2]);
+fn concurrent_lowerings_each_take_their_amount_as_far_as_it_is_there() {
+    for by in [add, set] {
+        let (mut script, seen) = three_mugs(by);
+        for left in [2, 1, 0, 0] {
+            script.edit(seen, lower("mug", 1));
+            assert_eq!(script.mugs_allowed(), [left]);
+        }
+    }
 }
 
 #[test]
@@ -69,30 +72,30 @@ fn a_lowering_hides_no_saved_add() {
         let seen = script.ask(quorum(), side, true, false);
         script.send(Some(seen), &[lower("mug", 1)], DEGRADED);
     }
-    assert_eq!(script.mugs_left(), [31, 32]);
+    assert_eq!(script.mugs_left(), [31]);
     assert_eq!(script.if_left(&["mug=22"]), [ReplacedUnseen]);
 }
 
 #[test]
-fn a_lowering_outlives_a_checkout_only_if_the_mugs_were_set() {
-    for (by, left) in [(add as fn(&str, u64) -> Change, 0), (set, 2)] {
+fn a_lowering_does_not_outlive_a_checkout() {
+    for by in [add, set] {
         let (mut script, seen) = three_mugs(by);
         script.edit(seen, Clear);
         script.edit(seen, lower("mug", 1));
-        assert_eq!(script.mugs_allowed(), [left]);
+        assert_eq!(script.mugs_allowed(), [0]);
     }
 }
 
 #[test]
 fn units_that_were_added_beside_a_set_pay_first() {
-    for (by, left) in [(2, 0), (3, 2)] {
+    for by in [2, 3] {
         let (mut script, _) = three_mugs(set);
         script.blind(add("mug", 2));
         let seen = script.read("mug=5");
         script.edit(seen, lower("mug", by));
         assert_eq!(script.mugs_allowed(), [5 - by]);
         script.edit(seen, Clear);
-        assert_eq!(script.mugs_allowed(), [left]);
+        assert_eq!(script.mugs_allowed(), [0]);
     }
 }
 

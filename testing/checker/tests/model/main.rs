@@ -45,6 +45,7 @@ flaws! {
     AbandonedWriteReadsLate,
     PageIsEmpty,
     LoweringIsASet,
+    LoweringsCountAsOne,
     LoweringTakesTooMuch,
     LoweringTakesTooLittle,
     LoweringEndsAWholeTwin,

@@ -21,6 +21,8 @@ pub struct Row {
     pub superseded: BTreeMap<u64, String>,
     /// Pairs of attempts at one write, whose entries count once and die together.
     pub aliases: BTreeSet<(u64, u64)>,
+    /// Each unit that was taken off, with the entries that its lowering saw. None is ever forgotten.
+    pub tickets: BTreeMap<u64, Vec<u64>>,
     /// A flawed store's aliases, which only hide.
     pub hiders: BTreeSet<(u64, u64)>,
 }
@@ -35,6 +37,7 @@ impl Row {
         self.dead.extend(&other.dead);
         self.superseded.extend(other.superseded.clone());
         self.aliases.extend(&other.aliases);
+        self.tickets.extend(other.tickets.clone());
         self.hiders.extend(&other.hiders);
         for unit in self
             .dead
@@ -103,18 +106,33 @@ impl Row {
         let (mut contents, mut listing) = (Contents::new(), Listing::default());
         for name in BTreeSet::from_iter(self.live.values().map(|entry| &entry.name)) {
             let mut entries =
-                Vec::from_iter(self.live.values().filter(|entry| entry.name == *name));
+                Vec::from_iter(self.live.iter().filter(|(_, entry)| entry.name == *name));
             if flaw == Some(Flaw::SetSwallowsConcurrentAdds) {
                 let mut has_later_set = false;
                 entries.reverse();
-                entries.retain(|it| {
+                entries.retain(|(_, it)| {
                     has_later_set |= it.assigned.is_some();
                     it.assigned.is_some() || !has_later_set
                 });
                 entries.reverse();
             }
-            let values = Vec::from_iter(entries.iter().filter_map(|entry| entry.assigned.clone()));
-            let added = (entries.len() - values.len()) as u64;
+            let units = Vec::from_iter(
+                entries
+                    .iter()
+                    .filter(|it| it.1.assigned.is_none())
+                    .map(|it| *it.0),
+            );
+            let taken = self.taken(&units);
+            let left = |&(&dot, entry): &(&u64, &Entry)| {
+                let value = entry.assigned.clone()?;
+                let Ok(number) = value.parse::<usize>() else {
+                    return Some(value);
+                };
+                let with_it = [&units[..], &vec![dot; number]].concat();
+                Some((number + taken - self.taken(&with_it)).to_string())
+            };
+            let values = Vec::from_iter(entries.iter().filter_map(left));
+            let added = (units.len() - taken) as u64;
             let numbers: Option<Vec<i64>> = values.iter().map(|value| value.parse().ok()).collect();
             let hides = values.len() > 1 || numbers.is_none() && added > 0;
             let shown = match (numbers, flaw) {
@@ -145,6 +163,22 @@ impl Row {
         (contents, listing)
     }
 
+    /// The most of these units that can each be given to a ticket which saw it. Twins among tickets count once.
+    fn taken(&self, units: &[u64]) -> usize {
+        let first_twin = |entry: &u64| twins_of(*entry, &self.aliases).into_iter().min();
+        let mut wants = BTreeMap::new();
+        for (ticket, seen) in &self.tickets {
+            let seen = BTreeSet::from_iter(seen.iter().map(first_twin));
+            let places =
+                (0..units.len()).filter(|&place| seen.contains(&first_twin(&units[place])));
+            wants.insert(first_twin(ticket), Vec::from_iter(places));
+        }
+        let (wants, mut holders) = (Vec::from_iter(wants.into_values()), BTreeMap::new());
+        (0..wants.len())
+            .for_each(|it| _ = find_a_unit(it, &wants, &mut holders, &mut BTreeSet::new()));
+        holders.len()
+    }
+
     /// What an item shows, or None if that is no number.
     pub fn number(&self, item: &str) -> Option<i64> {
         let (contents, listing) = self.show(None);
@@ -160,37 +194,19 @@ impl Row {
         value.unwrap_or(Some(quantity.unwrap_or(0)))
     }
 
-    /// The added units that count toward an item's number. Those of the attempt `own` come first.
-    pub fn counted_units(&self, item: &str, own: u64) -> Vec<u64> {
-        let mut units = self.units(Some(item));
-        let is_text = |unit: &u64| {
-            self.live[unit]
-                .assigned
-                .as_ref()
-                .is_some_and(|it| it.parse::<i64>().is_err())
-        };
-        let has_text = units.iter().any(is_text);
-        units.retain(|unit| !has_text && self.live[unit].assigned.is_none());
-        units.sort_by_key(|unit| unit / ENTRIES_PER_ATTEMPT != own);
-        units
+    pub fn has_text(&self, item: &str) -> bool {
+        let values = self.live.values().filter(|entry| entry.name == item);
+        (values.filter_map(|entry| entry.assigned.as_ref())).any(|it| it.parse::<i64>().is_err())
     }
 
-    /// The live units of retried adds of which a lowering has ended part.
+    /// The live units of retried adds that a lowering has seen.
     fn rest_of_lowered_twins(&self) -> Vec<u64> {
-        let is_lowered = |unit: u64, entry: &Entry| {
-            let same_attempt = unit - unit % ENTRIES_PER_ATTEMPT..unit;
-            self.superseded
-                .range(same_attempt)
-                .any(|(_, field)| *field == entry.name)
+        let units = self.live.iter().filter(|(_, it)| it.assigned.is_none());
+        let is_lowered = |unit: &u64| {
+            let twins = twins_of(*unit, &self.aliases);
+            twins.len() > 1 && self.tickets.values().flatten().any(|it| twins.contains(it))
         };
-        let units = self
-            .live
-            .iter()
-            .filter(|(_, entry)| entry.assigned.is_none());
-        let rest = units.filter(|(unit, entry)| {
-            twins_of(**unit, &self.aliases).len() > 1 && is_lowered(**unit, entry)
-        });
-        rest.map(|(unit, _)| *unit).collect()
+        units.map(|(unit, _)| *unit).filter(is_lowered).collect()
     }
 
     /// As a store would whose aliases end all of an add once any of it has ended.
@@ -229,6 +245,21 @@ impl Row {
             ..Row::default()
         });
     }
+}
+
+/// Moves other tickets if it must. `holders` has the ticket of each unit that is taken.
+fn find_a_unit(
+    ticket: usize,
+    wants: &[Vec<usize>],
+    holders: &mut BTreeMap<usize, usize>,
+    tried: &mut BTreeSet<usize>,
+) -> bool {
+    let is_to_be_had = |unit: &&usize| {
+        tried.insert(**unit)
+            && (holders.get(unit).copied()).is_none_or(|it| find_a_unit(it, wants, holders, tried))
+    };
+    let unit = wants[ticket].iter().find(is_to_be_had);
+    unit.map(|unit| holders.insert(*unit, ticket)).is_some()
 }
 
 /// The entry itself, and the same entry in every attempt that these pairs lead to.

@@ -442,27 +442,26 @@ impl Toy {
         Some(Change::Lower(item, self.rng.random_range(1..=most)))
     }
 
-    /// The units that a lowering ends, or else the number that it sets. None if the item is no number.
-    fn lower(
-        &self,
-        view: &Row,
-        item: &str,
-        by: u64,
-        attempt: u64,
-    ) -> Option<Result<Vec<u64>, i64>> {
-        let (result, mut units) = (
-            view.number(item)? - by as i64,
-            view.counted_units(item, attempt),
-        );
-        if result <= 0 || units.len() < by as usize || self.flaw == Some(Flaw::LoweringIsASet) {
+    /// How much a lowering takes, or else the number that it sets. None if the item is no number.
+    fn lower(&self, view: &Row, item: &str, by: u64, attempt: u64) -> Option<Result<u64, i64>> {
+        let result = view.number(item)? - by as i64;
+        let (own, seen): (Vec<_>, Vec<_>) = (view.units(Some(item)).into_iter())
+            .partition(|unit| unit / ENTRIES_PER_ATTEMPT == attempt);
+        let own_units = own.iter().filter(|unit| view.live[unit].assigned.is_none());
+        let has_nothing_to_take =
+            seen.is_empty() && (result == 0 || own_units.count() < by as usize);
+        if result < 0
+            || has_nothing_to_take
+            || view.has_text(item)
+            || self.flaw == Some(Flaw::LoweringIsASet)
+        {
             return Some(Err(result));
         }
-        units.truncate(match self.flaw {
+        Some(Ok(match self.flaw {
             Some(Flaw::LoweringTakesTooMuch) => by + 1,
             Some(Flaw::LoweringTakesTooLittle) => by - 1,
             _ => by,
-        } as usize);
-        Some(Ok(units))
+        }))
     }
 
     fn pick_change(&mut self, context: Option<&Row>) -> Change {
@@ -515,13 +514,20 @@ impl Toy {
                 Change::Add(item, units) => (&item[..], *units, None),
                 Change::Lower(item, by) => match self.lower(&view, item, *by, attempt) {
                     None => ("", 0, None),
-                    Some(Ok(units)) => {
-                        // The view lacks the twins that its read hid. If it learned of the lowered part of one, a
-                        // removal later in this request would end that part alone.
-                        view.aliases.clear();
-                        step.superseded
-                            .extend(units.iter().map(|&unit| (unit, item.clone())));
-                        step.dead.extend(units);
+                    Some(Ok(by)) => {
+                        let (own, seen): (Vec<_>, Vec<_>) = (view.units(Some(item)).into_iter())
+                            .partition(|unit| unit / ENTRIES_PER_ATTEMPT == attempt);
+                        let lowest = seen
+                            .iter()
+                            .filter(|_| self.flaw == Some(Flaw::LoweringsCountAsOne));
+                        let units = own
+                            .iter()
+                            .chain(lowest)
+                            .filter(|unit| view.live[unit].assigned.is_none());
+                        step.dead.extend(units.take(by as usize));
+                        let tickets = (step.dead.len() as u64..by).zip(&mut numbers);
+                        step.tickets
+                            .extend(tickets.map(|(_, ticket)| (ticket, seen.clone())));
                         ("", 0, None)
                     }
                     Some(Err(result)) => {

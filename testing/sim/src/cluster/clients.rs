@@ -457,11 +457,7 @@ pub(super) fn listing(key: &Key, row: &Row) -> Option<Listing> {
     };
     let concurrent = |line: Line| Concurrent {
         field: name_of(line.field),
-        values: line
-            .assignments
-            .iter()
-            .map(|assignment| name_of(assignment.value))
-            .collect(),
+        values: line.values().map(|value| name_of(&value)).collect(),
         added: line.added,
     };
     (key.space() == Space::Cart).then(|| Listing {

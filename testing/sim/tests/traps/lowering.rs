@@ -1,5 +1,6 @@
-//! Taking one off hides no saved add, and brings back nothing that was checked out.
+//! Taking one off always counts, hides no saved add, and brings back nothing that was checked out.
 
+use cartwheel_causal::{Lane, Row, Span};
 use cartwheel_checker::Write;
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, add, cart, lower, remove, seconds, set};
@@ -20,6 +21,78 @@ fn add_twins(cluster: &mut Cluster, key: &Key, [a, _, c]: [Host; 3]) {
     };
     cluster.save(a, key, keyed.clone());
     cluster.save(c, key, alone(keyed));
+}
+
+/// Three clients see ten mugs, and each takes one. Nothing fails.
+fn assert_three_lowerings_leave_seven(mut cluster: Cluster, hosts: [Host; 3], key: &Key) {
+    for (host, read) in hosts.map(|host| (host, cluster.read(host, key))) {
+        assert_eq!(cluster.says(read), "10 mug");
+        cluster.save(host, key, lower(read, "mug", 1));
+    }
+    cluster.finish();
+    assert_eq!(
+        cluster.shows(hosts[0], key),
+        "7 mug",
+        "a saved lowering is lost"
+    );
+}
+
+#[test]
+fn concurrent_lowerings_of_added_units_each_take_one() {
+    let (key, (mut cluster, hosts)) = (cart("k"), three());
+    cluster.save(hosts[0], &key, add("mug", 10));
+    assert_three_lowerings_leave_seven(cluster, hosts, &key);
+}
+
+#[test]
+fn concurrent_lowerings_of_an_assigned_value_each_take_one() {
+    let (key, (mut cluster, hosts)) = (cart("k"), three());
+    let seen = cluster.read(hosts[0], &key);
+    cluster.save(hosts[0], &key, set(seen, "mug", 10));
+    assert_three_lowerings_leave_seven(cluster, hosts, &key);
+}
+
+/// The lowering with the older read takes the first mugs, so the checkout has nothing of the later add to hide.
+#[test]
+fn a_lowering_takes_nothing_from_an_add_that_only_a_later_one_saw() {
+    let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
+    cluster.save(a, &key, add("mug", 10));
+    let checkout = cluster.read(b, &key);
+    cluster.save(a, &key, lower(checkout, "mug", 9));
+    cluster.save(a, &key, add("mug", 5));
+    let read = cluster.read(a, &key);
+    cluster.save(a, &key, lower(read, "mug", 1));
+    cluster.save(b, &key, remove(checkout, "mug"));
+    cluster.finish();
+    assert_eq!(cluster.shows(a, &key), "4 mug");
+}
+
+#[test]
+fn a_lowering_that_is_retried_across_a_cut_counts_once() {
+    let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
+    cluster.save(a, &key, add("mug", 5));
+    let keyed = Write {
+        idempotency_key: Some(1),
+        ..lower(cluster.read(a, &key), "mug", 2)
+    };
+    cluster.isolate(&[c]);
+    cluster.save(a, &key, keyed.clone());
+    cluster.save(c, &key, alone(keyed));
+    cluster.finish();
+    assert_eq!(cluster.shows(a, &key), "3 mug");
+}
+
+#[test]
+fn a_removal_that_saw_a_lowering_and_not_its_add_raises_nothing() {
+    let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
+    cluster.isolate(&[c]);
+    cluster.save(a, &key, add("mug", 5));
+    let five_mugs = cluster.read(a, &key);
+    cluster.save(c, &key, alone(lower(five_mugs, "mug", 2)));
+    let nothing = cluster.read(c, &key);
+    cluster.save(c, &key, alone(remove(nothing, "mug")));
+    cluster.finish();
+    assert_eq!(cluster.shows(a, &key), "3 mug");
 }
 
 #[test]
@@ -51,7 +124,7 @@ fn lowerings_on_both_sides_of_a_split_hide_no_add() {
         cluster.save(side, &key, alone(lower(read, "mug", 1)));
     }
     cluster.finish();
-    assert!(["31 mug", "32 mug"].contains(&cluster.shows(a, &key).as_str()));
+    assert_eq!(cluster.shows(a, &key), "31 mug");
 }
 
 #[test]
@@ -63,7 +136,7 @@ fn twins_that_were_lowered_apart_count_once_when_they_meet() {
         cluster.save(side, &key, alone(lower(read, "mug", 1)));
     }
     cluster.finish();
-    assert_eq!(cluster.shows(a, &key), "2 mug");
+    assert_eq!(cluster.shows(a, &key), "1 mug");
 }
 
 #[test]
@@ -79,6 +152,24 @@ fn a_checkout_that_saw_one_twin_takes_what_a_lowering_left_of_the_other() {
     cluster.save(c, &key, remove(second_twin, "mug"));
     cluster.finish();
     assert_eq!(cluster.shows(a, &key), "nothing");
+}
+
+/// A row on an old disk may have this, from when a lowering ended its units itself.
+#[test]
+fn twins_of_which_a_part_has_ended_count_once_for_the_rest() {
+    let [first, second] = [1, 2].map(|lane| Span {
+        lane: Lane(lane),
+        start: 0,
+        end: 3,
+    });
+    let row = Row::merge_all(&mut [
+        Row::live(b"mug", first),
+        Row::live(b"mug", second),
+        Row::killing([Span { end: 1, ..first }]).superseded_in(b"mug"),
+        Row::aliasing(&[&[first], &[second]]),
+    ]);
+    assert_eq!(row.quantity(b"mug"), 2);
+    assert_eq!(row.merge(&Row::killing([second])).quantity(b"mug"), 0);
 }
 
 #[test]
@@ -145,7 +236,7 @@ fn a_line_that_goes_up_and_down_does_not_grow_its_row() {
         let host = hosts[turn % 3];
         cluster.save(host, &key, add("mug", 2));
         let read = cluster.read(host, &key);
-        // For the first hundred turns the line keeps coming down to zero, which is a set. Then it climbs.
+        // For the first hundred turns the line keeps coming down to zero. Then it climbs.
         let by = if turn < 100 && turn % 2 == 1 { 3 } else { 1 };
         cluster.save(host, &key, lower(read, "mug", by));
     }
@@ -153,7 +244,7 @@ fn a_line_that_goes_up_and_down_does_not_grow_its_row() {
     assert_eq!(cluster.shows(hosts[0], &key), "100 mug");
     let row = cluster.stored(hosts[0], &key);
     assert!(
-        row.run_count() <= 3 * 4,
-        "for each issuer: superseded, assigned, superseded and added: {row:?}"
+        row.run_count() <= 3 * 5 + 1,
+        "for each issuer: units and tickets, both superseded and live, and old accounts: {row:?}"
     );
 }

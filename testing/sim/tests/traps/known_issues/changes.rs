@@ -1,43 +1,12 @@
 //! A change is dropped, counts twice, or counts in part.
 
 use cartwheel_checker::{Change, Read, Request};
-use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Shape, add, cart, lower, millis, remove, seconds, set};
+use cartwheel_sim::{Cluster, Shape, cart, millis, remove, seconds, set};
 
 use super::{
     A, B, C, add_once, answer_to, cluster_of, in_the_end, on_every_owner, read_strictly, shape,
 };
 use crate::{cart_bound_for, may_bring_rows};
-
-/// Three clients see ten mugs, and each takes one. Nothing fails.
-fn assert_three_lowerings_leave_seven(mut cluster: Cluster, key: &Key) {
-    for (host, read) in [A, B, C].map(|host| (host, cluster.read(host, key))) {
-        assert_eq!(cluster.says(read), "10 mug");
-        cluster.save(host, key, lower(read, "mug", 1));
-    }
-    assert_eq!(
-        in_the_end(&mut cluster, key),
-        "7 mug",
-        "a saved lowering is lost"
-    );
-}
-
-#[test]
-#[should_panic = "a saved lowering is lost"]
-fn concurrent_lowerings_of_added_units_each_take_one() {
-    let (key, mut cluster) = (cart("k"), cluster_of(1));
-    cluster.save(A, &key, add("mug", 10));
-    assert_three_lowerings_leave_seven(cluster, &key);
-}
-
-#[test]
-#[should_panic = "a saved lowering is lost"]
-fn concurrent_lowerings_of_an_assigned_value_each_take_one() {
-    let (key, mut cluster) = (cart("k"), cluster_of(1));
-    let seen = cluster.read(A, &key);
-    cluster.save(A, &key, set(seen, "mug", 10));
-    assert_three_lowerings_leave_seven(cluster, &key);
-}
 
 /// The removal was saved on two disks that both survive, so the mug must stay removed.
 #[test]

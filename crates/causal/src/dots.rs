@@ -1,0 +1,86 @@
+//! A set of dots, with nothing known about them.
+
+use smallvec::SmallVec;
+
+use crate::Span;
+
+/// Spans in order, of which no two overlap or touch.
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize)]
+pub(crate) struct Dots(SmallVec<[Span; 2]>);
+
+impl FromIterator<Span> for Dots {
+    fn from_iter<I: IntoIterator<Item = Span>>(spans: I) -> Self {
+        let mut spans = SmallVec::from_iter(spans.into_iter().filter(|it| it.start < it.end));
+        spans.sort_unstable();
+        spans.dedup_by(|next: &mut Span, last: &mut Span| {
+            let joins = next.first() <= last.bound();
+            if joins {
+                last.end = last.end.max(next.end);
+            }
+            joins
+        });
+        Self(spans)
+    }
+}
+
+impl Dots {
+    pub fn spans(&self) -> impl ExactSizeIterator<Item = Span> + Clone {
+        self.0.iter().copied()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn count(&self) -> u64 {
+        self.spans().map(Span::units).fold(0, u64::saturating_add)
+    }
+
+    /// The parts of `span` that are in the set.
+    pub fn within(&self, span: Span) -> impl Iterator<Item = Span> {
+        let first = self.0.partition_point(|it| it.bound() <= span.first());
+        let overlaps = self.0[first..].iter();
+        overlaps.map_while(move |it| it.within(span.first(), Some(span.bound())))
+    }
+
+    pub fn meets(&self, other: &Self) -> bool {
+        self.spans().any(|span| other.within(span).next().is_some())
+    }
+
+    #[must_use]
+    pub fn and(&self, other: &Self) -> Self {
+        Self(self.spans().flat_map(|span| other.within(span)).collect())
+    }
+
+    #[must_use]
+    pub fn or(&self, other: &Self) -> Self {
+        self.spans().chain(other.spans()).collect()
+    }
+
+    #[must_use]
+    pub fn without(&self, other: &Self) -> Self {
+        let mut rest = SmallVec::new();
+        for span in self.spans() {
+            let mut start = span.start;
+            for hole in other.within(span) {
+                let end = hole.start;
+                rest.extend((start < end).then_some(Span { start, end, ..span }));
+                start = hole.end;
+            }
+            rest.extend((start < span.end).then_some(Span { start, ..span }));
+        }
+        Self(rest)
+    }
+
+    /// The first `count` dots, or all if there are fewer.
+    #[must_use]
+    pub fn lowest(&self, mut count: u64) -> Self {
+        let part = |span: Span| {
+            let units = span.units().min(count);
+            count -= units;
+            let end = span.start + units;
+            (units > 0).then_some(Span { end, ..span })
+        };
+        Self(self.spans().map_while(part).collect())
+    }
+}
