@@ -171,10 +171,10 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A lone node shows carts as empty while their rows read wrong](bug-lone-node-shows-lost-rows-as-empty.md) (fixed): it refuses reads until the rows are back, or are given up.
 - [Merging a guest's cart revived, doubled and dropped lines](bug-merge-of-a-guests-cart.md) (fixed): a merge now reads every owner, and claims the lines first.
 - [A merge can miss a removal, or be refused for good](bug-merge-misses-or-blocks.md) (open).
-- [A retry can count twice, or bring a removed item back](bug-retry-counts-twice.md) (open).
+- [A retry counted twice, or brought a removed item back](bug-retry-counts-twice.md) (fixed in part): dots no longer travel ahead of their records. Two cases with a lost disk are left.
 - [A failing Redis read made clients repeat the adds beside it](bug-tryagain-repeats-adds.md) (fixed): it gets `-TRYAGAIN` only where a resend is harmless, and fails before the client times out.
-- [A request can be seen in part](bug-request-seen-in-part.md) (open).
-- [A full cart can refuse wrongly](bug-full-cart-refuses-wrongly.md) (open).
+- [A request was seen in part](bug-request-seen-in-part.md) (fixed in part): a quorum read first writes back a request that too few replicas have.
+- [A full cart refused wrongly](bug-full-cart-refuses-wrongly.md) (fixed): only a read that is not degraded can call a cart full.
 - [`HINCRBY` can give a wrong answer](bug-hincrby-answers-wrongly.md): it is now refused on text, answered in turn, and nil when the quantity is not known.
 - [Expired sessions came back, and overwritten strings showed again](bug-sessions-came-back.md) (fixed): a Redis write now carries the time of two clocks.
 - [A line can outlive its cart's deadline](bug-line-outlives-its-cart.md) (open).

@@ -1,24 +1,30 @@
-# A full cart can refuse wrongly
+# A full cart refused wrongly
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: fixed.*
 
 ## How it showed
 
-The retry of a stored write is refused as too large if no owner has the first attempt's record yet, as when that is on fallbacks. The client is told
-that nothing was written, and the first attempt then appears. On the small side of a split, a cart that was cleared on the other side still counts as
+The retry of a stored write was refused as too large if no owner had the first attempt's record yet, as when that was on fallbacks. The client was told
+that nothing was written, and the first attempt then appeared. On the small side of a split, a cart that was cleared on the other side still counted as
 full.
 
 ## Cause
 
-Only owners are asked for the record, and a degraded read counts as proof that the cart is full (`protocol/src/coordinator/size_check.rs`).
+Only owners were asked for the record, and a degraded read counted as proof that the cart was full (`protocol/src/coordinator/size_check.rs`).
 
 ## Fix
 
-None has been made yet.
+The check's read is strict. If it is refused or late, the write is accepted. The error says that *this attempt* wrote nothing, since an earlier one may be in flight or out of reach.
+
+The read [asks the fallbacks that hold the cart's degraded writes](bug-reads-miss-degraded-writes.md), and [gives the owners](bug-retry-counts-twice.md) any record that it meets there.
 
 ## Tests
 
-These are expected to fail:
-
-- `the_retry_of_a_write_that_was_saved_on_fallbacks_is_not_refused`
 - `a_cart_that_was_cleared_across_a_split_refuses_no_add`
+- `the_retry_of_a_write_that_was_saved_on_fallbacks_is_not_refused`
+
+A story that expected the small side of a split to refuse now expects it to accept.
+
+## Cost
+
+The small side of a split does not enforce the limit, and a write there to a cart that may be full waits up to 700 ms for the read.

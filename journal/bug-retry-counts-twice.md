@@ -1,27 +1,52 @@
-# A retry can count twice, or bring a removed item back
+# A retry counted twice, or brought a removed item back
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: fixed in part.*
 
 ## How it showed
 
-A write is retried with its idempotency key, and reaches replicas that have the first attempt's dots and not its record. Reads, `strict` ones too, then
-count it twice, or show it again after its removal. With no fault that lasts for a moment, if the attempts race.
-On new owners it lasts until the records arrive. If the only disk with the record is lost, it
-lasts for good.
+A write was retried with its idempotency key, and reached replicas that had the first attempt's dots and not its record. Reads, `strict` ones too, then
+counted it twice, or showed it again after its removal. With no fault that lasted for a moment, if the attempts raced. On new owners it lasted until the
+records arrived. If the only disk with the record was lost, it lasted for good.
 
 ## Cause
 
-Dots travel ahead of their idempotency records, in read repair, catching up and moves. New owners vote without the records
-(`protocol/src/readiness/rule.rs`).
+Dots travelled ahead of their idempotency records: in reads, read repair, catching up and moves. New owners voted without the records.
 
 ## Fix
 
-None has been made yet.
+A record is **unsettled** on a node until that node knows it to be on a majority of voting owners, and has merged the aliases that they found.
+
+- A node lists its unsettled records by key, in memory (`store/unsettled.rs`). Whatever carries a row carries them. The receiver logs those whose dots are new to it, in the same batch as the dots.
+- A read looks for records whose dots fewer than a majority of the owners has shown. It gives them to the owners, and merges the aliases that come back (`coordinator/read/sharing.rs`).
+  If no majority confirms, the read is degraded. A page brings at most 16 records, and a replica that has more is read again for just those that matter.
+- A row waits for its records if it has over 8,192, or if the list has overflowed at 131,072. Reads that need those records are degraded.
+- A new owner does not vote until its predecessor has delivered all its records. That is so even if only one owner changes, since owners can change one after another.
+
+"Unsettled" ends at a majority, and not when the record leaves the log. Otherwise an owner that is down would fill the list, and degrade the reads of healthy carts.
+
+**What is left.** Both cases need a lost disk.
+
+- A wiped owner catches up on rows and not on records, so two majorities may share no owner that remembers. The retry's record still goes to every owner, and reads count both until it has.
+  A cure would fetch hours of records at every start, since an old disk looks like any other.
+- A context carries no records. A removal that builds on a degraded read can therefore end dots on nodes that never get their record.
 
 ## Tests
 
-These are expected to fail:
+`traps/sharing.rs` has the stories, of which these failed before:
 
 - `a_retry_does_not_bring_back_a_removed_item_when_the_disk_with_the_first_record_is_lost`
 - `a_strict_read_does_not_count_a_retry_twice_on_new_owners`
 - `a_strict_read_does_not_count_attempts_that_race_twice`
+
+`idempotency/read_model.rs` finds no wrong read in 3.6 million states, and finds one if any of five rules is dropped. It was written after the code. The history checker now allows no second copy in a
+read that is not degraded. What is left has two tests that are expected to fail, which [the known defects](../docs/known-defects.md#a-retry-can-count-twice-after-a-disk-is-lost) name.
+
+## Cost
+
+A read that races a keyed write takes a second round trip, and a third on a cart with over 16 such writes in flight. A new owner votes later, by the time that its predecessor's records take:
+up to half an hour for a busy node, by arithmetic. A partition with two or three new owners has only degraded reads meanwhile. A node reads its log of undelivered records when it starts.
+
+## Attempts that failed
+
+- **Counting any owner toward the majority.** In seed 268 a record was settled by a new owner that had yet to get its predecessor's, and so met no twin. Only voters count now.
+- **Replying to the second round after an fsync.** With slow disks everywhere, read p99 went from 25 to 857 ms. An owner now replies from memory, as it does to the first round.

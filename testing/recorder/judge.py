@@ -329,7 +329,7 @@ class Key:
                     doubled(p, q)
                 elif units:
                     present(p)
-                    units > p.amount and note("B21", f"{how(r)} counts a retried add twice before its attempts have met", line, q, p.write, age=max(0, r["t0"] - p.write["tries"][-1][2]))
+                    units > p.amount and note("D29 " * self.must_count_once(r, [p]) + "B21", f"{how(r)} counts a retried add twice before its attempts have met", line, q, p.write, age=max(0, r["t0"] - p.write["tries"][-1][2]))
                 else:
                     missing(p)
             elif possible:
@@ -354,7 +354,7 @@ class Key:
                     else:
                         note("B5 B21", f"{how(r)} is short of the saved adds to a shared line", line, units, in_reach, unavoidable=units >= in_reach)
                 elif units > sum(p.amount for p in possible if not killer(p) or p.copies(r) > 1):
-                    note("B21", f"{how(r)} counts a retried add twice before its attempts have met", line, units)
+                    note("D29 " * self.must_count_once(r, possible) + "B21", f"{how(r)} counts a retried add twice before its attempts have met", line, units)
 
     def lowerings(self, last):
         """Each takes one unit off. A line that nobody removed must fall short by as many as were saved."""
@@ -375,6 +375,11 @@ class Key:
             for _ in range(taken, len(saved)):
                 self.flag("D19 B2 B14 B21", "a saved lowering is lost", line, taken, saved)
 
+    def must_count_once(self, r, puts):
+        """The documents promise it of a read that is not degraded, unless a disk was lost between a first attempt and that read."""
+        began = min(p.write["t0"] for p in puts)
+        return r["is fresh"] and not any(began < s["t1"] and s["t0"] < r["t1"] for s in self.world.losses)
+
     def full_cart(self):
         for w in self.writes:
             for n, (node, t0, t1, result, *_) in enumerate(w["tries"]):
@@ -388,4 +393,4 @@ class Key:
                 if any(t[3] == "ok" for t in earlier) or any(r["t1"] < t0 and set(w.get("adds", ())) & set(r["items"]) for r in self.reads):
                     self.flag("D8 " * (not w["record lost"]) + "B3 B21", "the retry of a stored write was refused as too large" + ", after a disk was lost" * w["record lost"], w)
                 elif n == len(w["tries"]) - 1 and any(set(w.get("adds", ())) & set(r["items"]) for r in self.reads):
-                    self.flag("B21", "a retry was told that nothing was written, and its first attempt then appeared", w, unavoidable=True)
+                    self.flag("B21", "a retry was refused as too large, and its first attempt then appeared", w, unavoidable=True)

@@ -188,6 +188,11 @@ impl Row {
             .flat_map(Span::dots)
     }
 
+    /// Whether the row has seen any of these dots, in whatever state.
+    pub fn has_seen_any(&self, span: Span) -> bool {
+        self.state_within(span).is_some()
+    }
+
     /// Only the dead dots.
     #[must_use]
     pub fn dead(&self) -> Self {

@@ -184,6 +184,8 @@ fn request_of(response: &ReplicaResponse) -> Option<Id> {
         ReplicaResponse::Found { id, .. }
         | ReplicaResponse::Allocated { id, .. }
         | ReplicaResponse::AlreadySent { id, .. }
+        | ReplicaResponse::Reread { id, .. }
+        | ReplicaResponse::Shared { id, .. }
         | ReplicaResponse::Stored { id, .. }
         | ReplicaResponse::Confirmed { id, .. }
         | ReplicaResponse::Declined { id, .. } => Some(*id),

@@ -86,6 +86,10 @@ counters! {
     requests_abandoned,
     /// Rows sent to a replica that a read found behind
     read_repairs,
+    /// Reads that gave the owners idempotency records or a row before they answered, because too few had them
+    reads_shared,
+    /// Reads that were degraded or refused because they could not do that
+    reads_not_shared,
     /// Read repairs left to Merkle repair because too many were waiting
     read_repairs_skipped,
     /// Allocations of dots made for other coordinators
@@ -114,6 +118,8 @@ counters! {
     twins_stored_again,
     /// Idempotency records sent to an owner in the background
     records_delivered,
+    /// Idempotency records that came with a row, because they were not yet known to be on a majority of the owners
+    records_carried,
     /// Idempotency records given up on, because an owner was away for longer than they are kept
     records_expired,
     /// Deltas kept for partitions that this node does not own

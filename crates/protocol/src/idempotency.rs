@@ -2,7 +2,7 @@
 //!
 //! Attempts cannot agree on their dots beforehand: each must be saved by whatever nodes it reaches, and
 //! those may have none in common. So they find each other afterwards. An attempt is stored together with an
-//! [`IdempotencyRecord`] of the dots that it took, and four rules do the rest:
+//! [`IdempotencyRecord`] of the dots that it took, and six rules do the rest:
 //!
 //! 1. An issuer that has a record of the request gives a retry the same dots, so it is the same delta. That
 //!    is the usual case, and costs the row nothing. (`replica/allocate.rs`)
@@ -15,12 +15,18 @@
 //! 4. A replica merges an attempt's dots only once its record is on that replica's disk. Otherwise a reader
 //!    could see the dots and remove them, a crash could erase the only record, and the retry would bring
 //!    the item back. (`replica/mod.rs`)
+//! 5. Dots never travel ahead of their record. It is **unsettled** on a node until that node knows it to be on a majority of
+//!    voting owners, and has their aliases. Until then it goes wherever the row goes (`store/unsettled.rs`, `Local::keep`), and
+//!    a read that meets it takes it to a majority before it answers. (`coordinator/read/sharing.rs`)
+//! 6. A new owner does not vote until its predecessor has delivered all its records. (`background/catch_up`)
 //!
 //! Records are no part of a row or of a Merkle tree. A hot cart would grow with every write, and replicas
 //! would revive each other's records as they expired.
 
 #[cfg(test)]
 mod model;
+#[cfg(test)]
+mod read_model;
 
 use cartwheel_causal::{Allocation, Row};
 use cartwheel_ring::{ClusterHasher, Domain, Key};
@@ -62,6 +68,12 @@ impl IdempotencyRecord {
         self.key.as_bytes().len() + 32 + 16 * self.allocation.spans.len()
     }
 
+    /// Whether a row has this attempt's dots, live or not.
+    pub fn is_seen_by(&self, row: &Row) -> bool {
+        let spans = &self.allocation.spans;
+        spans.iter().any(|span| row.has_seen_any(*span))
+    }
+
     /// The aliases between this attempt and its twins among `others`. Empty if it has none.
     pub fn aliases_with(&self, others: &[Self]) -> Row {
         let twins = others
@@ -73,6 +85,15 @@ impl IdempotencyRecord {
             .collect();
         Row::aliasing(&attempts)
     }
+}
+
+/// The aliases between any twins among some records, which are in the order of their ids.
+pub(crate) fn aliases_among(records: &[IdempotencyRecord]) -> Row {
+    let by_id = records.chunk_by(|a, b| a.request.id == b.request.id);
+    let aliases = by_id
+        .filter(|attempts| attempts.len() > 1)
+        .flat_map(|attempts| attempts.iter().map(|it| it.aliases_with(attempts)));
+    Row::merge_all(&mut Vec::from_iter(aliases))
 }
 
 /// The aliases among all the attempts at one write that a replica knows of.

@@ -23,7 +23,9 @@ use crate::membership::View;
 use crate::message::{Body, ForExpiry, Id, ReplicaResponse};
 use crate::pacing::{Links, Markers, Pacer};
 use crate::readiness::PartitionStates;
-use crate::store::{Hold, Merged, Parcel, Recovered, Store, StoreUnavailable, read_all};
+use crate::store::{
+    Hold, MAX_CARRIED, Merged, Parcel, Recovered, Store, StoreUnavailable, read_all,
+};
 use crate::timing::health::{IN_TIME, LAG};
 use crate::timing::identity::FENCE_DELAY;
 use crate::unsynced::{UnsyncedReplies, UnsyncedReply};
@@ -462,6 +464,9 @@ impl Local {
     /// Merges a parcel into this node's copy. A node keeps whatever it is sent, owner or not, and
     /// hands on later what is not its own.
     pub fn keep(&mut self, parcel: &Parcel, row: &Row) -> Result<Merged, StoreUnavailable> {
+        if !parcel.records.is_empty() {
+            self.keep_unsettled(parcel, row)?;
+        }
         let merged = self
             .store
             .merge(parcel, row, || self.wall_clock.at(self.real_now))?;
@@ -473,6 +478,37 @@ impl Local {
             }
         }
         Ok(merged)
+    }
+
+    /// Keeps the records whose dots a parcel brings, and takes on seeing them to the owners. They share a batch with the
+    /// dots, and the sender has them on disk meanwhile.
+    fn keep_unsettled(&mut self, parcel: &Parcel, row: &Row) -> Result<(), StoreUnavailable> {
+        let own = self.store.row(&parcel.key)?;
+        let is_new =
+            |record: &&IdempotencyRecord| record.is_seen_by(row) && !record.is_seen_by(&own);
+        let records = Vec::from_iter(parcel.records.iter().filter(is_new).cloned());
+        if !records.is_empty() && self.are_records_of(&parcel.key, &records) {
+            let partition = self.partition_of(&parcel.key);
+            self.keep_records(partition, &records)?;
+            self.store
+                .log_undelivered(partition, &records, None, self.now);
+            self.counters.records_carried += records.len() as u64;
+        }
+        Ok(())
+    }
+
+    pub fn are_records_of(&self, key: &Key, records: &[IdempotencyRecord]) -> bool {
+        (records.iter()).all(|record| record.key == self.store.nameless(key))
+    }
+
+    /// Whether a key has more unsettled records than can go with its row, so that the row is to wait. It does not wait
+    /// while they cannot be settled, since a saved write would then stay on too few disks.
+    pub fn must_await_records(&self, key: &Key) -> bool {
+        let unsettled = self.store.unsettled(key, &Row::default(), MAX_CARRIED);
+        unsettled.is_partial && !self.store.is_settling_stuck(self.partition_of(key)) && {
+            let owners = self.owners_of(key);
+            owners.iter().filter(|it| self.is_reachable(**it)).count() > owners.len() / 2
+        }
     }
 
     /// Merges a row that needs no values: a cart's, or one in which nothing is live.

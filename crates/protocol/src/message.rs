@@ -116,6 +116,8 @@ impl Message {
             Body::Request(ReplicaRequest::Mend(_)) => "mend",
             Body::Request(ReplicaRequest::Backfill(_)) => "backfill",
             Body::Request(ReplicaRequest::List(_)) => "list",
+            Body::Request(ReplicaRequest::Reread { .. }) => "reread",
+            Body::Request(ReplicaRequest::Share { .. }) => "share",
             Body::Response(ReplicaResponse::Found { .. }) => "found",
             Body::Response(ReplicaResponse::Allocated { .. }) => "allocated",
             Body::Response(ReplicaResponse::Cancelled { .. }) => "cancelled",
@@ -127,6 +129,8 @@ impl Message {
             Body::Response(ReplicaResponse::AlreadySent { .. }) => "already sent",
             Body::Response(ReplicaResponse::Declined { .. }) => "declined",
             Body::Response(ReplicaResponse::Listed(_)) => "listed",
+            Body::Response(ReplicaResponse::Reread { .. }) => "found again",
+            Body::Response(ReplicaResponse::Shared { .. }) => "shared",
             Body::Background(RepairMessage::Glance { .. }) => "glance",
             Body::Background(RepairMessage::Compare { .. }) => "compare",
             Body::Background(RepairMessage::Compared { .. }) => "compared",
@@ -327,6 +331,19 @@ pub(crate) enum ReplicaRequest {
     /// "Mend me: my copy of this key is full of gaps."
     Backfill(Key),
     List(ListRequest),
+    /// A page again, with all the unsettled records whose dots `common` has not seen.
+    Reread {
+        id: Id,
+        key: Key,
+        page: Dot,
+        unwanted: Row,
+        common: Row,
+    },
+    /// Records that a read has found on too few owners, and perhaps the row.
+    Share {
+        id: Id,
+        parcel: Parcel,
+    },
 }
 
 impl ReplicaRequest {
@@ -352,6 +369,8 @@ pub(crate) struct StoreRequest {
     pub records: Vec<IdempotencyRecord>,
     /// The write may end on too few owners, so a fallback is to take itself for a [holder](crate::marks).
     pub is_needed: bool,
+    /// The dots that the writers' contexts are to take from their issuer as dead, beyond the delta's own.
+    pub issuers_dead: Row,
     /// The replica's note to itself of what it found among the records, while they go to its disk.
     #[serde(skip)]
     pub twins: Option<Vec<Twins>>,
@@ -429,6 +448,8 @@ pub(crate) enum ReplicaResponse {
         acknowledgement: Acknowledgement,
         row: Option<Bytes>,
         records: Option<RecordReport>,
+        /// Those of the issuer's dead dots that are not dead here.
+        not_dead: Row,
     },
     /// The delta is in memory, and the disk is slow. That is enough for leases, so a slow disk neither keeps a write
     /// waiting for a holder nor hides whom a grantor has leased to.
@@ -451,6 +472,24 @@ pub(crate) enum ReplicaResponse {
         reason: Decline,
     },
     Listed(ListResponse),
+    /// No page if the replica cannot show it just now.
+    Reread {
+        id: Id,
+        page: Option<Page>,
+    },
+    Shared {
+        id: Id,
+        shared: Shared,
+    },
+}
+
+/// The answer to a [`ReplicaRequest::Share`].
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Shared {
+    /// The digest of the owners that the replica believes in, if it votes and has kept it all.
+    pub owners: Option<u32>,
+    /// Between the records and their twins.
+    pub aliases: Row,
 }
 
 /// How far a replica's answer to a read counts.
@@ -579,6 +618,8 @@ pub(crate) enum RepairMessage {
         previous_owners: Vec<(Partition, PreviousOwners)>,
         roots: Vec<(u16, Vec<Print>)>,
         marks: Vec<Mark>,
+        /// Sorted. The partitions that the sender has given up, and whose idempotency records the asker has yet to get.
+        owes_records: Vec<Partition>,
     },
     Describe {
         id: Id,
@@ -652,7 +693,17 @@ pub(crate) enum RepairMessage {
         id: Id,
         partition: Partition,
         verdict: Verdict,
+        meeting: Meeting,
     },
+}
+
+/// What came of putting delivered records beside an owner's own.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Meeting {
+    /// An owner that does not vote may still lack the records of its predecessor.
+    pub votes: bool,
+    /// For each key that has any, the aliases between the records and their twins.
+    pub aliases: Vec<(Key, Row)>,
 }
 
 impl RepairMessage {

@@ -243,9 +243,9 @@ pub enum Refusal {
     /// The client's mistake: nothing was written.
     #[error("this idempotency key was used for a different request; give each request its own")]
     IdempotencyKeyReused,
-    /// Nothing was written.
+    /// This attempt wrote nothing. An earlier one that is in flight or out of reach may still appear.
     #[error(
-        "this write would grow the cart beyond its limit of {limit} bytes, so nothing was written; remove some lines, \
+        "this write would grow the cart beyond its limit of {limit} bytes, so this attempt wrote nothing; remove some lines, \
          or raise max_cart_bytes in the cluster file and restart the nodes one at a time"
     )]
     CartFull { limit: usize },

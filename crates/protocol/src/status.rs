@@ -67,6 +67,10 @@ pub struct Status {
     pub unconfirmed_records: usize,
     /// Partitions with idempotency records that this node must deliver, whether their owners are in reach or not.
     pub undelivered_partitions: usize,
+    /// Idempotency records that are not known to be on a majority of their owners, and so travel with their rows.
+    pub unsettled_records: usize,
+    /// Partitions that have more of those than the node can list in memory.
+    pub unlisted_partitions: usize,
     /// How long the first expired cart has been waiting to be destroyed.
     pub erasure_wait: Duration,
 }
@@ -137,6 +141,8 @@ pub(crate) fn of(
         marks: local.marks.table.len(),
         unconfirmed_records: local.store.awaiting().len(),
         undelivered_partitions: local.store.overdue().len(),
+        unsettled_records: local.store.unsettled_counts().0,
+        unlisted_partitions: local.store.unsettled_counts().1,
         erasure_wait: background.erasure_wait(local),
     };
     for partition in local.settings.layout.all_partitions() {

@@ -1,7 +1,8 @@
 //! When a retry's copy of a write must have become one with an earlier attempt's.
 //!
-//! A read may show a second copy only until the attempts have met on one replica. No client sees
-//! that happen, but three things prove that it has:
+//! A read that is not degraded never shows a second copy, unless a disk has been lost meanwhile, or a copy may have been
+//! removed before its record could be found. Any other may show one until
+//! the attempts have met on one replica. No client sees that happen, but three things prove that it has:
 //!
 //! - both attempts were saved, on quorums that share an owner;
 //! - the cluster has settled since both came to rest;
@@ -9,6 +10,8 @@
 //!
 //! Attempts never have to meet if the retry came too late, if the trouble lasted over an hour, or if
 //! every disk that recorded one of them was lost first.
+
+use std::collections::BTreeSet;
 
 use crate::excuses::Excuses;
 use crate::story::{EVERYWHERE, FINAL_COPIES, Retry, Save, Strength};
@@ -19,8 +22,13 @@ const RETRY_WINDOW: Time = 120 * SECOND;
 /// How long anything may be slow, down or cut off meanwhile.
 const LONGEST_TROUBLE: Time = 3600 * SECOND;
 
-/// One for each attempt after the first. The attempts are in order of their start.
-pub(crate) fn retries(attempts: &[&Operation], history: &History, excuses: &Excuses) -> Vec<Retry> {
+/// One for each attempt after the first. The attempts are in order of their start. `early_edits` are their key's: see [`early_edits`].
+pub(crate) fn retries(
+    attempts: &[&Operation],
+    early_edits: &[&Operation],
+    history: &History,
+    excuses: &Excuses,
+) -> Vec<Retry> {
     let retry = |(index, &retry): (usize, &&Operation)| {
         let is_in_time = retry.start - attempts[0].start <= RETRY_WINDOW;
         let earlier = attempts[..index].iter().filter(|_| is_in_time);
@@ -28,6 +36,7 @@ pub(crate) fn retries(attempts: &[&Operation], history: &History, excuses: &Excu
             Pair {
                 earlier,
                 retry,
+                early_edits,
                 history,
                 excuses,
             }
@@ -41,10 +50,33 @@ pub(crate) fn retries(attempts: &[&Operation], history: &History, excuses: &Excu
     attempts.iter().enumerate().skip(1).map(retry).collect()
 }
 
+/// The writes that may end an attempt's dots on nodes that lack its record. Their contexts are from a degraded read, or from the
+/// answer to an attempt that fewer than a majority of the owners had.
+pub(crate) fn early_edits<'h>(
+    operations: &[&'h Operation],
+    history: &History,
+) -> Vec<&'h Operation> {
+    let is_early = |source: &&&Operation| match (&source.request, &source.outcome) {
+        (Request::Write(write), _) => {
+            write.idempotency_key.is_some() && strength(source) <= history.setup.n / 2
+        }
+        (_, outcome) => matches!(outcome, Outcome::Shown { degraded: true, .. }),
+    };
+    let sources = BTreeSet::from_iter(operations.iter().filter(is_early).map(|it| it.id));
+    let is_edit = |operation: &&Operation| match &operation.request {
+        Request::Write(write) => {
+            write.context.is_some_and(|it| sources.contains(&it)) || write.reads_first
+        }
+        Request::Read(_) => false,
+    };
+    operations.iter().copied().filter(is_edit).collect()
+}
+
 /// Two attempts at one write.
 struct Pair<'a> {
     earlier: &'a Operation,
     retry: &'a Operation,
+    early_edits: &'a [&'a Operation],
     history: &'a History,
     excuses: &'a Excuses<'a>,
 }
@@ -57,6 +89,7 @@ impl Pair<'_> {
             strength: 0,
             excused: may_never_meet,
         }];
+        merges.push(self.met_in_any_fresh_read(may_never_meet));
         merges.extend(self.met_on_a_quorum());
 
         let has_met = |settled: &Settled| {
@@ -97,6 +130,30 @@ impl Pair<'_> {
         merges
     }
 
+    /// Such a read takes the records of all that it shows to a majority of the owners. An owner that loses its disk may have
+    /// been the one that two majorities share.
+    fn met_in_any_fresh_read(&self, may_never_meet: Option<Time>) -> Save {
+        let lost = self.excuses.first_loss_from(self.earlier.start);
+        Save {
+            at: self.retry.start + 1,
+            strength: self.history.setup.n,
+            excused: [may_never_meet, lost, self.first_early_edit(self.earlier)]
+                .into_iter()
+                .flatten()
+                .min(),
+        }
+    }
+
+    fn first_early_edit(&self, attempt: &Operation) -> Option<Time> {
+        let later = self.early_edits.iter().filter(|edit| match &edit.request {
+            Request::Write(write) if write.reads_first => {
+                self.excuses.may_read_until(edit) >= attempt.start
+            }
+            _ => edit.start > attempt.start,
+        });
+        later.map(|edit| edit.start).min()
+    }
+
     /// From when the promise no longer holds.
     fn may_never_meet(&self) -> Option<Time> {
         let an_hour_on = self.earlier.start.saturating_add(LONGEST_TROUBLE);
@@ -114,14 +171,23 @@ impl Pair<'_> {
         .min()
     }
 
-    /// An attempt that was never confirmed may be recorded on one disk alone, at any time.
+    /// An attempt that was never confirmed may be recorded on one disk alone, at any time. But its dots do not outlive that
+    /// disk without the record, but by an early edit. If they spread, so does the record, to a majority.
     fn record_lost_at(&self, attempt: &Operation) -> Option<Time> {
         match (&attempt.request, &attempt.outcome) {
             (Request::Write(write), Outcome::Saved { .. }) => {
                 self.excuses
                     .all_disks_lost_at(attempt.start, attempt.end, write.w)
             }
-            _ => self.excuses.first_loss_from(attempt.start),
+            _ => {
+                let setup = &self.history.setup;
+                let copies = match self.first_early_edit(attempt).is_some() {
+                    true => 1,
+                    false => setup.w.min(setup.n / 2 + 1),
+                };
+                self.excuses
+                    .all_disks_lost_at(attempt.start, Time::MAX, copies)
+            }
         }
     }
 

@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use crate::excuses::Excuses;
 use crate::listing::whole_number;
 use crate::reading::Shown;
-use crate::retries::retries;
+use crate::retries::{early_edits, retries};
 use crate::saves::saves;
 use crate::{
     Anomaly, AnomalyKind, Change, Contents, FinalCopy, History, Key, Listing, Operation,
@@ -197,6 +197,7 @@ impl<'h> Story<'h> {
             numbers,
         };
         operations.sort_by_key(|operation| (operation.start, operation.id));
+        let early_edits = early_edits(&operations, history);
         let mut links = Links::default();
         for operation in operations {
             if story
@@ -213,7 +214,7 @@ impl<'h> Story<'h> {
             }
         }
         for (write, attempts) in story.writes.iter_mut().zip(&links.attempts) {
-            write.retries = retries(attempts, history, excuses);
+            write.retries = retries(attempts, &early_edits, history, excuses);
             for attempt in attempts {
                 let saves = saves(attempt, write.start, history, excuses);
                 verdict.coverage.excused_writes +=

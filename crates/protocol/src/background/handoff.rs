@@ -519,6 +519,9 @@ impl Handoff {
             most_bytes,
             LargeRows::Take,
         )?;
+        if (parcels.iter()).any(|parcel| local.must_await_records(&parcel.key)) {
+            return Ok(());
+        }
         local.counters.handoff_sent_bytes +=
             parcels.iter().map(Parcel::bytes).sum::<usize>() as u64;
         self.send(

@@ -118,7 +118,7 @@ impl Background {
                 ref steps,
                 lens,
                 ref groups,
-            } => serve::compare(local, from, id, steps, lens, groups),
+            } => serve::compare(local, from, id, steps, lens, groups, &self.records),
             RepairMessage::Describe {
                 id,
                 partition,
@@ -197,7 +197,10 @@ impl Background {
                     id,
                     partition,
                     verdict,
-                } => self.records.answered(local, from, id, partition, &verdict),
+                    meeting,
+                } => self
+                    .records
+                    .answered(local, from, id, partition, &verdict, meeting),
                 _ => self.syncs.replied(local, from, reply),
             }
             self.catch_up.credit(local, self.syncs.take_finished());

@@ -5,6 +5,8 @@
 //! expired. As in a handoff, only a node that takes itself for an owner
 //! under the same ring accepts records, and any change of ring starts the count again.
 //!
+//! An entry is settled sooner, once a majority has confirmed it as voters, and the aliases that they found are in this node's rows.
+//!
 //! A large chunk is sent only after the owner has accepted an empty one, so an owner that is busy or not ready yet does
 //! not have the same records sent to it again and again.
 
@@ -12,15 +14,16 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use bytes::Bytes;
+use cartwheel_causal::Row;
 use cartwheel_disk::Urgency;
-use cartwheel_ring::{NodeId, Partition};
+use cartwheel_ring::{Key, NodeId, Partition};
 
 use super::pending_request::PendingRequest;
 use crate::idempotency::IdempotencyRecord;
 use crate::local::Local;
-use crate::message::{Id, RepairMessage, Verdict};
+use crate::message::{Id, Meeting, RepairMessage, Verdict};
 use crate::pacing::pacer::cost;
-use crate::store::{Digest, Hold, Sequence, StoreUnavailable};
+use crate::store::{Digest, Hold, Sequence, StoreUnavailable, read_all};
 use crate::timing::background::BUSY;
 use crate::timing::retries::DELIVERY_BACKOFF;
 use crate::{Map, Time};
@@ -47,6 +50,12 @@ struct Shipment {
     held_back: Vec<IdempotencyRecord>,
     entries: Vec<Sequence>,
     end: Sequence,
+}
+
+/// A chunk that an owner has confirmed, and that counts once this node has kept the aliases that came back.
+struct Receipt {
+    shipment: Shipment,
+    aliases: Vec<(Key, Row)>,
 }
 
 /// How far the records of a partition that this node has given up have been logged.
@@ -76,7 +85,10 @@ struct Deliveries {
     members: Digest,
     /// Where the entries that an owner has not confirmed begin.
     delivered: Map<Route, Sequence>,
+    /// Where the last chunk ends that an owner confirmed while it did not vote. It counts toward no majority until all have that.
+    unvouched: Map<Route, Sequence>,
     shipments: BTreeMap<Route, Shipment>,
+    receipts: BTreeMap<Route, Receipt>,
     /// The owners that turned a chunk down or are stalled on one, and when to try them again.
     backoffs: Map<NodeId, Time>,
     bequest: Option<Bequest>,
@@ -117,6 +129,7 @@ impl RecordDelivery {
         id: Id,
         partition: Partition,
         verdict: &Verdict,
+        meeting: Meeting,
     ) {
         self.deliveries.answered(
             local,
@@ -126,12 +139,31 @@ impl RecordDelivery {
             },
             id,
             verdict,
+            meeting,
         );
         self.tick(local);
     }
 
     pub fn is_idle(&self) -> bool {
-        self.deliveries.shipments.is_empty() && self.deliveries.bequest.is_none()
+        self.deliveries.shipments.is_empty()
+            && self.deliveries.receipts.is_empty()
+            && self.deliveries.bequest.is_none()
+    }
+
+    /// Whether this node has given a partition up, and `owner` takes its place and has yet to get some of its records.
+    pub fn owes_successor(&self, local: &Local, partition: Partition, owner: NodeId) -> bool {
+        let route = Route { partition, owner };
+        let is_unlogged =
+            local.store.is_held_as_owner(partition) && !local.partitions.of(partition).is_owner;
+        let is_undelivered = |end| {
+            self.deliveries.members != local.view.digest() || self.deliveries.cursor(route) < end
+        };
+        (is_unlogged
+            || local
+                .store
+                .bequest_end(partition)
+                .is_some_and(is_undelivered))
+            && is_successor(local, route)
     }
 
     /// Whether some owner that is in reach still lacks records that this node holds.
@@ -169,6 +201,14 @@ impl Deliveries {
     }
 
     fn ship_more(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
+        while let Some(entry) = self.receipts.first_entry() {
+            let aliases = entry.get().aliases.iter();
+            read_all(aliases.map(|(key, aliases)| local.keep_bare(key, aliases)))?;
+            local.store.mark_progress();
+            let (route, Receipt { shipment, .. }) = entry.remove_entry();
+            self.advance(local, route, &shipment.entries, shipment.end);
+            self.continuing.push(route);
+        }
         while let Some(route) = self.continuing.pop_if(|_| local.pacer.has_credit()) {
             self.ship(local, route)
                 .inspect_err(|_| self.continuing.push(route))?;
@@ -195,7 +235,14 @@ impl Deliveries {
         self.bequeath(local)
     }
 
-    fn answered(&mut self, local: &mut Local, route: Route, id: Id, verdict: &Verdict) {
+    fn answered(
+        &mut self,
+        local: &mut Local,
+        route: Route,
+        id: Id,
+        verdict: &Verdict,
+        meeting: Meeting,
+    ) {
         self.follow_ring(local);
         let is_awaited =
             |_: &Route, shipment: &mut Shipment| shipment.request.is_answered_by(route.owner, id);
@@ -214,8 +261,11 @@ impl Deliveries {
             self.backoffs
                 .insert(route.owner, local.now + DELIVERY_BACKOFF);
         } else if shipment.held_back.is_empty() {
-            self.advance(local, route, &shipment.entries, shipment.end);
-            self.continuing.push(route);
+            if !meeting.votes {
+                self.unvouched.insert(route, shipment.end);
+            }
+            let aliases = meeting.aliases;
+            self.receipts.insert(route, Receipt { shipment, aliases });
         } else {
             shipment.request = send(local, route, std::mem::take(&mut shipment.held_back));
             self.shipments.insert(route, shipment);
@@ -320,10 +370,17 @@ impl Deliveries {
     fn advance(&mut self, local: &mut Local, route: Route, entries: &[Sequence], end: Sequence) {
         self.delivered.insert(route, end);
         let owners = local.view.ring().owners(route.partition);
-        let everywhere = owners
-            .iter()
-            .map(|&owner| self.cursor(Route { owner, ..route }))
-            .fold(end, Ord::min);
+        let routes = || owners.iter().map(|&owner| Route { owner, ..route });
+        let everywhere = routes().map(|it| self.cursor(it)).fold(end, Ord::min);
+
+        let is_vouched = |it: &Route| self.unvouched.get(it).is_none_or(|end| *end <= everywhere);
+        let mut cursors = Vec::from_iter(routes().filter(is_vouched).map(|it| self.cursor(it)));
+        cursors.sort_unstable_by(|a, b| b.cmp(a));
+        let on_majority = cursors.get(owners.len() / 2).copied();
+        let is_stuck = on_majority.is_none() && !owners.iter().all(|it| local.is_reachable(*it));
+        let settled = on_majority.unwrap_or_default().max(everywhere);
+        local.store.mark_settled(route.partition, settled, is_stuck);
+
         for &entry in entries.iter().filter(|entry| **entry < everywhere) {
             local.store.drop_undelivered(route.partition, entry);
         }

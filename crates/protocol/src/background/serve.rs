@@ -1,14 +1,17 @@
 //! The other end of background work: answering a peer's sync, and receiving its handoff.
 //! None of it keeps any state between requests.
 
-use cartwheel_ring::Partition;
+use std::collections::BTreeMap;
+
+use cartwheel_causal::Row;
+use cartwheel_ring::{Key, Partition};
 
 use super::handoff::ROWS_PER_SURVEYED_STRETCH;
-use super::record_delivery::LARGE_CHUNK_RECORDS;
+use super::record_delivery::{LARGE_CHUNK_RECORDS, RecordDelivery};
 use super::syncs::GROUP;
 use crate::idempotency::IdempotencyRecord;
 use crate::local::{Local, ReplyTo};
-use crate::message::{HandoffStep, Id, RepairMessage, Verdict};
+use crate::message::{HandoffStep, Id, Meeting, RepairMessage, Verdict};
 use crate::pacing::pacer::cost;
 use crate::readiness::{PreviousOwners, Readiness};
 use crate::steps::Steps;
@@ -30,6 +33,7 @@ pub(super) fn compare(
     steps: &Steps,
     lens: Lens,
     groups: &[Print],
+    records: &RecordDelivery,
 ) {
     let partitions: Vec<_> = steps
         .partitions()
@@ -66,6 +70,8 @@ pub(super) fn compare(
     let marks = partitions.iter().filter(|_| matches!(lens, Lens::Whole));
     let marks = marks.flat_map(|it| local.marks.table.in_partition(*it));
     let marks = marks.cloned().collect();
+    let is_owed = |partition: &Partition| records.owes_successor(local, *partition, from.node);
+    let owes_records = partitions.iter().copied().filter(is_owed).collect();
 
     let mut roots = Vec::new();
     for (index, (group, theirs)) in partitions.chunks(GROUP).zip(groups).enumerate() {
@@ -92,6 +98,7 @@ pub(super) fn compare(
             previous_owners,
             roots,
             marks,
+            owes_records,
         },
     );
 }
@@ -153,6 +160,10 @@ pub(super) fn fetch(
             most_bytes,
             large_rows,
         )?;
+        // The peer learns from its next marker that it must ask again.
+        if (load.parcels.iter()).any(|parcel| local.must_await_records(&parcel.key)) {
+            return Ok(());
+        }
         let strained = local.pacer.is_strained();
         local.answer(
             from,
@@ -271,7 +282,7 @@ pub(super) fn take_over(
     Ok(())
 }
 
-/// Receives a peer's overdue idempotency records, on the same terms as a handoff.
+/// Receives a peer's overdue idempotency records. It need not have synced yet, since rows may be waiting for them.
 pub(super) fn take_records(
     local: &mut Local,
     from: ReplyTo,
@@ -289,14 +300,26 @@ pub(super) fn take_records(
     }
     // The sender of a large chunk has just asked with an empty one.
     let is_large = records.len() >= LARGE_CHUNK_RECORDS;
-    let verdict = if !can_take_over(local, partition, owners) {
+    let mut aliases = BTreeMap::<Key, Vec<Row>>::new();
+    let verdict = if !is_writable_owner(local, partition, owners) {
         Verdict::NotReady
     } else if !is_large && !has_credit_for_peer(local) {
         Verdict::Busy
     } else {
-        local.keep_records(partition, records)?;
+        for twins in local.keep_records(partition, records)? {
+            let record = records.iter().find(|it| it.request == twins.request);
+            let of_key = record.map(|record| aliases.entry(record.key.clone()).or_default());
+            of_key
+                .into_iter()
+                .for_each(|it| it.push(twins.aliases.clone()));
+        }
         local.pacer.spend(cost::KEPT * records.len() as i64);
         Verdict::Kept
+    };
+    let merged = |(key, mut all): (Key, Vec<Row>)| (key, Row::merge_all(&mut all));
+    let meeting = Meeting {
+        votes: local.partitions.of(partition).readiness == Readiness::Quorum,
+        aliases: aliases.into_iter().map(merged).collect(),
     };
     local.reply_when_durable(
         from,
@@ -304,6 +327,7 @@ pub(super) fn take_records(
             id,
             partition,
             verdict,
+            meeting,
         },
     );
     Ok(())
@@ -311,9 +335,13 @@ pub(super) fn take_records(
 
 /// `owners` is the digest of the owners that the sender believes in.
 fn can_take_over(local: &Local, partition: Partition, owners: u32) -> bool {
-    let state = local.partitions.of(partition);
-    let is_ready = state.is_open_to_rows() && local.can_write();
-    is_ready && owners == local.view.ring().owners(partition).digest()
+    is_writable_owner(local, partition, owners) && local.partitions.of(partition).is_open_to_rows()
+}
+
+fn is_writable_owner(local: &Local, partition: Partition, owners: u32) -> bool {
+    local.partitions.of(partition).is_owner
+        && local.can_write()
+        && owners == local.view.ring().owners(partition).digest()
 }
 
 fn can_stand_in(local: &Local, partition: Partition, owners: u32) -> bool {

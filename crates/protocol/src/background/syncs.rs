@@ -57,6 +57,8 @@ pub(super) struct Testimony {
     pub previous_owners: PreviousOwners,
     pub is_founding: bool,
     pub run: Option<Id>,
+    /// It is a predecessor, and has yet to deliver some of its idempotency records.
+    pub owes_records: bool,
 }
 
 impl Testimony {
@@ -223,6 +225,7 @@ impl Syncs {
                 states,
                 previous_owners,
                 roots,
+                owes_records,
                 ..
             } => {
                 if self
@@ -242,6 +245,7 @@ impl Syncs {
                         &previous_owners,
                         is_founding,
                         run,
+                        &owes_records,
                     );
                     self.compared(local, &comparison, run, members, testimonies, &roots);
                     self.close(local, from, comparison.purpose);
@@ -620,6 +624,7 @@ fn testimonies(
     previous_owners: &[(Partition, PreviousOwners)],
     is_founding: bool,
     run: Id,
+    owes_records: &[Partition],
 ) -> impl Iterator<Item = Testimony> {
     let states = states
         .iter()
@@ -642,6 +647,7 @@ fn testimonies(
                 previous_owners,
                 is_founding,
                 run: Some(run),
+                owes_records: owes_records.binary_search(partition).is_ok(),
             }
         })
 }

@@ -23,6 +23,7 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
     if !quorum::is_leased(&tally)
         || read.key.space() != Space::Cart
         || local.store.has_unsynced_expiry(&read.key)
+        || local.store.has_unsettled(&read.key)
     {
         return None;
     }

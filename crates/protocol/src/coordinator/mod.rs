@@ -191,6 +191,14 @@ impl Coordinator {
                     self.reads.remove(&id);
                 }
             }
+            ReplicaResponse::Reread { id, page } => self.tell_read(local, id, |reading, local| {
+                reading.reread(local, from, page)
+            }),
+            ReplicaResponse::Shared { id, shared } => {
+                self.tell_read(local, id, |reading, local| {
+                    reading.shared(local, from, shared)
+                })
+            }
             ReplicaResponse::Listed(response) => {
                 let id = response.id;
                 let listing = self.listings.get_mut(&id);
@@ -271,6 +279,29 @@ impl Coordinator {
 
     pub fn give_back(&mut self, local: &mut Local, issuer: NodeId, request: Id) {
         self.allocations.give_back(local, issuer, request);
+    }
+
+    /// Gives a read some news, if it is still under way, and lets it go on.
+    fn tell_read(
+        &mut self,
+        local: &mut Local,
+        id: Id,
+        tell: impl FnOnce(&mut read::Reading, &Local),
+    ) {
+        let Some(readers) = self.reads.get_mut(&id) else {
+            return;
+        };
+        tell(&mut readers.reading, local);
+        if readers.advance(
+            local,
+            &mut self.read_convoys,
+            &mut self.repairs,
+            &mut self.size_checks,
+            &mut self.expiries,
+        ) == Progress::Done
+        {
+            self.reads.remove(&id);
+        }
     }
 
     fn advance_write(&mut self, local: &mut Local, id: Id) {

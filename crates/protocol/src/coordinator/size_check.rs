@@ -2,11 +2,12 @@
 //!
 //! The issuer's copy may have missed a clear, so its word refuses nothing. The write takes these steps:
 //!
-//! 1. The coordinator makes an ordinary read of the cart, and [`overflows`] applies the write to what that shows.
+//! 1. The coordinator makes a read of the cart that is not degraded, and [`overflows`] applies the write to what that shows.
 //!    A write that fits asks for its dots again, marked as checked.
 //! 2. A write that overflows and has no idempotency key is refused.
 //! 3. One with a key may be the retry of a stored write. So it asks each of the other owners for dots in turn. An owner
-//!    with its record grants them. It is refused only if every owner answers that the cart may be full.
+//!    with its record grants them, and the read has given the owners any record that it met elsewhere.
+//!    It is refused only if every owner answers that the cart may be full.
 //!
 //! If the read fails, or either step passes its deadline, the write is marked as checked. Two rules keep a cart from
 //! growing without end by that, or by writes that are checked at the same time:
@@ -113,12 +114,13 @@ impl SizeChecks {
             }
             let id = local.new_id();
             local.counters.size_checks += batch.writers.len() as u64;
-            Readers::join(
-                local,
-                reads,
-                Asker::SizeCheck(id),
-                Read::of(batch.destination.key.clone()),
-            );
+            // A degraded answer may have missed a clear, so it waits for owners that are slow.
+            let read = Read {
+                strict: true,
+                trusts_clocks: true,
+                ..Read::of(batch.destination.key.clone())
+            };
+            Readers::join(local, reads, Asker::SizeCheck(id), read);
             self.writers += batch.writers.len();
             self.reading.insert(id, batch);
         }
@@ -152,7 +154,6 @@ impl SizeChecks {
 
         let ceiling = local.settings.ceiling();
         let hides_too_much = cart.moment.hidden_bytes > ceiling;
-        let is_degraded = cart.degraded;
         let cart = MeasuredCart::of(&cart.decoded);
         let limit = local.settings.max_cart_bytes;
         let (mut fitting, mut keyed, mut far_over) =
@@ -164,7 +165,6 @@ impl SizeChecks {
         };
         for mut writer in std::mem::take(&mut batch.writers) {
             if writer.needs_numbers
-                && !is_degraded
                 && let Some(refusal) = why_no_number(cart.row, writer.plan.fields())
             {
                 local.reply(writer.ticket, Reply::Refused(refusal));

@@ -45,7 +45,8 @@ pub(super) struct Writer {
     allocation: Allocation,
     /// Empty until it has its dots.
     delta: Row,
-    /// Added to the updated context, so that a client who only ever writes gathers no gaps.
+    /// Added to the updated context, so that a client who only ever writes gathers no gaps. Only those are added that are dead
+    /// on the replicas that save the write too. Any other may be half of a request, which the client's next write would spread.
     issuers_dead: Option<Arc<Row>>,
     /// Whether an earlier round of storing it was degraded.
     was_degraded: bool,
@@ -59,6 +60,8 @@ pub(super) struct Packed {
     /// The parcel's row.
     pub delta: Row,
     pub records: Vec<IdempotencyRecord>,
+    /// Beyond the delta's own.
+    pub issuers_dead: Row,
 }
 
 impl Writer {
@@ -190,6 +193,13 @@ impl Writer {
         self.issuers_dead = issuers_dead;
     }
 
+    /// Keeps these of its issuer's dead dots out of its updated context.
+    pub fn doubt_dead(&mut self, dots: &Row) {
+        if let Some(dead) = self.issuers_dead.as_mut().filter(|_| !dots.is_empty()) {
+            *dead = Arc::new(dead.without(dots));
+        }
+    }
+
     /// Gets ready to go round again with the aliases between it and its twins, so that they are saved before it is
     /// answered. Otherwise the next read might ask just the replicas that have both twins and no alias.
     pub fn store_again(&mut self, aliases: &Row, stored_on: Arc<[NodeId]>, was_degraded: bool) {
@@ -271,11 +281,17 @@ pub(super) fn pack(local: &Local, key: &Key, writers: &[Writer]) -> Packed {
         })
     };
     let records = writers.iter().filter_map(record).collect();
+    // Writers that go round again may have had different issuers.
+    let mut issuers = Vec::from_iter(writers.iter().filter_map(|it| it.issuers_dead.as_ref()));
+    issuers.dedup_by(|a, b| Arc::ptr_eq(a, b));
+    let add_news = |all: Row, dead: &Arc<Row>| all.merge(&dead.without(&delta.dead()));
     Packed {
+        issuers_dead: issuers.into_iter().fold(Row::default(), add_news),
         parcel: Parcel {
             key: key.clone(),
             row: delta.encode().into(),
             values,
+            records: Vec::new(),
         },
         delta,
         records,

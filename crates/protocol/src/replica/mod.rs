@@ -5,10 +5,11 @@ mod grant_window;
 mod large_pages;
 mod list;
 mod promised;
+mod sharing;
 
 use std::time::Duration;
 
-use cartwheel_causal::Dot;
+use cartwheel_causal::{Dot, Row};
 use cartwheel_ring::{Key, Partition};
 
 use self::grant_window::GrantWindows;
@@ -176,6 +177,21 @@ impl Replica {
                 }
                 Ok(())
             }
+            ReplicaRequest::Reread {
+                id,
+                ref key,
+                page,
+                ref unwanted,
+                ref common,
+            } => {
+                let start = PageStart {
+                    from: page,
+                    unwanted,
+                };
+                sharing::reread(local, from, id, key, start, common)
+            }
+            ReplicaRequest::Share { id, ref parcel } => sharing::share(local, from, id, parcel),
+            ReplicaRequest::Backfill(ref key) if local.must_await_records(key) => Ok(()),
             ReplicaRequest::Backfill(ref key) => {
                 let (parcel, _) = local.store.parcel(key, Dot::FIRST)?;
                 local.answer(from, ReplicaRequest::Mend(parcel));
@@ -210,12 +226,11 @@ impl Replica {
             ref delta,
             ref report,
             ref records,
+            ref issuers_dead,
             ref twins,
             is_needed,
         } = *request;
-        let are_records_sound = records
-            .iter()
-            .all(|record| record.key == local.store.nameless(&delta.key));
+        let are_records_sound = local.are_records_of(&delta.key, records);
         let Some(row) = delta.open().filter(|_| are_records_sound) else {
             send_decline(local, from, id, Decline::Malformed);
             return Ok(());
@@ -249,6 +264,10 @@ impl Replica {
             && local
                 .memory_begins
                 .is_none_or(|begins| local.now - begins >= local.settings.long_memory);
+        let not_dead = match issuers_dead.is_empty() {
+            true => Row::default(),
+            false => issuers_dead.without(&merged.row.dead()),
+        };
         let records = twins.clone().map(|twins| RecordReport {
             has_long_memory,
             twins,
@@ -260,6 +279,7 @@ impl Replica {
                 acknowledgement,
                 row: news,
                 records,
+                not_dead,
             },
         );
         if merged.row.run_count() > MAX_GAPS && merged.row.gaps() > MAX_GAPS {
@@ -301,11 +321,12 @@ fn store_records_first(
     };
     local
         .store
-        .log_undelivered(partition, &request.records, origin, local.now);
+        .log_undelivered(partition, &request.records, Some(origin), local.now);
     let rest = StoreRequest {
         delta: request.delta.clone(),
         report: request.report.clone(),
         records: Vec::new(),
+        issuers_dead: request.issuers_dead.clone(),
         twins: Some(twins),
         ..*request
     };

@@ -201,3 +201,11 @@ pub fn undelivered(partition: Partition, sequence: Sequence) -> Bytes {
         &[&partition.0.to_be_bytes(), &sequence.0.to_be_bytes()],
     )
 }
+
+pub fn parts_of_undelivered(entry: &[u8]) -> Option<(Partition, Sequence)> {
+    let (partition, sequence) = entry.get(1..)?.split_first_chunk()?;
+    Some((
+        Partition(u16::from_be_bytes(*partition)),
+        Sequence(u64::from_be_bytes(sequence.try_into().ok()?)),
+    ))
+}

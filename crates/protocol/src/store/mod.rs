@@ -23,6 +23,7 @@ mod survey;
 mod tests;
 mod tree;
 mod undelivered;
+mod unsettled;
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -45,6 +46,7 @@ pub(crate) use self::staging::StoreUnavailable;
 pub(crate) use self::survey::{Description, Entry, Scanned};
 pub(crate) use self::tree::{Digest, HashRange, Lens, Position, Print};
 pub(crate) use self::undelivered::{Origin, Sequence};
+pub(crate) use self::unsettled::{MAX_CARRIED, Unsettled};
 use self::{
     cache::{Cache, Cached},
     deadlines::DeadlineIndex,

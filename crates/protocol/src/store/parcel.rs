@@ -10,11 +10,14 @@ use cartwheel_causal::{Dot, Row};
 use cartwheel_ring::{Key, Partition, Space};
 use serde::{Deserialize, Serialize};
 
-use super::{Digest, HashRange, Position, Store, StoreUnavailable, layout};
+use super::{Digest, HashRange, MAX_CARRIED, Position, Store, StoreUnavailable, Unsettled, layout};
+use crate::idempotency::IdempotencyRecord;
 
 /// A page ends with the version that takes it to either of these.
 const PAGE_VERSIONS: usize = 1000;
 const PAGE_BYTES: usize = 2 << 20;
+/// The most unsettled records that a read is given at first.
+const PAGE_RECORDS: usize = 16;
 /// After a cold value, so many more are asked for with it. Each may be a megabyte that the page has no room for.
 const VALUES_READ_AHEAD: usize = 7;
 /// What the rows in a cold range are taken to come to, in deciding how many more ranges to ask for with it.
@@ -51,6 +54,8 @@ pub(crate) struct Parcel {
     pub row: Bytes,
     /// For an object, the value of each live dot, in order.
     pub values: Vec<(Dot, Bytes)>,
+    /// The row's unsettled records. A write's own are beside its delta.
+    pub records: Vec<IdempotencyRecord>,
 }
 
 impl Parcel {
@@ -59,6 +64,7 @@ impl Parcel {
             key,
             row,
             values: Vec::new(),
+            records: Vec::new(),
         }
     }
 
@@ -79,7 +85,8 @@ impl Parcel {
             .iter()
             .map(|(_, value)| size_of::<Dot>() + value.len())
             .sum();
-        self.key.as_bytes().len() + self.row.len() + values
+        let records: usize = self.records.iter().map(IdempotencyRecord::bytes).sum();
+        self.key.as_bytes().len() + self.row.len() + values + records
     }
 }
 
@@ -89,6 +96,7 @@ pub(crate) struct Page {
     pub row: Bytes,
     pub values: Vec<(Dot, Bytes)>,
     pub until: Option<Dot>,
+    pub unsettled: Unsettled,
 }
 
 impl Page {
@@ -122,7 +130,10 @@ pub(crate) struct Cursor {
 impl Store {
     /// The page that a client's read gets.
     pub fn page(&mut self, key: &Key, start: PageStart) -> Result<Page, StoreUnavailable> {
-        self.page_of_size(key, start, PAGE_BYTES)
+        Ok(Page {
+            unsettled: self.unsettled(key, &Row::default(), PAGE_RECORDS),
+            ..self.page_of_size(key, start, PAGE_BYTES)?
+        })
     }
 
     fn page_of_size(
@@ -176,6 +187,7 @@ impl Store {
             mut row,
             values,
             until,
+            ..
         } = self.page_of_size(key, start, LOAD_BYTES)?;
         if key.space() == Space::Object {
             let whole = self.decode(key, &row)?;
@@ -186,6 +198,7 @@ impl Store {
                 key: key.clone(),
                 row,
                 values,
+                records: self.unsettled(key, &Row::default(), MAX_CARRIED).records,
             },
             until,
         ))
@@ -264,6 +277,9 @@ impl Store {
                         continue;
                     };
                     (parcel, rest) = paged;
+                } else {
+                    parcel.records =
+                        (self.unsettled(&parcel.key, &Row::default(), MAX_CARRIED)).records;
                 }
                 let bookmark = rest.map(|dot| Cursor {
                     key: parcel.key.clone(),

@@ -12,6 +12,7 @@ use cartwheel_ring::{NodeId, Partition};
 use serde::{Deserialize, Serialize};
 
 use super::idempotency::{RecordPage, encode};
+use super::unsettled::UnsettledIndex;
 use super::{Store, StoreUnavailable, layout};
 use crate::idempotency::IdempotencyRecord;
 use crate::message::Id;
@@ -69,6 +70,9 @@ pub(super) struct Undelivered {
     origins: Map<Origin, Sequence>,
     /// For each partition, the place after its last overdue entry.
     overdue: BTreeMap<Partition, Sequence>,
+    /// For each partition that has entries for successors, the place after the last.
+    bequests: BTreeMap<Partition, Sequence>,
+    pub unsettled: UnsettledIndex,
 }
 
 impl Undelivered {
@@ -78,6 +82,28 @@ impl Undelivered {
 
     fn holding(&self, partition: Partition) -> Option<Holding> {
         *self.holdings.get(partition.index())?
+    }
+
+    /// Takes note of an entry that is on the disk. They come in order. One that makes no sense is found when it is delivered.
+    fn restore_entry(&mut self, entry: &[u8], stored: &[u8]) -> ControlFlow<()> {
+        let Some((partition, sequence)) = layout::parts_of_undelivered(entry) else {
+            return ControlFlow::Continue(());
+        };
+        if self.unsettled.is_full() {
+            // The rest is not read, so it may hold anything.
+            for (&partition, _) in self.overdue.range(partition..) {
+                self.unsettled.note_unlisted(partition, self.next);
+                self.bequests.insert(partition, self.next);
+            }
+            return ControlFlow::Break(());
+        }
+        match postcard::take_from_bytes::<Vec<_>>(stored) {
+            _ if !self.overdue.contains_key(&partition) || sequence >= self.next => {}
+            Ok((_, [FOR_SUCCESSORS])) => _ = self.bequests.insert(partition, self.next),
+            Ok((records, _)) => self.unsettled.add(partition, sequence, &records),
+            Err(_) => {}
+        }
+        ControlFlow::Continue(())
     }
 
     fn hold(&mut self, partition: Partition, holding: Holding) {
@@ -120,6 +146,11 @@ impl Store {
                 log.overdue.insert(Partition(partition), next);
             })
         })?;
+        self.staging.scan(
+            &[layout::UNDELIVERED],
+            &[layout::UNDELIVERED + 1],
+            &mut |entry, stored| log.restore_entry(entry, stored),
+        )?;
         self.undelivered = log;
         Ok(())
     }
@@ -141,16 +172,19 @@ impl Store {
             .set(layout::holding(partition), Some(vec![holding as u8].into()));
     }
 
-    /// Makes an entry, for records that have been [put](Store::put_record), unless the same write has one.
+    /// Makes an entry, for records of one key that have been [put](Store::put_record), unless the same write has one. Those
+    /// that came with a row have no origin.
     pub fn log_undelivered(
         &mut self,
         partition: Partition,
         records: &[IdempotencyRecord],
-        origin: Origin,
+        origin: Option<Origin>,
         now: Time,
     ) {
-        if !self.undelivered.origins.contains_key(&origin) {
-            self.append_entry(partition, encode(records), Some(origin), now);
+        let log = &mut self.undelivered;
+        if origin.is_none_or(|origin| !log.origins.contains_key(&origin)) {
+            log.unsettled.add(partition, log.next, records);
+            self.append_entry(partition, encode(records), origin, now);
         }
     }
 
@@ -193,6 +227,7 @@ impl Store {
     }
 
     pub fn drop_undelivered(&mut self, partition: Partition, sequence: Sequence) {
+        self.undelivered.unsettled.remove(partition, sequence);
         self.staging
             .set(layout::undelivered(partition, sequence), None);
     }
@@ -215,6 +250,7 @@ impl Store {
             if let Some(partition) = log.awaiting.remove(&oldest.sequence) {
                 log.overdue
                     .insert(partition, Sequence(oldest.sequence.0 + 1));
+                log.unsettled.note_overdue(partition, oldest.sequence);
             }
             oldest
                 .origin
@@ -240,6 +276,9 @@ impl Store {
 
     /// Every owner has all of a partition's entries before `end`.
     pub fn mark_delivered(&mut self, partition: Partition, end: Sequence) {
+        if self.bequest_end(partition).is_some_and(|it| it <= end) {
+            self.undelivered.bequests.remove(&partition);
+        }
         if self
             .undelivered
             .overdue
@@ -304,6 +343,15 @@ impl Store {
             .map(|(_, partition)| partition)
     }
 
+    pub fn is_held_as_owner(&self, partition: Partition) -> bool {
+        self.undelivered.holding(partition) == Some(Holding::AsOwner)
+    }
+
+    /// The place after a partition's last entry for successors, unless they have all been delivered.
+    pub fn bequest_end(&self, partition: Partition) -> Option<Sequence> {
+        self.undelivered.bequests.get(&partition).copied()
+    }
+
     /// Whether this node could leave, and take no record with it that an owner needs.
     pub fn has_handed_on_all_records(&self) -> bool {
         self.overdue().is_empty()
@@ -322,6 +370,8 @@ impl Store {
         if !page.records.is_empty() {
             let entry = [&encode(&page.records)[..], &[FOR_SUCCESSORS]].concat();
             self.append_entry(partition, entry.into(), None, now);
+            let log = &mut self.undelivered;
+            log.bequests.insert(partition, log.next);
         }
         if page.next.is_none() {
             self.set_holding(partition, Holding::AsFallback);

@@ -129,7 +129,7 @@ fn twins_count_once_after_a_lowering_whichever_of_them_it_saw() {
         let mut script = cart();
         script.attempt(add("mug", 3), DEGRADED);
         script.attempt(add("mug", 3), DEGRADED);
-        let seen = script.read(shown);
+        let seen = script.read_degraded(shown);
         script.edit(seen, lower("mug", 1));
         assert_eq!(script.if_read("mug=5"), [], "the twins need not have met");
         assert_eq!(script.mugs_left(), [2]);
@@ -174,7 +174,7 @@ fn a_lowering_with_an_unknown_result_may_leave_anything_but_more_than_was_added(
 fn a_lowering_after_a_clear_does_not_work_from_what_was_read() {
     let mut script = cart();
     script.attempt(add("f", 3), Outcome::Unanswered);
-    let seen = script.read("f=3");
+    let seen = script.read_degraded("f=3");
     script.edit(seen, Clear);
     script.attempt(add("f", 3), DEGRADED);
     let seen = script.read("f=3");

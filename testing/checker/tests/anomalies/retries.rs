@@ -16,14 +16,33 @@ fn a_retry_counts_once_in_the_end_whatever_was_down_or_cut_off() {
         });
         s.attempt(add("mug", 1), first);
         s.attempt(add("mug", 1), DEGRADED);
-        assert_eq!(s.if_read("mug=2"), []);
+        assert_eq!(s.if_read("mug=2"), [CountedTwice]);
+        assert_eq!(s.if_read_degraded("mug=2"), []);
         assert_eq!(s.if_left(&["mug"]), []);
         assert_eq!(s.if_left(&["mug=2"]), [CountedTwice]);
     }
 }
 
 #[test]
-fn a_read_may_show_a_second_copy_only_if_the_attempts_need_not_have_met() {
+fn a_read_that_is_not_degraded_shows_no_second_copy() {
+    for first in [Outcome::Unanswered, DEGRADED, SAVED] {
+        let mut s = cart();
+        s.attempt(add("mug", 1), first);
+        for retry in [SAVED, SAVED, Outcome::Unanswered] {
+            s.attempt(add("mug", 1), retry);
+            assert_eq!(s.mugs_allowed(), [1]);
+        }
+    }
+}
+
+/// An edit that builds on a degraded read may end dots whose record is out of reach.
+fn with_an_early_edit(s: &mut Script) {
+    let seen = s.read_degraded("");
+    s.edit(seen, remove("pen"));
+}
+
+#[test]
+fn after_an_early_edit_a_read_may_show_a_second_copy_only_if_the_attempts_need_not_have_met() {
     for (first, allowed) in [
         (Outcome::Unanswered, &[1, 2][..]),
         (DEGRADED, &[1, 2]),
@@ -31,10 +50,12 @@ fn a_read_may_show_a_second_copy_only_if_the_attempts_need_not_have_met() {
     ] {
         let mut s = cart();
         s.attempt(add("mug", 1), first);
+        with_an_early_edit(&mut s);
         s.attempt(add("mug", 1), SAVED);
         assert_eq!(s.mugs_allowed(), allowed);
         s.attempt(add("mug", 1), SAVED);
         assert_eq!(s.mugs_allowed(), allowed);
+        with_an_early_edit(&mut s);
         s.attempt(add("mug", 1), Outcome::Unanswered);
         assert_eq!(s.mugs_allowed().len(), allowed.len() + 1);
     }
@@ -45,13 +66,15 @@ fn a_second_copy_is_there_whole_or_not_at_all() {
     let mut s = cart();
     s.attempt(add("mug", 3), DEGRADED);
     s.attempt(add("mug", 3), SAVED);
-    assert_eq!(s.mugs_allowed(), [3, 6]);
+    assert_eq!(s.mugs_allowed(), [3]);
+    assert_eq!(s.mugs_allowed_degraded(), [0, 3, 6]);
 }
 
 #[test]
 fn attempts_have_met_once_the_cluster_has_settled() {
     let mut s = cart();
     s.attempt(add("mug", 1), Outcome::Unanswered);
+    with_an_early_edit(&mut s);
     s.attempt(add("mug", 1), SAVED);
     s.settle();
     assert_eq!(
@@ -78,7 +101,8 @@ fn removing_one_copy_removes_both() {
         let context = s.read("mug=2");
         s.edit(context, remove("mug"));
         s.attempt(change, DEGRADED);
-        assert_eq!(s.if_read("mug=2"), []);
+        assert_eq!(s.if_read("mug=2"), [Revived]);
+        assert_eq!(s.if_read_degraded("mug=2"), []);
         assert_eq!(s.if_left(&[""]), []);
         assert_eq!(s.if_left(&["mug=2"]), [Revived]);
         s.settle();
@@ -91,7 +115,7 @@ fn removing_two_copies_takes_no_other_units() {
     let mut s = cart();
     s.attempt(add("mug", 1), DEGRADED);
     s.attempt(add("mug", 1), SAVED);
-    let context = s.read("mug=2");
+    let context = s.read_degraded("mug=2");
     s.blind(add("mug", 3));
     s.edit(context, set("mug", 1));
     s.settle();
@@ -100,10 +124,18 @@ fn removing_two_copies_takes_no_other_units() {
 
 #[test]
 fn a_double_may_last_only_if_every_disk_that_recorded_an_attempt_is_lost() {
-    for (first, disks) in [(Outcome::Unanswered, 1), (DEGRADED, 2), (SAVED, 2)] {
+    for (first, is_edited_early, disks) in [
+        (Outcome::Unanswered, true, 1),
+        (Outcome::Unanswered, false, 2),
+        (DEGRADED, true, 2),
+        (SAVED, true, 2),
+    ] {
         let mut s = cart();
         s.lose_disk("d", 0);
         s.attempt(add("mug", 1), first);
+        if is_edited_early {
+            with_an_early_edit(&mut s);
+        }
         for (lost, node) in names("a b c").iter().enumerate() {
             let found = s.with(|s| (s.attempt(add("mug", 1), SAVED), s.leave(&["mug=2"])).0);
             assert_eq!(found.is_empty(), lost >= disks, "{lost} of {disks}");

@@ -227,6 +227,21 @@ impl Script {
         self.with(|script| _ = script.read(shown))
     }
 
+    pub fn read_degraded(&mut self, shown: &str) -> OperationId {
+        self.ask(quorum(), shown, true, false)
+    }
+
+    pub fn if_read_degraded(&self, shown: &str) -> Vec<AnomalyKind> {
+        self.with(|script| _ = script.read_degraded(shown))
+    }
+
+    /// As [`Self::mugs_allowed`], for a degraded read.
+    pub fn mugs_allowed_degraded(&self) -> Vec<u64> {
+        (0..20)
+            .filter(|units| self.if_read_degraded(&format!("mug={units}")).is_empty())
+            .collect()
+    }
+
     pub fn leave(&mut self, copies: &[&str]) {
         for (node, copy) in names("a b c").into_iter().zip(copies) {
             self.history.copies.push(FinalCopy {

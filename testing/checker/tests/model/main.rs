@@ -37,6 +37,7 @@ flaws! {
     RetriesDouble,
     TwinSurvivesRemoval,
     AnswersBeforeTheAliasIsStored,
+    ReadsShareNoRecords,
     RecordsStayWhereTheyAre,
     SettlesBeforeRecordsAreDelivered,
     OneTwinIsKilled,

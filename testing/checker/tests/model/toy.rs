@@ -395,6 +395,28 @@ impl Toy {
         row
     }
 
+    /// A read's second round. Returns the aliases of the attempts that it has seen.
+    fn share_records(&mut self, read: &Row) -> Row {
+        let is_seen = |unit| read.live.contains_key(unit) || read.dead.contains(unit);
+        let attempts = self.records.iter().flatten().copied();
+        let attempts = attempts.chain(self.hints.iter().map(|hint| hint.record));
+        let seen = attempts.filter(|(_, attempt)| {
+            self.attempts
+                .get(attempt)
+                .is_some_and(|it| it.0.live.keys().any(is_seen))
+        });
+        let mut aliases = Row::default();
+        for record in BTreeSet::from_iter(seen) {
+            // This store takes a record on two owners for settled, though its alias may be on one.
+            let holders = self.records.iter().filter(|it| it.contains(&record));
+            if self.flaw == Some(Flaw::AnswersBeforeTheAliasIsStored) && holders.count() > 1 {
+                continue;
+            }
+            (0..3).for_each(|owner| aliases.merge(&self.record(owner, record)));
+        }
+        aliases
+    }
+
     fn deliver_records(&mut self) {
         if self.flaw == Some(Flaw::RecordsStayWhereTheyAre) {
             return;
@@ -653,6 +675,14 @@ impl Toy {
             .for_each(|token| with_tokens.merge(&self.tokens[token]));
         let degraded = (!to_visit.is_empty() && self.flaw != Some(Flaw::HidesDegraded))
             || (with_tokens != row && self.flaw != Some(Flaw::IgnoresTokens));
+        let shares_records = match self.flaw {
+            Some(Flaw::ReadsShareNoRecords) => false,
+            Some(Flaw::SettlesBeforeRecordsAreDelivered) => self.history.settled.is_empty(),
+            _ => true,
+        };
+        if !degraded && shares_records {
+            row.merge(&self.share_records(&row));
+        }
         let mut more = false;
         let mut earlier = updated.unwrap_or_default();
         if matches!(self.key, Key::Cart(_)) {

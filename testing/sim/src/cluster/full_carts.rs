@@ -1,13 +1,13 @@
 //! Judges each write that is refused because its cart is full. The history checker sees to it that such a write never appears.
 //!
 //! - A read made then can have shown the cart so full that the write would pass the limit.
-//! - The write is no retry of one that an owner had stored.
+//! - The write is no retry of one that an owner had stored, or that fallbacks had while every node was in reach.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cartwheel_causal::{Change, Field, Row};
-use cartwheel_checker::{FaultKind, OperationId};
+use cartwheel_checker::{FaultKind, OperationId, SECOND, Time};
 use cartwheel_protocol::{Edit, Refusal, Reply, Request};
 use cartwheel_ring::Key;
 
@@ -15,6 +15,8 @@ use super::{Cluster, Host};
 
 /// As the contract says, and not as the code under test does.
 const LINE_BYTES: usize = 24;
+/// How long after a fault a write on fallbacks may still be unknown to its owners.
+const NEWS_OF_A_HEAL: Time = 2 * SECOND;
 
 /// Every write to a cart that a node has been given, except those that were refused as too large.
 #[derive(Default)]
@@ -29,6 +31,8 @@ struct CartWrite {
     gone: BTreeSet<OperationId>,
     /// An earlier attempt at it that had been saved on the same owners by then.
     retries: Option<OperationId>,
+    /// The same, if that attempt was degraded.
+    retries_degraded: Option<OperationId>,
     saved: Option<SavedWrite>,
 }
 
@@ -77,10 +81,13 @@ impl Cluster {
                     .as_ref()
                     .is_some_and(|saved| has_ended(&saved.dots))
         };
-        let is_saved_attempt = |earlier: &CartWrite| {
+        let is_saved_attempt = |earlier: &CartWrite, degraded: bool| {
             write.idempotency_key.is_some()
                 && (&earlier.idempotency_key, &earlier.owners) == (&write.idempotency_key, &owners)
-                && earlier.saved.as_ref().is_some_and(|saved| !saved.degraded)
+                && earlier
+                    .saved
+                    .as_ref()
+                    .is_some_and(|saved| saved.degraded == degraded)
         };
         let writes = self.cart_writes.0.entry(write.key.clone()).or_default();
         let gone = writes
@@ -88,10 +95,10 @@ impl Cluster {
             .filter(|(_, earlier)| is_gone(earlier))
             .map(|(id, _)| *id)
             .collect();
-        let retries = writes
-            .iter()
-            .find(|(_, earlier)| is_saved_attempt(earlier))
-            .map(|(id, _)| *id);
+        let [retries, retries_degraded] = [false, true].map(|degraded| {
+            let mut earlier = writes.iter();
+            earlier.find_map(|(id, earlier)| is_saved_attempt(earlier, degraded).then_some(*id))
+        });
         let (changes, idempotency_key) = (changes.clone(), write.idempotency_key.clone());
         writes.insert(
             id,
@@ -101,6 +108,7 @@ impl Cluster {
                 owners,
                 gone,
                 retries,
+                retries_degraded,
                 saved: None,
             },
         );
@@ -150,7 +158,13 @@ impl Cluster {
             most > self.shape.max_cart_bytes,
             "write #{id} was refused, but its cart would have had {most} bytes at most"
         );
-        if let Some(saved) = write.retries.filter(|_| !has_lost_a_disk) {
+        let began = self.operation(id).start;
+        let is_whole =
+            (self.history.faults.iter()).all(|it| it.end.saturating_add(NEWS_OF_A_HEAL) < began);
+        let retries = write
+            .retries
+            .or(write.retries_degraded.filter(|_| is_whole));
+        if let Some(saved) = retries.filter(|_| !has_lost_a_disk) {
             panic!(
                 "write #{id} was refused as too large, though it retries the saved write #{saved}"
             );

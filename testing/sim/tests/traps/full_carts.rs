@@ -2,9 +2,9 @@
 
 use cartwheel_checker::{Change, OperationId, Write};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, remove, seconds, set};
+use cartwheel_sim::{Cluster, Host, Packet, Shape, add, cart, millis, remove, seconds, set};
 
-use crate::may_bring_rows;
+use crate::{may_bring_rows, neighbours};
 
 /// Room for exactly three lines with names of three bytes.
 const LIMIT: usize = 3 * (24 + 3);
@@ -124,12 +124,12 @@ fn a_split_takes_a_cart_past_its_limit_and_it_can_still_be_added_to_edited_and_c
     cluster.run_for(seconds(10));
     cluster.save(a, &key, adding(&["hat", "mug", "pen"]));
     cluster.save(c, &key, adding(&["bag", "cup", "ink"]));
-    for side in [a, c] {
-        assert_eq!(
-            answer_to(&mut cluster, side, &key, add("tv", 1)),
-            "cartfull"
-        );
-    }
+    assert_eq!(answer_to(&mut cluster, a, &key, add("tv", 1)), "cartfull");
+    // The small side cannot know that the cart has not been cleared.
+    assert_eq!(
+        answer_to(&mut cluster, c, &key, add("car", 1)),
+        "saved (degraded)"
+    );
     cluster.finish();
 
     cluster.save(c, &key, add("mug", 1));
@@ -147,7 +147,7 @@ fn a_split_takes_a_cart_past_its_limit_and_it_can_still_be_added_to_edited_and_c
     assert_eq!(answer_to(&mut cluster, a, &key, add("tv", 1)), "cartfull");
     assert_eq!(
         cluster.shows(c, &key),
-        "1 box, 1000 cup, 1 hat, 1 ink, 2 mug, 1 pen"
+        "1 box, 1 car, 1000 cup, 1 hat, 1 ink, 2 mug, 1 pen"
     );
     cluster.save(a, &key, clear(seen));
     cluster.save(c, &key, add("tv", 1));
@@ -155,10 +155,15 @@ fn a_split_takes_a_cart_past_its_limit_and_it_can_still_be_added_to_edited_and_c
     assert_eq!(cluster.shows(a, &key), "1 tv");
 }
 
+/// Anything but a new write.
+fn may_spread_a_record(packet: &Packet) -> bool {
+    packet.kind == "share" || (packet.kind != "store" && may_bring_rows(packet))
+}
+
 /// A keyed add of ink is stored, and its record is on the owner `holder` alone. The ink is then removed, and the cart filled.
 fn full_after_a_write_recorded_on(holder: Host, key: &Key) -> Cluster {
     let mut cluster = cluster_of(1);
-    cluster.hold(|packet| matches!(packet.kind, "store" | "deliver"));
+    cluster.hold(may_bring_rows);
     cluster.save(
         holder,
         key,
@@ -168,7 +173,7 @@ fn full_after_a_write_recorded_on(holder: Host, key: &Key) -> Cluster {
         },
     );
     cluster.run_for(seconds(3));
-    cluster.hold(|packet| packet.kind == "deliver");
+    cluster.hold(may_spread_a_record);
     cluster.take_held();
     let seen = cluster.read(holder, key);
     cluster.save(
@@ -363,10 +368,10 @@ fn over_the_ceiling_a_retry_is_put_to_every_owner_in_reach() {
             w: 1,
             ..keyed(large_add(0))
         };
-        cluster.hold(|packet| matches!(packet.kind, "store" | "deliver"));
+        cluster.hold(may_bring_rows);
         cluster.save(holder, &key, first.clone());
         cluster.run_for(seconds(3));
-        cluster.hold(|packet| packet.kind == "deliver");
+        cluster.hold(may_spread_a_record);
         cluster.take_held();
         let seen = cluster.read(holder, &key);
         cluster.save(holder, &key, clear(seen));
@@ -446,4 +451,38 @@ fn a_hot_cart_takes_ordinary_adds_while_large_writes_are_promised_room_and_lost(
     cluster.finish();
     assert!(adds.iter().all(|(_, add)| cluster.says(*add) == "saved"));
     assert!(cluster.counters().get("size_checks_repeated") > 0);
+}
+
+/// The cart is empty, and two healthy nodes are in reach.
+#[test]
+fn a_cart_that_was_cleared_across_a_split_refuses_no_add() {
+    let (key, mut cluster) = (cart("k"), cluster_of(2));
+    let [a, _, c] = cluster.owners(&key).try_into().unwrap();
+    fill(&mut cluster, &key);
+    let is_far = |host: &Host| cluster.dc(*host) == cluster.dc(c);
+    cluster.isolate(&Vec::from_iter(cluster.hosts().filter(is_far)));
+    cluster.run_for(seconds(10));
+    let seen = cluster.read(a, &key);
+    assert_eq!(answer_to(&mut cluster, a, &key, clear(seen)), "saved");
+    let answer = answer_to(&mut cluster, c, &key, add("ink", 1));
+    assert_ne!(answer, "cartfull", "an empty cart was called full");
+}
+
+/// Every node is in reach, and only hints are slow.
+#[test]
+fn the_retry_of_a_write_that_was_saved_on_fallbacks_is_not_refused() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let owner = cluster.owners(&key)[0];
+    let fallbacks = neighbours(&cluster, owner);
+    cluster.isolate(&fallbacks);
+    assert_eq!(
+        answer_to(&mut cluster, fallbacks[0], &key, keyed(add("ink", 1))),
+        "saved (degraded)"
+    );
+    fill(&mut cluster, &key);
+    cluster.hold(move |packet| fallbacks.contains(&packet.from) && may_bring_rows(packet));
+    cluster.mend_all();
+    cluster.run_for(seconds(10));
+    let retry = answer_to(&mut cluster, owner, &key, keyed(add("ink", 1)));
+    assert_ne!(retry, "cartfull", "the retry of a saved write was refused");
 }

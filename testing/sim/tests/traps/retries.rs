@@ -185,6 +185,7 @@ fn a_retry_saves_its_alias_before_it_is_answered() {
     cluster.hold(move |packet| packet.from != b && packet.to != b && may_bring_rows(packet));
     cluster.save(a, &key, add_once("mug"));
     cluster.save(c, &key, add_once("mug"));
+    assert_eq!(cluster.stored(c, &key).aliases().count(), 1);
     cluster.pause(b);
     assert_eq!(cluster.shows(c, &key), "1 mug");
     cluster.finish();
@@ -360,10 +361,10 @@ fn owners_that_give_up_a_partition_hand_on_its_records() {
     assert_eq!(cluster.shows(a, &key), "1 mug");
 }
 
-/// Seen on real nodes. New owners vote once they have the rows, and the previous owners' records may come later. Until
-/// then the two attempts have met nowhere, and the retry shows. Its end takes no further write.
+/// Seen on real nodes. New owners have the rows, and the previous owners' records come later. Until then the two attempts
+/// have met nowhere, so the new owners do not vote. The retry's end takes no further write.
 #[test]
-fn a_retry_that_reaches_new_owners_before_the_records_do_is_removed_when_they_come() {
+fn a_retry_that_reaches_new_owners_before_the_records_do_brings_nothing_back() {
     let key = cart_bound_for(&three().0, &["a2", "b2", "c2"]);
     let (mut cluster, [a, ..]) = three();
     cluster.save(a, &key, add_once("mug"));
@@ -385,7 +386,7 @@ fn a_retry_that_reaches_new_owners_before_the_records_do_is_removed_when_they_co
             &*cluster.says(early),
             cluster.counters().get("twins_aliased")
         ),
-        ("1 mug", 0)
+        ("refused", 0)
     );
 
     cluster.release();
@@ -412,6 +413,21 @@ fn a_leaver_sends_each_record_once() {
         cluster.save(successor, &beside(&key, number), add_once("mug"));
     }
     assert_eq!(cluster.counters().get("retries_recognised"), 100);
+    cluster.finish();
+}
+
+#[test]
+fn many_records_wait_until_their_owner_has_accepted_an_empty_chunk() {
+    let key = cart_bound_for(&three().0, &["a2"]);
+    let (mut cluster, [a, ..]) = three();
+    for number in 0..100 {
+        cluster.save(a, &beside(&key, number), add_once("mug"));
+    }
+    cluster.run_for(seconds(1));
+    cluster.hold(|packet| packet.kind == "deliver");
+    cluster.join(0);
+    assert!(cluster.run_until(seconds(20), |cluster| !cluster.held().is_empty()));
+    assert_eq!(cluster.counters().get("records_delivered"), 0);
     cluster.finish();
 }
 

@@ -192,6 +192,12 @@ impl CatchUp {
                 want(peer, Purpose::CatchUp, partition, true);
             }
 
+            for &debtor in &progress.debtors {
+                if is_free(debtor, Purpose::Inquiry) {
+                    want(debtor, Purpose::Inquiry, partition, false);
+                }
+            }
+
             // A sweep of the data center goes on trying the members that were out of reach.
             let sweeps_dc = sources != Sources::Inquiry
                 && facts.may_sweep
@@ -478,6 +484,10 @@ impl CatchUp {
             }
             if counts && let Ok(member) = local.view.present().binary_search(&peer) {
                 let progress = self.progress.entry(partition).or_default();
+                progress.debtors.retain(|debtor| *debtor != peer);
+                progress
+                    .debtors
+                    .extend(testimony.owes_records.then_some(peer));
                 let is_first_sync = !is_inquiry && progress.add(member, seats.dc == local.dc);
                 if let Some((guide, _)) = local.partitions.inheritance(partition)
                     && guide.node == peer
@@ -536,6 +546,10 @@ impl CatchUp {
     fn consider_voting(&mut self, local: &mut Local, partition: Partition) {
         let none = Progress::default();
         let progress = self.progress.get(&partition).unwrap_or(&none);
+        // A retry must find its first attempt's record on the owners that vote.
+        if !progress.debtors.is_empty() {
+            return;
+        }
         match rule::grounds_to_vote(&self.facts(local, partition, progress, &[])) {
             None => return,
             Some(Grounds::Owners) => local.counters.caught_up_from_owners += 1,

@@ -9,6 +9,7 @@
 mod page;
 pub(super) mod quorum;
 mod repair;
+mod sharing;
 
 use std::sync::Arc;
 
@@ -19,6 +20,7 @@ use smallvec::SmallVec;
 pub(super) use self::page::answer;
 use self::quorum::{Tally, Verdict};
 pub(super) use self::repair::ReadRepairs;
+use self::sharing::Sharing;
 use super::hints::{self, Heard, Holders};
 use crate::backoff::Backoff;
 use crate::budget::Purpose;
@@ -57,6 +59,8 @@ struct Asked {
     readiness: Readiness,
     /// Which of the read's copies it holds.
     copy: Option<usize>,
+    /// The same, for a holder whose copy is no answer by itself.
+    hints: Option<usize>,
 }
 
 impl Asked {
@@ -103,6 +107,7 @@ pub(super) struct Reading {
     agreed_before: Timestamp,
     /// What a sweep could destroy when it began.
     clearance: Option<Box<Clearance>>,
+    sharing: Sharing,
 }
 
 impl Reading {
@@ -140,6 +145,7 @@ impl Reading {
             witnesses: Witnesses::default(),
             agreed_before: local.agreement.time,
             clearance: None,
+            sharing: Sharing::default(),
         };
         // Any node has a clock, though it may have no copy.
         if reading.read.evidence != Evidence::None {
@@ -185,6 +191,7 @@ impl Reading {
                 round: 0,
                 readiness,
                 copy: Some(0),
+                hints: None,
             });
             reading.own = Some(local.store.digest_of(&reading.read.key, &page.row));
             reading.copies.push(page);
@@ -219,6 +226,9 @@ impl Reading {
         }: Vote,
         page: Option<Page>,
     ) {
+        if self.sharing.has_begun() {
+            return;
+        }
         let fits = page.as_ref().is_none_or(|page| self.make_room_for(page));
         let Some(asked) = self
             .asked
@@ -253,7 +263,7 @@ impl Reading {
         let copy = match page {
             // Hints add to the owners' copies, and are no answer by themselves.
             Some(page) if readiness == Readiness::WriteOnly && custody.is_some() && fits => {
-                return self.add_hints(page);
+                return self.add_hints(from, page);
             }
             Some(page) if readiness == Readiness::WriteOnly && fits => {
                 self.unfit.push(Row::decode(&page.row).unwrap_or_default());
@@ -293,14 +303,18 @@ impl Reading {
         }
     }
 
-    fn add_hints(&mut self, page: Page) {
+    fn add_hints(&mut self, holder: NodeId, page: Page) {
         if let Ok(row) = Row::decode(&page.row)
             && !row.is_empty()
-            && self.copies.iter().all(|copy| copy.row != page.row)
         {
-            let merged = self.merged.take().unwrap_or_default();
-            self.merged = Some(Arc::new(merged.merge(&row)));
-            self.copies.push(page);
+            let known = self.copies.iter().position(|copy| copy.row == page.row);
+            let asked = self.asked.iter_mut().filter(|asked| asked.node == holder);
+            asked.for_each(|asked| asked.hints = known.or(Some(self.copies.len())));
+            if known.is_none() {
+                let merged = self.merged.take().unwrap_or_default();
+                self.merged = Some(Arc::new(merged.merge(&row)));
+                self.copies.push(page);
+            }
         }
     }
 
@@ -379,10 +393,13 @@ impl Reading {
         local: &mut Local,
         repairs: &mut ReadRepairs,
     ) -> Option<Result<Found, Refusal>> {
+        if self.sharing.has_begun() {
+            return self.conclude(local, repairs);
+        }
         let mut tally = self.tally(local);
         if quorum::is_complete(&tally) {
             local.counters.leased_reads += u64::from(quorum::is_leased(&tally));
-            return Some(Ok(self.finish(local, repairs, false)));
+            return self.conclude(local, repairs);
         }
         self.asked
             .iter_mut()
@@ -406,7 +423,7 @@ impl Reading {
             .any(|it| it.heard == Heard::NotYet && local.may_yet_answer(it.node));
         match quorum::verdict(&tally) {
             Verdict::Wait => {}
-            Verdict::Answer => return Some(Ok(self.finish(local, repairs, false))),
+            Verdict::Answer => return self.conclude(local, repairs),
             Verdict::Degraded => return Some(Ok(self.finish(local, repairs, true))),
             Verdict::AnyCopy => {
                 let merged = self.merged.take().unwrap_or_default();
@@ -660,6 +677,7 @@ impl Reading {
             round: 0,
             readiness: Readiness::WriteOnly,
             copy: None,
+            hints: None,
         });
     }
 
@@ -744,11 +762,12 @@ impl Reading {
 
     fn finish(&mut self, local: &mut Local, repairs: &mut ReadRepairs, degraded: bool) -> Found {
         let mut merged = self.merged.take().unwrap_or_default();
-        if !self.known_dead.is_empty() {
-            merged = Arc::new(merged.merge(&self.known_dead));
+        let news = self.known_dead.merge(&self.new_aliases());
+        if !news.is_empty() {
+            merged = Arc::new(merged.merge(&news));
         }
         let whole = match &*self.copies {
-            [only] if self.known_dead.is_empty() => only.row.clone(),
+            [only] if news.is_empty() => only.row.clone(),
             _ => merged.encode().into(),
         };
         let (mut found, values) = answer(&self.read, merged, whole.clone(), &self.copies, degraded);
@@ -759,7 +778,9 @@ impl Reading {
                 .into_iter()
                 .for_each(|clocks| local.agreement.update(clocks));
         }
-        if self.copies.len() > 1 {
+        if self.copies.len() > 1
+            && let Some(records) = self.records_for_repair()
+        {
             let is_behind = |asked: &&Asked| {
                 asked
                     .copy
@@ -770,6 +791,7 @@ impl Reading {
                 key: self.read.key.clone(),
                 row: found.row.clone(),
                 values,
+                records,
             };
             repairs.schedule(
                 local,

@@ -224,6 +224,7 @@ impl Writing {
                     acknowledgement,
                     row,
                     records,
+                    not_dead,
                     ..
                 },
             ) => {
@@ -234,6 +235,9 @@ impl Writing {
                 }
                 storing.fanout.stored(local, from, acknowledgement);
                 storing.reported(row);
+                if !not_dead.is_empty() {
+                    storing.not_dead = storing.not_dead.merge(&not_dead.dead());
+                }
             }
             (
                 Stage::Storing(storing),
@@ -452,6 +456,7 @@ fn answer_writers(
     let known = storing.take_known();
     let mut twins = SmallVec::new();
     for mut writer in convoy.riders.drain(..) {
+        writer.doubt_dead(&storing.not_dead);
         let aliases = writer
             .request
             .map(|request| records.aliases_of(request))

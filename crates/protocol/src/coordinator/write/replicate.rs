@@ -22,6 +22,9 @@ pub(super) struct Storing {
     id: Id,
     parcel: Parcel,
     records: Vec<IdempotencyRecord>,
+    issuers_dead: Row,
+    /// Those of them that are not dead on some replica which has the delta.
+    pub not_dead: Row,
     pub fanout: Fanout,
     /// What the replicas know of the fields to report, with the digest that spares them from saying the same.
     report: Option<(Row, ReportWanted)>,
@@ -39,6 +42,7 @@ impl Storing {
             parcel,
             delta,
             records,
+            issuers_dead,
         }: Packed,
         w: usize,
         reported: SmallVec<[Field; 1]>,
@@ -58,6 +62,7 @@ impl Storing {
             (known, wanted)
         });
         let bytes = parcel.bytes() + records.iter().map(IdempotencyRecord::bytes).sum::<usize>();
+        let bytes = bytes + issuers_dead.encode().len();
         let fanout = Fanout::new(
             local,
             Order {
@@ -73,6 +78,8 @@ impl Storing {
             id,
             parcel,
             records,
+            issuers_dead,
+            not_dead: Row::default(),
             fanout,
             report,
             has_a_report,
@@ -101,6 +108,7 @@ impl Storing {
                 report: report.cloned(),
                 records: self.records.clone(),
                 is_needed,
+                issuers_dead: self.issuers_dead.clone(),
                 twins: None,
             })
         })

@@ -2,52 +2,12 @@
 
 use std::time::Duration;
 
-use cartwheel_checker::{Change, OperationId, Write};
+use cartwheel_checker::OperationId;
 use cartwheel_protocol::Reads;
-use cartwheel_sim::{Cluster, Cpu, Shape, SlowLink, add, cart, millis, remove, seconds};
+use cartwheel_sim::{Cluster, Cpu, Shape, SlowLink, add, cart, millis, seconds};
 
-use super::{
-    A, B, C, add_once, answer_to, cluster_of, data_center_of, fill, shape, with_small_carts,
-};
-use crate::{cart_bound_for, may_bring_rows, neighbours};
-
-/// The client is told that nothing was written, and the ink then appears. Every node is in reach, and only hints are slow.
-#[test]
-fn the_retry_of_a_write_that_was_saved_on_fallbacks_is_not_refused() {
-    let (key, mut cluster) = (cart("k"), with_small_carts(3));
-    let owner = cluster.owners(&key)[0];
-    let fallbacks = neighbours(&cluster, owner);
-    cluster.isolate(&fallbacks);
-    assert_eq!(
-        answer_to(&mut cluster, fallbacks[0], &key, add_once("ink")),
-        "saved (degraded)"
-    );
-    fill(&mut cluster, &key);
-    cluster.hold(move |packet| fallbacks.contains(&packet.from) && may_bring_rows(packet));
-    cluster.mend_all();
-    cluster.run_for(seconds(10));
-    let retry = answer_to(&mut cluster, owner, &key, add_once("ink"));
-    assert_ne!(retry, "cartfull", "the retry of a saved write was refused");
-}
-
-/// The cart is empty, and two healthy nodes are in reach.
-#[test]
-#[should_panic = "an empty cart was called full"]
-fn a_cart_that_was_cleared_across_a_split_refuses_no_add() {
-    let (key, mut cluster) = (cart("k"), with_small_carts(2));
-    let [a, _, c] = cluster.owners(&key).try_into().unwrap();
-    fill(&mut cluster, &key);
-    cluster.isolate(&data_center_of(&cluster, c));
-    cluster.run_for(seconds(10));
-    let seen = cluster.read(a, &key);
-    let clear = Write {
-        changes: vec![Change::Clear],
-        ..remove(seen, "")
-    };
-    assert_eq!(answer_to(&mut cluster, a, &key, clear), "saved");
-    let answer = answer_to(&mut cluster, c, &key, add("ink", 1));
-    assert_ne!(answer, "cartfull", "an empty cart was called full");
-}
+use super::{A, B, C, answer_to, cluster_of, shape};
+use crate::cart_bound_for;
 
 /// No message is lost.
 #[test]

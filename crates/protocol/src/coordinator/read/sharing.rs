@@ -1,0 +1,348 @@
+//! A read's second round, in which it shares with the owners whatever too few of them have. Most reads find no such thing.
+//!
+//! - **Unsettled records.** If fewer than a majority of the owners has shown a record's dots, they may have a twin that no
+//!   replica knows of. So the record goes to the owners, who keep it and send back its aliases. That also puts it on enough
+//!   nodes before the reader can remove its dots.
+//! - **The row**, if fewer than W replicas have shown some dead dots, and fewer than W some others. They may be the halves of
+//!   one request, and the reader's next write will repeat only the dead ones.
+//!
+//! No read waits for a disk, so an owner replies once it has these in memory. Any write that it confirms later is behind them.
+//!
+//! A page brings only a few records. A replica that has more is first read again, for those whose dots a majority lacks.
+//! A read that cannot finish all this is degraded.
+
+use cartwheel_causal::Row;
+use cartwheel_ring::{NodeId, Space};
+use smallvec::SmallVec;
+
+use super::{ReadRepairs, Reading};
+use crate::backoff::Backoff;
+use crate::budget::Purpose;
+use crate::health::Wait;
+use crate::idempotency::{self, IdempotencyRecord};
+use crate::local::Local;
+use crate::membership::probe;
+use crate::message::{ReplicaRequest, Shared, Size};
+use crate::readiness::Readiness;
+use crate::store::{Page, Parcel};
+use crate::timing::BUDGET_PAUSE;
+use crate::timing::read::{
+    ASK_AGAIN_AFTER, LONGEST_RESEND_PAUSE, READINESS_PATIENCE, RECHECK, SLOW_REPLY_PATIENCE,
+    STOCK_PATIENCE,
+};
+use crate::timing::write::MICROS_PER_BYTE;
+use crate::{Found, Refusal, Time, Traffic};
+
+/// One request, to several nodes, of which some number must do as it asks.
+pub(super) struct Round {
+    request: ReplicaRequest,
+    /// Of the request or its reply, whichever is larger.
+    bytes: usize,
+    began: Time,
+    awaited: SmallVec<[Awaited; 3]>,
+    /// How many more.
+    needed: usize,
+}
+
+struct Awaited {
+    node: NodeId,
+    tries: u32,
+    due: Time,
+    /// It has replied, and cannot do it just now.
+    is_unable: bool,
+}
+
+/// What a read has learnt from its second round.
+#[derive(Default)]
+pub(super) struct Sharing {
+    round: Option<Box<Round>>,
+    /// The replicas that have been read again.
+    reread: SmallVec<[NodeId; 1]>,
+    aliases: Row,
+    /// The records that were on too few owners, once the read has done all that it had to.
+    shared: Option<Vec<IdempotencyRecord>>,
+}
+
+impl Sharing {
+    pub fn has_begun(&self) -> bool {
+        self.round.is_some()
+    }
+}
+
+/// One replica's answer to the read.
+struct Shown<'a> {
+    node: NodeId,
+    votes: bool,
+    page: &'a Page,
+    row: Row,
+}
+
+impl Reading {
+    /// Goes on with a read that has its quorum. Returns the outcome, once there is one.
+    pub(super) fn conclude(
+        &mut self,
+        local: &mut Local,
+        repairs: &mut ReadRepairs,
+    ) -> Option<Result<Found, Refusal>> {
+        let round = match self.sharing.round.take() {
+            Some(round) if round.needed > 0 => Some(round),
+            Some(ref round) if let ReplicaRequest::Share { parcel, .. } = &round.request => {
+                self.sharing.shared = Some(parcel.records.clone());
+                None
+            }
+            _ => self.next_round(local).map(Box::new),
+        };
+        let Some(mut round) = round else {
+            self.sharing.shared.get_or_insert_default();
+            return Some(Ok(self.finish(local, repairs, false)));
+        };
+        if self.must_give_up(local, &round) {
+            local.counters.reads_not_shared += 1;
+            return Some(match self.read.strict {
+                true => Err(Refusal::OnlyDegraded),
+                false => Ok(self.finish(local, repairs, true)),
+            });
+        }
+        round.send_due(local, self);
+        self.sharing.round = Some(round);
+        self.wake = local.now + RECHECK;
+        None
+    }
+
+    /// As in the first round, a read waits for nodes that are only slow, and a strict one for any that may be.
+    fn must_give_up(&self, local: &Local, round: &Round) -> bool {
+        let age = local.now - self.began;
+        let waits_for_the_silent =
+            self.read.strict && !(self.read.trusts_clocks && age >= STOCK_PATIENCE);
+        let is_hopeful = |it: &&Awaited| {
+            local.may_yet_answer(it.node)
+                && (waits_for_the_silent || !local.is_down(it.node))
+                && (!it.is_unable || local.now - round.began < READINESS_PATIENCE)
+        };
+        round.awaited.iter().filter(is_hopeful).count() < round.needed
+            || (!self.read.strict && local.now - round.began >= SLOW_REPLY_PATIENCE)
+    }
+
+    fn next_round(&self, local: &mut Local) -> Option<Round> {
+        let may_be_in_part = self.copies.len() > 1 && self.read.key.space() == Space::Cart;
+        if !may_be_in_part && self.copies.iter().all(|page| page.unsettled.is_none()) {
+            return None;
+        }
+        let (merged, shown) = (self.merged.clone()?, self.shown());
+        let majority = self.owners.len() / 2 + 1;
+        let voters = || shown.iter().filter(|it| it.votes);
+        let common = seen_by(majority, voters().map(|it| it.row.seen()));
+
+        let hides_records =
+            |it: &&Shown| it.page.unsettled.is_partial && !it.row.without(&common).is_empty();
+        let hiding = SmallVec::<[_; 3]>::from_iter(shown.iter().filter(hides_records));
+        if let Some(bytes) = hiding.iter().map(|it| it.page.bytes()).max() {
+            // One that has hidden some twice has too many.
+            let nodes = hiding.iter().map(|it| it.node);
+            let nodes = nodes.filter(|node| !self.sharing.reread.contains(node));
+            let request = ReplicaRequest::Reread {
+                id: self.id,
+                key: self.read.key.clone(),
+                page: self.read.page.from,
+                unwanted: self.unwanted(),
+                common: common.clone(),
+            };
+            return Some(Round::new(local, request, bytes, nodes, hiding.len()));
+        }
+
+        let mut records = self.unsettled_records();
+        records.retain(|record| !record.is_seen_by(&common));
+        // A read that asked for fewer than W copies has chosen to rely on fewer.
+        let w = local.settings.w.min(shown.len());
+        let is_in_part = may_be_in_part && {
+            let (dead, rows) = (merged.dead(), || shown.iter().map(|it| &it.row));
+            let is_on_w = |dots: &Row, copies: &mut dyn Iterator<Item = Row>| {
+                dots.without(&seen_by(w, copies)).is_empty()
+            };
+            !is_on_w(&dead, &mut rows().map(Row::dead))
+                && !is_on_w(&merged.without(&dead), &mut rows().map(Row::seen))
+        };
+        if records.is_empty() && !is_in_part {
+            return None;
+        }
+
+        let has_it_all = |it: &&Shown| {
+            records.iter().all(|record| record.is_seen_by(&it.row))
+                && (!is_in_part || it.row.covers(&merged))
+        };
+        let holders = SmallVec::<[_; 3]>::from_iter(voters().filter(has_it_all).map(|it| it.node));
+        let wanted = match records.is_empty() {
+            true => w.min(self.owners.len()),
+            false => majority.max(w.min(self.owners.len())),
+        };
+        let row = if is_in_part {
+            &*merged
+        } else {
+            &Row::default()
+        };
+        let parcel = Parcel {
+            records,
+            ..Parcel::bare(self.read.key.clone(), row.encode().into())
+        };
+        let (id, bytes) = (self.id, parcel.bytes());
+        let others = self.owners.iter().filter(|it| !holders.contains(it));
+        local.counters.reads_shared += 1;
+        Some(Round::new(
+            local,
+            ReplicaRequest::Share { id, parcel },
+            bytes,
+            others.copied(),
+            wanted.saturating_sub(holders.len()).max(1),
+        ))
+    }
+
+    fn shown(&self) -> SmallVec<[Shown<'_>; 3]> {
+        let shown = self.asked.iter().filter_map(|asked| {
+            let page = &self.copies[asked.copy.or(asked.hints)?];
+            Some(Shown {
+                node: asked.node,
+                votes: asked.readiness == Readiness::Quorum && self.owners.contains(&asked.node),
+                page,
+                row: Row::decode(&page.row).ok()?,
+            })
+        });
+        shown.collect()
+    }
+
+    /// Each once.
+    fn unsettled_records(&self) -> Vec<IdempotencyRecord> {
+        let all = self.copies.iter().flat_map(|page| &page.unsettled.records);
+        let mut records = Vec::from_iter(all.cloned());
+        records.sort_by_key(|it| (it.request.id.0, it.allocation.spans.first().copied()));
+        records.dedup();
+        records
+    }
+
+    /// The aliases that no copy may show yet. A degraded read has some too.
+    pub(super) fn new_aliases(&self) -> Row {
+        let among_records = idempotency::aliases_among(&self.unsettled_records());
+        among_records.merge(&self.sharing.aliases)
+    }
+
+    /// The records that must go with the merged row to a replica that is behind. `None` if they are not all at hand.
+    pub(super) fn records_for_repair(&self) -> Option<Vec<IdempotencyRecord>> {
+        if self.sharing.shared.is_some() {
+            return self.sharing.shared.clone();
+        }
+        let is_partial = self.copies.iter().any(|page| page.unsettled.is_partial);
+        (!is_partial).then(|| self.unsettled_records())
+    }
+
+    pub fn reread(&mut self, local: &Local, from: NodeId, page: Option<Page>) {
+        let is_reread = |it: &&mut Box<Round>| matches!(it.request, ReplicaRequest::Reread { .. });
+        let Some(round) = self.sharing.round.as_mut().filter(is_reread) else {
+            return;
+        };
+        let copy = page.and_then(|page| Some((Row::decode(&page.row).ok()?, page)));
+        if round.replied(local, from, copy.is_some())
+            && let Some((row, page)) = copy
+            && self.make_room_for(&page)
+        {
+            self.merged = Some(self.merged.take().unwrap_or_default().merge(&row).into());
+            let asked = self.asked.iter_mut().filter(|asked| asked.node == from);
+            for asked in asked {
+                match asked.copy {
+                    Some(_) => asked.copy = Some(self.copies.len()),
+                    None => asked.hints = Some(self.copies.len()),
+                }
+            }
+            self.copies.push(page);
+            self.sharing.reread.push(from);
+        }
+    }
+
+    pub fn shared(&mut self, local: &Local, from: NodeId, Shared { owners, aliases }: Shared) {
+        let is_share = |it: &&mut Box<Round>| matches!(it.request, ReplicaRequest::Share { .. });
+        if let Some(round) = self.sharing.round.as_mut().filter(is_share) {
+            // An owner that does not vote may still lack the records of its predecessor.
+            round.replied(local, from, owners == Some(self.owners.digest()));
+            self.sharing.aliases = self.sharing.aliases.merge(&aliases);
+        }
+    }
+}
+
+impl Round {
+    fn new(
+        local: &Local,
+        request: ReplicaRequest,
+        bytes: usize,
+        nodes: impl Iterator<Item = NodeId>,
+        needed: usize,
+    ) -> Self {
+        let awaited = nodes.map(|node| Awaited {
+            node,
+            tries: 0,
+            due: local.now,
+            is_unable: false,
+        });
+        Self {
+            request,
+            bytes,
+            began: local.now,
+            awaited: awaited.collect(),
+            needed,
+        }
+    }
+
+    /// Says whether the reply counts.
+    fn replied(&mut self, local: &Local, from: NodeId, is_able: bool) -> bool {
+        let Some(place) = self.awaited.iter().position(|it| it.node == from) else {
+            return false;
+        };
+        if is_able {
+            self.awaited.remove(place);
+            self.needed = self.needed.saturating_sub(1);
+        } else {
+            self.awaited[place].is_unable = true;
+            self.awaited[place].due = local.now + ASK_AGAIN_AFTER;
+        }
+        is_able
+    }
+
+    fn send_due(&mut self, local: &mut Local, reading: &Reading) {
+        let (now, size) = (local.now, Size::of(self.bytes));
+        for it in self.awaited.iter_mut().filter(|it| now >= it.due) {
+            it.due = now + BUDGET_PAUSE;
+            if local.is_down(it.node) {
+                probe(local, it.node);
+            } else if it.tries == 0 || local.pay_for_resend(it.node, reading.id, Purpose::Retry) {
+                let to_send =
+                    std::time::Duration::from_micros((self.bytes * MICROS_PER_BYTE) as u64);
+                let pauses = Backoff {
+                    first: 2 * local.detector.timeout(it.node, Wait::Network) + to_send,
+                    doublings: 6,
+                };
+                // Copies of something large would pile up in a slow stream.
+                it.due = match size {
+                    Size::Small => now + pauses.pause(it.tries).min(LONGEST_RESEND_PAUSE),
+                    _ => now + pauses.pause(it.tries + 2),
+                };
+                let traffic = match size {
+                    Size::Small if it.tries > 0 => Traffic::Hedge,
+                    _ => size.traffic(),
+                };
+                it.tries += 1;
+                local.ask(it.node, traffic, self.request.clone());
+            }
+        }
+    }
+}
+
+/// The dots that at least `count` of these rows have seen. The rows have only dead dots.
+fn seen_by(count: usize, rows: impl Iterator<Item = Row>) -> Row {
+    // The first has the dots of one row or more, the second those of two or more, and so on.
+    let mut levels = vec![Row::default(); count];
+    for mut rising in rows {
+        for level in &mut levels {
+            let again = rising.without(&rising.without(level));
+            *level = level.merge(&rising);
+            rising = again;
+        }
+    }
+    levels.pop().unwrap_or_default()
+}

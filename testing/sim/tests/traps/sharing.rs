@@ -1,0 +1,349 @@
+//! Dots do not travel ahead of their idempotency records, and a read shows nothing that rests on too few disks.
+
+use cartwheel_checker::{Change, Read, Request, Write};
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, object, put, remove, seconds, set};
+
+use crate::{cart_bound_for, may_bring_rows};
+
+const A: Host = 0;
+const B: Host = 1;
+const C: Host = 2;
+
+fn shape(nodes_per_dc: usize) -> Shape {
+    Shape {
+        nodes_per_dc,
+        ..Shape::default()
+    }
+}
+
+fn cluster_of(nodes_per_dc: usize) -> Cluster {
+    Cluster::settled(shape(nodes_per_dc), 0)
+}
+
+fn keyed(number: u64, write: Write) -> Write {
+    Write {
+        idempotency_key: Some(number),
+        ..write
+    }
+}
+
+fn add_once(item: &str) -> Write {
+    keyed(1, add(item, 1))
+}
+
+fn on_every_owner(item: &str) -> Write {
+    Write {
+        w: 3,
+        ..add(item, 1)
+    }
+}
+
+fn on_one_node(write: Write) -> Write {
+    Write { w: 1, ..write }
+}
+
+fn answer_to(cluster: &mut Cluster, host: Host, key: &Key, write: Write) -> String {
+    let write = cluster.begin(host, key, write);
+    cluster.wait(write);
+    cluster.says(write)
+}
+
+fn strict(r: u8) -> Read {
+    Read {
+        r,
+        strict: true,
+        ..Read::default()
+    }
+}
+
+fn read_strictly(cluster: &mut Cluster, host: Host, key: &Key, r: u8) -> String {
+    let read = cluster.read_with(host, key, strict(r));
+    cluster.says(read)
+}
+
+/// What the cart holds once all its owners agree.
+fn in_the_end(cluster: &mut Cluster, key: &Key) -> String {
+    cluster.finish();
+    read_strictly(cluster, cluster.owners(key)[1], key, 3)
+}
+
+/// The removal was saved on two disks that both survive, so the mug must stay removed.
+#[test]
+fn a_retry_does_not_bring_back_a_removed_item_when_the_disk_with_the_first_record_is_lost() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.store_only_on_coordinator(A, &key, add_once("mug"));
+    cluster.hold(|packet| packet.from == A && matches!(packet.kind, "store" | "deliver"));
+    cluster.mend_all();
+    let seen = cluster.read(A, &key);
+    assert_eq!(cluster.says(seen), "1 mug");
+    cluster.wipe(A);
+    cluster.take_held();
+    cluster.release();
+    assert_eq!(
+        answer_to(&mut cluster, B, &key, remove(seen, "mug")),
+        "saved"
+    );
+
+    cluster.save(C, &key, add_once("mug"));
+    assert_eq!(
+        in_the_end(&mut cluster, &key),
+        "nothing",
+        "a removed item is back for good"
+    );
+}
+
+/// No node fails, and nothing is cut. Only the records are slow to follow the rows. The strict read may be refused.
+#[test]
+fn a_strict_read_does_not_count_a_retry_twice_on_new_owners() {
+    let mut cluster = Cluster::settled(
+        Shape {
+            partitions: 32,
+            ..shape(1)
+        },
+        0,
+    );
+    let key = cart_bound_for(&cluster, &["a2", "b2", "c2"]);
+    cluster.save(A, &key, add_once("mug"));
+    cluster.run_for(seconds(1));
+    cluster.hold(|packet| packet.kind == "deliver");
+    let successors = [0, 1, 2].map(|dc| cluster.join(dc));
+    cluster.run_for(seconds(20));
+    cluster.save(successors[0], &key, add_once("mug"));
+    let shown = read_strictly(&mut cluster, successors[1], &key, 2);
+    assert_ne!(shown, "2 mug", "a retry counts twice");
+}
+
+/// Nothing fails. The client gives up at once, and tries again in another data center.
+#[test]
+fn a_strict_read_does_not_count_attempts_that_race_twice() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.begin(C, &key, add_once("mug"));
+    // C's witness is that much farther away, so both have their dots at the same moment.
+    cluster.run_for(millis(8));
+    cluster.begin(A, &key, add_once("mug"));
+    let mut reads = Vec::new();
+    for _ in 0..50 {
+        reads.extend([A, B, C].map(|host| cluster.submit(host, &key, Request::Read(strict(2)))));
+        cluster.run_for(millis(1));
+    }
+    for read in reads {
+        cluster.wait(read);
+        assert_ne!(cluster.says(read), "2 mug", "a retry counts twice");
+    }
+}
+
+/// "Remove the mug, add a pen" reaches one replica. A client who reads it there edits another line, and that write
+/// repeats the mug's death without the pen. The replica's disk is then lost, so the request stays half done.
+#[test]
+fn a_request_with_two_changes_is_not_seen_in_part() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(A, &key, on_every_owner("mug"));
+    let seen = cluster.read(A, &key);
+    let mut swap = remove(seen, "mug");
+    swap.changes.push(Change::Add("pen".into(), 1));
+    cluster.store_only_on_coordinator(A, &key, swap);
+    cluster.hold(|packet| packet.from == A && may_bring_rows(packet));
+    cluster.mend_all();
+    let seen = cluster.read(A, &key);
+    assert_eq!(cluster.says(seen), "1 pen");
+    cluster.wipe(A);
+    cluster.take_held();
+    cluster.release();
+
+    cluster.save(B, &key, set(seen, "hat", 1));
+    assert_ne!(
+        in_the_end(&mut cluster, &key),
+        "1 hat",
+        "half of a request was applied"
+    );
+}
+
+/// No read takes part. Repair alone brings the dots to the other owners, and the first disk is then lost.
+#[test]
+fn a_row_that_is_fetched_brings_its_unsettled_record() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.store_only_on_coordinator(A, &key, add_once("mug"));
+    cluster.hold(|packet| packet.from == A && matches!(packet.kind, "store" | "deliver"));
+    cluster.mend_all();
+    assert!(cluster.run_until(seconds(60), |cluster| cluster.holders(&key).len() > 1));
+    cluster.wipe(A);
+    cluster.take_held();
+    cluster.release();
+
+    cluster.save(C, &key, add_once("mug"));
+    assert_eq!(in_the_end(&mut cluster, &key), "1 mug");
+}
+
+/// Each of these adds has its first attempt on A and B, where it is safe, and its retry on C alone. No row or record
+/// moves by itself.
+fn with_retries_on_one_owner(key: &Key, writes: impl Iterator<Item = Write> + Clone) -> Cluster {
+    let mut cluster = cluster_of(1);
+    cluster.hold(|packet| (packet.from == C || packet.to == C) && may_bring_rows(packet));
+    for write in writes {
+        cluster.begin(A, key, write.clone());
+        cluster.begin(C, key, on_one_node(write));
+        cluster.run_for(millis(2));
+    }
+    cluster.run_for(seconds(5));
+    cluster
+}
+
+fn adds(count: u64) -> impl Iterator<Item = Write> + Clone {
+    (0..count).map(|number| keyed(number, add("mug", 1)))
+}
+
+/// Forty records are more than a first page brings.
+#[test]
+fn a_read_finds_the_settled_twins_of_the_records_that_it_meets() {
+    for (count, reader) in [(1, A), (1, C), (40, A), (40, C)] {
+        let key = cart("k");
+        let mut cluster = with_retries_on_one_owner(&key, adds(count));
+        let shown = read_strictly(&mut cluster, reader, &key, 3);
+        assert_eq!(shown, format!("{count} mug"));
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_read_shows_twin_puts_as_one_version_before_their_records_are_delivered() {
+    let key = object("k");
+    let mut cluster = with_retries_on_one_owner(&key, [keyed(1, put(None, "v"))].into_iter());
+    assert_eq!(read_strictly(&mut cluster, A, &key, 3), "1 v");
+    cluster.finish();
+}
+
+#[test]
+fn a_record_is_still_unsettled_after_a_restart() {
+    let key = cart("k");
+    let mut cluster = with_retries_on_one_owner(&key, adds(1));
+    cluster.hold(|packet| matches!(packet.kind, "store" | "deliver"));
+    cluster.crash(C);
+    cluster.take_held();
+    cluster.start(C);
+    let has_caught_up = |cluster: &Cluster| cluster.node(C).unwrap().status().catching_up == 0;
+    assert!(cluster.run_until(seconds(60), has_caught_up));
+    assert_eq!(read_strictly(&mut cluster, A, &key, 3), "1 mug");
+    cluster.finish();
+}
+
+/// A's page is from before the record is delivered, and C's from after.
+#[test]
+fn a_record_is_not_settled_until_its_aliases_have_come_back() {
+    let key = cart("k");
+    let mut cluster = with_retries_on_one_owner(&key, adds(1));
+    cluster.hold(|packet| {
+        let is_delivery = packet.kind.starts_with("deliver") || packet.kind == "marker";
+        let is_row = may_bring_rows(packet) && !is_delivery && packet.kind != "echo";
+        is_row || (packet.to == C && packet.kind == "read")
+    });
+    let read = cluster.submit(A, &key, Request::Read(strict(3)));
+    cluster.run_for(millis(100));
+    for packet in cluster.take_held() {
+        if packet.kind == "deliver" {
+            cluster.deliver(packet);
+        }
+    }
+    let is_settled = |cluster: &Cluster| cluster.node(C).unwrap().status().unsettled_records == 0;
+    assert!(cluster.run_until(seconds(1), is_settled));
+    cluster.hold(may_bring_rows);
+    cluster.wait(read);
+    assert_eq!(cluster.says(read), "1 mug");
+    cluster.finish();
+}
+
+/// Found by random search. The first attempt is on A and B, and the retry on C and on A's successor.
+#[test]
+fn a_new_owner_that_lacks_its_predecessors_records_settles_none() {
+    let key = cart_bound_for(&cluster_of(1), &["a2"]);
+    let mut cluster = with_retries_on_one_owner(&key, adds(1));
+    cluster.hold(|packet| {
+        let is_between_old_owners =
+            (packet.from == C && packet.to < C) || packet.to == C && packet.from < C;
+        (is_between_old_owners && may_bring_rows(packet))
+            || (packet.kind == "deliver" && packet.from != C)
+            || matches!(packet.kind, "fetched" | "give")
+    });
+    cluster.join(0);
+    cluster.run_for(seconds(10));
+    assert_eq!(read_strictly(&mut cluster, C, &key, 2), "1 mug");
+    cluster.finish();
+}
+
+#[test]
+fn a_read_that_cannot_share_a_record_is_degraded_and_a_strict_one_waits() {
+    let key = cart("k");
+    let mut cluster = with_retries_on_one_owner(&key, adds(1));
+    cluster.hold(|packet| may_bring_rows(packet) || packet.kind == "share");
+    let waiting = cluster.submit(C, &key, Request::Read(strict(2)));
+    assert!(cluster.shows(C, &key).ends_with("(degraded)"));
+    assert_eq!(cluster.says(waiting), "waiting");
+    cluster.hold(may_bring_rows);
+    cluster.wait(waiting);
+    assert_eq!(cluster.says(waiting), "1 mug");
+    cluster.finish();
+}
+
+/// The cart has more unsettled records than can go with its row.
+#[test]
+fn a_row_with_very_many_unsettled_records_waits_for_them() {
+    const ADDS: u64 = 8300;
+    let unwatched = Shape {
+        audit: false,
+        ..shape(1)
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(unwatched, 0));
+    cluster.isolate(&[C]);
+    for write in adds(ADDS) {
+        cluster.begin(A, &key, write.clone());
+        cluster.begin(C, &key, on_one_node(write));
+        cluster.run_for(millis(1));
+    }
+    cluster.run_for(seconds(10));
+    cluster.hold(|packet| matches!(packet.kind, "store" | "deliver"));
+    cluster.mend_all();
+    cluster.run_for(seconds(30));
+    assert_eq!(cluster.stored(A, &key).quantity(b"mug"), ADDS);
+    assert_eq!(read_strictly(&mut cluster, A, &key, 3), "refused");
+
+    cluster.release();
+    cluster.settle();
+    let shown = read_strictly(&mut cluster, A, &key, 3);
+    assert_eq!(shown, format!("{ADDS} mug"));
+}
+
+#[test]
+fn reads_pay_nothing_for_settled_records_or_for_an_owner_that_is_only_behind() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(A, &key, on_every_owner("mug"));
+    cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+    let mut swap = add_once("pen");
+    swap.context = Some(cluster.read(A, &key));
+    swap.changes.push(Change::Remove("mug".into()));
+    cluster.save(A, &key, swap);
+    assert_eq!(read_strictly(&mut cluster, C, &key, 3), "1 pen");
+    assert_eq!(cluster.counters().get("reads_shared"), 0);
+    cluster.finish();
+}
+
+/// No read sees the request. The editor's updated context takes in its issuer's dead dots, so that it has no gaps.
+#[test]
+fn an_updated_context_does_not_spread_half_of_a_request_that_only_its_issuer_has() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(A, &key, on_every_owner("mug"));
+    let seen = cluster.read(A, &key);
+    let mut swap = remove(seen, "mug");
+    swap.changes.push(Change::Add("pen".into(), 1));
+    cluster.hold(|packet| packet.from == A && may_bring_rows(packet));
+    cluster.save(A, &key, on_one_node(swap));
+    cluster.run_for(seconds(2));
+    cluster.take_held();
+    cluster.hold(|packet| packet.from == A && may_bring_rows(packet) && packet.kind != "store");
+    let seen = cluster.save(A, &key, set(seen, "hat", 1));
+    cluster.wipe(A);
+    cluster.take_held();
+    cluster.release();
+
+    cluster.save(B, &key, set(seen, "hat", 2));
+    assert_eq!(in_the_end(&mut cluster, &key), "2 hat, 1 mug");
+}
