@@ -290,7 +290,12 @@ impl Fanout {
             self.owners_enough(local),
         );
         let is_kept = |owner: &&Target| owner.holding().is_some() && owner.fallback.is_none();
-        if owners.iter().filter(is_kept).count() >= enough {
+        // A node that has just started may know so few members that it takes itself for the only owner.
+        let knows_more_owners =
+            |target: &Target| (target.fallback).is_some_and(|it| it.owners != self.owners.digest());
+        let may_lack_owners =
+            self.owners.len() < local.settings.w && self.targets.iter().any(knows_more_owners);
+        if owners.iter().filter(is_kept).count() >= enough && !may_lack_owners {
             return true;
         }
         let shows_write = |owner: &Target| {
