@@ -42,6 +42,10 @@ counters! {
     writes_marked,
     /// Fallbacks that reads asked, because a mark named them
     holders_asked,
+    /// Reads made to tell adds their quantities, because the replicas that saved them may have lacked a write
+    recounts,
+    /// Those of them that were late, so that the quantities were left unknown
+    recounts_given_up,
     /// Writes refused
     refused_writes,
     /// Writes answered with a client error, because they would have grown a cart beyond max_cart_bytes

@@ -447,6 +447,8 @@ pub(crate) enum ReplicaResponse {
         id: Id,
         acknowledgement: Acknowledgement,
         row: Option<Bytes>,
+        /// A report was asked for, and the replica has a [mark](crate::marks) for a write that it may lack.
+        is_marked: bool,
         records: Option<RecordReport>,
         /// Those of the issuer's dead dots that are not dead here.
         not_dead: Row,

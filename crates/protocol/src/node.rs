@@ -543,6 +543,7 @@ impl Node {
         if self.pauses.epoch() != epoch {
             self.woke(previous);
             self.local.detector.reset_after_pause(self.local.now);
+            self.local.marks.forget_absentees();
         }
     }
 

@@ -218,7 +218,7 @@ pub struct Saved {
     /// The updated context, if the write had one.
     pub context: Option<Context>,
     /// If asked for: the fields that the write added to, as it and the replicas that confirmed it and are fit to answer
-    /// reads know them. `None` if no such replica has confirmed it.
+    /// reads know them. `None` if no such replica has confirmed it, or if they may lack a write and no read has found that in time.
     pub known: Option<Arc<Row>>,
     pub degraded: bool,
 }

@@ -100,6 +100,9 @@ pub(crate) mod write {
     /// either it has been storing for the first of these, or its age is the second.
     pub const HOLD_FOR_OWNERS: Duration = millis(800);
     pub const HOLD_UNTIL_AGE: Duration = millis(1200);
+    /// An add that has to read its line for its answer waits this long for that, and until this age.
+    pub const RECOUNT_FOR: Duration = millis(500);
+    pub const RECOUNT_UNTIL_AGE: Duration = millis(1800);
     /// After the client has its answer, the remaining copies are pursued for this long at most.
     pub const LINGER: Duration = millis(1500);
 
@@ -235,6 +238,8 @@ pub(crate) mod marks {
     /// A node reminds one owner and asks one holder in each turn, and none twice in a round.
     pub const TURN: Duration = millis(200);
     pub const ROUND: Duration = millis(1000);
+    /// An owner that is back has passed on the marks of its absence by this time, although it may never run out of new ones.
+    pub const LONGEST_RETURN: Duration = millis(3000);
     /// How long a holder's marks stand after it has started or been removed. Repair spreads the owners' copies meanwhile.
     pub const SUSPICION: Duration = millis(30_000);
 

@@ -153,6 +153,6 @@ fn majority(local: &Local, quorum: usize) -> usize {
     quorum.max(local.settings.layout.replicas() / 2 + 1)
 }
 
-fn own_ticket(local: &mut Local) -> Ticket {
+pub(super) fn own_ticket(local: &mut Local) -> Ticket {
     Ticket(local.new_id().0 | Ticket::OWN)
 }

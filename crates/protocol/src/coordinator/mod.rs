@@ -8,6 +8,7 @@ mod leased_read;
 mod list;
 mod read;
 mod readers;
+mod recount;
 mod size_check;
 mod write;
 mod writers;
@@ -101,6 +102,7 @@ impl Coordinator {
 
     /// Whatever happens may send some on their way.
     fn start_convoys(&mut self, local: &mut Local) {
+        (self.replicas.recounts).advance(local, &mut self.read_convoys);
         self.expiries
             .take_replies(local, &mut self.read_convoys, &mut self.size_checks);
         self.size_checks
@@ -125,7 +127,7 @@ impl Coordinator {
             let writing = Box::new(Writing::new(local, convoy));
             self.start_write(local, writing);
         }
-        if !local.own_replies.is_empty() {
+        if !local.own_replies.is_empty() || !self.replicas.recounts.arriving.is_empty() {
             self.start_convoys(local);
         }
     }
@@ -384,6 +386,7 @@ impl Coordinator {
             + self.inspections.len()
             + self.listings.len()
             + self.size_checks.waiting_writers()
+            + self.replicas.recounts.waiting_writers()
             + self.expiries.waiting_readers()
             + passengers
     }

@@ -12,6 +12,8 @@
 //!   marks nothing, or one dead node would keep its keys marked for good.
 //! - Anyone may set a mark, and a needless one costs a read no more than a question. Only a holder's own word strikes it
 //!   off: the owner asks, and spares the marks that have been set since it asked. So messages may come in any order.
+//! - An owner that has found another one unreachable does not know what marks that has for it. So from when the other is back until
+//!   it says that it has passed them all on, reads ask it as if it were a holder.
 //! - When the [table] is full, a mark is on a whole partition and has no dots. Every read there asks its holders.
 //!
 //! Nothing here is stored. A node that starts has each partition in which it has hints marked as a whole.
@@ -28,10 +30,11 @@ use smallvec::SmallVec;
 
 use self::table::Table;
 pub(crate) use self::table::{Mark, Nodes, Subject};
+use crate::health::Health;
 use crate::local::Local;
 use crate::message::Id;
 use crate::steps::Steps;
-use crate::timing::marks::{ROUND, SUSPICION, TELL_AGAIN_AFTER, TURN};
+use crate::timing::marks::{LONGEST_RETURN, ROUND, SUSPICION, TELL_AGAIN_AFTER, TURN};
 use crate::{Map, Time, Traffic};
 
 /// How many peers are sent their marks at each beat.
@@ -57,12 +60,13 @@ pub(crate) enum MarkMessage {
         subjects: Vec<Subject>,
     },
     /// "In which of my partitions are you still a holder?"
-    Inquire {
-        sent: Time,
-    },
+    Inquire { sent: Time },
     Holding {
         sent: Time,
-        partitions: Steps,
+        /// `None` if it cannot be sure.
+        partitions: Option<Steps>,
+        /// The asker has confirmed every mark that this node has for it.
+        has_told_all: bool,
     },
 }
 
@@ -93,6 +97,8 @@ pub(crate) struct Marks {
     released: Map<Partition, Time>,
     /// Since when each holder has been no member.
     departed: Map<NodeId, Time>,
+    /// The other owners that have been unreachable, with until when, and have not passed on all their marks since.
+    absentees: Map<NodeId, Time>,
     /// The owners and the holders whose turn has yet to come in this round.
     to_remind: BTreeSet<NodeId>,
     to_ask: BTreeSet<NodeId>,
@@ -101,6 +107,11 @@ pub(crate) struct Marks {
 }
 
 impl Marks {
+    /// The failure detector has started again, so they would all seem to be back.
+    pub fn forget_absentees(&mut self) {
+        self.absentees.clear();
+    }
+
     /// Rows of the partition are being let go of.
     pub fn note_release(&mut self, partition: Partition, now: Time) {
         self.released.insert(partition, now);
@@ -117,12 +128,35 @@ pub(crate) fn subject_of(local: &Local, key: &Key) -> Subject {
 /// The marks that a read of the key must heed.
 pub(crate) fn on_key(local: &Local, key: &Key) -> SmallVec<[Mark; 0]> {
     let (table, partition) = (&local.marks.table, local.partition_of(key));
-    if !table.has_any_in(partition) {
-        return SmallVec::new();
+    let mut marks = SmallVec::from_iter(on_absentees(local, partition));
+    if table.has_any_in(partition) {
+        let subjects = [Subject::all_of(partition), subject_of(local, key)];
+        marks.extend(subjects.into_iter().filter_map(|it| table.get(it).cloned()));
     }
-    let subjects = [Subject::all_of(partition), subject_of(local, key)];
-    let marks = subjects.into_iter().filter_map(|it| table.get(it));
-    marks.cloned().collect()
+    marks
+}
+
+/// What stands in for the marks that owners which have just come back have yet to pass on.
+pub(crate) fn on_absentees(local: &Local, partition: Partition) -> Option<Mark> {
+    let absentees = Some(&local.marks.absentees).filter(|it| !it.is_empty())?;
+    let owners = local.view.ring().owners(partition);
+    let is_back = |owner: &NodeId| absentees.contains_key(owner) && local.health(*owner) == Health::Healthy;
+    let holders = Nodes::from_iter(owners.iter().copied().filter(is_back));
+    (!holders.is_empty()).then_some(Mark {
+        subject: Subject::all_of(partition),
+        holders,
+        token: None,
+    })
+}
+
+/// To be called at each beat for every member that shares a partition with this node.
+pub(crate) fn watch_fellow_owner(local: &mut Local, owner: NodeId) {
+    if !local.is_reachable(owner) {
+        local.marks.absentees.insert(owner, local.now);
+    } else if local.marks.absentees.contains_key(&owner) {
+        let sent = local.now;
+        local.send(owner, Traffic::Request, MarkMessage::Inquire { sent });
+    }
 }
 
 /// This node has stored a delta that may be on too few owners. Its coordinator tells them.
@@ -226,21 +260,33 @@ pub(crate) fn receive(local: &mut Local, from: NodeId, message: MarkMessage) {
             local.send(from, Traffic::Request, marked);
         }
         MarkMessage::Marked { sent, subjects, .. } => confirmed(local, from, sent, &subjects),
-        // An owner may have the only other copy of what a disk has lost, and a mark makes reads ask every owner.
-        MarkMessage::Inquire { .. }
-            if !local.store.is_open() || local.now - local.run_began < SUSPICION => {}
         MarkMessage::Inquire { sent } => {
+            // An owner may have the only other copy of what a disk has lost, and a mark makes reads ask every owner.
+            let is_sure = local.store.is_open() && local.now - local.run_began >= SUSPICION;
             let is_held = |it: &Partition| own_marks(local, *it).next().is_some();
-            let held = partitions_of(local, from).filter(is_held);
-            let partitions = Steps::to(&Vec::from_iter(held));
-            let holding = MarkMessage::Holding { sent, partitions };
+            let held = || Steps::to(&Vec::from_iter(partitions_of(local, from).filter(is_held)));
+            let outbox = local.marks.outboxes.get(&from);
+            let holding = MarkMessage::Holding {
+                sent,
+                partitions: is_sure.then(held),
+                has_told_all: outbox.is_none_or(|outbox| outbox.subjects.is_empty()),
+            };
             local.send(from, Traffic::Request, holding);
         }
-        MarkMessage::Holding { sent, partitions } => {
-            let (table, held) = (
-                &mut local.marks.table,
-                BTreeSet::from_iter(partitions.partitions()),
-            );
+        MarkMessage::Holding {
+            sent,
+            partitions,
+            has_told_all,
+        } => {
+            let Marks {
+                table, absentees, ..
+            } = &mut local.marks;
+            if has_told_all && absentees.get(&from).is_some_and(|until| *until < sent) {
+                absentees.remove(&from);
+            }
+            let Some(held) = partitions.map(|it| BTreeSet::from_iter(it.partitions())) else {
+                return;
+            };
             for partition in Vec::from_iter(table.partitions().filter(|it| !held.contains(it))) {
                 table.strike(partition, |holder, last_set| {
                     holder == from && last_set < sent
@@ -318,9 +364,10 @@ fn send_outbox(local: &mut Local, owner: NodeId) {
     };
     let marks = (outbox.subjects.keys()).filter_map(|it| local.marks.table.get(*it));
     let messages = pack(local, owner, marks);
+    let packed = messages.iter().map(Vec::len).sum::<usize>();
     if let Some(outbox) = local.marks.outboxes.get_mut(&owner) {
         outbox.last_sent = Some(local.now);
-        outbox.replies_awaited = Some(messages.len()).filter(|it| *it == MESSAGES_AT_ONCE);
+        outbox.replies_awaited = (packed < outbox.subjects.len()).then_some(messages.len());
     }
     for marks in messages {
         let is_holder = |mark: &Mark| !local.partitions.of(mark.subject.partition).is_owner;
@@ -366,6 +413,9 @@ fn send(local: &mut Local, owner: NodeId, marks: Vec<Mark>, is_passed_on: bool) 
 
 fn forget_old(local: &mut Local) {
     let (me, now, view, marks) = (local.me, local.now, &local.view, &mut local.marks);
+    marks
+        .absentees
+        .retain(|_, until| now - *until < LONGEST_RETURN);
     marks.released.retain(|_, at| now - *at < SUSPICION);
     let departed = marks
         .table

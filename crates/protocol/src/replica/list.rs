@@ -34,7 +34,17 @@ pub(super) fn list(
     let marks = partitions
         .iter()
         .flat_map(|it| local.marks.table.in_partition(*it));
-    let holders = BTreeSet::from_iter(marks.flat_map(|mark| mark.holders.clone()));
+    let absentees = Vec::from_iter(
+        partitions
+            .iter()
+            .filter(|it| exists(it))
+            .filter_map(|it| marks::on_absentees(local, *it)),
+    );
+    let holders = BTreeSet::from_iter(
+        marks
+            .chain(&absentees)
+            .flat_map(|mark| mark.holders.clone()),
+    );
     let held = (readiness > Readiness::WriteOnly || custody.is_some())
         .then(|| collect_keys(local, request, partitions, readiness));
     Ok(ListResponse {

@@ -260,6 +260,8 @@ impl Replica {
             fallback.is_holder = true;
         }
 
+        let is_marked = news.is_some()
+            && (marks::on_key(local, key).iter()).any(|mark| mark.is_news_to(&merged.row));
         let has_long_memory = local.partitions.of(partition).readiness == Readiness::Quorum
             && local
                 .memory_begins
@@ -278,6 +280,7 @@ impl Replica {
                 id,
                 acknowledgement,
                 row: news,
+                is_marked,
                 records,
                 not_dead,
             },

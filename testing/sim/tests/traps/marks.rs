@@ -349,3 +349,30 @@ fn a_write_through_a_node_that_has_not_heard_of_new_owners_is_read_at_once() {
     cluster.save(coordinator, &key, add("mug", 1));
     assert_eq!(read_strictly(&mut cluster, joiners[1], &key, 2), "1 mug");
 }
+
+#[test]
+fn an_owner_that_is_back_is_asked_until_it_has_passed_on_its_marks() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    let side = data_center_of(&cluster, c);
+    save_in_a_cut(&mut cluster, &side, &key);
+    cluster.hold(|packet| packet.kind == "mark");
+    heal(&mut cluster);
+    assert_eq!(read_strictly(&mut cluster, a, &key, 2), "1 mug");
+    cluster.finish();
+}
+
+#[test]
+fn an_add_is_told_of_the_units_that_only_fallbacks_have() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    let fallbacks = neighbours(&cluster, a);
+    save_in_a_cut(&mut cluster, &fallbacks, &key);
+    heal(&mut cluster);
+    cluster.take_held();
+    cluster.release();
+    cluster.hold(|packet| packet.traffic == Traffic::Background);
+    let write = cluster.save(a, &key, add("mug", 1));
+    assert_eq!(cluster.operation(write).reported, Some(2));
+    cluster.finish();
+}

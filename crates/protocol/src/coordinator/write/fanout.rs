@@ -278,6 +278,12 @@ impl Fanout {
         }
     }
 
+    /// Whether an owner that is not down has yet to acknowledge.
+    pub fn has_passed_a_slow_owner(&self, local: &Local) -> bool {
+        let mut owners = self.targets[..self.owners.len()].iter();
+        owners.any(|owner| owner.holding().is_none() && !local.is_down(owner.node))
+    }
+
     /// With so many owners, reads find the write without marks.
     fn owners_enough(&self, local: &Local) -> usize {
         (self.order.w.min(local.settings.w)).min(self.owners.len())

@@ -32,6 +32,7 @@ use self::send_window::{SendWindows, Stream};
 use self::sloppy_quorum::Verdict;
 use super::Progress;
 use super::convoy::Convoy;
+use super::recount::{Recount, Recounts};
 use super::size_check::{self, Doubted, SizeChecks};
 use super::writers::{self, Destination, WriteConvoys, Writer};
 use crate::local::Local;
@@ -44,6 +45,7 @@ use crate::{Refusal, Reply, Ticket, Time, Traffic};
 pub(super) struct Replicas {
     search: Search,
     windows: SendWindows,
+    pub recounts: Recounts,
 }
 
 impl Replicas {
@@ -83,6 +85,7 @@ impl Replicas {
 
     pub fn tick(&mut self, local: &mut Local) {
         self.windows.tick(local);
+        self.recounts.tick(local);
     }
 }
 
@@ -223,6 +226,7 @@ impl Writing {
                 ReplicaResponse::Stored {
                     acknowledgement,
                     row,
+                    is_marked,
                     records,
                     not_dead,
                     ..
@@ -238,6 +242,7 @@ impl Writing {
                 if !not_dead.is_empty() {
                     storing.not_dead = storing.not_dead.merge(&not_dead.dead());
                 }
+                storing.is_marked |= is_marked;
             }
             (
                 Stage::Storing(storing),
@@ -328,6 +333,7 @@ impl Writing {
                     local.counters.shared_writes += self.convoy.riders.len() as u64 - 1;
                     answer_writers(
                         local,
+                        &mut replicas.recounts,
                         convoys,
                         &mut self.convoy,
                         storing,
@@ -447,6 +453,7 @@ fn store(
 /// Tells each writer of a batch that it is saved, unless it has a twin.
 fn answer_writers(
     local: &mut Local,
+    recounts: &mut Recounts,
     convoys: &mut WriteConvoys,
     convoy: &mut Convoy<Destination, Writer>,
     storing: &mut Storing,
@@ -454,7 +461,9 @@ fn answer_writers(
     degraded: bool,
 ) {
     let known = storing.take_known();
-    let mut twins = SmallVec::new();
+    let is_in_doubt =
+        storing.is_marked || (degraded && storing.fanout.has_passed_a_slow_owner(local));
+    let (mut twins, mut adds) = (SmallVec::new(), Vec::new());
     for mut writer in convoy.riders.drain(..) {
         writer.doubt_dead(&storing.not_dead);
         let aliases = writer
@@ -466,12 +475,20 @@ fn answer_writers(
             let saved = writer.saved(known.as_ref(), degraded, has_usual_w);
             local.counters.writes += 1;
             local.counters.degraded_writes += u64::from(saved.degraded);
-            local.reply(ticket, Reply::Saved(saved));
+            if is_in_doubt && saved.known.is_some() {
+                adds.push((ticket, saved));
+            } else {
+                local.reply(ticket, Reply::Saved(saved));
+            }
         } else {
             local.counters.twins_stored_again += 1;
             writer.store_again(&aliases, storing.fanout.acknowledged().collect(), degraded);
             twins.push(writer);
         }
+    }
+    if !adds.is_empty() {
+        let (key, since) = (convoy.route.key.clone(), convoy.since);
+        recounts.arriving.push(Recount { key, adds, since });
     }
     convoys.send_again(local.now, &convoy.route, convoy.since, twins);
 }

@@ -30,6 +30,8 @@ pub(super) struct Storing {
     report: Option<(Row, ReportWanted)>,
     /// Without one, all that is known is the delta itself.
     has_a_report: bool,
+    /// A replica that has reported knows of a write that it lacks.
+    pub is_marked: bool,
 }
 
 impl Storing {
@@ -83,6 +85,7 @@ impl Storing {
             fanout,
             report,
             has_a_report,
+            is_marked: false,
         }
     }
 
