@@ -140,7 +140,8 @@ pub(crate) fn on_key(local: &Local, key: &Key) -> SmallVec<[Mark; 0]> {
 pub(crate) fn on_absentees(local: &Local, partition: Partition) -> Option<Mark> {
     let absentees = Some(&local.marks.absentees).filter(|it| !it.is_empty())?;
     let owners = local.view.ring().owners(partition);
-    let is_back = |owner: &NodeId| absentees.contains_key(owner) && local.health(*owner) == Health::Healthy;
+    let is_back =
+        |owner: &NodeId| absentees.contains_key(owner) && local.health(*owner) == Health::Healthy;
     let holders = Nodes::from_iter(owners.iter().copied().filter(is_back));
     (!holders.is_empty()).then_some(Mark {
         subject: Subject::all_of(partition),
@@ -442,21 +443,19 @@ fn forget_old(local: &mut Local) {
     });
 }
 
-/// Begins another round of reminders or of inquiries, if the last is over.
+/// Begins another round of reminders or of inquiries, if the last is over. Marks that have just been set need neither, and
+/// their owners are likely to be short of time.
 fn line_up(local: &mut Local) {
-    let table = &local.marks.table;
-    if table.is_empty() {
-        return;
+    let (me, marks) = (local.me, &mut local.marks);
+    let settled = || marks.table.set_before(local.now.saturating_sub(ROUND * 2));
+    if marks.to_remind.is_empty() {
+        let held = settled().filter(|mark| mark.holders.contains(&me));
+        let owners = held.flat_map(|it| local.view.ring().owners(it.subject.partition).to_vec());
+        marks.to_remind = owners.filter(|it| *it != me).collect();
     }
-    if local.marks.to_remind.is_empty() {
-        let held = (table.partitions()).filter(|it| own_marks(local, *it).next().is_some());
-        let owners = held.flat_map(|it| local.view.ring().owners(it).to_vec());
-        local.marks.to_remind = owners.filter(|it| *it != local.me).collect();
-    }
-    if local.marks.to_ask.is_empty() {
-        let owned = (table.partitions()).filter(|it| local.partitions.of(*it).is_owner);
-        let marks = owned.flat_map(|it| table.in_partition(it));
-        local.marks.to_ask = marks.flat_map(|mark| mark.holders.clone()).collect();
+    if marks.to_ask.is_empty() {
+        let owned = settled().filter(|it| local.partitions.of(it.subject.partition).is_owner);
+        marks.to_ask = owned.flat_map(|mark| mark.holders.clone()).collect();
     }
 }
 

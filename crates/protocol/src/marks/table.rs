@@ -95,6 +95,14 @@ impl Table {
         entries.flat_map(BTreeMap::values).map(|entry| &entry.mark)
     }
 
+    /// The marks that have not been set since `time`.
+    pub fn set_before(&self, time: Time) -> impl Iterator<Item = &Mark> {
+        let entries = self.partitions.values().flat_map(BTreeMap::values);
+        entries
+            .filter(move |it| it.last_set < time)
+            .map(|it| &it.mark)
+    }
+
     pub fn holders(&self) -> BTreeSet<NodeId> {
         let marks = self.partitions().flat_map(|it| self.in_partition(it));
         marks.flat_map(|mark| mark.holders.clone()).collect()

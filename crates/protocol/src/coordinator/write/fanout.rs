@@ -332,7 +332,7 @@ impl Fanout {
             let to_tell = to_tell.map(|target| target.node);
             let is_ring_in_doubt = !holders().all(agrees);
             Box::new(Marking::new(
-                local.now,
+                local,
                 self.order.write,
                 mark,
                 to_tell,

@@ -1,7 +1,7 @@
 //! The last step of a degraded write: [marking](crate::marks) its key, so that the next read finds it.
 //!
-//! The mark goes to each owner in reach that lacks the delta, and to the nearest in any case, since an owner passes it on.
-//! If none confirms it, the holders are told to see to that.
+//! The mark goes to each owner in reach that lacks the delta, and to the nearest in any case, since an owner passes it on to
+//! those that the coordinator does not tell. If none confirms it, the holders are told to see to that.
 //!
 //! A link that has just become slow looks like one that is cut, and other nodes may read the owners at its far end promptly.
 //! So until enough owners for any read quorum have the mark or the delta, the write waits for all that may be in reach, for as
@@ -31,8 +31,12 @@ pub(super) struct Marking {
     mark: Mark,
     began: Time,
     untold: SmallVec<[Untold; 2]>,
-    /// An owner has confirmed the mark, or the holders are being told that none has.
-    is_seen_to: bool,
+    /// Whether the owners that are told are to tell the others.
+    is_passed_on: bool,
+    /// A node that has confirmed the mark.
+    relay: Option<NodeId>,
+    /// The holders are being told that no owner has.
+    is_left_to_holders: bool,
     /// A holder believes in other owners. It is given the time to tell them.
     is_ring_in_doubt: bool,
 }
@@ -40,18 +44,25 @@ pub(super) struct Marking {
 impl Marking {
     /// `to_tell` has owners, and the holders that do not know that they are.
     pub fn new(
-        now: Time,
+        local: &Local,
         write: Id,
         mark: Mark,
         to_tell: impl Iterator<Item = NodeId>,
         is_ring_in_doubt: bool,
     ) -> Self {
+        let untold = SmallVec::from_iter(to_tell.map(|node| Untold { node, due: None }));
+        let is_told = |owner: &NodeId| {
+            !local.is_down(*owner) && untold.iter().any(|it: &Untold| it.node == *owner)
+        };
+        let owners = local.view.ring().owners(mark.subject.partition);
         Self {
             write,
             mark,
-            began: now,
-            untold: to_tell.map(|node| Untold { node, due: None }).collect(),
-            is_seen_to: false,
+            began: local.now,
+            is_passed_on: is_ring_in_doubt || !owners.iter().all(is_told),
+            untold,
+            relay: None,
+            is_left_to_holders: false,
             is_ring_in_doubt,
         }
     }
@@ -62,8 +73,7 @@ impl Marking {
 
     pub fn marked(&mut self, from: NodeId) {
         self.untold.retain(|untold| untold.node != from);
-        // A holder that is sent the mark passes it on too.
-        self.is_seen_to = true;
+        self.relay.get_or_insert(from);
     }
 
     /// Sends what is due, and says whether the write may be answered. `arrived` is when its first client asked.
@@ -78,8 +88,11 @@ impl Marking {
         let is_awaited = |local: &Local, it: &Untold| {
             !local.is_down(it.node) && (is_early || self.mark.holders.contains(&it.node))
         };
-        if !self.is_seen_to && !self.untold.iter().any(|it| is_awaited(local, it)) {
-            self.is_seen_to = true;
+        if self.relay.is_none()
+            && !self.is_left_to_holders
+            && !self.untold.iter().any(|it| is_awaited(local, it))
+        {
+            (self.is_left_to_holders, self.is_passed_on) = (true, true);
             let holders = self.mark.holders.iter();
             (self.untold).extend(holders.map(|&node| Untold { node, due: None }));
         }
@@ -93,7 +106,7 @@ impl Marking {
                 let message = MarkMessage::Mark {
                     sent: now,
                     write: Some(write),
-                    is_passed_on: true,
+                    is_passed_on: self.is_passed_on,
                     marks: vec![self.mark.clone()],
                 };
                 local.ask(*node, Traffic::Request, message);
@@ -110,7 +123,20 @@ impl Marking {
                 && local.is_reachable(it.node)
                 && local.detector.silence(it.node, now) < LONGEST_SILENCE
         };
-        is_out_of_time
-            || !(self.untold.iter()).any(|it| is_awaited(local, it) || may_be_read_soon(it))
+        let is_done = is_out_of_time
+            || !(self.untold.iter()).any(|it| is_awaited(local, it) || may_be_read_soon(it));
+        if let Some(relay) = self
+            .relay
+            .filter(|_| is_done && !self.is_passed_on && !self.untold.is_empty())
+        {
+            let message = MarkMessage::Mark {
+                sent: now,
+                write: Some(write),
+                is_passed_on: true,
+                marks: vec![self.mark.clone()],
+            };
+            local.send(relay, Traffic::Request, message);
+        }
+        is_done
     }
 }
