@@ -21,6 +21,9 @@ The write's coordinator takes the mark to the owners before it answers, and they
 holders go on trying. Only a holder's own word ends its part in a mark, once it has handed the partition to W owners. Nothing is stored: catching up
 brings marks, holders remind the owners, and a holder that restarts has its partitions marked whole. So has a node whose table is full.
 
+An owner that was unreachable and is back is asked by every read, until it says that it has passed on its marks. An add whose replicas lack a marked write, or that
+went past slow owners, reads the line for its answer, and gives no quantity if that takes over half a second.
+
 A holder that has been unreachable for 2.5 s is passed over, and the read is not degraded for that. Otherwise a data center that was cut off twice would
 stop the Redis reads of the other two. That is [the case that no store can avoid](../docs/known-defects.md#what-no-store-can-do).
 
@@ -49,5 +52,6 @@ The checker now holds every read to a degraded write, from 2 s after the last cu
 - **Waiting only 150 ms for the owners to take a mark.** When one data center's links became 900 ms slow, the other two answered strict reads before the mark came.
 - **Going by the coordinator's ring alone.** Random search found a coordinator that had not heard of a join, and marked the previous owners. A replica now says whether it
   takes itself for an owner, and one that does not tells the owners that it believes in.
+- **Leaving a rejoin to the marks alone.** Reads in the first tenths of a second after every node was in reach still missed 5 of 166 carts.
 - **Asking an owner again at once for as long as it took.** Random search found a coordinator that had stopped voting, and went on asking itself without end.
 - We did not try making each read wait for every owner. It finds nothing that only fallbacks have, and one slow node would hold up all the reads of its keys.

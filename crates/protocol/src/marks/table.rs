@@ -69,10 +69,6 @@ pub(crate) struct Table {
 }
 
 impl Table {
-    pub fn is_empty(&self) -> bool {
-        self.partitions.is_empty()
-    }
-
     pub fn len(&self) -> usize {
         self.partitions.values().map(BTreeMap::len).sum()
     }
@@ -180,6 +176,6 @@ mod tests {
         for partition in Vec::from_iter(table.partitions()) {
             table.strike(partition, |_, _| true);
         }
-        assert!(table.is_empty() && table.bytes == 0);
+        assert!(table.len() == 0 && table.bytes == 0);
     }
 }

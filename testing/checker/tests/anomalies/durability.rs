@@ -6,6 +6,11 @@ use crate::script::*;
 fn a_saved_write_must_be_there_at_the_end_even_if_it_was_degraded() {
     let mut s = cart();
     s.send(None, &[add("mug", 2)], DEGRADED);
+    assert_eq!(s.if_read(""), [LostWrite], "every node is in reach");
+    s.fault(FaultKind::Cut {
+        from: names("a b"),
+        to: names("c d"),
+    });
     assert_eq!(s.if_read(""), []);
     assert_eq!(s.if_left(&["mug=2"]), []);
     assert_eq!(s.if_left(&[""]), [LostWrite]);

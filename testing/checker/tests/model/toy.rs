@@ -735,6 +735,13 @@ impl Toy {
             return Outcome::Unanswered;
         }
         if degraded {
+            // No read of the toy's can reach its hints.
+            let kind = FaultKind::Cut {
+                from: vec!["fallback".into()],
+                to: Vec::from_iter((0..3).map(|owner| owner.to_string())),
+            };
+            let (start, end) = (self.history.operations[id].start, u64::MAX);
+            self.history.faults.push(Fault { start, end, kind });
             self.hints.push(Parcel {
                 row: row.clone(),
                 record,
