@@ -461,8 +461,9 @@ fn answer_writers(
     degraded: bool,
 ) {
     let known = storing.take_known();
-    let is_in_doubt =
-        storing.is_marked || (degraded && storing.fanout.has_passed_a_slow_owner(local));
+    let has_usual_w = convoy.route.w >= local.settings.w;
+    let is_in_doubt = storing.is_marked
+        || (has_usual_w && degraded && storing.fanout.has_passed_a_slow_owner(local));
     let (mut twins, mut adds) = (SmallVec::new(), Vec::new());
     for mut writer in convoy.riders.drain(..) {
         writer.doubt_dead(&storing.not_dead);
@@ -471,7 +472,7 @@ fn answer_writers(
             .map(|request| records.aliases_of(request))
             .unwrap_or_default();
         if aliases.is_empty() {
-            let (ticket, has_usual_w) = (writer.ticket, convoy.route.w >= local.settings.w);
+            let ticket = writer.ticket;
             let saved = writer.saved(known.as_ref(), degraded, has_usual_w);
             local.counters.writes += 1;
             local.counters.degraded_writes += u64::from(saved.degraded);
