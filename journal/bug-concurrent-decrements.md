@@ -1,6 +1,6 @@
 # Concurrent decrements count as one
 
-*2027-01-05. Status: fixed, but for the case under "What is left".*
+*2027-01-05. Status: fixed, but for the two cases under "What is left".*
 
 ## How it showed
 
@@ -57,6 +57,10 @@ A lowering is still a `set` where the line does not show a sum: beside a concurr
 - Rows have three new kinds of label, which older builds cannot read, and a request for dots says what they are for.
 
 ## What is left
+
+Concurrent lowerings that overdraw a line without knowing it stop at zero, where Redis goes below. That follows from the rules that a lowering hides no add and that
+no removal raises a quantity. Let three take one each of two mugs, while seven are added. Redis's answer is 6, and a checkout of the first two must leave 7.
+`concurrent_lowerings_that_overdraw_a_line_take_it_below_zero` is expected to fail, and the recorder's story `lowerings` reports such cases.
 
 Rule 3 forgets something. After it, a ticket may take a unit that only a later lowering saw. Nothing shows until a removal or another lowering, whose read is
 older than eight rises of the line, takes the old units away. `a_checkout_from_before_many_lowerings_leaves_all_that_was_added_since` is expected to fail.
