@@ -1,6 +1,6 @@
 # A deadline from before a delete took later adds
 
-*2027-01-05. Status: fixed for Redis's commands. Open for a clear with a context.*
+*2027-01-05. Status: fixed.*
 
 ## How it showed
 
@@ -16,18 +16,23 @@ The `DEL` could not see the first line, so that line kept its deadline alive. Th
 A Redis command that deletes a key, or removes its last line, says when, by the two clocks of its read. A deadline that was given before that time, and passes after it, takes only what was seen under it before then.
 The time is kept as a run of dead dots in a lane of its own. So it merges to the latest, needs no dot from an issuer, and keeps no name on disk.
 
+A clear with a context makes no read. So a cart's context says when it was read, by the coordinator's clock, kept within 3 s of what two clocks have agreed on. A write that
+removes every line of its context records that time. One clock is enough, because a time that is too late can only keep lines. The time of the clear itself would not do:
+with no fault, a deadline that was given between the read and the clear would stop counting.
+
 ## Tests
 
+`a_deadline_that_a_clear_with_a_context_could_not_see_takes_no_later_add`, `a_clear_with_an_old_context_leaves_a_later_deadline_over_later_adds`,
 `a_deadline_that_a_delete_could_not_see_is_not_the_next_carts`, `a_deadline_that_a_delete_could_not_see_takes_no_line_from_after_that_delete` and `a_delete_from_before_or_after_a_spell_spares_none_of_its_lines`.
 
 ## Cost
 
 A key that Redis has deleted keeps about 8 bytes more, for good. `DEL` of a key that was never written is now a write, which leaves a deleted key's few bytes and needs W nodes.
+So does a cart that is emptied with a context. A cart's context is eight characters longer, and differs from one read to the next. Older contexts are still accepted.
 
 ## What is left
 
-A clear with a context makes no read, and so has no clocks: `a_deadline_that_a_clear_with_a_context_could_not_see_takes_no_later_add` is expected to fail. Its coordinator could use the time that its pings have
-shown, which is up to a second old. That has not been tried. A `DEL` or a deadline that reached no second clock has the same hole.
+A deadline that reached no second clock has no time to compare, nor has a `DEL` or a read that reached none. A read whose node's clock is behind may be dated up to a second or so too early.
 
 ## Independent attack
 

@@ -109,6 +109,7 @@ mod tests {
         let row =
             Plan::of([moment.assigning(Deadline::At(Timestamp(1500)))]).delta(None, &allocation);
         let found = Found {
+            read_at: None,
             row: row.encode().into(),
             decoded: Arc::new(row),
             values: Vec::new(),

@@ -1,6 +1,5 @@
 //! The node, as the doors see it: checked requests in, signed answers out.
 
-use cartwheel_causal::Context;
 use cartwheel_protocol::{Found, Refusal, Reply, Request, Saved, Write};
 use cartwheel_ring::Key;
 use cartwheel_runtime::{Handle, Stopped};
@@ -73,7 +72,7 @@ impl Store {
         self.checker
             .keys
             .signer()
-            .sign_context(key.as_bytes(), &Context::of(&found.decoded))
+            .sign_context(key.as_bytes(), &found.context())
     }
 
     /// A write's token, and its updated context if it had one.

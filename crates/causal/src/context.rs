@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 
 use crate::labels::{Label, Labels};
 use crate::row::{DEAD, Run, State};
-use crate::{Malformed, Row};
+use crate::{Malformed, Row, Timestamp};
 
 /// A field of this length or more is known by a hash of this length, so that a cart's context does not
 /// repeat its long names, and no shorter name can pass for a hash.
@@ -25,7 +25,11 @@ const HASHED_FIELD_BYTES: usize = 24;
 
 /// The dots that a client has seen of one key.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct Context(Row);
+pub struct Context {
+    row: Row,
+    /// About when the read was made, if its node could tell.
+    pub read_at: Option<Timestamp>,
+}
 
 impl Context {
     /// The context of a client who has read `row`.
@@ -54,26 +58,27 @@ impl Context {
             ..*run
         };
         let labels = Labels::of_fields(fields.iter().map(|(name, _)| &name[..]));
-        Self(Row::joining(
-            labels,
-            row.runs.iter().map(renumber).collect(),
-        ))
+        let row = Row::joining(labels, row.runs.iter().map(renumber).collect());
+        Self { row, read_at: None }
     }
 
     /// The context of the same client, once it knows of `news` too.
     #[must_use]
     pub fn updated(&self, news: &Row) -> Self {
-        Self(self.0.merge(&Self::of(news).0))
+        Self {
+            row: self.row.merge(&Self::of(news).row),
+            ..*self
+        }
     }
 
     /// Every dot that was seen, live or dead.
     pub fn dots(&self) -> Row {
-        self.0.nameless()
+        self.row.nameless()
     }
 
     /// Whether anything that was seen in a field is live or superseded.
     pub fn has_field(&self, field: &[u8]) -> bool {
-        self.0
+        self.row
             .labels
             .state_of(Label::units(&short_name(field)))
             .is_some()
@@ -81,29 +86,33 @@ impl Context {
 
     /// As [`Row::last_field`], except that a long name is known by its hash.
     pub fn last_field(&self) -> Option<&[u8]> {
-        self.0.last_field()
+        self.row.last_field()
     }
 
     /// The context of a client who has seen nothing in these fields.
     #[must_use]
     pub fn without_fields<'a>(&self, fields: impl IntoIterator<Item = &'a [u8]>) -> Self {
-        let state_of = |field| self.0.labels.state_of(Label::units(&short_name(field)));
+        let state_of = |field| self.row.labels.state_of(Label::units(&short_name(field)));
         let mut states = Vec::from_iter(fields.into_iter().filter_map(state_of));
         states.sort_unstable();
         let is_kept = |run: &Run| states.binary_search(&run.state).is_err();
-        Self(self.0.rewrite(|run| Some(run).filter(is_kept)))
+        Self {
+            row: self.row.rewrite(|run| Some(run).filter(is_kept)),
+            ..*self
+        }
     }
 
     pub fn run_count(&self) -> usize {
-        self.0.run_count()
+        self.row.run_count()
     }
 
+    /// Its dots alone.
     pub fn encode(&self) -> Vec<u8> {
-        self.0.encode()
+        self.row.encode()
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        Row::decode(bytes).map(Self)
+        Row::decode(bytes).map(|row| Self { row, read_at: None })
     }
 
     /// The row that ends the dots which a write replaces. `fates` are in the order of their fields, and `clears`
@@ -114,10 +123,10 @@ impl Context {
         clears: bool,
     ) -> Row {
         let mut new_states =
-            SmallVec::<[_; 16]>::from_elem(clears.then_some(DEAD), self.0.labels.len());
+            SmallVec::<[_; 16]>::from_elem(clears.then_some(DEAD), self.row.labels.len());
         let mut labels = SmallVec::<[Label; 1]>::new();
         for (field, fate) in fates {
-            let Some(state) = self.0.labels.state_of(Label::units(&short_name(field))) else {
+            let Some(state) = self.row.labels.state_of(Label::units(&short_name(field))) else {
                 continue;
             };
             new_states[state as usize] = Some(match fate {
@@ -134,7 +143,7 @@ impl Context {
                 .copied()
                 .unwrap_or(Some(DEAD))
         };
-        let runs = self.0.runs.iter().filter_map(|run| {
+        let runs = self.row.runs.iter().filter_map(|run| {
             Some(Run {
                 state: new_state(run)?,
                 ..*run

@@ -6,14 +6,17 @@
 //!
 //! ```text
 //! signed = base64url(version row mac)
+//!        | base64url(version time row mac)     a context that says when it was read
 //! ```
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
 
-use crate::{Context, Malformed, Row};
+use crate::encoding::{put, take};
+use crate::{Context, Malformed, Row, Timestamp};
 
 const VERSION: u8 = 2;
+const DATED_VERSION: u8 = 3;
 const MAC_BYTES: usize = 16;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -53,26 +56,39 @@ impl Signer {
     }
 
     pub fn sign_context(&self, key: &[u8], context: &Context) -> String {
-        self.sign(Purpose::Context, key, &context.encode())
+        let Some(Timestamp(read_at)) = context.read_at else {
+            return self.sign(VERSION, Purpose::Context, key, &context.encode());
+        };
+        let mut bytes = Vec::new();
+        put(&mut bytes, read_at);
+        bytes.extend(context.encode());
+        self.sign(DATED_VERSION, Purpose::Context, key, &bytes)
     }
 
     pub fn verify_context(&self, key: &[u8], signed: &[u8]) -> Result<Context, BadSignature> {
-        self.verify(Purpose::Context, key, signed, Context::decode)
+        self.verify(Purpose::Context, key, signed, |version, mut bytes| {
+            let read_at = (version == DATED_VERSION)
+                .then(|| take(&mut bytes))
+                .transpose()?;
+            let mut context = Context::decode(bytes)?;
+            context.read_at = read_at.map(Timestamp);
+            Ok(context)
+        })
     }
 
     pub fn sign_token(&self, key: &[u8], token: &Row) -> String {
-        self.sign(Purpose::Token, key, &token.encode())
+        self.sign(VERSION, Purpose::Token, key, &token.encode())
     }
 
     pub fn verify_token(&self, key: &[u8], signed: &[u8]) -> Result<Row, BadSignature> {
-        self.verify(Purpose::Token, key, signed, Row::decode)
+        self.verify(Purpose::Token, key, signed, |_, bytes| Row::decode(bytes))
     }
 
-    fn sign(&self, purpose: Purpose, key: &[u8], row: &[u8]) -> String {
+    fn sign(&self, version: u8, purpose: Purpose, key: &[u8], row: &[u8]) -> String {
         let mut bytes = Vec::with_capacity(1 + row.len() + MAC_BYTES);
-        bytes.push(VERSION);
+        bytes.push(version);
         bytes.extend_from_slice(row);
-        bytes.extend_from_slice(&Self::mac(&self.secret, purpose, key, row));
+        bytes.extend_from_slice(&Self::mac(&self.secret, version, purpose, key, row));
         BASE64.encode(bytes)
     }
 
@@ -81,26 +97,35 @@ impl Signer {
         purpose: Purpose,
         key: &[u8],
         signed: &[u8],
-        decode: fn(&[u8]) -> Result<T, Malformed>,
+        decode: fn(u8, &[u8]) -> Result<T, Malformed>,
     ) -> Result<T, BadSignature> {
         let bytes = BASE64.decode(signed).map_err(|_| BadSignature)?;
-        let Some(([VERSION, row @ ..], mac)) = bytes.split_last_chunk::<MAC_BYTES>() else {
+        let Some((&[version @ (VERSION | DATED_VERSION), ref row @ ..], mac)) =
+            bytes.split_last_chunk::<MAC_BYTES>()
+        else {
             return Err(BadSignature);
         };
         // One comparison of whole numbers: its time does not tell how much of a guess was right.
         let has_signed = |secret| {
-            u128::from_le_bytes(*mac) == u128::from_le_bytes(Self::mac(secret, purpose, key, row))
+            u128::from_le_bytes(*mac)
+                == u128::from_le_bytes(Self::mac(secret, version, purpose, key, row))
         };
         if !has_signed(&self.secret) && !self.other_secrets.iter().any(has_signed) {
             return Err(BadSignature);
         }
-        decode(row).map_err(|_| BadSignature)
+        decode(version, row).map_err(|_| BadSignature)
     }
 
-    fn mac(secret: &[u8; 32], purpose: Purpose, key: &[u8], row: &[u8]) -> [u8; MAC_BYTES] {
+    fn mac(
+        secret: &[u8; 32],
+        version: u8,
+        purpose: Purpose,
+        key: &[u8],
+        row: &[u8],
+    ) -> [u8; MAC_BYTES] {
         let mut hasher = blake3::Hasher::new_keyed(secret);
         hasher
-            .update(&[VERSION, purpose as u8])
+            .update(&[version, purpose as u8])
             .update(&(key.len() as u32).to_le_bytes());
         let hash = hasher.update(key).update(row).finalize();
         *hash

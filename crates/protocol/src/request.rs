@@ -179,6 +179,8 @@ pub struct Found {
     pub degraded: bool,
     pub moment: Moment,
     pub source: Source,
+    /// About when a cart was read, if the node can tell.
+    pub read_at: Option<Timestamp>,
 }
 
 /// The best that went into a read's answer. Only one that takes [any copy](Read::or_any_copy) settles for less than the first.
@@ -193,6 +195,13 @@ pub enum Source {
 }
 
 impl Found {
+    /// What the client is to send back with an edit.
+    pub fn context(&self) -> Context {
+        let mut context = Context::of(&self.decoded);
+        context.read_at = self.read_at;
+        context
+    }
+
     /// Puts a cart as expiry leaves it in place of the cart as it is stored.
     pub(crate) fn show(&mut self, row: Row, moment: Moment) {
         if row != *self.decoded {

@@ -300,7 +300,7 @@ impl Ledger {
             "write #{id} does not report itself"
         );
 
-        let mut fresh = token.without(&context.unwrap_or_default().dots());
+        let mut fresh = without_time(&token).without(&context.unwrap_or_default().dots());
         let lowers = |change: &Change| matches!(change, Change::Lower { .. });
         if matches!(&edit, Edit::Cart(changes) if changes.iter().any(lowers)) {
             // It supersedes the accounts that it read, which its context may leave out.
@@ -453,7 +453,7 @@ impl Account {
             return;
         }
         self.ever_live = self.ever_live.merge(&row.without(&row.ended()));
-        let unexplained = self.anywhere.merge(row).ended().without(&self.contexts);
+        let unexplained = without_time(&self.anywhere.merge(row).ended()).without(&self.contexts);
         let killed = self.lines_among(&unexplained);
         assert!(
             killed
@@ -516,6 +516,15 @@ impl Account {
 fn live_in_both(row: &Row, other: &Row) -> Row {
     let live = row.without(&row.ended()).without(&other.ended());
     live.without(&live.without(other))
+}
+
+/// No actor has the first lane. It says when a cart was emptied, and holds no write's dots.
+fn without_time(row: &Row) -> Row {
+    row.without(&Row::killing([cartwheel_causal::Span {
+        lane: cartwheel_causal::Lane(0),
+        start: 0,
+        end: cartwheel_causal::Span::LIMIT,
+    }]))
 }
 
 #[cfg(test)]

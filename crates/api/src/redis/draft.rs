@@ -584,6 +584,7 @@ mod tests {
         let row = Plan::of([string, moment.assigning(Deadline::At(Timestamp(1000)))])
             .delta(None, &allocation);
         let found = Found {
+            read_at: None,
             row: row.encode().into(),
             decoded: Arc::new(row),
             values: Vec::new(),

@@ -43,5 +43,6 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
         degraded: false,
         source: crate::Source::FitCopy,
         moment: Moment::default(),
+        read_at: local.agreement.bound(local.own_clock()),
     })
 }

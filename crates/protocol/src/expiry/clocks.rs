@@ -103,7 +103,16 @@ pub(crate) struct Agreement {
 /// How long a clock's reading is kept. By then it may have been put right, and another have gone wrong.
 const READING_LIFE: Duration = millis(1000);
 
+/// How far the agreed time may be behind, while a node is in touch with another machine.
+const MOST_LAG: Duration = millis(3000);
+
 impl Agreement {
+    /// A reading of one clock, kept close to what two have agreed on. `None` until they have.
+    pub fn bound(&self, reading: Timestamp) -> Option<Timestamp> {
+        let latest = Timestamp(self.time.0.saturating_add(MOST_LAG.as_millis() as u64));
+        (self.time > Timestamp(0)).then(|| reading.clamp(self.time, latest))
+    }
+
     /// It goes back only if two clocks were wrong at once, and have been put right.
     pub fn update(&mut self, clocks: Clocks) {
         self.time = self.time.max(clocks.earliest).min(clocks.latest);

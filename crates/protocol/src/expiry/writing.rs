@@ -95,6 +95,10 @@ fn sighting_by(by: Option<Timestamp>) -> Change {
 
 /// Adds the records that a write needs, before it asks for dots.
 pub(crate) fn prepare(plan: &mut Plan, context: &Context) {
+    // As [`Moment::emptying`]. One clock is enough here, since a time that is too late only keeps lines.
+    if let Some(time) = context.read_at.filter(|_| empties(plan, context)) {
+        plan.push(Change::Graft(emptied_at(time).into()));
+    }
     if !context.last_field().is_some_and(is_expiry_field) {
         return;
     }
@@ -119,6 +123,18 @@ pub(crate) fn prepare(plan: &mut Plan, context: &Context) {
         let deadlines = context.dots().without(&others).seen();
         plan.push(Pin { deadlines }.assigning());
     }
+}
+
+/// Whether the write removes every line that its writer saw.
+fn empties(plan: &Plan, context: &Context) -> bool {
+    let removed = || plan.removed_fields().map(|field| &field[..]);
+    let is_last = || {
+        context
+            .without_fields(removed().chain(FIELDS))
+            .last_field()
+            .is_none()
+    };
+    plan.clears() || (removed().any(|field| !is_expiry_field(field)) && is_last())
 }
 
 /// Whether the cart keeps its deadline and a line, as far as the writer knows.

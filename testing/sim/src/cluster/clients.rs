@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cartwheel_causal::{
-    self as causal, Context, Field, Line, PageCursor, Plan, Row, Signer, Timestamp, Value,
+    self as causal, Field, Line, PageCursor, Plan, Row, Signer, Timestamp, Value,
 };
 use cartwheel_checker::{
     self as history, Change, Concurrent, Contents, Listing, Operation, OperationId, Outcome,
@@ -322,7 +322,7 @@ impl Cluster {
         let outcome = match &reply {
             Reply::Found(found) => {
                 (call.context, call.next_page) = (
-                    Some(signer.sign_context(key, &Context::of(&found.decoded))),
+                    Some(signer.sign_context(key, &found.context())),
                     found.next.clone(),
                 );
                 (call.row, call.moment) = (Some(found.decoded.clone()), found.moment.clone());

@@ -550,3 +550,49 @@ fn lines_that_cannot_be_destroyed_do_not_pile_up_without_end() {
     cluster.start(c);
     cluster.finish();
 }
+
+#[test]
+fn a_deadline_that_a_clear_with_a_context_could_not_see_takes_no_later_add() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    let [d, e] = neighbours(&cluster, c);
+    cluster.isolate(&[c, d, e]);
+    mug_for(seconds(60), &mut cluster, c, &key);
+    let (read, changes) = (cluster.read(a, &key), vec![Change::Clear]);
+    cluster.save(
+        a,
+        &key,
+        Write {
+            changes,
+            ..remove(read, "")
+        },
+    );
+    cluster.save(a, &key, add("pen", 1));
+    cluster.heal();
+    cluster.settle();
+    cluster.run_for(seconds(70));
+    assert_eq!(
+        cluster.shows(a, &key),
+        "1 pen",
+        "the pen has expired with the old cart"
+    );
+}
+
+/// The deadline was given after the read, so the clear is no sign that a later line belongs to another cart.
+#[test]
+fn a_clear_with_an_old_context_leaves_a_later_deadline_over_later_adds() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    cluster.run_for(seconds(2));
+    let (read, changes) = (cluster.read(a, &key), vec![Change::Clear]);
+    cluster.run_for(millis(100));
+    mug_for(seconds(10), &mut cluster, a, &key);
+    let clear = Write {
+        changes,
+        ..remove(read, "")
+    };
+    cluster.save(a, &key, clear);
+    cluster.save(a, &key, add("pen", 1));
+    cluster.run_for(seconds(20));
+    assert_eq!(cluster.shows(a, &key), "nothing");
+}

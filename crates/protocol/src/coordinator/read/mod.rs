@@ -14,7 +14,7 @@ mod sharing;
 use std::sync::Arc;
 
 use cartwheel_causal::{Row, Timestamp};
-use cartwheel_ring::{NodeId, Owners};
+use cartwheel_ring::{NodeId, Owners, Space};
 use smallvec::SmallVec;
 
 pub(super) use self::page::answer;
@@ -771,6 +771,11 @@ impl Reading {
             _ => merged.encode().into(),
         };
         let (mut found, values) = answer(&self.read, merged, whole.clone(), &self.copies, degraded);
+        if self.read.key.space() == Space::Cart {
+            let age = (local.now - self.began).as_millis() as u64;
+            found.read_at =
+                (local.agreement).bound(Timestamp(local.own_clock().0.saturating_sub(age)));
+        }
         if self.read.evidence != Evidence::None {
             let clocks = self.witnesses.clocks(local.now - self.began);
             found.moment = Moment::at(clocks);

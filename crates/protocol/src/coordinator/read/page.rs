@@ -31,6 +31,7 @@ pub(in crate::coordinator) fn answer(
                 degraded,
                 source: Source::FitCopy,
                 moment: Moment::default(),
+                read_at: None,
             },
             Vec::new(),
         );
@@ -70,6 +71,7 @@ pub(in crate::coordinator) fn answer(
             degraded,
             source: Source::FitCopy,
             moment: Moment::default(),
+            read_at: None,
         },
         values,
     )

@@ -29,34 +29,6 @@ fn an_add_that_only_one_owner_has_in_time_expires_with_its_cart() {
 }
 
 #[test]
-#[should_panic = "the pen has expired with the old cart"]
-fn a_deadline_that_a_clear_with_a_context_could_not_see_takes_no_later_add() {
-    let (key, mut cluster) = (cart("k"), cluster_of(3));
-    let [a, _, c] = cluster.owners(&key).try_into().unwrap();
-    let [d, e] = neighbours(&cluster, c);
-    cluster.isolate(&[c, d, e]);
-    mug_for(seconds(60), &mut cluster, c, &key);
-    let (read, changes) = (cluster.read(a, &key), vec![Change::Clear]);
-    cluster.save(
-        a,
-        &key,
-        Write {
-            changes,
-            ..remove(read, "")
-        },
-    );
-    cluster.save(a, &key, add("pen", 1));
-    cluster.heal();
-    cluster.settle();
-    cluster.run_for(seconds(70));
-    assert_eq!(
-        cluster.shows(a, &key),
-        "1 pen",
-        "the pen has expired with the old cart"
-    );
-}
-
-#[test]
 #[should_panic = "the pen is back"]
 fn a_clear_with_a_context_from_before_the_deadline_brings_no_line_back() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
