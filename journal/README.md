@@ -167,7 +167,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [One Redis connection can lose its own order](bug-connection-loses-its-order.md): it now remembers its writes, and merges them into its reads.
 - [Two owners on old or empty disks answer before they have caught up](bug-owners-answer-before-catching-up.md) (fixed): only an owner that votes can vouch for another.
 - [With six owners, the default quorums did not overlap](bug-six-owners-read-stale.md) (fixed): `init` now chooses R + W > N.
-- [Replaced, removed or reverted owners give stale reads that are not flagged](bug-ousted-owners-read-stale.md) (open).
+- [Replaced, removed or reverted owners give stale reads that are not flagged](bug-ousted-owners-read-stale.md) (fixed in part): the small side of a cut flags its reads.
 - [A lone node shows carts as empty while their rows read wrong](bug-lone-node-shows-lost-rows-as-empty.md) (fixed): it refuses reads until the rows are back, or are given up.
 - [Merging a guest's cart revived, doubled and dropped lines](bug-merge-of-a-guests-cart.md) (fixed): a merge now reads every owner, and claims the lines first.
 - [A merge can miss a removal, or be refused for good](bug-merge-misses-or-blocks.md) (open).

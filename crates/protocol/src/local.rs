@@ -19,7 +19,7 @@ use crate::identity::{Contacts, Name, StoredName};
 use crate::issuer::Issuer;
 use crate::leases::Leases;
 use crate::marks::{self, Marks};
-use crate::membership::View;
+use crate::membership::{Panel, View};
 use crate::message::{Body, ForExpiry, Id, ReplicaResponse};
 use crate::pacing::{Links, Markers, Pacer};
 use crate::readiness::PartitionStates;
@@ -89,6 +89,7 @@ pub(crate) struct Local {
     /// When the node last heard of a removal or a replacement, or may have.
     fenced_at: Time,
     pub view: View,
+    pub panel: Panel,
     pub detector: FailureDetector,
     pub store: Store,
     pub partitions: PartitionStates,
@@ -154,6 +155,7 @@ impl Local {
             contacts: Contacts::new(&mut rng),
             fenced_at: now,
             view: View::new(layout),
+            panel: Panel::default(),
             detector: FailureDetector::new(settings.me.id(), layout.datacenters.len()),
             store: Store::new(layout.clone(), settings.cache_bytes),
             partitions: PartitionStates::new(layout),
@@ -210,6 +212,8 @@ impl Local {
         for (_, record) in self.view.members().all() {
             self.store.put_member(record);
         }
+        let datacenters = self.settings.layout.datacenters.len();
+        self.panel.follow(&self.view, self.me, datacenters);
         self.store_name();
         self.store.put_founded(self.view.founded);
         self.outputs
@@ -347,6 +351,10 @@ impl Local {
                 self.markers.forget(record.id());
                 self.horizon.forget(record.id());
             }
+        }
+        if !news.is_empty() {
+            let datacenters = self.settings.layout.datacenters.len();
+            self.panel.follow(&self.view, self.me, datacenters);
         }
         if !news.is_empty() && self.store.is_open() {
             self.partitions

@@ -247,6 +247,8 @@ pub(crate) enum WakeMessage {
 pub(crate) struct Greeting {
     pub sender: Arc<Member>,
     pub members: Digest,
+    /// A hash of the processes that the sender knows to have been removed or replaced.
+    pub ousted: u32,
     pub founded: bool,
     pub expects_new_cluster: bool,
     /// A few members that the sender cannot reach, for the receiver to check for itself.

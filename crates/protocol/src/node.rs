@@ -544,6 +544,7 @@ impl Node {
             self.woke(previous);
             self.local.detector.reset_after_pause(self.local.now);
             self.local.marks.forget_absentees();
+            self.local.panel.reset_after_pause(self.local.now);
         }
     }
 

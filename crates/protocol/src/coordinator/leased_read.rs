@@ -7,6 +7,7 @@ use cartwheel_ring::Space;
 
 use super::read::quorum::{self, Tally};
 use crate::local::Local;
+use crate::membership::Backing;
 use crate::{Evidence, Found, Moment, Read, expiry, marks};
 
 /// The answer, if the read is of a cart that is in memory and has no deadline, and the node's leases make up its quorum.
@@ -24,6 +25,7 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
         || read.key.space() != Space::Cart
         || local.store.has_unsynced_expiry(&read.key)
         || local.store.has_unsettled(&read.key)
+        || local.backing(&[], local.now) != Backing::Enough
     {
         return None;
     }

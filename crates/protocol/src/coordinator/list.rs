@@ -20,7 +20,7 @@ use crate::backoff::Backoff;
 use crate::budget::Purpose;
 use crate::health::Wait;
 use crate::local::Local;
-use crate::membership::{probe, watch};
+use crate::membership::{Backing, probe, watch};
 use crate::message::{Id, ReplicaRequest};
 use crate::message::{KeysHeld, ListRequest, ListResponse, LiveKey};
 use crate::readiness::Readiness;
@@ -272,7 +272,9 @@ impl Group {
             asked.map_or(Heard::NotYet, |asked| asked.heard)
         };
         let needs = self.holders.needs(local, &self.owners, heard);
+        let backing = local.backing(&self.owners, began);
         let mut tally = Tally {
+            lacks_backing: backing != Backing::Enough,
             awaits_holders: needs.more_replies,
             wants_every_owner: needs.every_owner,
             r: local.settings.r,
@@ -303,6 +305,7 @@ impl Group {
             .iter()
             .filter(may_answer)
             .any(|asked| !local.is_down(asked.node));
+        tally.expects_reply |= quorum::awaits_backing(&tally, backing);
         tally.may_get_reply = self
             .asked
             .iter()

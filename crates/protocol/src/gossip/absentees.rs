@@ -10,10 +10,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cartwheel_ring::{Member, Members, Phase};
+use cartwheel_ring::{Member, Members, NodeId, Phase};
 
 /// About how many members call on each absentee in a round, however large the cluster.
 const CALLERS: usize = 3;
+const REPLACED_TOLD: usize = 3;
 
 /// The record that keeps `listed`'s address, if `news` gives its name to another disk at another address.
 pub(super) fn record_of_replaced(listed: &Member, news: &Member) -> Option<Member> {
@@ -26,6 +27,25 @@ pub(super) fn record_of_replaced(listed: &Member, news: &Member) -> Option<Membe
         phase: Phase::Removed,
         ..listed.clone()
     })
+}
+
+/// The last few processes that a name has been taken from, as they would describe themselves.
+pub(super) fn replaced_under(members: &Members, id: NodeId) -> Vec<Arc<Member>> {
+    let Some(holder) = members.get(id) else {
+        return Vec::new();
+    };
+    let had_the_name = |record: &&Arc<Member>| {
+        let name = record.name.split_once('~').map(|(name, _)| name);
+        name == Some(&holder.name) && record.phase == Phase::Removed && !record.peer_addr.is_empty()
+    };
+    let mut replaced = Vec::from_iter(members.all().map(|(_, it)| it).filter(had_the_name));
+    replaced.sort_by_key(|record| std::cmp::Reverse(record.incarnation));
+    let under_the_name = |record: &Arc<Member>| Member {
+        name: holder.name.clone(),
+        ..Member::clone(record)
+    };
+    let latest = replaced.into_iter().take(REPLACED_TOLD);
+    latest.map(under_the_name).map(Arc::new).collect()
 }
 
 /// The absentee on which this member calls in this round, if any.

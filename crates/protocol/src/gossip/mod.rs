@@ -40,6 +40,7 @@ const CHECKS_PER_BEAT: usize = 2;
 /// About how many members check on a node each time that all of them hear it called unreachable.
 const CHECKERS: usize = 20;
 const BEATS_TO_PING_EVERYBODY: usize = 20;
+const CORRECTIONS_PER_BEAT: usize = 8;
 const RUMOUR_FANOUT: usize = 4;
 /// More news than this at once means that this node was behind, not that others are.
 const MAX_RUMOUR: usize = 64;
@@ -80,6 +81,8 @@ pub(crate) struct Gossip {
     next_ping: Time,
     next_seed_ping: Time,
     next_call: Time,
+    /// The names whose replaced processes have been told so since the last beat.
+    corrected: Vec<NodeId>,
     /// Whether an active member has been seen to hold the same list, since it last changed. A leaving
     /// one might exit before it had told anybody.
     is_echoed: bool,
@@ -99,6 +102,7 @@ impl Gossip {
             next_ping: local.now,
             next_seed_ping: local.now,
             next_call: local.now + CALL_ON_ABSENTEES,
+            corrected: Vec::new(),
             is_echoed: false,
             has_left: false,
         }
@@ -150,6 +154,7 @@ impl Gossip {
 
     pub fn beat(&mut self, local: &mut Local) {
         self.learn(local, []);
+        self.corrected.clear();
         self.consider_founding(local);
         self.consider_leaving(local);
         if local.view.founded && local.store.is_open() && local.partitions.catching_up().is_empty()
@@ -251,6 +256,7 @@ impl Gossip {
                     .detector
                     .ping_answered(from, local.now - theirs.sent, local.now);
                 let agrees = self.greeted(local, from, &theirs);
+                local.note_pong(from, &theirs);
                 let (sent, agreed) = (theirs.sent, theirs.agreed);
                 let asked = Some(Asked { sent, agreed }).filter(|_| agrees && sent <= local.now);
                 local.hear_for_expiry(from, asked, &news);
@@ -331,6 +337,12 @@ impl Gossip {
             // The name may be this node's own, and then either process may be the later.
             self.hear(local, sender.id(), [sender.clone()]);
             tell_of_successor(local, sender);
+        } else if self.corrected.len() < CORRECTIONS_PER_BEAT && !self.corrected.contains(&from) {
+            // The message does not say where it came from.
+            self.corrected.push(from);
+            for replaced in absentees::replaced_under(local.view.members(), from) {
+                tell_of_successor(local, &replaced);
+            }
         }
         // A challenger for this node's own name asks whether it is running. A process that has never read its disk does not
         // defend the name, since it may be the very one that was replaced because of that disk.
@@ -623,6 +635,7 @@ fn found(local: &mut Local) {
 
 /// These pings find out when a data center that was cut off is back. Until then, silence says nothing about one member.
 fn ping_at_random(local: &mut Local, node: NodeId) {
+    local.note_random_ping(node);
     if local.is_cut_off(node) {
         let ping = GossipMessage::Ping(greeting(local, local.now, None));
         local.send(node, Traffic::Gossip, ping);

@@ -58,6 +58,7 @@ pub(crate) fn greeting(local: &mut Local, sent: Time, seed: Option<u32>) -> Gree
     Greeting {
         sender,
         members: local.view.digest(),
+        ousted: local.view.ousted(),
         founded,
         expects_new_cluster,
         unreachable,

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use cartwheel_ring::{Layout, Member, Members, NodeId, Ring};
+use cartwheel_ring::{Layout, Member, Members, NodeId, Phase, Ring};
 
 use crate::store::Digest;
 use crate::{Map, Time};
@@ -25,6 +25,7 @@ pub(crate) struct View {
     present: Vec<NodeId>,
     /// How many of those are in each data center.
     dc_sizes: Vec<usize>,
+    ousted: u32,
     /// Whether this list is known to be the real cluster's, and not just the few nodes that an empty
     /// disk has met so far. Until then the node takes writes, but vouches for no partition.
     pub founded: bool,
@@ -43,6 +44,7 @@ impl View {
             dcs: Map::default(),
             present: Vec::new(),
             dc_sizes: vec![0; layout.datacenters.len()],
+            ousted: 0,
             founded: false,
             changes: VecDeque::new(),
             next_comparison: Time::default(),
@@ -81,6 +83,10 @@ impl View {
         if !news.is_empty() {
             self.ring = Ring::new(layout, &self.members);
             self.present = self.members.present().map(|(id, _)| id).collect();
+            let all = self.members.all().map(|(_, record)| record);
+            self.ousted = all
+                .filter(|record| record.phase == Phase::Removed)
+                .fold(0, |hash, record| hash ^ record.process_mark() as u32);
             self.dc_sizes.fill(0);
             self.present
                 .iter()
@@ -119,6 +125,11 @@ impl View {
 
     pub fn digest(&self) -> Digest {
         Digest(self.members.digest())
+    }
+
+    /// A hash of the removed processes. A replaced one has a record of its own among those.
+    pub fn ousted(&self) -> u32 {
+        self.ousted
     }
 
     pub fn ring(&self) -> &Ring {

@@ -3,11 +3,14 @@
 //! Only the simulator can see whether one of them held. It excuses an operation only then, and still holds it to the
 //! promises of a degraded one.
 //!
-//! - *Nodes wrongly declared dead.* A quorum of a key's owners were replaced or removed, and run on together unaware.
+//! - *Nodes wrongly declared dead.* A quorum of a key's owners were replaced or removed, and run on together unaware. A read
+//!   is excused only if most of the cluster is as unaware.
 //! - *Memory snapshots.* An owner was reverted while every peer that could have told it so was out of reach. The
 //!   excuse ends with the first message from such a peer, whether or not the node understands it.
 //! - *A clock that did not run.* An owner was reverted together with its clock, and the read could use a lease. The excuse
 //!   ends in the same way, or when any lease in the snapshot has run out.
+
+use std::collections::BTreeMap;
 
 use cartwheel_checker::{self as history, Fault, FaultKind, OperationId};
 use cartwheel_protocol::{Reads, Time};
@@ -129,7 +132,8 @@ impl Cluster {
                     .unwitnessed()
                     .chain(self.with_old_leases().filter(has_old_lease));
                 let mut unaware = unaware.filter(|it| it.end >= operation.start);
-                self.is_in_ousted_quorum(coordinator, key, read.r.into())
+                (self.is_in_ousted_quorum(coordinator, key, read.r.into())
+                    && self.may_reach_most_unawares(coordinator))
                     || unaware.any(|it| owners.contains(&it.host))
             }
         }
@@ -188,6 +192,23 @@ impl Cluster {
                 .filter(|it| is_ousted_unawares(*it))
         };
         is_ousted_unawares(coordinator) && ousted_owners().count() >= quorum.max(2)
+    }
+
+    /// Whether most of the members in `coordinator`'s list, with each data center weighed alike, still take it for a member.
+    fn may_reach_most_unawares(&self, coordinator: Host) -> bool {
+        let node = self.node(coordinator).expect("it is running");
+        let mut shares = BTreeMap::<&str, (f64, f64)>::new();
+        for (_, member) in node.members().present() {
+            let host = self.addresses.get(&member.peer_addr);
+            let is_unaware = host.and_then(|host| self.node(*host)).is_some_and(|peer| {
+                let listed = peer.members().get(node.id());
+                listed == node.members().get(node.id())
+            });
+            let (unaware, all) = shares.entry(&member.dc).or_default();
+            (*unaware, *all) = (*unaware + f64::from(is_unaware), *all + 1.0);
+        }
+        let unaware: f64 = shares.values().map(|(unaware, all)| unaware / all).sum();
+        2.0 * unaware > shares.len() as f64
     }
 
     /// The machines at the addresses that `coordinator` has for a key's owners.

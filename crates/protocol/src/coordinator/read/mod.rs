@@ -28,7 +28,7 @@ use crate::expiry::{self, Clearance, Evidence, Findings, Witness, Witnesses};
 use crate::health::{Health, Wait};
 use crate::local::{Local, ReplyTo};
 use crate::marks::{self, Mark};
-use crate::membership::{probe, watch};
+use crate::membership::{Backing, probe, watch};
 use crate::message::{Id, ReplicaRequest, Vote};
 use crate::readiness::Readiness;
 use crate::store::{Digest, Page, PageStart, Parcel};
@@ -397,6 +397,8 @@ impl Reading {
             return self.conclude(local, repairs);
         }
         let mut tally = self.tally(local);
+        let backing = local.backing(&self.owners, self.began);
+        tally.lacks_backing = backing != Backing::Enough;
         if quorum::is_complete(&tally) {
             local.counters.leased_reads += u64::from(quorum::is_leased(&tally));
             return self.conclude(local, repairs);
@@ -417,6 +419,9 @@ impl Reading {
             .asked
             .iter()
             .any(|it| it.heard == Heard::NotYet && it.is_expected(local));
+        if quorum::awaits_backing(&tally, backing) {
+            (tally.expects_reply, tally.expects_first_reply) = (true, true);
+        }
         tally.may_get_reply = self
             .asked
             .iter()

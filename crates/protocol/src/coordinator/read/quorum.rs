@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use crate::Refusal;
+use crate::membership::Backing;
 use crate::timing::read::{
     DEGRADE_AFTER, READINESS_PATIENCE, SLOW_REPLY_PATIENCE, STOCK_PATIENCE, TOKEN_PATIENCE,
 };
@@ -29,6 +30,8 @@ pub(crate) struct Tally {
     pub votes: usize,
     /// One of them has lately been taken for a member by another owner.
     pub has_vouched_vote: bool,
+    /// The coordinator may be cut off with owners that have been removed or replaced, as `membership/panel.rs` explains.
+    pub lacks_backing: bool,
     /// The most other owners that one of them speaks for, under its leases.
     pub leased_votes: usize,
     /// Some replica that is fit to answer has answered.
@@ -88,12 +91,17 @@ fn has_votes(tally: &Tally) -> bool {
     is_leased(tally) || tally.votes >= votes_needed(tally)
 }
 
+pub(crate) fn awaits_backing(tally: &Tally, backing: Backing) -> bool {
+    backing == Backing::Awaited && has_votes(tally) && tally.votes < tally.owners
+}
+
 pub(crate) fn is_complete(tally: &Tally) -> bool {
     has_quorum(tally) && !tally.wants_witness
 }
 
 fn has_quorum(tally: &Tally) -> bool {
-    has_votes(tally) && tally.has_tokens && !tally.awaits_holders
+    let is_backed = !tally.lacks_backing || tally.votes >= tally.owners;
+    is_backed && has_votes(tally) && tally.has_tokens && !tally.awaits_holders
 }
 
 /// How many owners should have voted, or be about to. A token's write may be on any of them.

@@ -1,0 +1,163 @@
+//! Making sure that most of the cluster knows of no removal that this node has missed.
+//!
+//! Two owners that are removed or replaced while they are cut off go on voting, and their votes look like any others to
+//! a member that is cut off with them. So a node that has reason to think itself cut off trusts a quorum that lacks an
+//! owner only if most of its **panel** has lately agreed with it on who has been ousted. No successor votes until
+//! [`FENCE_DELAY`](crate::timing::identity::FENCE_DELAY) after an ousting, which is longer than such an answer counts.
+//!
+//! The panel is the whole of a small cluster, and a sample of a large one. Each data center has the same weight.
+
+use std::time::Duration;
+
+use cartwheel_ring::NodeId;
+
+use super::{View, ping};
+use crate::Time;
+use crate::local::Local;
+use crate::message::Greeting;
+use crate::time::millis;
+use crate::timing::identity::VOUCH_LIFE;
+
+/// With one data center of three down, three more of the panel may be.
+const SEATS_PER_DC: usize = 7;
+/// Divisible by every number of seats.
+const WEIGHT_OF_DC: usize = 420;
+/// How long a random ping that is not answered in time counts as a sign of a cut.
+const DOUBT_LIFE: Duration = millis(3000);
+const ASK_INTERVAL: Duration = millis(250);
+/// A link may pass requests and lose every ping.
+const PATIENCE: Duration = millis(20_000);
+
+/// Whether a quorum can be trusted to be of the present owners.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Backing {
+    Enough,
+    Awaited,
+    Lacking,
+}
+
+struct Seat {
+    node: NodeId,
+    weight: usize,
+    /// When the latest ping was sent that it has answered, and whether it agreed.
+    answered: Option<(Time, bool)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Panel {
+    /// This node has one.
+    seats: Vec<Seat>,
+    /// Most of the panel has agreed in answer to pings that were sent at this time or later.
+    agreed: Option<Time>,
+    /// Pings from before this do not count, because the node has been paused since.
+    woke: Time,
+    last_random_ping: Option<NodeId>,
+    doubt_ends: Time,
+    next_ask: Time,
+}
+
+impl Panel {
+    /// Each node begins with itself, so that they do not all ask the same members.
+    pub fn follow(&mut self, view: &View, me: NodeId, datacenters: usize) {
+        let (before, after) =
+            (view.present()).split_at(view.present().partition_point(|it| *it < me));
+        let old = std::mem::take(&mut self.seats);
+        for dc in 0..datacenters {
+            let seats = view.size_of_dc(dc).min(SEATS_PER_DC);
+            let members = after
+                .iter()
+                .chain(before)
+                .filter(|it| view.dc_of(**it) == dc);
+            self.seats.extend(members.take(seats).map(|&node| {
+                Seat {
+                    node,
+                    weight: WEIGHT_OF_DC / seats,
+                    answered: old
+                        .iter()
+                        .find(|it| it.node == node)
+                        .and_then(|it| it.answered),
+                }
+            }));
+        }
+    }
+
+    pub fn reset_after_pause(&mut self, now: Time) {
+        (self.agreed, self.woke) = (None, now);
+        self.seats.iter_mut().for_each(|seat| seat.answered = None);
+    }
+
+    fn is_most(&self, includes: impl Fn(&Seat) -> bool) -> bool {
+        let weigh = |seat: &Seat| seat.weight;
+        let included: usize = self.seats.iter().filter(|it| includes(it)).map(weigh).sum();
+        2 * included > self.seats.iter().map(weigh).sum()
+    }
+}
+
+impl Seat {
+    fn has_agreed_since(&self, since: Time) -> bool {
+        self.answered
+            .is_some_and(|(sent, agrees)| agrees && sent >= since)
+    }
+}
+
+impl Local {
+    /// Call as each random ping is sent. The last one has had its time.
+    pub fn note_random_ping(&mut self, node: NodeId) {
+        let last = self.panel.last_random_ping.replace(node);
+        if last.is_some_and(|last| self.detector.is_awaited(last) || self.is_down(last)) {
+            self.panel.doubt_ends = self.now + DOUBT_LIFE;
+        }
+    }
+
+    pub fn note_pong(&mut self, from: NodeId, pong: &Greeting) {
+        let (panel, sent) = (&mut self.panel, pong.sent);
+        if let Some(seat) = panel.seats.iter_mut().find(|seat| seat.node == from)
+            && panel.woke <= sent
+            && sent <= self.now
+        {
+            let agrees = pong.ousted == self.view.ousted();
+            seat.answered = seat.answered.max(Some((sent, agrees)));
+            let times = panel.seats.iter().filter_map(|seat| Some(seat.answered?.0));
+            let is_agreed = |since: &Time| {
+                panel.is_most(|it| it.node == self.me || it.has_agreed_since(*since))
+            };
+            panel.agreed = panel.agreed.max(times.filter(is_agreed).max());
+        }
+    }
+
+    /// For a request that `began` at some time, and may do without some of these owners. It asks the panel if need be.
+    pub fn backing(&mut self, owners: &[NodeId], began: Time) -> Backing {
+        if self.now >= self.panel.doubt_ends && !owners.iter().any(|it| self.is_down(*it)) {
+            return Backing::Enough;
+        }
+        self.ask_panel();
+        let since = began.saturating_sub(VOUCH_LIFE);
+        let may_agree = |seat: &Seat| {
+            let has_objected = seat.answered.is_some_and(|(sent, _)| sent >= began);
+            seat.has_agreed_since(since)
+                || seat.node == self.me
+                || !(has_objected || self.is_down(seat.node))
+        };
+        if self.panel.agreed >= Some(since) || self.panel.is_most(|it| it.node == self.me) {
+            Backing::Enough
+        } else if self.now - began < PATIENCE && self.panel.is_most(may_agree) {
+            Backing::Awaited
+        } else {
+            Backing::Lacking
+        }
+    }
+
+    /// Before the answers run out, so that a steady flow of reads never waits for them.
+    fn ask_panel(&mut self) {
+        let half_spent = self.now.saturating_sub(VOUCH_LIFE / 2);
+        if self.now < self.panel.next_ask || self.panel.agreed >= Some(half_spent) {
+            return;
+        }
+        self.panel.next_ask = self.now + ASK_INTERVAL;
+        let is_due = |seat: &&Seat| {
+            seat.node != self.me && !seat.has_agreed_since(half_spent) && !self.is_down(seat.node)
+        };
+        let due = Vec::from_iter(self.panel.seats.iter().filter(is_due).map(|seat| seat.node));
+        due.into_iter().for_each(|node| ping(self, node));
+    }
+}

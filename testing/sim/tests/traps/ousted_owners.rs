@@ -1,0 +1,129 @@
+//! Owners that were removed or replaced, and run on together.
+
+use cartwheel_checker::{Read, Write};
+use cartwheel_protocol::Node;
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, remove, seconds};
+
+use crate::neighbours;
+
+const A: Host = 0;
+const B: Host = 1;
+const C: Host = 2;
+
+/// The ledger is off, so that a story runs on to what a shopper would see.
+fn shape(nodes_per_dc: usize) -> Shape {
+    Shape {
+        nodes_per_dc,
+        audit: false,
+        ..Shape::default()
+    }
+}
+
+fn cluster_of(nodes_per_dc: usize) -> Cluster {
+    Cluster::settled(shape(nodes_per_dc), 0)
+}
+
+fn on_every_owner(item: &str) -> Write {
+    Write {
+        w: 3,
+        ..add(item, 1)
+    }
+}
+
+fn answer_to(cluster: &mut Cluster, host: Host, key: &Key, write: Write) -> String {
+    let write = cluster.begin(host, key, write);
+    cluster.wait(write);
+    cluster.says(write)
+}
+
+fn read_strictly(cluster: &mut Cluster, host: Host, key: &Key, r: u8) -> String {
+    let read = Read {
+        r,
+        strict: true,
+        ..Read::default()
+    };
+    let read = cluster.read_with(host, key, read);
+    cluster.says(read)
+}
+
+/// Two owners are cut off together, and replaced. The cut then heals.
+#[test]
+fn two_replaced_owners_that_are_in_reach_hide_no_write() {
+    let (key, mut cluster) = (
+        cart("k"),
+        Cluster::settled(
+            Shape {
+                partitions: 32,
+                ..shape(1)
+            },
+            0,
+        ),
+    );
+    cluster.save(B, &key, on_every_owner("pen"));
+    cluster.isolate(&[A, C]);
+    let successors = [A, C].map(|host| cluster.replace(host));
+    cluster.cut(&[A, C], &successors);
+    cluster.cut(&successors, &[A, C]);
+    cluster.run_for(seconds(20));
+    let seen = cluster.read(B, &key);
+    assert_eq!(
+        answer_to(&mut cluster, B, &key, remove(seen, "pen")),
+        "saved"
+    );
+    // Pings are lost, as they may be. Every other message from here on is a chance to tell the two.
+    cluster.hold(|packet| packet.kind == "ping");
+    cluster.mend_all();
+    // A few round trips are allowed, since no news can come sooner.
+    for _ in 0..10 {
+        read_strictly(&mut cluster, A, &key, 3);
+    }
+    let is_unaware = |node: &Node| node.departure().is_none() && node.rival().is_none();
+    assert!(!cluster.node(A).is_some_and(is_unaware), "it was not told");
+    let shown = read_strictly(&mut cluster, A, &key, 2);
+    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
+}
+
+/// The reader's coordinator is a member in good standing.
+#[test]
+fn a_member_that_is_cut_off_with_two_replaced_owners_gives_no_stale_strict_read() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+    let [member, _] = neighbours(&cluster, a);
+    cluster.save(b, &key, on_every_owner("pen"));
+    let is_cut_off = move |host| [a, c, member].contains(&host);
+    cluster.hold(move |packet| is_cut_off(packet.to) != is_cut_off(packet.from));
+    [a, c]
+        .into_iter()
+        .for_each(|host| _ = cluster.replace(host));
+    cluster.run_for(seconds(20));
+    let seen = cluster.read(b, &key);
+    assert_eq!(
+        answer_to(&mut cluster, b, &key, remove(seen, "pen")),
+        "saved"
+    );
+    let shown = read_strictly(&mut cluster, member, &key, 2);
+    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
+}
+
+/// Nobody has used the small side, so only its own pings can tell it that it is one.
+#[test]
+fn a_member_that_is_cut_off_with_two_removed_owners_flags_its_reads_from_the_first_write_on() {
+    (0..3).for_each(read_beside_removed_owners);
+}
+
+fn read_beside_removed_owners(reader: usize) {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+    let [member, _] = neighbours(&cluster, b);
+    cluster.save(b, &key, on_every_owner("pen"));
+    cluster.isolate(&[a, c, member]);
+    [a, c]
+        .into_iter()
+        .for_each(|host| _ = cluster.remove_alive(host, b));
+    let seen = cluster.read(b, &key);
+    let is_saved = |_| answer_to(&mut cluster, b, &key, remove(seen, "pen")) == "saved";
+    assert!((0..200).any(is_saved));
+    let shown = cluster.shows([member, a, c][reader], &key);
+    assert_eq!(shown, "1 pen (degraded)");
+}
