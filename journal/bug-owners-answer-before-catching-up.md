@@ -20,6 +20,7 @@ A cluster that is being founded has no voter, and one death would leave it with 
 run of a name's first disk, and only while the node that founded the cluster is in reach and has never voted.
 
 Handoffs and repair used to wait until a node could answer. They now wait only for its first sync, so hints do not pile up beside owners that may not answer.
+For the same reason a degraded read repairs the owners that would not answer it.
 
 ## Tests
 

@@ -110,3 +110,22 @@ fn owners_that_may_not_answer_take_hints_and_repair_each_other() {
     assert!(holders.contains(&a) && holders.contains(&b), "{holders:?}");
     cluster.finish();
 }
+
+#[test]
+fn a_degraded_read_repairs_owners_that_may_not_answer() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    let [reader, _] = neighbours(&cluster, b);
+    cluster.hold(move |packet| packet.from == a && may_bring_rows(packet));
+    let to_one_node = Write {
+        w: 1,
+        ..add("mug", 1)
+    };
+    cluster.save(a, &key, to_one_node);
+    cluster.restart(b);
+    cluster.restart(c);
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.shows(reader, &key), "1 mug (degraded)");
+    cluster.run_for(seconds(5));
+    assert!(cluster.holders(&key).contains(&c));
+}

@@ -788,13 +788,21 @@ impl Reading {
                 .into_iter()
                 .for_each(|clocks| local.agreement.update(clocks));
         }
-        if self.copies.len() > 1
+        // An owner that may not answer shows no copy, and a reader may be its only way to the others' writes.
+        let may_lack_it = |asked: &Asked| {
+            degraded
+                && !found.row.is_empty()
+                && asked.copy.is_none()
+                && asked.heard == Heard::InPart
+        };
+        if (self.copies.len() > 1 || self.asked.iter().any(may_lack_it))
             && let Some(records) = self.records_for_repair()
         {
             let is_behind = |asked: &&Asked| {
-                asked
-                    .copy
-                    .is_some_and(|copy| self.copies[copy].row != whole)
+                may_lack_it(asked)
+                    || asked
+                        .copy
+                        .is_some_and(|copy| self.copies[copy].row != whole)
             };
             let behind = self.asked.iter().filter(is_behind).map(|asked| asked.node);
             let parcel = Parcel {
