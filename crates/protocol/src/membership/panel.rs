@@ -130,7 +130,10 @@ impl Local {
         if self.now >= self.panel.doubt_ends && !owners.iter().any(|it| self.is_down(*it)) {
             return Backing::Enough;
         }
-        self.ask_panel();
+        // With every owner down there is no quorum to back.
+        if owners.is_empty() || owners.iter().any(|it| !self.is_down(*it)) {
+            self.ask_panel();
+        }
         let since = began.saturating_sub(VOUCH_LIFE);
         let may_agree = |seat: &Seat| {
             let has_objected = seat.answered.is_some_and(|(sent, _)| sent >= began);

@@ -421,6 +421,8 @@ impl Reading {
             .any(|it| it.heard == Heard::NotYet && it.is_expected(local));
         if quorum::awaits_backing(&tally, backing) {
             (tally.expects_reply, tally.expects_first_reply) = (true, true);
+            // A pong wakes no read.
+            self.wake = local.now;
         }
         tally.may_get_reply = self
             .asked
