@@ -151,7 +151,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Security
 
-- [A revoked machine stopped the cluster through a joiner](bug-revoked-machine-through-a-joiner.md) (fixed in part): a node asks what is revoked before it believes callers.
+- [A revoked machine stopped the cluster through a joiner](bug-revoked-machine-through-a-joiner.md) (fixed in part): a node asks what is revoked before it believes callers, and before it takes one peer's word for a removal.
+- [A stand-in kept a row to itself](bug-stand-in-misses-a-row.md) (fixed): its handoff began before the row was on its disk.
 - [A removal left a credential valid](bug-removal-leaves-a-credential.md) (fixed): a removal closes the name, and only its number opens it again.
 - [One token can slow the others, and a readable credential is accepted](bug-one-token-stalls-others.md): fixed, but for floods of handshakes.
 - [A flood of `/metrics` slowed every other token](bug-metrics-flood.md) (fixed): requests that wait together share one page.

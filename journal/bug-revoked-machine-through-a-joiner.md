@@ -1,6 +1,6 @@
 # A revoked machine stopped the cluster through a joiner
 
-*2027-01-05. Status: fixed for nodes that join, restart, wake or were cut off from everybody. [Open](../docs/known-defects.md#a-removed-machine-can-get-in-through-a-node-that-has-not-heard-of-its-removal) for a member that is cut off in company.*
+*2027-01-05. Status: fixed for nodes that join, restart, wake or are cut off. [Open](../docs/known-defects.md#a-removed-machine-can-get-in-through-a-node-that-has-not-heard-of-its-removal) for rows, for an empty disk whose only seed is the thief, and for two thieves.*
 
 ## How it showed
 
@@ -23,14 +23,22 @@ majority decides. The node is informed when a credible seed is, or when most of 
 
 Until then it believes a refusal of its own credential only from two seeds, from most members, or from one seed after 15 s.
 
+A member that is cut off together with the thief cannot know that it has missed anything. So every node that has a member list also holds a **hearing** for each leave or removal that a peer reports
+of a third member ([`gossip/hearing.rs`](../crates/protocol/src/gossip/hearing.rs)). It asks the same witnesses, and accepts the news once half of the seeds or of the members have answered and the peer is
+not revoked. Or it accepts it when a second peer says the same. Nobody repeats what it only holds, so one thief is never two.
+
 ## Tests
 
 `a_thief_removes_nobody_through_a_joiner`, `a_thief_removes_nobody_through_a_member_that_was_down_or_wiped`, `a_thief_removes_nobody_through_a_member_that_was_paused` and
 `a_thief_at_the_address_of_a_seed_is_outvoted`, with three planted bugs. On real processes, `a_removed_machine_cannot_stop_a_member_that_was_down`.
+The hearing has `a_thief_removes_nobody_through_a_member_that_ran_on_while_it_was_cut_off`, `a_thief_removes_nobody_through_members_that_were_cut_off_with_it`,
+`a_thief_who_is_the_only_seed_in_reach_is_not_believed` and `survivors_that_are_a_minority_follow_an_order_that_is_given_to_two_of_them`.
 What must not be lost is in `a_node_that_restarts_while_its_seeds_are_down_saves_writes_at_once` and `a_cluster_starts_cold_with_most_of_its_seeds_or_most_of_its_members`.
 
 ## Cost
 
+- A leave or a removal takes one more round trip at each hop, and each node asks its seeds once. If most seeds are down, the first nodes to hear must ask half of the members, four at a time.
+- Among a minority of both seeds and members, an order spreads only if it is given to two nodes. That includes the removal of a thief. The simulator's operator repeats an order that has not spread, so its search does not show this cost.
 - Two more kinds of message, and a round trip before a joiner gets the member list. It waits 0.3 s more if most of its seeds are silent.
 - A node on an empty disk whose seeds are all down takes writes once a member calls, but does not vote until a seed is back.
 - A node that restarts among a minority of both seeds and members learns of removals only from a seed, and 10 s late.
@@ -52,13 +60,19 @@ Two more were thought through and not built.
   one message, and the transport heard of the revocation only at the end of that turn, so the thief's messages of the same turn were believed. The driver now drops those:
   `a_revocation_counts_before_the_transport_has_been_told`. Stopping and starting the joiner did not bring the failure back, so it is not proved that this was the cause.
 - **A member that was cut off** now doubts its first caller after 5 s of silence, as it does after a pause: `a_thief_removes_nobody_through_a_member_that_was_cut_off_from_everybody`.
-  Survivors who hear each other are not affected. A lone survivor pays what a node that restarts pays. A shorter cut, or one with company, stays open.
+  Survivors who hear each other are not affected. A lone survivor pays what a node that restarts pays. A shorter cut, or one with company, is left to the hearing.
 - **An inquest could go on for ever.** In seed 18035, streams kept a thin link full, every question was dropped, and the nodes that doubted kept the streams busy by comparing
   member lists. After 15 s, half of the questions to members now go on a stream: `a_node_whose_questions_are_dropped_as_datagrams_asks_on_streams`. Asking more rarely did not help.
 - **Writes need no seed.** Any two nodes save them after a cold start or a pause, even if one has an empty disk: `any_two_nodes_that_start_cold_with_no_seed_save_writes` and
   `nodes_that_wake_with_no_seed_in_reach_save_writes`. But the node on the empty disk stays out until a seed is back. That is now a known issue with a test.
-- **A thief who is the only seed in reach** is believed after 10 s, and **one who reaches a node that is not informed can use its rows.** Both now have tests that are expected to fail.
-  To that node the thief looks just like the one honest survivor, with whom it must save writes. Only signed orders would close the first, and they were not built.
+
+### What is left, and why
+
+- **Rows.** To a node that has not heard of the removal, the thief looks just like the one honest survivor, with whom it must save writes (`any_two_nodes_that_start_cold_with_no_seed_save_writes`).
+  Even signed orders would not change that. Only credentials that expire would put an end to it.
+- **An empty disk whose only seed in reach is the thief** has no list of other witnesses. To refuse a lone seed would keep every joiner out while most seeds are down.
+- **An empty disk whose seeds are all down** could believe three callers that agree. But then three stolen machines could remove every member through it, where now they cannot. We kept it out.
+- **Two thieves** look just like two survivors to whom an operator has given an order. Only orders that are signed with a key that no node has would tell them apart, and they were not built.
 
 ### The tests that the fix changed
 

@@ -92,6 +92,8 @@ pub(super) struct Handoff {
     is_to_all_keepers: bool,
     /// Whether the recipients' copies are enough without this node's.
     may_release: bool,
+    /// A batch that must be on the disk before the first scan. A scan would miss its new rows, and a stand-in does not look again.
+    unsynced: Option<u64>,
     chunk: Vec<Held>,
     /// A previous owner holds the whole partition, so it compares hashes of stretches before it offers rows.
     is_previous_owner: bool,
@@ -122,13 +124,15 @@ impl Handoff {
         // A node that has been removed or replaced is no member, so its copy is not one of the W.
         let may_release = !local.stand_ins(partition).contains(&local.me)
             && (recipients.len() >= local.settings.w || local.phase().is_gone());
-        if is_to_all_keepers && !may_release {
+        let is_sharing = is_to_all_keepers && !may_release;
+        if is_sharing {
             local.partitions.begin_sharing(partition);
         }
         let mut handoff = Self {
             began: local.now,
             is_to_all_keepers,
             may_release,
+            unsynced: local.store.awaited_batch().filter(|_| is_sharing),
             partition,
             owners: local.view.ring().owners(partition),
             recipients: recipients.iter().map(recipient).collect(),
@@ -355,6 +359,9 @@ impl Handoff {
 
     /// If the last is done, and this node has credit for reading and releasing another.
     fn take_next_chunk(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
+        if self.unsynced.is_some_and(|it| !local.store.is_durable(it)) {
+            return Ok(());
+        }
         let rest = self.next.map(|from| HashRange::between(from, u32::MAX));
         let Some(stretch) = rest
             .or(self.large.last().copied().map(HashRange::at))

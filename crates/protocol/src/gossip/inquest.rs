@@ -44,8 +44,8 @@ pub(super) enum Finding {
     Open,
     /// A seed is believed that was not before.
     SeedBelieved,
-    /// The node is informed, once it has accepted these.
-    Informed(Vec<Arc<Member>>),
+    /// The node is informed, once it has heard the [revocations](Inquest::revocations).
+    Informed,
 }
 
 /// Its times are on the driver's clock, since it goes on while the node's gate is shut.
@@ -192,6 +192,30 @@ impl Inquest {
         None
     }
 
+    /// Whether half of the seeds, or half of the members, are this node and credible witnesses.
+    pub fn has_heard_half(&self, local: &Local) -> bool {
+        let mut heard = credible(&self.answers, local.view.members());
+        heard.insert(local.me);
+        let seeds = self.seeds.iter().flatten();
+        let has_other_seed = seeds
+            .clone()
+            .any(|it| *it != local.me && heard.contains(it));
+        let seeds = seeds.filter(|seed| heard.contains(seed)).count();
+        let members = heard.iter().filter(|node| local.view.is_present(**node));
+        (has_other_seed && 2 * seeds >= self.seeds.len())
+            || 2 * members.count() >= local.view.present().len()
+    }
+
+    /// What each credible witness has said is revoked.
+    pub fn revocations(&self, local: &Local) -> Vec<(NodeId, Arc<Member>)> {
+        let said_by = |witness: NodeId| {
+            let revoked = self.answers[&witness].revoked.values();
+            revoked.map(move |record| (witness, record.clone()))
+        };
+        let witnesses = credible(&self.answers, local.view.members());
+        witnesses.into_iter().flat_map(said_by).collect()
+    }
+
     pub fn review(&mut self, local: &Local) -> Finding {
         let credible = credible(&self.answers, local.view.members());
         let count = |includes: &dyn Fn(NodeId) -> bool| {
@@ -239,10 +263,7 @@ impl Inquest {
             || has_most_members
             || has_nobody_to_ask
         {
-            let revoked = credible
-                .iter()
-                .flat_map(|node| self.answers[node].revoked.values());
-            return Finding::Informed(revoked.cloned().collect());
+            return Finding::Informed;
         }
         let is_news = !believed.is_subset(&self.believed);
         self.believed = believed;
@@ -331,11 +352,11 @@ pub(super) fn harmless_part(
     })
 }
 
-fn has_suffix(record: &Member) -> bool {
+pub(super) fn has_suffix(record: &Member) -> bool {
     record.name.contains('~')
 }
 
-fn is_revocation_news(members: &Members, record: &Member) -> bool {
+pub(super) fn is_revocation_news(members: &Members, record: &Member) -> bool {
     record.revoked_until > members.get(record.id()).and_then(|it| it.revoked_until)
 }
 

@@ -6,8 +6,10 @@
 //! messages whatever the size of the cluster.
 //!
 //! A node that may have missed a removal first holds an [inquest], and until that ends takes little on its peers' word.
+//! Even afterwards, no one peer's word takes another member off the ring without a [hearing].
 
 mod absentees;
+mod hearing;
 mod inquest;
 #[cfg(test)]
 mod known_issues;
@@ -20,6 +22,7 @@ use std::time::Duration;
 
 use cartwheel_ring::{Member, NodeId, Phase};
 
+use self::hearing::{Hearing, is_dismissal};
 use self::inquest::{Finding, Inquest};
 pub use self::roll::RollCall;
 use crate::expiry::Asked;
@@ -71,6 +74,8 @@ pub(crate) struct Gossip {
     seeds: Vec<Seed>,
     /// Absent once the node is informed.
     inquest: Option<Inquest>,
+    /// Present while dismissals are held.
+    hearing: Option<Hearing>,
     /// When any peer was last heard from, on the driver's clock.
     last_heard: Time,
     /// Records wait here when they come faster than a large ring is worth redrawing.
@@ -95,6 +100,7 @@ impl Gossip {
         Self {
             seeds: vec![Seed::Silent; seeds],
             inquest: Some(Inquest::new(local, seeds)),
+            hearing: None,
             last_heard: local.real_now,
             inbox: Vec::new(),
             rumour: vec![local.me],
@@ -137,14 +143,45 @@ impl Gossip {
         if let Some(inquest) = &mut self.inquest {
             inquest.ask(local);
         }
+        self.pursue_hearing(local);
+    }
+
+    fn pursue_hearing(&mut self, local: &mut Local) {
+        self.hearing.take_if(|it| it.is_idle(local.view.members()));
+        if let Some(hearing) = self.hearing.take_if(|it| it.inquest.has_heard_half(local)) {
+            let revoked = hearing.inquest.revocations(local);
+            self.learn_at_once(local, revoked.into_iter().map(|(_, it)| it).collect());
+            self.learn(local, hearing.into_records(local.view.members()));
+        } else if let Some(hearing) = &mut self.hearing {
+            hearing.inquest.ask(local);
+        }
+    }
+
+    /// Returns the record if it may be accepted now. Otherwise it waits for a hearing.
+    fn screen(&mut self, local: &Local, from: NodeId, record: Arc<Member>) -> Option<Arc<Member>> {
+        let members = local.view.members();
+        // A node with no member list has nobody to ask but the seeds that it already believes.
+        if record.id() == from || !local.view.founded || !is_dismissal(members, &record) {
+            return Some(record);
+        }
+        let begin = || Hearing::new(local, self.seeds.len());
+        let hearing = self.hearing.get_or_insert_with(begin);
+        hearing.hold(members, from, record)
     }
 
     fn review_inquest(&mut self, local: &mut Local) {
         match self.inquest.as_mut().map(|inquest| inquest.review(local)) {
             None | Some(Finding::Open) => return,
             Some(Finding::SeedBelieved) => {}
-            Some(Finding::Informed(revoked)) => {
-                self.inquest = None;
+            Some(Finding::Informed) => {
+                let inquest = self.inquest.take().expect("it was just reviewed");
+                let is_sure = inquest.has_heard_half(local);
+                let said = inquest.revocations(local).into_iter();
+                let revoked = said.filter_map(|(witness, record)| match is_sure {
+                    true => Some(record),
+                    false => self.screen(local, witness, record),
+                });
+                let revoked = revoked.collect();
                 self.learn_at_once(local, revoked);
             }
         }
@@ -291,6 +328,11 @@ impl Gossip {
                 self.testify(local, reply_to.traffic, &question)
             }
             GossipMessage::Testimony(testimony) => {
+                if let Some(hearing) = &mut self.hearing {
+                    let admitted = hearing.inquest.hear(local, testimony.clone());
+                    self.learn_at_once(local, Vec::from_iter(admitted));
+                    self.pursue_hearing(local);
+                }
                 if let Some(inquest) = &mut self.inquest {
                     let admitted = inquest.hear(local, testimony);
                     self.learn_at_once(local, Vec::from_iter(admitted));
@@ -403,7 +445,14 @@ impl Gossip {
         records: impl IntoIterator<Item = Arc<Member>>,
     ) {
         if self.believes(from) {
-            return self.learn(local, records);
+            let had_hearing = self.hearing.is_some();
+            let records = records.into_iter();
+            let records = Vec::from_iter(records.filter_map(|it| self.screen(local, from, it)));
+            self.learn(local, records);
+            if !had_hearing {
+                self.pursue_hearing(local);
+            }
+            return;
         }
         let (mut harmless, mut doubted) = (Vec::new(), Vec::new());
         for record in records {
@@ -458,6 +507,15 @@ impl Gossip {
     }
 
     fn accept(&mut self, local: &mut Local, records: Vec<Arc<Member>>) {
+        // Once a witness is listed as revoked, nobody accuses it any more, and it would seem credible.
+        for record in &records {
+            if inquest::is_revocation_news(local.view.members(), record) {
+                let hearing = self.hearing.as_mut().map(|it| &mut it.inquest);
+                for inquest in self.inquest.iter_mut().chain(hearing) {
+                    inquest.dismiss(record.id());
+                }
+            }
+        }
         let news = local.accept(with_replaced(local, records));
         if news.len() <= MAX_RUMOUR {
             self.rumour.extend(news.iter().map(|record| record.id()));

@@ -425,6 +425,21 @@ fn lone_owner(key: &Key) -> (Cluster, Host, [Host; 2]) {
     (cluster, owner, others)
 }
 
+/// The write comes at every moment of a beat, so that some handoff begins while the row is in memory alone.
+#[test]
+fn a_stand_in_hands_on_a_row_that_was_slow_to_reach_its_disk() {
+    for moment in (0..100).step_by(2) {
+        let key = cart("k");
+        let (mut cluster, owner, [away, _]) = lone_owner(&key);
+        cluster.run_for(millis(moment));
+        cluster.isolate(&[away]);
+        cluster.save(owner, &key, add("mug", 1));
+        cluster.mend_all();
+        cluster.settle();
+        assert_eq!(cluster.holders(&key).len(), 3, "at {moment} ms");
+    }
+}
+
 #[test]
 fn a_write_keeps_w_copies_when_its_owners_are_fewer() {
     let key = cart("k");

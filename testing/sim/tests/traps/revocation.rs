@@ -242,34 +242,94 @@ fn a_node_whose_questions_are_dropped_as_datagrams_asks_on_streams() {
     cluster.finish();
 }
 
+#[test]
+fn a_thief_removes_nobody_through_a_member_that_ran_on_while_it_was_cut_off() {
+    let mut cluster = nine();
+    let others = all_but(&cluster, &[VICTIM]);
+    let members = all_but(&cluster, &[VICTIM, 8]);
+    separate(&mut cluster, &[8], &members);
+    let cuts = separate(&mut cluster, &[VICTIM], &others);
+    assert!(cluster.remove_alive(8, 0));
+    others[..7]
+        .iter()
+        .for_each(|host| cluster.forge_removal(*host, 8));
+    cluster.run_for(seconds(1));
+    cuts.into_iter().for_each(|cut| cluster.mend(cut));
+    expect_no_harm(cluster, 8, VICTIM, seconds(30));
+}
+
+#[test]
+fn a_thief_who_is_the_only_seed_in_reach_is_not_believed() {
+    let mut cluster = nine();
+    cluster.crash(VICTIM);
+    steal(&mut cluster, 8);
+    cluster.start(VICTIM);
+    cluster.point_seed_at(VICTIM, 8);
+    expect_no_harm(cluster, 8, VICTIM, seconds(30));
+}
+
+/// The victim's companion has missed the removal too, is a seed, and vouches for the thief.
+#[test]
+fn a_thief_removes_nobody_through_members_that_were_cut_off_with_it() {
+    let mut cluster = nine();
+    let (side, thief) = ([4, 6, VICTIM], 8);
+    let members = all_but(&cluster, &[4, 6, VICTIM, thief]);
+    separate(&mut cluster, &[thief], &members);
+    let cuts = separate(&mut cluster, &side, &members);
+    assert!(cluster.remove_alive(thief, 0));
+    for host in &members {
+        cluster.forge_removal(*host, thief);
+    }
+    cluster.run_for(seconds(60));
+    cuts.into_iter().for_each(|cut| cluster.mend(cut));
+    for host in side {
+        let knows = |cluster: &Cluster| lists(cluster, host, thief, Phase::Removed);
+        assert!(cluster.run_until(seconds(15), knows));
+    }
+    separate(&mut cluster, &[thief], &side);
+    expect_no_harm(cluster, thief, VICTIM, seconds(1));
+}
+
+#[test]
+fn survivors_that_are_a_minority_follow_an_order_that_is_given_to_two_of_them() {
+    let mut cluster = nine();
+    let (lost, survivors) = ([0, 1, 2, 3, 5], [4, 6, 7, 8]);
+    lost.into_iter().for_each(|host| cluster.crash(host));
+    let know = |cluster: &Cluster| survivors.map(|at| lists(cluster, at, 0, Phase::Removed));
+    assert!(cluster.remove_alive(0, 7));
+    cluster.run_for(seconds(10));
+    assert_eq!(know(&cluster), [false, false, true, false]);
+    cluster.forge_removal(0, 8);
+    assert!(cluster.run_until(seconds(10), |cluster| know(cluster) == [true; 4]));
+}
+
 /// The open bugs of `docs/known-defects.md`. Each test asks for the right answer, and is expected to fail.
 mod known_issues {
     use super::*;
 
-    /// It hears just what it would if the other members had been lost, and an operator had removed them.
+    /// It hears just what it would if the other members had been lost, and an operator had given the order to two survivors.
     #[test]
-    #[should_panic = "left unasked"]
-    fn a_thief_removes_nobody_through_a_member_that_ran_on_while_it_was_cut_off() {
+    #[should_panic = "a member was removed"]
+    fn two_thieves_remove_nobody_through_a_member_that_is_cut_off_with_them() {
         let mut cluster = nine();
-        let others = all_but(&cluster, &[VICTIM]);
-        let members = all_but(&cluster, &[VICTIM, 8]);
-        separate(&mut cluster, &[8], &members);
-        let cuts = separate(&mut cluster, &[VICTIM], &others);
-        assert!(cluster.remove_alive(8, 0));
-        others[..7]
-            .iter()
-            .for_each(|host| cluster.forge_removal(*host, 8));
-        cluster.run_for(seconds(1));
-        cuts.into_iter().for_each(|cut| cluster.mend(cut));
-        expect_no_harm(cluster, 8, VICTIM, seconds(30));
+        separate(&mut cluster, &[6, VICTIM, 8], &[0, 1, 2, 3, 4, 5]);
+        for thief in [6, 8] {
+            assert!(cluster.remove_alive(thief, 0));
+            cluster.forge_removal(0, thief);
+        }
+        cluster.run_for(seconds(10));
+        let is_listed = lists(&cluster, VICTIM, 0, Phase::Active);
+        assert!(is_listed, "a member was removed");
     }
 
+    /// With no member list, it has nobody else to ask.
     #[test]
     #[should_panic = "left unasked"]
-    fn a_thief_who_is_the_only_seed_in_reach_is_not_believed() {
+    fn a_thief_who_is_the_only_seed_in_reach_of_an_empty_disk_is_not_believed() {
         let mut cluster = nine();
         cluster.crash(VICTIM);
         steal(&mut cluster, 8);
+        cluster.wipe(VICTIM);
         cluster.start(VICTIM);
         cluster.point_seed_at(VICTIM, 8);
         expect_no_harm(cluster, 8, VICTIM, seconds(30));

@@ -1,0 +1,103 @@
+//! Checking a peer's word before another member is taken off the ring on it.
+//!
+//! A node can be cut off, together with a stolen machine, from the news of that machine's removal. It cannot tell when
+//! that has begun. So it holds every **dismissal** that a peer tells it of, which is a leave or a removal of a third member,
+//! until one of two things has happened:
+//!
+//! - Half of the seeds, or of the members, have been asked what is revoked, and the peer is not.
+//! - A second peer has said the same. A node repeats only what it has accepted, so one thief is never two.
+//!
+//! The first takes a round trip, and the second lets a minority act on an order that an operator gives to two of its nodes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cartwheel_ring::{Member, Members, NodeId, Phase};
+
+use super::inquest::{Inquest, has_suffix, is_revocation_news};
+use crate::local::Local;
+
+/// Beyond this many from one peer, dismissals are dropped. Comparing lists brings them again.
+const MAX_HELD_PER_PEER: usize = 4096;
+const MAX_PEERS: usize = 64;
+
+/// What one peer has said, and has not been believed yet.
+struct Claims {
+    /// The peer's last removal, as listed when it spoke.
+    revoked_until: Option<u64>,
+    records: BTreeMap<NodeId, Arc<Member>>,
+}
+
+pub(super) struct Hearing {
+    pub inquest: Inquest,
+    claims: BTreeMap<NodeId, Claims>,
+}
+
+/// Whether `record` would take a member off the ring, or revoke its credentials.
+pub(super) fn is_dismissal(members: &Members, record: &Member) -> bool {
+    let stage = members.get(record.id()).map(|listed| listed.stage());
+    (record.phase != Phase::Active && Some(record.stage()) > stage)
+        || is_revocation_news(members, record)
+}
+
+fn revocation_of(members: &Members, peer: NodeId) -> Option<u64> {
+    members.get(peer).and_then(|it| it.revoked_until)
+}
+
+impl Hearing {
+    pub fn new(local: &Local, seeds: usize) -> Self {
+        Self {
+            inquest: Inquest::new(local, seeds),
+            claims: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the dismissal if it may be accepted now, and otherwise holds it.
+    pub fn hold(
+        &mut self,
+        members: &Members,
+        from: NodeId,
+        record: Arc<Member>,
+    ) -> Option<Arc<Member>> {
+        // One credential admits any number of names with a suffix, and no revocation lists those.
+        members.get(from).filter(|sender| !has_suffix(sender))?;
+        self.forget_the_revoked(members);
+        let others = self.claims.iter().filter(|(peer, _)| **peer != from);
+        let mut said = others.filter_map(|(_, claims)| claims.records.get(&record.id()));
+        if said.any(|it| it.stage() >= record.stage() && it.revoked_until >= record.revoked_until) {
+            return Some(record);
+        }
+        if self.claims.len() < MAX_PEERS || self.claims.contains_key(&from) {
+            let claims = self.claims.entry(from).or_insert_with(|| Claims {
+                revoked_until: revocation_of(members, from),
+                records: BTreeMap::new(),
+            });
+            if claims.records.len() < MAX_HELD_PER_PEER {
+                claims.records.insert(record.id(), record);
+            }
+        }
+        None
+    }
+
+    fn forget_the_revoked(&mut self, members: &Members) {
+        self.claims
+            .retain(|peer, claims| claims.revoked_until == revocation_of(members, *peer));
+    }
+
+    /// Whether nothing that is held is still news.
+    pub fn is_idle(&mut self, members: &Members) -> bool {
+        self.forget_the_revoked(members);
+        self.claims.retain(|_, claims| {
+            claims.records.retain(|_, it| is_dismissal(members, it));
+            !claims.records.is_empty()
+        });
+        self.claims.is_empty()
+    }
+
+    /// What is held, except from the peers that have been revoked since they spoke.
+    pub fn into_records(mut self, members: &Members) -> Vec<Arc<Member>> {
+        self.forget_the_revoked(members);
+        let claims = self.claims.into_values();
+        claims.flat_map(|it| it.records.into_values()).collect()
+    }
+}
