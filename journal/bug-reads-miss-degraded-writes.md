@@ -40,6 +40,7 @@ The checker now holds every read to a degraded write, from 2 s after the last cu
 
 - A healthy read or write sends no more messages, and three to four more bytes in each.
 - A degraded write waits for one more round trip to the owners that lack it. If they are silent it waits until it is 1.2 s old, in the first 1.6 s of a cut.
+- For 0.8 s after a change of ring a degraded write waits, so that no previous owner still votes when it is answered. That goes by time: one that is cut off from the news can still miss it.
 - A read that lacks a marked write takes one more round trip, until read repair has mended its owner.
 - Up to 256 keys in a partition, and a megabyte on a node, have marks of their own. After a longer outage every read of a partition asks its holders, until they have handed it off.
 - The protocol between nodes has four more messages.

@@ -90,6 +90,8 @@ pub(crate) struct Local {
     fenced_at: Time,
     pub view: View,
     pub panel: Panel,
+    /// When the node last heard of something that may have moved partitions.
+    pub ring_changed_at: Time,
     pub detector: FailureDetector,
     pub store: Store,
     pub partitions: PartitionStates,
@@ -156,6 +158,7 @@ impl Local {
             fenced_at: now,
             view: View::new(layout),
             panel: Panel::default(),
+            ring_changed_at: now,
             detector: FailureDetector::new(settings.me.id(), layout.datacenters.len()),
             store: Store::new(layout.clone(), settings.cache_bytes),
             partitions: PartitionStates::new(layout),
@@ -333,9 +336,12 @@ impl Local {
         let (mut has_dc_changed, records) = (false, Vec::from_iter(records));
         for record in &records {
             let listed = self.view.members().get(record.id());
-            has_dc_changed |= record.dc == self.settings.me.dc
-                && listed
-                    .is_none_or(|listed| self.settings.layout.may_move_partitions(listed, record));
+            let may_move =
+                |listed: &Arc<Member>| self.settings.layout.may_move_partitions(listed, record);
+            if listed.is_none_or(may_move) {
+                has_dc_changed |= record.dc == self.settings.me.dc;
+                self.ring_changed_at = self.now;
+            }
             if listed.is_some_and(|listed| fences(record, listed)) {
                 self.fenced_at = self.now;
                 self.horizon.doubt(self.now);

@@ -233,6 +233,8 @@ pub(crate) mod marks {
     pub const AWAIT_HOLDERS_UNTIL_AGE: Duration = millis(1700);
     /// It does not wait for an owner that has been silent for this long. So a command that has read first still ends in time.
     pub const LONGEST_SILENCE: Duration = millis(1600);
+    /// How long the news of a change of ring takes to reach every member that is in touch.
+    pub const RING_NEWS: Duration = millis(800);
     /// Between the tries to bring an owner a mark that nobody else will.
     pub const TELL_AGAIN_AFTER: Duration = millis(200);
     /// A node reminds one owner and asks one holder in each turn, and none twice in a round.

@@ -236,7 +236,8 @@ impl<'h> Excuses<'h> {
     }
 }
 
-/// No link is in trouble then, no processor is slow, and fewer than W nodes are away.
+/// No link is in trouble then, no processor is slow, and too few nodes are away to hold all of a write or to make up a
+/// read quorum that has yet to hear of it.
 fn times_in_reach(History { setup, faults, .. }: &History) -> Vec<Range<Time>> {
     let span = |fault: &Fault| fault.start..fault.end.saturating_add(NEWS_OF_A_WRITE);
     let is_in_reach = |at: Time| {
@@ -258,7 +259,7 @@ fn times_in_reach(History { setup, faults, .. }: &History) -> Vec<Range<Time>> {
                 | FaultKind::WrongClock(_) => {}
             }
         }
-        away.len() < setup.w.into()
+        away.len() < setup.w.min(setup.n.saturating_sub(setup.w) + 1).into()
     };
     let ends = faults.iter().map(span).flat_map(|it| [it.start, it.end]);
     let mut changes = Vec::from_iter(ends.chain([0, Time::MAX]));

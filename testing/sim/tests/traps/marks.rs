@@ -356,7 +356,7 @@ fn an_owner_that_is_back_is_asked_until_it_has_passed_on_its_marks() {
     let (mut cluster, [a, _, c]) = nine(&key);
     let side = data_center_of(&cluster, c);
     save_in_a_cut(&mut cluster, &side, &key);
-    cluster.hold(|packet| packet.kind == "mark");
+    cluster.hold(|packet| packet.kind == "mark" || may_bring_rows(packet));
     heal(&mut cluster);
     assert_eq!(read_strictly(&mut cluster, a, &key, 2), "1 mug");
     cluster.finish();
@@ -375,4 +375,37 @@ fn an_add_is_told_of_the_units_that_only_fallbacks_have() {
     let write = cluster.save(a, &key, add("mug", 1));
     assert_eq!(cluster.operation(write).reported, Some(2));
     cluster.finish();
+}
+
+/// The newcomer counts as the third owner, and the one that it replaces answers alone.
+#[test]
+fn a_write_through_a_newcomer_is_not_answered_while_a_previous_owner_may_still_vote() {
+    let shape = Shape {
+        r: 1,
+        w: 3,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    let key = cart_bound_for(&cluster, &["c4"]);
+    let previous = cluster.owners(&key)[2];
+    cluster.run_for(seconds(2));
+    cluster.hold(move |packet| packet.to == previous);
+    let newcomer = cluster.join(2);
+    let knows_the_ring = |it: &Cluster| it.owners_at(newcomer, &key).len() == 3;
+    assert!(cluster.run_until(seconds(1), knows_the_ring));
+    let write = Write {
+        w: 3,
+        ..add("mug", 1)
+    };
+    let write = cluster.begin(newcomer, &key, write);
+    if !cluster.run_until(millis(300), |it| it.outcome(write).is_some()) {
+        cluster.release();
+    }
+    cluster.wait(write);
+    let read = Read {
+        r: 1,
+        ..Read::default()
+    };
+    let read = cluster.read_with(previous, &key, read);
+    assert_ne!(cluster.says(read), "nothing");
 }

@@ -23,9 +23,10 @@ use crate::marks::{self, Mark};
 use crate::membership::{probe, watch};
 use crate::message::{Acknowledgement, Decline, Fallback, Id, ReplicaRequest, Size, Stamp};
 use crate::store::Parcel;
+use crate::timing::marks::RING_NEWS;
 use crate::timing::write::{
-    ANSWER_WITHIN, HOLD_FOR_OWNERS, LONGEST_RESEND_PAUSE, MICROS_PER_BYTE, RECHECK, RESEND_PAUSE,
-    STALLED_RECHECK, STORING,
+    ANSWER_WITHIN, HOLD_FOR_OWNERS, HOLD_UNTIL_AGE, LONGEST_RESEND_PAUSE, MICROS_PER_BYTE, RECHECK,
+    RESEND_PAUSE, STALLED_RECHECK, STORING,
 };
 use crate::timing::{ACKNOWLEDGEMENT_LIFE, BUDGET_PAUSE};
 use crate::{Time, Traffic};
@@ -290,7 +291,16 @@ impl Fanout {
     }
 
     /// Marks the key of a write that is degraded, and says whether it may be answered.
+    ///
+    /// A previous owner that has not heard of a new ring still votes, and gets neither the write nor the mark. So just after
+    /// a change the write also waits for that news to spread.
     pub fn mark(&mut self, local: &mut Local, delta: &Parcel) -> bool {
+        let is_ring_new = local.now - local.ring_changed_at < RING_NEWS
+            && local.now - self.order.arrived < HOLD_UNTIL_AGE;
+        self.mark_at_owners(local, delta) && !is_ring_new
+    }
+
+    fn mark_at_owners(&mut self, local: &mut Local, delta: &Parcel) -> bool {
         let (owners, enough) = (
             &self.targets[..self.owners.len()],
             self.owners_enough(local),
