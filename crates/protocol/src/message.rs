@@ -371,6 +371,8 @@ pub(crate) struct StoreRequest {
     pub records: Vec<IdempotencyRecord>,
     /// The write may end on too few owners, so a fallback is to take itself for a [holder](crate::marks).
     pub is_needed: bool,
+    /// The owners that the coordinator cannot reach. Their leases are to be revoked, in case it cannot ask for that later.
+    pub revoke: SmallVec<[NodeId; 1]>,
     /// The dots that the writers' contexts are to take from their issuer as dead, beyond the delta's own.
     pub issuers_dead: Row,
     /// The replica's note to itself of what it found among the records, while they go to its disk.

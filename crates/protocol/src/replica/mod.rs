@@ -10,7 +10,7 @@ mod sharing;
 use std::time::Duration;
 
 use cartwheel_causal::{Dot, Row};
-use cartwheel_ring::{Key, Partition};
+use cartwheel_ring::{Key, NodeId, Partition};
 
 use self::grant_window::GrantWindows;
 use self::large_pages::LargePages;
@@ -112,10 +112,7 @@ impl Replica {
                 partition,
                 ref revoke,
             } => {
-                for &holder in revoke {
-                    local.counters.leases_revoked +=
-                        u64::from(local.leases.granted.revoke(holder, local.now));
-                }
+                revoke_leases(local, revoke);
                 confirm(local, from, id, stamp, partition);
                 Ok(())
             }
@@ -229,7 +226,9 @@ impl Replica {
             ref issuers_dead,
             ref twins,
             is_needed,
+            ref revoke,
         } = *request;
+        revoke_leases(local, revoke);
         let are_records_sound = local.are_records_of(&delta.key, records);
         let Some(row) = delta.open().filter(|_| are_records_sound) else {
             send_decline(local, from, id, Decline::Malformed);
@@ -331,10 +330,17 @@ fn store_records_first(
         records: Vec::new(),
         issuers_dead: request.issuers_dead.clone(),
         twins: Some(twins),
+        revoke: request.revoke.clone(),
         ..*request
     };
     local.resume_when_durable(from, ReplicaRequest::Store(rest), request.delta.bytes());
     Ok(())
+}
+
+fn revoke_leases(local: &mut Local, holders: &[NodeId]) {
+    for &holder in holders {
+        local.counters.leases_revoked += u64::from(local.leases.granted.revoke(holder, local.now));
+    }
 }
 
 /// Why the node cannot write just now.

@@ -29,7 +29,7 @@ use crate::timing::write::{
     RESEND_PAUSE, STALLED_RECHECK, STORING,
 };
 use crate::timing::{ACKNOWLEDGEMENT_LIFE, BUDGET_PAUSE};
-use crate::{Time, Traffic};
+use crate::{Reads, Time, Traffic};
 
 #[derive(Debug, Clone, Copy)]
 enum State {
@@ -454,6 +454,15 @@ impl Fanout {
             self.target(holder)
                 .is_some_and(|target| target.named.run == Some(leased_run))
         })
+    }
+
+    /// The owners that will get neither the write nor its mark from this node.
+    pub fn leases_to_revoke(&self, local: &Local) -> SmallVec<[NodeId; 1]> {
+        let may_hold = local.settings.reads == Reads::Local && holders::concern(self.order.w);
+        let owners = self.owners.iter().copied();
+        owners
+            .filter(|it| may_hold && !local.is_reachable(*it))
+            .collect()
     }
 
     /// Whether some holder lacks the write, and its lease is still being renewed.

@@ -103,6 +103,7 @@ impl Storing {
 
     pub fn advance(&mut self, local: &mut Local, replicas: &mut Replicas) -> Tally {
         let report = self.report.as_ref().map(|(_, wanted)| wanted);
+        let revoke = self.fanout.leases_to_revoke(local);
         self.fanout.advance(local, replicas, |stamp, is_needed| {
             ReplicaRequest::Store(StoreRequest {
                 id: self.id,
@@ -111,6 +112,7 @@ impl Storing {
                 report: report.cloned(),
                 records: self.records.clone(),
                 is_needed,
+                revoke: revoke.clone(),
                 issuers_dead: self.issuers_dead.clone(),
                 twins: None,
             })

@@ -123,7 +123,6 @@ fn read_after(cluster: &mut Cluster, write: OperationId, holder: Host, key: &Key
 }
 
 #[test]
-#[should_panic = "a read under a lease is stale"]
 fn a_write_whose_grantor_is_lost_just_after_it_has_acknowledged_is_read_at_the_holder() {
     assert_fresh(|key, reads| {
         let (mut cluster, [a, b, c]) = with_c_cut_off_from_a(key, reads, 1);
@@ -139,7 +138,6 @@ fn a_write_whose_grantor_is_lost_just_after_it_has_acknowledged_is_read_at_the_h
 
 /// A replica takes a keyed write's delta only once its record is on disk, so it cannot name its holders from memory.
 #[test]
-#[should_panic = "a read under a lease is stale"]
 fn a_keyed_write_that_a_slow_grantor_saves_late_is_read_at_the_holder() {
     assert_fresh(|key, reads| {
         let (mut cluster, [a, b, c]) = with_c_cut_off_from_a(key, reads, 1);
@@ -162,5 +160,21 @@ fn a_keyed_write_that_reaches_the_grantor_after_it_has_ended_is_read_at_the_hold
         cluster.mend_disk(b);
         cluster.run_for(millis(50));
         read_after(&mut cluster, write, c, key)
+    });
+}
+
+/// The coordinator loses both owners at once, so it has no way to have the lease revoked.
+#[test]
+#[should_panic = "a read under a lease is stale"]
+fn a_write_whose_coordinator_loses_holder_and_grantor_together_is_read_at_the_holder() {
+    assert_fresh(|key, reads| {
+        let mut cluster = serving(key, reads);
+        cluster.cut(&[A], &[C]);
+        cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+        let write = cluster.begin(A, key, add("mug", 1));
+        let b_has_it = |cluster: &Cluster| cluster.stored(B, key).quantity(b"mug") > 0;
+        assert!(cluster.run_until(seconds(1), b_has_it));
+        cluster.cut(&[A], &[B]);
+        read_after(&mut cluster, write, C, key)
     });
 }

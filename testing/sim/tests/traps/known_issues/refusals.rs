@@ -102,7 +102,6 @@ fn a_node_that_takes_its_name_at_a_new_address_saves_a_write_in_time() {
 
 /// The write waits for a lease that cannot be revoked, and each step of its coordinator's clock makes it wait longer.
 #[test]
-#[should_panic = "the write took over 2 s"]
 fn a_write_that_waits_for_a_lease_is_saved_in_time_although_the_clock_steps() {
     let shape = Shape {
         reads: Reads::Local,
