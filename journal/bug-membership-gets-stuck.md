@@ -1,6 +1,6 @@
 # Membership got stuck
 
-*2027-01-05. Status: fixed, except that [the member list never shrinks](../docs/known-defects.md#the-member-list-never-shrinks).*
+*2027-01-05. Status: fixed, except that [the member list never shrinks](../docs/known-defects.md#the-member-list-never-shrinks), and one run does not settle.*
 
 ## How it showed
 
@@ -32,6 +32,9 @@ a member whose record was gone. A list of bounded size needs credentials that ex
 - `a_node_can_join_after_half_a_year_of_churn` and `three_years_of_churn_keep_no_joiner_out_and_let_no_removed_member_in`
 
 This one is expected to fail: `a_node_can_join_after_nine_years_of_churn`.
+
+No test shows that `cartwheel-faults --rush` with seed 73 does not settle. It still did not after these fixes, on an overloaded machine. The member lists agreed, and the node in question
+had no backlog and lacked no rows, so it must have owed idempotency records (`protocol/src/status.rs`). Why it did is not known.
 
 ## Cost
 
