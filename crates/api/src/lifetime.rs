@@ -116,6 +116,7 @@ mod tests {
             next: None,
             degraded: false,
             source: Default::default(),
+            voters: Default::default(),
             moment,
         };
         let is_confirmed =

@@ -9,7 +9,9 @@
 //! |---|---|
 //! | Its deltas | Always |
 //! | Only their dots, because the deltas are large | If it has those dots |
-//! | Two bits in a filter | If neither it nor the writes were degraded |
+//! | Two bits in a filter | If the writes were not degraded, and it is not either, or has the vote of an owner that confirmed them |
+//!
+//! Writes that every owner has confirmed are forgotten first. Any owner's vote will do for those, however many there have been.
 //!
 //! No write is built on a read that is not trusted. A filter never clears, so a connection that one has failed is
 //! closed between two commands. Its client makes a new one, which has no past.
@@ -18,10 +20,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use cartwheel_causal::Row;
-use cartwheel_protocol::{self as node, Evidence, Found, Read, Refusal, Reply, Saved};
-use cartwheel_ring::{Key, Space};
+use cartwheel_protocol::{self as node, Evidence, Found, Laggards, Read, Refusal, Reply, Saved};
+use cartwheel_ring::{Key, NodeId, Space};
 use cartwheel_runtime::{Stopped, clock};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
+use smallvec::SmallVec;
 
 use crate::limits::{Limits, Rejection, SMALL_ROW_BYTES};
 use crate::store::Failure;
@@ -33,6 +36,9 @@ const LEAST_BYTES: usize = 8 << 10;
 /// What a key takes beside its name and the parts of its row, counting the room that a table keeps free.
 const KEY_BYTES: usize = 2 * size_of::<(Key, Remembered)>();
 const RUN_BYTES: usize = 32;
+const LAGGARDS_BYTES: usize = 64;
+/// Of more writes to one key that an owner has yet to confirm, it is taken to have missed the oldest.
+const MOST_UNCONFIRMED: usize = 16;
 const FILTER_WORDS: usize = 128;
 
 /// The writes that one connection has been told are saved.
@@ -47,6 +53,10 @@ struct Memory {
     bytes: usize,
     writes: u64,
     forgotten: Filter,
+    /// Those of the forgotten keys that had a write which some owner did not confirm.
+    forgotten_unconfirmed: Filter,
+    /// All such owners. There are no more than the cluster has members.
+    laggards: HashSet<NodeId>,
     /// Those of the forgotten keys that had a degraded write.
     forgotten_degraded: Filter,
     has_stock_reads: bool,
@@ -77,9 +87,30 @@ struct Remembered {
     is_only_dots: bool,
     /// Even a read that is not degraded may miss one of them.
     is_degraded: bool,
+    /// For the latest of them that some owner had yet to confirm.
+    unconfirmed: Vec<Laggards>,
+    /// The owners that had not confirmed earlier ones.
+    missed_by: SmallVec<[NodeId; 3]>,
     /// The number of the latest.
     latest: u64,
     bytes: usize,
+}
+
+impl Remembered {
+    fn await_owners(&mut self, laggards: &Laggards) {
+        self.unconfirmed.push(laggards.clone());
+        self.unconfirmed.retain(|it| !it.nodes().is_empty());
+        if self.unconfirmed.len() > MOST_UNCONFIRMED {
+            self.missed_by.extend(self.unconfirmed.remove(0).nodes());
+            self.missed_by.sort_unstable();
+            self.missed_by.dedup();
+        }
+    }
+
+    /// The owners that may lack one of the writes.
+    fn laggards(&self) -> impl Iterator<Item = NodeId> {
+        (self.unconfirmed.iter().flat_map(Laggards::nodes)).chain(self.missed_by.iter().copied())
+    }
 }
 
 /// A set of keys, which may claim to hold one that it does not. It takes no memory while it is empty.
@@ -157,9 +188,9 @@ impl<'a> OwnWrites<'a> {
         all.fetch_add(memory.bytes.wrapping_sub(before), Relaxed);
     }
 
-    /// Whether only a read that is not degraded is sure to have the writes to this key.
-    pub fn may_have_forgotten(&self, key: &Key) -> bool {
-        self.memory().forgotten.may_have(key)
+    /// Whether this read may lack a forgotten write that one which is not degraded would have.
+    pub fn needs_better_than(&self, key: &Key, read: &Found) -> bool {
+        self.memory().needs_better_than(key, read)
     }
 
     /// Whether a read that is not degraded may lack one of the writes to this key.
@@ -176,7 +207,7 @@ impl<'a> OwnWrites<'a> {
         Failure::MayLackOwnWrite
     }
 
-    /// Call before a write is built on a read. That must have been strict, if the key [may be forgotten](Self::may_have_forgotten).
+    /// Call before a write is built on a read. There must be no [need of a better one](Self::needs_better_than).
     pub fn ensure_seen_in(&self, key: &Key, read: &Row) -> Result<(), Failure> {
         if self.memory().forgotten_degraded.may_have(key) {
             return Err(self.give_up());
@@ -213,19 +244,23 @@ impl Memory {
             false => own.row.merge(&saved.delta),
         };
         own.is_degraded |= !saved.is_on_quorum;
+        own.await_owners(&saved.laggards);
         own.latest = self.writes;
         self.bytes -= own.bytes;
         own.bytes = KEY_BYTES
             + key.as_bytes().len()
             + own.row.cart_bytes_at_most()
-            + own.row.run_count() * RUN_BYTES;
+            + own.row.run_count() * RUN_BYTES
+            + own.unconfirmed.len() * LAGGARDS_BYTES;
         self.bytes += own.bytes;
     }
 
-    /// The oldest keys go first, and those with degraded writes last.
+    /// The oldest keys go first. Those with writes that an owner may lack go later, and those with degraded writes last.
     fn forget_down_to(&mut self, bytes: usize) {
         let mut keys = Vec::from_iter(std::mem::take(&mut self.keys));
-        keys.sort_unstable_by_key(|(_, own)| (own.is_degraded, own.latest));
+        keys.sort_by_cached_key(|(_, own)| {
+            (own.is_degraded, own.laggards().next().is_some(), own.latest)
+        });
         for (key, own) in keys {
             if self.bytes <= bytes {
                 self.keys.insert(key, own);
@@ -233,10 +268,21 @@ impl Memory {
             }
             self.bytes -= own.bytes;
             self.forgotten.add(&key);
+            for owner in own.laggards() {
+                self.forgotten_unconfirmed.add(&key);
+                self.laggards.insert(owner);
+            }
             if own.is_degraded {
                 self.forgotten_degraded.add(&key);
             }
         }
+    }
+
+    fn needs_better_than(&self, key: &Key, read: &Found) -> bool {
+        let has_them_all = |voter: &NodeId| {
+            !(self.laggards.contains(voter) && self.forgotten_unconfirmed.may_have(key))
+        };
+        read.degraded && self.forgotten.may_have(key) && !read.voters.iter().any(has_them_all)
     }
 
     fn complete(&self, key: &Key, found: &mut Found) {
@@ -252,5 +298,74 @@ impl Memory {
             }
             None => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cartwheel_protocol::{Moment, Source};
+
+    use super::*;
+
+    const NEAR: NodeId = NodeId(0);
+    const DOWN: NodeId = NodeId(1);
+
+    fn key(number: usize) -> Key {
+        Key::new(Space::Cart, number.to_string().as_bytes()).unwrap()
+    }
+
+    /// Saves a write, which these owners never confirm. The near one does so only after the answer.
+    fn write(memory: &mut Memory, key: &Key, missed_by: &[NodeId]) {
+        let laggards = Laggards::new(missed_by.iter().copied().chain([NEAR]));
+        let saved = Saved {
+            token: Row::default(),
+            delta: Row::default(),
+            is_on_quorum: true,
+            laggards: laggards.clone(),
+            context: None,
+            known: None,
+            degraded: false,
+        };
+        memory.add(key, &saved);
+        if memory.bytes > MOST_BYTES {
+            memory.forget_down_to(MOST_BYTES / 2);
+        }
+        laggards.remove(NEAR);
+    }
+
+    fn degraded_read(voters: &[NodeId]) -> Found {
+        Found {
+            row: Default::default(),
+            decoded: Arc::default(),
+            values: Vec::new(),
+            next: None,
+            degraded: true,
+            moment: Moment::default(),
+            source: Source::FitCopy,
+            read_at: None,
+            voters: voters.into(),
+        }
+    }
+
+    #[test]
+    fn only_an_owner_that_confirmed_a_forgotten_write_can_stand_in_for_a_quorum() {
+        let mut memory = Memory::default();
+        for number in 0..100_000 {
+            let missed_by: &[_] = if number % 2 == 0 { &[DOWN] } else { &[] };
+            write(&mut memory, &key(number), missed_by);
+        }
+        let needs_better = |voters| memory.needs_better_than(&key(0), &degraded_read(voters));
+        assert!(needs_better(&[]) && needs_better(&[DOWN]));
+        assert!(!needs_better(&[NEAR]) && !needs_better(&[DOWN, NEAR]));
+    }
+
+    #[test]
+    fn the_owner_that_missed_one_of_many_writes_to_a_key_is_not_forgotten() {
+        let mut memory = Memory::default();
+        write(&mut memory, &key(0), &[DOWN]);
+        (0..100).for_each(|_| write(&mut memory, &key(0), &[NodeId(2)]));
+        assert!(memory.keys[&key(0)].unconfirmed.len() <= MOST_UNCONFIRMED);
+        memory.forget_down_to(0);
+        assert!(memory.needs_better_than(&key(0), &degraded_read(&[DOWN])));
     }
 }

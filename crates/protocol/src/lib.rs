@@ -73,7 +73,7 @@ pub use message_kinds::{KindSent, MessagesSent};
 pub use node::Node;
 pub use output::{Destination, Output, Traffic};
 pub use request::{
-    Edit, Found, Inspected, Read, Refusal, Reply, Request, Saved, Source, Ticket, Write,
+    Edit, Found, Inspected, Laggards, Read, Refusal, Reply, Request, Saved, Source, Ticket, Write,
 };
 pub use settings::{
     DEFAULT_MAX_CART_BYTES, HIGHEST_MAX_CART_BYTES, Pacing, Reads, Settings, quorums,

@@ -3,12 +3,13 @@
 //! By the time a request gets here it has been checked: sizes and quantities are in range, quorums lie
 //! in `1..=N`, the edit suits the key's space, and contexts and tokens have been verified.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use cartwheel_causal::{Change, Context, PageCursor, Row, Timestamp};
 use cartwheel_ring::{Key, NodeId};
 use serde::Serialize;
+use smallvec::SmallVec;
 
 use crate::{Evidence, List, Listed, Moment};
 
@@ -181,6 +182,8 @@ pub struct Found {
     pub source: Source,
     /// About when a cart was read, if the node can tell.
     pub read_at: Option<Timestamp>,
+    /// In a degraded answer, the owners that had caught up and whose copies went into it.
+    pub voters: SmallVec<[NodeId; 2]>,
 }
 
 /// The best that went into a read's answer. Only one that takes [any copy](Read::or_any_copy) settles for less than the first.
@@ -224,12 +227,31 @@ pub struct Saved {
     pub delta: Row,
     /// Whether as many owners have it as the cluster's W, so that a read which is not degraded will find it.
     pub is_on_quorum: bool,
+    pub laggards: Laggards,
     /// The updated context, if the write had one.
     pub context: Option<Context>,
     /// If asked for: the fields that the write added to, as it and the replicas that confirmed it and are fit to answer
     /// reads know them. `None` if no such replica has confirmed it, or if they may lack a write and no read has found that in time.
     pub known: Option<Arc<Row>>,
     pub degraded: bool,
+}
+
+/// The owners that have not confirmed a saved write. They become fewer after it is answered, for as long as it is pursued.
+#[derive(Debug, Clone, Default)]
+pub struct Laggards(Arc<Mutex<SmallVec<[NodeId; 3]>>>);
+
+impl Laggards {
+    pub fn new(nodes: impl IntoIterator<Item = NodeId>) -> Self {
+        Self(Arc::new(Mutex::new(nodes.into_iter().collect())))
+    }
+
+    pub fn nodes(&self) -> SmallVec<[NodeId; 3]> {
+        self.0.lock().unwrap().clone()
+    }
+
+    pub fn remove(&self, node: NodeId) {
+        self.0.lock().unwrap().retain(|it| *it != node);
+    }
 }
 
 #[derive(Debug, Clone)]

@@ -591,6 +591,7 @@ mod tests {
             next: None,
             degraded: false,
             source: Source::FitCopy,
+            voters: Default::default(),
             moment,
         };
         let set = Step::SetString(SetString {

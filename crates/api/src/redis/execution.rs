@@ -113,15 +113,17 @@ impl Execution<'_> {
         bytes: Option<usize>,
     ) -> Result<Snapshot, Failure> {
         let (own_writes, key) = (&self.environment.own_writes, read.key.clone());
-        let is_made_strict = !read.strict && own_writes.may_have_forgotten(&key);
-        if is_made_strict {
+        let mut snapshot = self.read_expecting(read.clone(), bytes).await?;
+        if own_writes.needs_better_than(&key, &snapshot.found) {
+            // A request must not wait for memory while it holds some.
+            drop(snapshot);
             Freshness::Required.apply(&mut read);
             read.or_any_copy = false;
+            snapshot = match self.read_expecting(read, bytes).await {
+                Err(Failure::Refused(_)) => return Err(own_writes.give_up()),
+                outcome => outcome?,
+            };
         }
-        let snapshot = match self.read_expecting(read, bytes).await {
-            Err(Failure::Refused(_)) if is_made_strict => return Err(own_writes.give_up()),
-            outcome => outcome?,
-        };
         own_writes.ensure_seen_in(&key, &snapshot.found.decoded)?;
         Ok(snapshot)
     }

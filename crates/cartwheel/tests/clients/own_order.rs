@@ -172,24 +172,14 @@ fn a_connection_that_has_forgotten_a_write_refuses_to_overtake_it_and_is_closed(
     Ok(())
 }
 
-/// An open bug of `docs/known-defects.md`. The test is expected to fail.
-mod known_issues {
-    use super::*;
-    use crate::known_issues::run;
-
-    /// The owner that is in reach has the earlier write, but the connection no longer knows what to look for.
-    #[test]
-    #[should_panic = "HSET was refused"]
-    fn hset_is_saved_in_an_outage_on_a_connection_that_has_written_many_keys() {
-        run(|| {
-            let mut stage = Stage::new()?;
-            stage.expect("HSET # tv 5", ":1")?;
-            stage.write_to_many_other_keys()?;
-            stage.cluster.settle()?;
-            stage.cluster.cut_off(&stage.owners[1..])?;
-            let reply = stage.redis.say("HSET 0 tv 2")?;
-            assert!(reply.starts_with(':'), "HSET was refused: {reply}");
-            Ok(())
-        });
-    }
+#[test]
+fn hset_is_saved_in_an_outage_on_a_connection_that_has_written_many_keys() -> Result<()> {
+    let mut stage = Stage::new()?;
+    stage.expect("HSET # tv 5", ":1")?;
+    stage.write_to_many_other_keys()?;
+    stage.cluster.settle()?;
+    stage.cluster.cut_off(&stage.owners[1..])?;
+    stage.expect("HSET # tv 2", ":0")?;
+    stage.cluster.heal()?;
+    stage.expect_in_the_end(json!({"tv": 2}), "the connection's earlier value won")
 }

@@ -44,6 +44,7 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
         next: None,
         degraded: false,
         source: crate::Source::FitCopy,
+        voters: Default::default(),
         moment: Moment::default(),
         read_at: local.agreement.bound(local.own_clock()),
     })

@@ -14,7 +14,7 @@ use crate::idempotency::{IdempotencyId, IdempotencyRecord, KeyedRequest};
 use crate::local::Local;
 use crate::message::Wanted;
 use crate::store::{Digest, Parcel};
-use crate::{DEADLINE, Edit, Saved, Ticket, Write, expiry};
+use crate::{DEADLINE, Edit, Laggards, Saved, Ticket, Write, expiry};
 
 pub(super) type WriteConvoys = Convoys<Destination, Writer>;
 
@@ -209,7 +209,13 @@ impl Writer {
         self.was_degraded = was_degraded;
     }
 
-    pub fn saved(self, known: Option<&Arc<Row>>, degraded: bool, has_usual_w: bool) -> Saved {
+    pub fn saved(
+        self,
+        known: Option<&Arc<Row>>,
+        degraded: bool,
+        has_usual_w: bool,
+        laggards: Laggards,
+    ) -> Saved {
         let degraded = degraded || self.was_degraded;
         let update = |old: Context| match &self.issuers_dead {
             Some(dead) => old.updated(&self.delta.merge(dead)),
@@ -221,6 +227,7 @@ impl Writer {
             known: known.filter(|_| self.report).cloned(),
             degraded,
             is_on_quorum: has_usual_w && !degraded,
+            laggards,
             delta: self.delta,
         }
     }

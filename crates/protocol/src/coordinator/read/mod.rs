@@ -783,6 +783,10 @@ impl Reading {
             found.read_at =
                 (local.agreement).bound(Timestamp(local.own_clock().0.saturating_sub(age)));
         }
+        if degraded {
+            let has_voted = |it: &&Asked| it.readiness == Readiness::Quorum && it.copy.is_some();
+            found.voters = (self.asked.iter().filter(has_voted).map(|it| it.node)).collect();
+        }
         if self.read.evidence != Evidence::None {
             let clocks = self.witnesses.clocks(local.now - self.began);
             found.moment = Moment::at(clocks);

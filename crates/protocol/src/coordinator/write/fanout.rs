@@ -29,7 +29,7 @@ use crate::timing::write::{
     RESEND_PAUSE, STALLED_RECHECK, STORING,
 };
 use crate::timing::{ACKNOWLEDGEMENT_LIFE, BUDGET_PAUSE};
-use crate::{Reads, Time, Traffic};
+use crate::{Laggards, Reads, Time, Traffic};
 
 #[derive(Debug, Clone, Copy)]
 enum State {
@@ -132,6 +132,8 @@ pub(super) struct Fanout {
     spare_waves: u32,
     needed_waves: u32,
     marking: Option<Box<Marking>>,
+    /// What its writers have been given, once they are answered.
+    laggards: Option<Laggards>,
     /// When to [`advance`](Self::advance) again.
     pub wake: Time,
 }
@@ -151,6 +153,7 @@ impl Fanout {
             spare_waves: 0,
             needed_waves: 0,
             marking: None,
+            laggards: None,
             wake: local.now,
         };
         watch(local, &fanout.owners);
@@ -185,6 +188,13 @@ impl Fanout {
             .map(|target| target.node)
     }
 
+    pub fn laggards(&mut self) -> Laggards {
+        let owners = self.targets[..self.owners.len()].iter();
+        let behind = owners.filter(|owner| !owner.is_acknowledged_as_owner());
+        let new = || Laggards::new(behind.map(|owner| owner.node));
+        self.laggards.get_or_insert_with(new).clone()
+    }
+
     /// The delta is on a disk of `from`.
     pub fn stored(&mut self, local: &mut Local, from: NodeId, acknowledgement: Acknowledgement) {
         let Acknowledgement { stamp, run, .. } = acknowledgement;
@@ -208,6 +218,9 @@ impl Fanout {
             holding,
         };
         target.fallback = acknowledgement.fallback;
+        if let Some(laggards) = self.laggards.as_ref().filter(|_| as_owner) {
+            laggards.remove(from);
+        }
         if holders::concern(self.order.w) {
             target.named.has_write(acknowledgement, local.now);
         }

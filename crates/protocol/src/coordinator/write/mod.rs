@@ -473,7 +473,12 @@ fn answer_writers(
             .unwrap_or_default();
         if aliases.is_empty() {
             let ticket = writer.ticket;
-            let saved = writer.saved(known.as_ref(), degraded, has_usual_w);
+            let saved = writer.saved(
+                known.as_ref(),
+                degraded,
+                has_usual_w,
+                storing.fanout.laggards(),
+            );
             local.counters.writes += 1;
             local.counters.degraded_writes += u64::from(saved.degraded);
             if is_in_doubt && saved.known.is_some() {
