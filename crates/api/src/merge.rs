@@ -15,7 +15,7 @@ use crate::own_writes::OwnWrites;
 use crate::store::{self, Failure, Store};
 
 /// An attempt claims anew when its lines have changed under it, but only so often.
-const MOST_READS: usize = 5;
+const MOST_READS: usize = 9;
 
 /// Why a merge could not be exact. This attempt has moved nothing.
 #[derive(Debug, thiserror::Error)]

@@ -2,12 +2,16 @@
 //!
 //! No write spans two keys, so the guest's row keeps the books. An [`Attempt`] takes these steps:
 //!
-//! 1. It reads the guest's cart, and saves a **claim** there: these dots are on their way to that cart.
-//! 2. It reads again, and gives up if another cart has a claim on any of them. Of two attempts that each save a claim
-//!    and then read, at least one sees the other's.
+//! 1. It reads the guest's cart, and saves a **claim** there: these dots are on their way to that cart. The claim is only
+//!    proposed, with a ballot above all that it has read.
+//! 2. It reads again, saves the claim as accepted, and reads once more. At either read it gives up if another cart has a claim
+//!    on any of the dots that has a higher ballot, or that [may have gone ahead](Entry::may_have_gone_ahead).
 //! 3. It [grafts](Row::graft) the claimed lines into the shopper's cart.
 //! 4. It clears them from the guest's, with the claim. The same write leaves two kinds of dead dot there: those of the
 //!    graft, which say that these lines were moved and not removed, and a **receipt** for the idempotency key.
+//!
+//! The first two steps are those of Disk Paxos (Gafni and Lamport). Of two attempts that each save and then read, at least one sees
+//! the other. So no claim is accepted over one that has gone ahead, and the cart with the highest accepted claim can always finish.
 //!
 //! An attempt that stops leaves its claim, and the next one for that cart **settles** it: it moves what is still live,
 //! and takes back from the shopper what the guest has removed or replaced since.
@@ -21,8 +25,10 @@ use crate::{Actor, Assignment, Row, STRING_FIELD, Span, Timestamp};
 
 /// The reserved field whose values are the claims.
 const CLAIMS: &[u8] = &[0xFD];
-/// Stored in front of a claim, so that it is never a whole number.
-const CLAIM_TAG: u8 = b'c';
+/// One of these is stored in front of a claim, which is thus never a whole number.
+const PROPOSED_TAG: u8 = b'p';
+const ACCEPTED_TAG: u8 = b'a';
+const FIRM_TAG: u8 = b'c';
 /// When one cart has so many claims on a guest, its next claim takes the place of them all.
 const MOST_CLAIMS: usize = 32;
 
@@ -44,9 +50,52 @@ pub struct Attempt {
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 struct Held {
     dot: Span,
+    /// The dot at which it was proposed, in case the write that accepted it has failed.
+    proposed_at: Span,
     claim: Claim,
-    /// It has taken the place of other attempts' claims, so it is not this one's to withdraw.
-    is_shared: bool,
+    standing: Standing,
+}
+
+/// How far a claim has got, with its ballot.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+enum Standing {
+    Proposed(u64),
+    Accepted(u64),
+    /// It has taken the place of other attempts' claims, which may have gone ahead. So it is neither outbid nor withdrawn.
+    Firm,
+}
+
+/// A claim as the guest's row has it.
+struct Entry {
+    dot: Span,
+    claim: Claim,
+    standing: Standing,
+}
+
+impl Standing {
+    fn ballot(self) -> Option<u64> {
+        match self {
+            Self::Proposed(ballot) | Self::Accepted(ballot) => Some(ballot),
+            Self::Firm => None,
+        }
+    }
+}
+
+impl Entry {
+    /// Whether it is another cart's, for some of the same dots, with a higher ballot. The cart's hash settles a tie.
+    fn outbids(&self, claim: &Claim, standing: Standing) -> bool {
+        let ballots = self.standing.ballot().zip(standing.ballot());
+        self.claim.cart != claim.cart
+            && ballots.is_some_and(|(own, other)| (own, self.claim.cart) > (other, claim.cart))
+            && meet(&self.claim.dots, &claim.dots)
+    }
+
+    /// If not, its attempt has grafted nothing, and will see any claim that is saved by now before it does.
+    fn may_have_gone_ahead(&self, all: &[Entry]) -> bool {
+        let mut accepted = (all.iter()).filter(|it| matches!(it.standing, Standing::Accepted(_)));
+        !matches!(self.standing, Standing::Proposed(_))
+            && !accepted.any(|it| it.outbids(&self.claim, self.standing))
+    }
 }
 
 /// What an attempt does after a read of the guest's cart.
@@ -91,42 +140,56 @@ impl Attempt {
         }
     }
 
+    /// Whether its next read may let it move lines.
     pub fn has_claimed(&self) -> bool {
-        self.held.is_some()
+        (self.held.as_ref()).is_some_and(|held| !matches!(held.standing, Standing::Proposed(_)))
     }
 
     /// The delta that takes the attempt's claim back, if it has one to take back. It must not be saved once a graft has been sent.
     pub fn withdrawal(&self) -> Row {
-        let own = self.held.iter().filter(|held| !held.is_shared);
-        Row::killing(own.map(|held| held.dot))
+        let own = self
+            .held
+            .iter()
+            .filter(|held| held.standing != Standing::Firm);
+        Row::killing(own.map(|held| Span {
+            start: held.proposed_at.start,
+            ..held.dot
+        }))
     }
 
     /// `guest` must have been read after the attempt's last claim was saved. `hidden` has the expired dots, which the
     /// read shows as superseded. A renewal can bring those back, so they are left alone.
     pub fn next(&mut self, guest: &Row, hidden: &Row) -> Step {
+        let all = Vec::from_iter(claims_in(guest));
         let (ours, rivals): (Vec<_>, Vec<_>) =
-            claims_in(guest).partition(|(_, claim)| claim.cart == self.cart);
-        let is_contested = |lines: &Row| {
-            let dots = Row::killing(lines.live_spans());
-            rivals.iter().any(|(_, rival)| meet(&rival.dots, &dots))
-        };
+            all.iter().partition(|it| it.claim.cart == self.cart);
         let wanted = self.wanted(guest, &ours);
-        let (lines, may_move) = match self.still_claimed(&wanted, &ours) {
-            Some(lines) => (lines, true),
-            None if wanted.runs.is_empty() => (wanted, true),
-            None => (wanted, false),
+        let claimed = self.still_claimed(&wanted, &ours);
+        let lines = claimed.as_ref().unwrap_or(&wanted);
+        let held = self.held.as_ref().filter(|_| claimed.is_some());
+        let dots = Row::killing(lines.live_spans());
+        let is_in_the_way = |rival: &&Entry| {
+            (meet(&rival.claim.dots, &dots) && rival.may_have_gone_ahead(&all))
+                || held.is_some_and(|held| rival.outbids(&held.claim, held.standing))
         };
-        if is_contested(&lines) {
-            Step::Yield
-        } else if may_move {
-            self.moving(guest, &lines, &ours, hidden)
-        } else {
-            self.claiming(&lines, &ours)
+        if rivals.iter().any(is_in_the_way) {
+            return Step::Yield;
         }
+        let standing = match held.map(|held| held.standing) {
+            Some(Standing::Proposed(ballot)) => Standing::Accepted(ballot),
+            Some(_) => return self.moving(guest, lines, &ours, hidden),
+            None if lines.runs.is_empty() => return self.moving(guest, lines, &ours, hidden),
+            None if ours.len() >= MOST_CLAIMS => Standing::Firm,
+            None => {
+                let highest = all.iter().filter_map(|it| it.standing.ballot()).max();
+                Standing::Proposed(highest.map_or(0, |ballot| ballot.saturating_add(1)))
+            }
+        };
+        self.claiming(lines, &ours, standing)
     }
 
     /// The live lines and details. After a merge with the same key has finished, only those that are half moved.
-    fn wanted(&self, guest: &Row, ours: &[(Span, Claim)]) -> Row {
+    fn wanted(&self, guest: &Row, ours: &[&Entry]) -> Row {
         let lines = live_lines(guest);
         if self.receipt.is_none() || !guest.covers(&Row::killing(self.receipt)) {
             return lines;
@@ -134,16 +197,16 @@ impl Attempt {
         let own = self.withdrawal();
         let others = ours
             .iter()
-            .filter(|(dot, _)| own != Row::killing([*dot]))
-            .map(|(_, claim)| claim.dots.clone());
+            .filter(|it| !own.covers(&Row::killing([it.dot])))
+            .map(|it| it.claim.dots.clone());
         within(&lines, &Row::merge_all(&mut Vec::from_iter(others)))
     }
 
     /// The lines of the attempt's claim, if it stands and they are all as they were.
-    fn still_claimed(&self, wanted: &Row, ours: &[(Span, Claim)]) -> Option<Row> {
+    fn still_claimed(&self, wanted: &Row, ours: &[&Entry]) -> Option<Row> {
         let held = self.held.as_ref()?;
         let lines = within(wanted, &held.claim.dots);
-        let stands = ours.iter().any(|(dot, _)| *dot == held.dot);
+        let stands = ours.iter().any(|it| it.dot == held.dot);
         (stands && self.claim_on(&lines) == held.claim).then_some(lines)
     }
 
@@ -157,31 +220,35 @@ impl Attempt {
         }
     }
 
-    fn claiming(&mut self, lines: &Row, ours: &[(Span, Claim)]) -> Step {
+    fn claiming(&mut self, lines: &Row, ours: &[&Entry], standing: Standing) -> Step {
         let (dot, claim) = (self.next_dot, self.claim_on(lines));
         (self.next_dot.start, self.next_dot.end) = (dot.end, dot.end + 1);
-        let is_shared = ours.len() >= MOST_CLAIMS;
         let (mut stored, mut parts) = (claim.clone(), vec![self.withdrawal()]);
-        for (dot, other) in ours.iter().filter(|_| is_shared) {
-            stored.dots = stored.dots.merge(&other.dots);
-            stored.brought = stored.brought.merge(&other.brought);
-            stored.dropped = stored.dropped.merge(&other.dropped);
-            parts.push(Row::killing([*dot]));
+        for other in ours.iter().filter(|_| standing == Standing::Firm) {
+            stored.dots = stored.dots.merge(&other.claim.dots);
+            stored.brought = stored.brought.merge(&other.claim.brought);
+            stored.dropped = stored.dropped.merge(&other.claim.dropped);
+            parts.push(Row::killing([other.dot]));
         }
         let assignment = Assignment {
             timestamp: Timestamp::default(),
-            value: &stored.encode(),
+            value: &stored.encode(standing),
         };
         parts.push(Row::assigning(CLAIMS, assignment, dot));
+        let proposed_at = match (&self.held, standing) {
+            (Some(proposed), Standing::Accepted(_)) => proposed.dot,
+            _ => dot,
+        };
         self.held = Some(Held {
             dot,
+            proposed_at,
             claim,
-            is_shared,
+            standing,
         });
         Step::Claim(Row::merge_all(&mut parts))
     }
 
-    fn moving(&self, guest: &Row, lines: &Row, ours: &[(Span, Claim)], hidden: &Row) -> Step {
+    fn moving(&self, guest: &Row, lines: &Row, ours: &[&Entry], hidden: &Row) -> Step {
         let Claim {
             dots,
             brought,
@@ -192,7 +259,7 @@ impl Attempt {
         let gone = dead.merge(&replaced).merge(&dots);
         let mut graft = vec![lines.graft(&self.guest)];
         let mut clearing = vec![self.withdrawal(), Row::killing(self.receipt)];
-        for (dot, claim) in ours.iter().filter(|(_, claim)| gone.covers(&claim.dots)) {
+        for Entry { dot, claim, .. } in ours.iter().filter(|it| gone.covers(&it.claim.dots)) {
             // If a twin that it dropped has been moved, then that is what ended the twin that it brought.
             if !meet(&claim.dropped, &dead) {
                 graft.push(claim.brought.without(&brought).without(&dead));
@@ -254,9 +321,16 @@ fn meet(one: &Row, other: &Row) -> bool {
     one.without(other).runs != one.runs
 }
 
-fn claims_in(guest: &Row) -> impl Iterator<Item = (Span, Claim)> {
+fn claims_in(guest: &Row) -> impl Iterator<Item = Entry> {
     let claims = guest.live_runs().filter(|(label, _)| label.field == CLAIMS);
-    claims.filter_map(|(label, dot)| Some((dot, Claim::decode(label.assignment()?.value).ok()?)))
+    claims.filter_map(|(label, dot)| {
+        let (claim, standing) = Claim::decode(label.assignment()?.value).ok()?;
+        Some(Entry {
+            dot,
+            claim,
+            standing,
+        })
+    })
 }
 
 fn hash<const BYTES: usize>(purpose: &str, parts: &[&[u8]]) -> [u8; BYTES] {
@@ -266,10 +340,18 @@ fn hash<const BYTES: usize>(purpose: &str, parts: &[&[u8]]) -> [u8; BYTES] {
     hash
 }
 
-/// `claim = tag cart (length row){3}`
+/// `claim = tag ballot? cart (length row){3}`. A firm one has no ballot.
 impl Claim {
-    fn encode(&self) -> Vec<u8> {
-        let mut out = [&[CLAIM_TAG], &self.cart[..]].concat();
+    fn encode(&self, standing: Standing) -> Vec<u8> {
+        let mut out = vec![match standing {
+            Standing::Proposed(_) => PROPOSED_TAG,
+            Standing::Accepted(_) => ACCEPTED_TAG,
+            Standing::Firm => FIRM_TAG,
+        }];
+        if let Some(ballot) = standing.ballot() {
+            put(&mut out, ballot);
+        }
+        out.extend(self.cart);
         for row in [&self.dots, &self.brought, &self.dropped].map(Row::encode) {
             put(&mut out, row.len() as u64);
             out.extend(row);
@@ -277,18 +359,24 @@ impl Claim {
         out
     }
 
-    fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let bytes = bytes.strip_prefix(&[CLAIM_TAG]).ok_or(Malformed)?;
+    fn decode(mut bytes: &[u8]) -> Result<(Self, Standing), Malformed> {
+        let standing = match *bytes.split_off_first().ok_or(Malformed)? {
+            PROPOSED_TAG => Standing::Proposed(take(&mut bytes)?),
+            ACCEPTED_TAG => Standing::Accepted(take(&mut bytes)?),
+            FIRM_TAG => Standing::Firm,
+            _ => return Err(Malformed),
+        };
         let (cart, mut rest) = bytes.split_first_chunk().ok_or(Malformed)?;
         let mut row = || {
             let length = take(&mut rest)?.try_into().or(Err(Malformed))?;
             Row::decode(rest.split_off(..length).ok_or(Malformed)?)
         };
-        Ok(Self {
+        let claim = Self {
             cart: *cart,
             dots: row()?,
             brought: row()?,
             dropped: row()?,
-        })
+        };
+        Ok((claim, standing))
     }
 }

@@ -156,16 +156,6 @@ impl World {
         let carts = self.shoppers.iter();
         carts.map(|cart| cart.quantity(item.as_bytes())).sum()
     }
-
-    /// Whether attempts for both shoppers have stopped with a claim saved. Neither can know that the other did not go ahead.
-    fn is_deadlocked(&self) -> bool {
-        let has_stopped = |shopper| {
-            self.logins.iter().any(|login| {
-                login.shopper == shopper && login.attempt.has_claimed() && login.next != Next::Ended
-            })
-        };
-        has_stopped(ADA) && has_stopped(BOB)
-    }
 }
 
 #[test]
@@ -187,9 +177,6 @@ fn whatever_the_guest_does_meanwhile_each_line_ends_up_once_in_one_cart() {
                     let notes = after.shoppers.iter().filter(|cart| cart.has_line(b"note"));
                     assert_eq!(notes.count() as u64, after.moved("pen"), "{before:#?}");
                     assert!(after.moved("pen") <= 1, "{before:#?}");
-                    if before.is_deadlocked() && after.guest.has_line(b"pen") {
-                        return;
-                    }
                     assert_eq!(after.moved("pen"), 1, "{before:#?}");
                     assert_eq!(after.guest.lines().count(), 0, "{before:#?}");
                     // An edit that a merge overtook is an edit of the emptied cart.
@@ -311,12 +298,14 @@ fn a_line_that_is_hidden_by_expiry_is_neither_ended_nor_taken_back() {
     world.write(2, &[add("pen", 1)]);
     let stored = world.guest.clone();
     let mut attempt = Attempt::new(&[ADA as u8], GUEST, None, 7 << 40);
-    let Step::Claim(claim) = attempt.next(&stored.merge(&hidden), &hidden.seen()) else {
-        panic!("the pen is to be claimed");
-    };
-    let Step::Move { graft, clearing } =
-        attempt.next(&stored.merge(&claim).merge(&hidden), &hidden.seen())
-    else {
+    let mut read = stored.merge(&hidden);
+    for _ in ["proposed", "accepted"] {
+        let Step::Claim(claim) = attempt.next(&read, &hidden.seen()) else {
+            panic!("the pen is to be claimed");
+        };
+        read = read.merge(&claim);
+    }
+    let Step::Move { graft, clearing } = attempt.next(&read, &hidden.seen()) else {
         panic!("the pen is to be moved");
     };
     assert_eq!(graft.lines().count(), 1);
@@ -388,15 +377,39 @@ fn an_edit_of_twins_is_followed_whichever_of_them_an_attempt_has_read() {
     }
 }
 
-/// An open bug. Each attempt has read before the other's claim was saved, and stops after its own.
+/// Each attempt has read before the other's claim was saved, and stops after its own.
 #[test]
-#[should_panic = "the lines are stuck with the guest"]
 fn merges_for_two_shoppers_that_both_stopped_can_be_finished() {
     let mut world = World::with_guest(&[add("mug", 2)]);
     let logins = [ADA, BOB].map(|shopper| world.begin(shopper, None));
     (logins.iter().chain(&logins)).for_each(|login| world.step(*login));
     let moved = world.retried().moved("mug");
     assert_eq!(moved, 2, "the lines are stuck with the guest");
+}
+
+/// A unit that the guest adds meanwhile makes the claims differ. The third attempt outbids, or is outbid by, what the others leave.
+#[test]
+fn of_three_attempts_for_two_shoppers_one_moves_each_unit() {
+    for (first, second) in [(ADA, BOB), (BOB, ADA)] {
+        let mut world = World::with_guest(&[add("mug", 2)]);
+        world.edits = vec![add("mug", 1)];
+        _ = [first, first, second].map(|shopper| world.begin(shopper, None));
+        world.explore(|before, after| {
+            let mugs = 3 - before.edits.len() as u64;
+            assert_eq!(after.moved("mug"), mugs, "{before:#?}");
+            assert_eq!(after.guest.lines().count(), 0, "{before:#?}");
+        });
+    }
+}
+
+#[test]
+fn no_number_of_failed_attempts_lets_another_shopper_have_what_they_moved() {
+    let mut world = World::with_guest(&[add("mug", 2)]);
+    for _ in 0..70 {
+        world.merge_halfway(ADA);
+        world.merge(BOB, None);
+        assert!(!world.shoppers[BOB].has_line(b"mug"));
+    }
 }
 
 /// An open bug.
