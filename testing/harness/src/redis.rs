@@ -103,11 +103,18 @@ pub(crate) fn stock(client: &mut Client, key: &Key, change: &Change) -> Result<A
         let quantity = match (reply, change) {
             // It is saved, and no owner could say what the line holds.
             (Value::Null, Change::Add(..)) => None,
+            (_, Change::Expire(Some(_))) if is_saved_unseen(reply) => None,
             _ => u64::try_from(reply.as_i64()?).ok(),
         };
         let reported = quantity.filter(|_| matches!(change, Change::Add(..) | Change::Lower(..)));
         Some(json!({"degraded": true, "reported": reported}))
     })
+}
+
+/// The checker then holds the store to this deadline, as to any other that is saved.
+fn is_saved_unseen(reply: &Value) -> bool {
+    let error = reply["error"].as_str();
+    error.is_some_and(|it| it.starts_with("UNCONFIRMED the deadline is saved"))
 }
 
 /// No word that a shopper sends has a space in it.

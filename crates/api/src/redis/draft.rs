@@ -3,6 +3,7 @@
 //! Every command that reads before it writes is worked out here, whether alone or in a transaction.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use cartwheel_causal::{CannotLower, Change, Field, Lowering, Plan, Row, Value, whole_number};
@@ -18,6 +19,8 @@ use crate::lifetime::{Now, When};
 
 pub const NOT_AN_INTEGER: &str = "hash value is not an integer";
 pub const OVERFLOW: &str = "increment or decrement would overflow";
+const RENEWED_UNSEEN: &str =
+    "the deadline is saved, but the key may be out of reach, so whether it exists is not known";
 
 /// One command on one key.
 pub enum Step {
@@ -161,6 +164,9 @@ pub struct Draft<'a> {
     was_deleted: bool,
     /// A deadline that was given while the key seemed not to exist.
     unseen_renewal: Option<Deadline>,
+    /// Where `EXPIRE` has answered 0 and given one, among the replies.
+    unseen_expires: Vec<Range<usize>>,
+    is_degraded: bool,
     /// A command went ahead only because the key had not expired.
     needs_the_key: bool,
     /// The read had a copy that is fit to be shown.
@@ -190,6 +196,8 @@ impl<'a> Draft<'a> {
             was_emptied: false,
             was_deleted: false,
             unseen_renewal: None,
+            unseen_expires: Vec::new(),
+            is_degraded: found.degraded,
             needs_the_key: false,
             knows_quantities: found.source == Source::FitCopy,
             moment: &found.moment,
@@ -235,9 +243,15 @@ impl<'a> Draft<'a> {
     }
 
     /// Adds what depends on all of the commands together.
-    pub fn finish(&mut self) {
+    pub fn finish(&mut self, replies: &mut Reply) {
         if let Some(deadline) = self.unseen_renewal.filter(|_| !self.exists()) {
             self.record(self.moment.assigning(deadline));
+            // 0 would say that nothing was set.
+            let mut error = Reply::new(replies.protocol);
+            error.error("UNCONFIRMED", RENEWED_UNSEEN);
+            for zero in self.unseen_expires.drain(..).rev() {
+                replies.bytes.splice(zero, error.bytes.iter().copied());
+            }
         } else if let Some(deadline) = self.deadline
             && !self.changes.is_empty()
             && self.plan.assigned(DEADLINE).is_none()
@@ -291,8 +305,13 @@ impl<'a> Draft<'a> {
             Step::Expire { when, conditions } => {
                 let goes_ahead =
                     self.exists() && conditions.allow(self.expiry(), self.now.time_of(*when));
+                let start = reply.bytes.len();
                 reply.flag(goes_ahead);
-                if goes_ahead || (!self.exists() && conditions.may_lengthen()) {
+                let is_unseen = !self.exists() && conditions.may_lengthen();
+                if is_unseen && self.is_degraded && self.now.deadline(*when).is_some() {
+                    self.unseen_expires.push(start..reply.bytes.len());
+                }
+                if goes_ahead || is_unseen {
                     self.expire(*when);
                 }
             }
@@ -473,6 +492,7 @@ impl<'a> Draft<'a> {
     fn clear(&mut self) {
         self.show_no_fields();
         (self.deadline, self.was_emptied, self.unseen_renewal) = (None, false, None);
+        self.unseen_expires.clear();
         self.record(Change::Clear);
     }
 
@@ -601,8 +621,9 @@ mod tests {
             deadline: NewDeadline::Unchanged,
         });
         let mut draft = Draft::new(&found, 1000);
-        assert!(draft.take(&set, &mut Reply::new(Protocol::Resp2)).is_ok());
-        draft.finish();
+        let mut reply = Reply::new(Protocol::Resp2);
+        assert!(draft.take(&set, &mut reply).is_ok());
+        draft.finish(&mut reply);
         draft.changes.pop()
     }
 

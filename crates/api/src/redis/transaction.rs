@@ -247,7 +247,7 @@ impl Batch {
                 .await
             {
                 Ok(()) => {
-                    draft.finish();
+                    draft.finish(&mut replies);
                     let renews = draft.renews();
                     let Draft {
                         changes,

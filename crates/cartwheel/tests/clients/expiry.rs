@@ -340,3 +340,34 @@ fn a_guests_next_cart_does_not_take_the_deadline_of_the_one_that_was_merged() ->
     assert_eq!(redis.say("TTL guest")?, ":-1");
     Ok(())
 }
+
+/// A client that is told 0 takes the cart to be gone, and expects no deadline on what it adds next.
+#[test]
+fn an_expire_that_cannot_see_its_cart_renews_it_and_does_not_answer_zero() -> Result<()> {
+    let (mut cluster, mut east, mut west) = east_and_west()?;
+    cluster.cut_off(&cluster.names_in("west"))?;
+    for key in ["ada", "bob"] {
+        east.pipeline(&[format!("HSET {key} mug 1"), format!("EXPIRE {key} 1000")])?;
+    }
+    let unknown = "-UNCONFIRMED the deadline is saved, but the key may be out of reach, so whether it exists is not known";
+    assert_eq!(west.say("EXPIRE ada 9000")?, unknown);
+    let mut transact = |commands: &[&str]| -> Result<String> {
+        let replies = west.pipeline(&[&["MULTI"], commands, &["EXEC"]].concat())?;
+        Ok(replies.last().unwrap().to_string())
+    };
+    assert_eq!(
+        transact(&["EXPIRE bob 8500", "EXPIRE bob 1 NX", "EXPIRE bob 9000"])?,
+        format!("[{unknown} :0 {unknown}]")
+    );
+    // These give no deadline.
+    assert_eq!(transact(&["EXPIRE new 9000", "HSET new pen 1"])?, "[:0 :1]");
+    assert_eq!(west.say("EXPIRE other 0")?, ":0");
+    cluster.heal()?;
+    cluster.settle()?;
+    for key in ["ada", "bob"] {
+        let ttl: i64 = east.say(&format!("TTL {key}"))?[1..].parse()?;
+        assert!(ttl > 8500, "{key} has {ttl} s to live");
+    }
+    assert_eq!(east.say("TTL new")?, ":-1");
+    Ok(())
+}

@@ -177,26 +177,3 @@ fn carts_that_fall_due_together_are_swept_in_time_to_be_erased() {
         Ok(())
     });
 }
-
-/// A client that is told 0 takes the cart to be gone, and expects no deadline on what it adds next.
-#[test]
-#[should_panic = "EXPIRE answered 0 and gave a deadline"]
-fn an_expire_that_answers_zero_gives_no_deadline() {
-    run(|| {
-        let mut cluster = cluster_of(2)?;
-        let mut east = Redis::connect(cluster.node("east-1").redis_addr)?;
-        let mut west = Redis::connect(cluster.node(WEST).redis_addr)?;
-        cluster.cut_off(&cluster.names_in("west"))?;
-        ensure!(east.say("HSET ada mug 1")? == ":1");
-        ensure!(east.say("EXPIRE ada 1000")? == ":1");
-        let answer = west.say("EXPIRE ada 9000")?;
-        cluster.heal()?;
-        cluster.settle()?;
-        let left: i64 = east.say("TTL ada")?[1..].parse()?;
-        assert!(
-            answer != ":0" || left <= 1000,
-            "EXPIRE answered 0 and gave a deadline"
-        );
-        Ok(())
-    });
-}
