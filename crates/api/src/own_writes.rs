@@ -19,7 +19,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use cartwheel_causal::Row;
+use cartwheel_causal::{Change, Row};
 use cartwheel_protocol::{self as node, Evidence, Found, Laggards, Read, Refusal, Reply, Saved};
 use cartwheel_ring::{Key, NodeId, Space};
 use cartwheel_runtime::{Stopped, clock};
@@ -193,11 +193,17 @@ impl<'a> OwnWrites<'a> {
         self.memory().needs_better_than(key, read)
     }
 
-    /// Whether a read that is not degraded may lack one of the writes to this key.
-    pub fn may_be_missed(&self, key: &Key) -> bool {
+    /// Whether a read that is not degraded may show text in the way of these adds, which the connection has removed.
+    pub fn may_have_removed_text(&self, key: &Key, adds: &[Change]) -> bool {
         let memory = self.memory();
+        let may_have_removed = |own: &Remembered| {
+            let has_left_text = |add: &Change| matches!(add, Change::Add { field, .. } if node::why_no_number(&own.row, [field].into_iter()).is_some());
+            own.is_degraded
+                && (own.is_only_dots
+                    || !(own.row.ended().is_empty() || adds.iter().any(has_left_text)))
+        };
         memory.forgotten_degraded.may_have(key)
-            || memory.keys.get(key).is_some_and(|own| own.is_degraded)
+            || memory.keys.get(key).is_some_and(may_have_removed)
     }
 
     /// Call when a command has failed for that reason.

@@ -72,6 +72,7 @@ pub use message::{Message, NotAMessage, OLDEST_PEER_VERSION, WIRE_VERSION};
 pub use message_kinds::{KindSent, MessagesSent};
 pub use node::Node;
 pub use output::{Destination, Output, Traffic};
+pub use report::why_no_number;
 pub use request::{
     Edit, Found, Inspected, Laggards, Read, Refusal, Reply, Request, Saved, Source, Ticket, Write,
 };

@@ -16,7 +16,7 @@ use crate::readiness::Readiness;
 use crate::store::{Digest, StoreUnavailable};
 
 /// Why Redis would refuse to add to these fields of a cart, if it would.
-pub(crate) fn why_no_number<'a>(
+pub fn why_no_number<'a>(
     cart: &Row,
     mut fields: impl Iterator<Item = &'a Field>,
 ) -> Option<Refusal> {

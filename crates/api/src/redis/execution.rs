@@ -47,8 +47,11 @@ impl<'a> Environment<'a> {
 
     /// Call when a request's turn has come. An add is not refused for text that this connection may have removed.
     pub fn prepare(&self, request: &mut node::Request) {
-        if let node::Request::Write(write) = request {
-            write.needs_numbers = write.needs_numbers && !self.own_writes.may_be_missed(&write.key);
+        if let node::Request::Write(write) = request
+            && write.needs_numbers
+            && let Edit::Cart(adds) = &write.edit
+        {
+            write.needs_numbers = !self.own_writes.may_have_removed_text(&write.key, adds);
         }
     }
 

@@ -323,10 +323,11 @@ impl Batch {
             field: field.clone(),
             quantity,
         });
+        let (changes, own_writes) = (Vec::from_iter(changes), &execution.environment.own_writes);
         let write = Write {
             report: true,
-            needs_numbers: !execution.environment.own_writes.may_be_missed(&self.key),
-            ..Write::of(self.key.clone(), Edit::Cart(changes.collect()))
+            needs_numbers: !own_writes.may_have_removed_text(&self.key, &changes),
+            ..Write::of(self.key.clone(), Edit::Cart(changes))
         };
         execution.environment.client.ensure_nothing_dropped()?;
         let mut saved = match execution.write(write).await {

@@ -183,3 +183,21 @@ fn hset_is_saved_in_an_outage_on_a_connection_that_has_written_many_keys() -> Re
     stage.cluster.heal()?;
     stage.expect_in_the_end(json!({"tv": 2}), "the connection's earlier value won")
 }
+
+#[test]
+fn an_add_is_refused_for_text_that_its_connection_wrote_in_an_outage_that_is_over() -> Result<()> {
+    let mut stage = Stage::new()?;
+    stage.cluster.cut_off(&stage.owners)?;
+    stage.expect("HSET # tv blue", ":1")?;
+    stage.cluster.heal()?;
+    stage.cluster.settle()?;
+    // On a busy machine, a check may run out of time.
+    let reply = stage.cluster.wait_for("an add to be refused", |_| {
+        stage.redis.say("HINCRBY 0 tv 1").and_then(|reply| {
+            ensure!(reply.starts_with('-'), "{reply}");
+            Ok(reply)
+        })
+    })?;
+    assert_eq!(reply, "-ERR hash value is not an integer");
+    Ok(())
+}
