@@ -171,7 +171,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Replaced, removed or reverted owners give stale reads that are not flagged](bug-ousted-owners-read-stale.md) (fixed in part): the small side of a cut flags its reads.
 - [A lone node shows carts as empty while their rows read wrong](bug-lone-node-shows-lost-rows-as-empty.md) (fixed): it refuses reads until the rows are back, or are given up.
 - [Merging a guest's cart revived, doubled and dropped lines](bug-merge-of-a-guests-cart.md) (fixed): a merge now reads every owner, and claims the lines first.
-- [A merge can miss a removal, or be refused for good](bug-merge-misses-or-blocks.md) (open).
+- [A merge can miss a removal, or be refused for good](bug-merge-misses-or-blocks.md): attempts now agree on a winner. A removal that is out of reach is still missed.
 - [A retry counted twice, or brought a removed item back](bug-retry-counts-twice.md) (fixed in part): dots no longer travel ahead of their records. Two cases with a lost disk are left.
 - [A failing Redis read made clients repeat the adds beside it](bug-tryagain-repeats-adds.md) (fixed): it gets `-TRYAGAIN` only where a resend is harmless, and fails before the client times out.
 - [A request was seen in part](bug-request-seen-in-part.md) (fixed in part): a quorum read first writes back a request that too few replicas have.
@@ -179,7 +179,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [`HINCRBY` can give a wrong answer](bug-hincrby-answers-wrongly.md): it is now refused on text, answered in turn, and nil when the quantity is not known.
 - [Expired sessions came back, and overwritten strings showed again](bug-sessions-came-back.md) (fixed): a Redis write now carries the time of two clocks.
 - [A line can outlive its cart's deadline](bug-line-outlives-its-cart.md) (open).
-- [An `EXPIRE` that answers 0 can still give a deadline](bug-expire-answers-zero.md) (open).
+- [An `EXPIRE` that answers 0 can still give a deadline](bug-expire-answers-zero.md): after a degraded read it now says `-UNCONFIRMED`.
 - [A read gives up on slow owners](bug-read-gives-up-on-slow-owners.md) (fixed).
 - [A line's details could make its cart unreadable](bug-unparsable-details.md) (fixed): they are now refused if a strict JSON parser would refuse them.
 

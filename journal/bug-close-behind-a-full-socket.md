@@ -39,3 +39,7 @@ Nothing reads ahead over HTTP. There such a write is refused if 16 KiB is unread
 ## Attempts that failed
 
 On paper, we refused the write whenever commands were unread after a delay. That fails the pipelines of clients that are still there, after every stall, so it is only the last resort.
+
+## Independent attack
+
+Under TLS, a node was paused for 0.2 or 1 s while a client sent `DEL`, filled the socket with 2.8 MB and closed. None of eight such commands ran. Four clients that stayed, with 600 KB behind the `DEL`, got every reply in order.

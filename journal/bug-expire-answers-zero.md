@@ -1,6 +1,6 @@
 # An `EXPIRE` that answers 0 can still give a deadline
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: fixed.*
 
 ## How it showed
 
@@ -14,9 +14,14 @@ The reply comes from the command's read, which was degraded and showed no cart. 
 
 ## Fix
 
-None has been tried. After a degraded read the command could save the renewal and answer `-UNCONFIRMED`. A read that is not degraded can still miss a cart whose every copy is on fallbacks
-out of reach, which no store can know of.
+After a degraded read the command saves the renewal, as before, and answers `-UNCONFIRMED` (`api/src/redis/draft.rs`). In a transaction that error takes the place of the 0, unless a later command creates the key, which drops the renewal.
+
+A read that is not degraded can still miss a cart whose every copy is on fallbacks out of reach, which no store can know of. That `EXPIRE` answers 0, and renews the cart.
 
 ## Tests
 
-`an_expire_that_answers_zero_gives_no_deadline`, which is expected to fail.
+`an_expire_that_cannot_see_its_cart_renews_it_and_does_not_answer_zero`. The harness's shoppers record this answer as saved, so the checker holds the store to the deadline.
+
+## Cost
+
+On the small side of a cut, every `EXPIRE` of a missing key gets an error, as after an `HDEL` of the last line. A client that then repeats a whole pipeline repeats its adds.

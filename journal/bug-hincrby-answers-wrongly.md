@@ -37,3 +37,11 @@ and share one report (`api/src/redis/key_order.rs`).
 ## Attempts that failed
 
 On paper, an add with no report made a read for its answer. That read waits for the owners that the write has just given up on, so the add would pass its two seconds and mostly learn nothing.
+
+## Independent attack
+
+- After one degraded write to a key, its connection's adds were never checked again, even long after the outage. They now go unchecked only if such a write removed something and left no text of its own in the way.
+  `an_add_is_refused_for_text_that_its_connection_wrote_in_an_outage_that_is_over` fails without that.
+- The recorder's story `replies` found 47 adds to text or to a string that were saved in a fault. The 20 that we read were on the small side of a cut, and the text was the connection's own, so it was in reach. What is out of reach is whether
+  somebody has removed it. They are saved by the rule that an add in doubt is never refused, and the story still lists them.
+- The recorder took nil for an answer at any time. It now finds fault with one when a healthy owner that has caught up was in reach. The harness's shoppers still take it at any time.

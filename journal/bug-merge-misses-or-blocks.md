@@ -1,6 +1,6 @@
 # A merge can miss a removal, or be refused for good
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: the refusal is fixed, and the missed removal is open.*
 
 ## How it showed
 
@@ -16,15 +16,24 @@ Of two attempts with a claim at most one can have gone ahead, but the guest's ro
 
 ## Fix
 
-None yet.
+**The refusal.** Attempts now agree on a winner in the guest's row, as in Disk Paxos (`causal/src/claim.rs`). A claim is first proposed with a ballot, and is accepted after another read. Only an accepted claim can have gone ahead,
+and not if another cart's was accepted over it. So the cart with the highest accepted claim can always finish, and if there is none, any cart can.
+
+A claim in the old format is never outbid. Nor is one that has taken the place of 32 claims of attempts that stopped. Such a one can still be blocked, by a rival whose acceptance lands at that very moment and who then stops.
+
+**The removal.** Reads now [find degraded writes](bug-reads-miss-degraded-writes.md) on fallbacks in reach, and so does a merge. In the test none is in reach, and no owner has been told of the write, so it fails as before.
 
 ## Tests
 
-`a_merge_follows_a_removal_that_only_fallbacks_have` and `merges_for_two_shoppers_that_both_stopped_can_be_finished` are expected to fail.
+- `merges_for_two_shoppers_that_both_stopped_can_be_finished`
+- `whatever_the_guest_does_meanwhile_each_line_ends_up_once_in_one_cart`, which no longer excuses two attempts that have stopped
+- `of_three_attempts_for_two_shoppers_one_moves_each_unit`
+- `no_number_of_failed_attempts_lets_another_shopper_have_what_they_moved`
+- `a_merge_follows_a_removal_that_only_fallbacks_have` is expected to fail.
 
 ## Cost
 
-None.
+A merge that has lines to move makes one more write and one more read of the guest's cart.
 
 ## Attempts that failed
 
@@ -32,4 +41,4 @@ Both were on paper.
 
 - A merge could ask every node that may be a fallback. Any node may be one, and of 600 one is always down, so no merge would succeed.
 - A retry could give way for good, by ending the graft's dots in its own shopper's cart and withdrawing that cart's claims. But an attempt that was only paused would
-  then save a graft that brings nothing, and clear the guest's cart. The lines would be lost. The attempts need to agree on a winner in the guest's row before either moves, as in Paxos.
+  then save a graft that brings nothing, and clear the guest's cart. The lines would be lost.

@@ -23,8 +23,8 @@ The guest's row now keeps the books, and the rules are one state machine, `causa
 - **The last write clears only what was moved.** It leaves dead dots that say that those lines were moved and not removed, and one for the idempotency key.
   Being dead, they outlast a `DEL`, and keep no name on the disk.
 
-[Two limits remain](bug-merge-misses-or-blocks.md). A degraded write that has reached no owner is missed, [as by every read](bug-reads-miss-degraded-writes.md), and counts as made after the merge. And if attempts for two
-different shoppers overlap and both stop, each one's retry gives way to the other's claim. They are refused until the guest's lines are removed or written anew.
+[One limit remains](bug-merge-misses-or-blocks.md). A degraded write whose every copy is out of reach is missed, [as by every read](bug-reads-miss-degraded-writes.md), and counts as made after the merge.
+That entry also tells how attempts for two shoppers agree on a winner.
 
 ## Tests
 

@@ -120,6 +120,8 @@ class Key:
             elif result == "full":
                 self.flag("B3", "an add to a full cart refused with W nodes in reach", unavoidable=True)
             healthy = settled - world.hit(t0 - HEARD_WITHIN, t1, "slow")
+            if w.get("got nil") and node in healthy and not world.during(t0, t1, "stall"):
+                self.flag("B21", "HINCRBY's reply has no quantity", sorted(healthy), t0, w, unavoidable=self.may_lack_a_copy("negative HINCRBY", healthy, t0, t1) or not healthy & set(self.end["final"][self.key]))
             if command in (None, "HINCRBY") and node in healthy and len(healthy) >= w.get("w", 2) and not world.during(t0, t1, "stall") and (result == "ok" or t1 - t0 > LATE):
                 self.count("D6")
                 t1 - t0 > LATE and self.flag("D6", "a write took over 2 s with W healthy nodes in reach", sorted(healthy), t0, w, age=t1 - t0)

@@ -201,3 +201,23 @@ fn an_add_is_refused_for_text_that_its_connection_wrote_in_an_outage_that_is_ove
     assert_eq!(reply, "-ERR hash value is not an integer");
     Ok(())
 }
+
+/// An open bug of `docs/known-defects.md`. The test is expected to fail.
+mod known_issues {
+    use super::*;
+    use crate::known_issues::run;
+
+    /// Every write is degraded, so even a read that is not could miss one that has been forgotten.
+    #[test]
+    #[should_panic = "the connection was closed"]
+    fn a_connection_may_write_any_number_of_keys_in_an_outage() {
+        run(|| {
+            let mut stage = Stage::new()?;
+            let dc = stage.door.split('-').next().unwrap();
+            stage.cluster.cut_off(&stage.cluster.names_in(dc))?;
+            let outcome = stage.write_to_many_other_keys();
+            assert!(outcome.is_ok(), "the connection was closed");
+            Ok(())
+        });
+    }
+}
