@@ -30,6 +30,8 @@ A record is **unsettled** on a node until that node knows it to be on a majority
   A cure would fetch hours of records at every start, since an old disk looks like any other.
 - A context carries no records. A removal that builds on a degraded read can therefore end dots on nodes that never get their record.
 
+A read in several pages can also show twins on different pages, if the first page was read before the second twin could be seen. The cursor [names only the twins that were known](twins.md#twins-on-different-pages).
+
 ## Tests
 
 `traps/sharing.rs` has the stories, of which these failed before:

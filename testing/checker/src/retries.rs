@@ -26,6 +26,7 @@ const LONGEST_TROUBLE: Time = 3600 * SECOND;
 pub(crate) fn retries(
     attempts: &[&Operation],
     early_edits: &[&Operation],
+    is_paged: bool,
     history: &History,
     excuses: &Excuses,
 ) -> Vec<Retry> {
@@ -37,6 +38,7 @@ pub(crate) fn retries(
                 earlier,
                 retry,
                 early_edits,
+                is_paged,
                 history,
                 excuses,
             }
@@ -77,6 +79,8 @@ struct Pair<'a> {
     earlier: &'a Operation,
     retry: &'a Operation,
     early_edits: &'a [&'a Operation],
+    /// The key has been read in pages. An early page cannot know of a twin that only a later one meets.
+    is_paged: bool,
     history: &'a History,
     excuses: &'a Excuses<'a>,
 }
@@ -134,6 +138,7 @@ impl Pair<'_> {
     /// been the one that two majorities share.
     fn met_in_any_fresh_read(&self, may_never_meet: Option<Time>) -> Save {
         let lost = self.excuses.first_loss_from(self.earlier.start);
+        let lost = self.is_paged.then_some(self.earlier.start).or(lost);
         Save {
             at: self.retry.start + 1,
             strength: self.history.setup.n,
