@@ -5,7 +5,7 @@ use cartwheel_harness::{Client, Cluster};
 use serde_json::{Value, json};
 
 use crate::resp::frame;
-use crate::{NODE, assert_has, last_words, redis, three_nodes};
+use crate::{NODE, assert_has, last_words, redis, three_nodes, undated};
 
 /// A cluster in which cart and object `k` hold something, and what a client may know of them.
 struct Stocked {
@@ -55,7 +55,11 @@ impl Stocked {
     }
 
     fn assert_unharmed(mut self) -> Result<()> {
-        assert_eq!(Self::contents(&mut self.cluster.client(NODE))?, self.before);
+        let mut after = Self::contents(&mut self.cluster.client(NODE))?;
+        for [cart, _] in [&mut self.before, &mut after] {
+            cart["context"] = undated(cart["context"].as_str().unwrap()).into();
+        }
+        assert_eq!(after, self.before);
         self.cluster.check_alive()
     }
 }

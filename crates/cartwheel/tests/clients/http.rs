@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use cartwheel_harness::Client;
 use serde_json::{Value, json};
 
-use crate::{NODE, assert_has, last_words, one_node, three_nodes};
+use crate::{NODE, assert_has, last_words, one_node, three_nodes, undated};
 
 fn text(value: &Value) -> &str {
     value.as_str().expect("a string")
@@ -207,6 +207,11 @@ fn plain_requests_get_the_same_answers_before_and_after_one_that_is_not() -> Res
 
     let answers = last_words(cluster.node(NODE).http_addr, all)?;
     let without_date = |answer: &str| {
+        let mut answer = answer.to_owned();
+        if let Some((_, rest)) = answer.split_once(r#""context":""#) {
+            let context = rest.split('"').next().unwrap();
+            answer = answer.replace(context, &undated(context));
+        }
         answer
             .lines()
             .filter(|line| !line.starts_with("date: "))

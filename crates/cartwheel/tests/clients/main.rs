@@ -32,6 +32,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
 use anyhow::Result;
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use cartwheel_harness::{Cluster, Spec};
 
 use crate::resp::Redis;
@@ -85,6 +86,16 @@ fn peak_memory_mib(pid: u32) -> Result<u64> {
         .lines()
         .find_map(|line| line.strip_prefix("VmHWM:")?.split_whitespace().next());
     Ok(kib.unwrap_or_default().parse::<u64>()? >> 10)
+}
+
+/// The dots of a context, without the time of its read and the signature that covers that.
+fn undated(context: &str) -> String {
+    let bytes = BASE64_URL_SAFE_NO_PAD.decode(context).unwrap();
+    let time_bytes = match bytes[0] {
+        3 => 1 + bytes[1..].iter().take_while(|byte| **byte >= 0x80).count(),
+        _ => 0,
+    };
+    BASE64_URL_SAFE_NO_PAD.encode(&bytes[1 + time_bytes..bytes.len() - 16])
 }
 
 #[track_caller]

@@ -10,7 +10,7 @@ use cartwheel_harness::{Cluster, Spec};
 use serde_json::json;
 
 use crate::resp::Redis;
-use crate::{BINARY, NODE, assert_has, one_node, redis, three_nodes};
+use crate::{BINARY, NODE, assert_has, one_node, redis, three_nodes, undated};
 
 #[test]
 fn our_own_commands_offer_what_http_does_on_the_same_data() -> Result<()> {
@@ -27,10 +27,10 @@ fn our_own_commands_offer_what_http_does_on_the_same_data() -> Result<()> {
         .as_str()
         .unwrap()
         .to_owned();
-    assert_eq!(
-        redis.say("CART.GET alice R 3 STRICT")?,
-        format!("[:0 {context} [mug :3]]")
-    );
+    let read = redis.call("CART.GET alice R 3 STRICT")?;
+    let its_context = read.parts()[1].to_string();
+    assert_eq!(read.to_string(), format!("[:0 {its_context} [mug :3]]"));
+    assert_eq!(undated(&its_context), undated(&context));
 
     assert_has(redis.say("CART.WRITE alice ADD mug 1")?, " $-1]");
     let saved = redis.call(&format!(
