@@ -55,4 +55,6 @@ The checker now holds every read to a degraded write, from 2 s after the last cu
   takes itself for an owner, and one that does not tells the owners that it believes in.
 - **Leaving a rejoin to the marks alone.** Reads in the first tenths of a second after every node was in reach still missed 5 of 166 carts.
 - **Asking an owner again at once for as long as it took.** Random search found a coordinator that had stopped voting, and went on asking itself without end.
+- **Asking an owner to pass a mark on each time that the write was looked at.** A coordinator that was that owner, and whose write was waiting for the news of a ring, answered itself
+  without end. `two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths` never finished.
 - We did not try making each read wait for every owner. It finds nothing that only fallbacks have, and one slow node would hold up all the reads of its keys.

@@ -129,9 +129,11 @@ impl Marking {
             .relay
             .filter(|_| is_done && !self.is_passed_on && !self.untold.is_empty())
         {
+            // Once only: the write may have to wait for other things, and this node may be the relay.
+            self.is_passed_on = true;
             let message = MarkMessage::Mark {
                 sent: now,
-                write: Some(write),
+                write: None,
                 is_passed_on: true,
                 marks: vec![self.mark.clone()],
             };
