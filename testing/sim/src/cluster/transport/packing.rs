@@ -172,10 +172,11 @@ impl Cluster {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Cpu, Shape, Uplink, add, cart, millis};
+    use crate::{Cpu, Shape, Uplink, cart, millis};
+    use cartwheel_checker::{Read, Request};
 
-    /// How many packets a node sends for twenty writes to different carts that arrive at the same moment.
-    fn packets_for_twenty_writes(per_event: Duration) -> u64 {
+    /// How many packets a node sends for twenty reads of different carts that arrive at the same moment.
+    fn packets_for_twenty_reads(per_event: Duration) -> u64 {
         let uplink = Uplink {
             nodes_per_machine: 1,
             packets_per_second: 1 << 20,
@@ -197,7 +198,11 @@ mod tests {
         );
         let before = cluster.wire_counts().sent_by[0];
         for number in 0..20 {
-            cluster.begin(0, &cart(&number.to_string()), add("mug", 1));
+            let read = Read {
+                r: 3,
+                ..Read::default()
+            };
+            cluster.submit(0, &cart(&number.to_string()), Request::Read(read));
         }
         cluster.run_for(millis(5));
         let packets = cluster.wire_counts().sent_by[0] - before;
@@ -207,9 +212,9 @@ mod tests {
 
     #[test]
     fn the_messages_that_one_turn_sends_to_a_peer_share_packets() {
-        // A node that takes no time ends its turn after every event, and sends each write to two peers.
-        assert!(packets_for_twenty_writes(Duration::ZERO) >= 40);
-        let shared = packets_for_twenty_writes(Duration::from_micros(10));
+        // A node that takes no time ends its turn after every event, and sends each read to two peers.
+        assert!(packets_for_twenty_reads(Duration::ZERO) >= 40);
+        let shared = packets_for_twenty_reads(Duration::from_micros(10));
         assert!((4..=10).contains(&shared), "{shared} packets");
     }
 }
