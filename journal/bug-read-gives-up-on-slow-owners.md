@@ -27,3 +27,10 @@ Behind slow links or disks a read takes as long as its second slowest owner, and
 ## Attempts that failed
 
 Waiting without end. An owner that answers pings, and whose pages never arrive, then kept a read unanswered for good.
+
+## Independent attack
+
+- **A read still gave up after a second on the owner that it asked again**, once a holder had let go of its hints. And its three round trips shared the 8.8 s, where each now has its own.
+  `a_read_behind_a_slow_link_waits_for_the_owner_that_it_asks_again` failed before that.
+- **A listing gave up on slow holders after a second**, and left out their carts: `a_listing_waits_for_slow_holders`.
+- [A strict read could wait for ever](bug-second-round-never-ends.md) behind a narrow stream.

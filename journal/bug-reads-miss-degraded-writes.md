@@ -58,3 +58,11 @@ The checker now holds every read to a degraded write, from 2 s after the last cu
 - **Asking an owner to pass a mark on each time that the write was looked at.** A coordinator that was that owner, and whose write was waiting for the news of a ring, answered itself
   without end. `two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths` never finished.
 - We did not try making each read wait for every owner. It finds nothing that only fallbacks have, and one slow node would hold up all the reads of its keys.
+
+## Independent attack
+
+- **A strict read missed a write whose owners caught up while it waited.** It took an owner's marks only from its first reply, which had none. It now takes them again whenever that
+  owner has become fitter. `a_read_heeds_the_marks_of_owners_that_catch_up_while_it_waits` failed before that.
+- Syncs carry marks from owner to owner, but did not keep them alive: `marks_go_while_the_owners_are_busy_under_leases`.
+- The recorder's story `degraded` found no wrong answer in 2,237 uses of a degraded write.
+- By reading: while a holder is dead and not removed, its marks stand. If one is on a whole partition, each read there waits for every owner that is up.

@@ -59,6 +59,7 @@ struct Group {
 struct Asked {
     node: NodeId,
     tries: u32,
+    sent: Time,
     /// When to ask it again.
     due: Time,
     is_awaited: bool,
@@ -305,6 +306,11 @@ impl Group {
             .iter()
             .filter(may_answer)
             .any(|asked| !local.is_down(asked.node));
+        let unheard = (self.asked.iter().filter(may_answer))
+            .filter(|asked| asked.heard == Heard::NotYet && !local.is_down(asked.node));
+        if let Some(sent) = unheard.map(|asked| asked.sent).max() {
+            (tally.expects_first_reply, tally.age_at_question) = (true, sent - began);
+        }
         tally.expects_reply |= quorum::awaits_backing(&tally, backing);
         tally.may_get_reply = self
             .asked
@@ -372,6 +378,7 @@ impl Group {
         let asked = Asked {
             node,
             tries: 1,
+            sent: local.now,
             due: local.now + local.detector.timeout(node, Wait::Network),
             is_awaited: true,
             is_owner: self.owners.contains(&node),

@@ -1,8 +1,8 @@
 //! A read finds a degraded write whose holder is in reach, however long its hints wait.
 
-use cartwheel_checker::{Read, Write};
+use cartwheel_checker::{Read, Request, Write};
 use cartwheel_protocol::{List, Place, Reads, Traffic};
-use cartwheel_ring::{Key, Partition, Space};
+use cartwheel_ring::{Key, Member, Members, NodeId, Partition, Ring, Space};
 use cartwheel_sim::{Cluster, Host, Shape, SlowLink, add, cart, millis, seconds};
 
 use crate::{beside, cart_bound_for, may_bring_rows, neighbours, nine, three};
@@ -46,6 +46,13 @@ fn save_in_a_cut(cluster: &mut Cluster, side: &[Host], key: &Key) {
 fn heal(cluster: &mut Cluster) {
     cluster.mend_all();
     cluster.run_for(seconds(1));
+}
+
+fn slow() -> SlowLink {
+    SlowLink {
+        delay: millis(900),
+        ..SlowLink::default()
+    }
 }
 
 fn marks(cluster: &Cluster) -> usize {
@@ -159,6 +166,42 @@ fn marks_outlast_the_restart_of_each_owner_in_turn() {
     cluster.finish();
 }
 
+/// Their first replies had no marks, since only catching up brings those back. The holders are too far down the preference
+/// list to be asked as previous owners.
+#[test]
+fn a_read_heeds_the_marks_of_owners_that_catch_up_while_it_waits() {
+    let shape = Shape {
+        nodes_per_dc: 7,
+        ..Shape::default()
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+    let names = cluster.hosts().map(|host| cluster.name(host));
+    let members: Members = names.map(|name| Member::new(name, &name[..1])).collect();
+    let ring = Ring::new(cluster.layout(), &members);
+    let list = ring.preference_list(0, cluster.layout().partition_of(&key));
+    let host_of = |id| (cluster.hosts()).find(|it| NodeId::of(cluster.name(*it)) == id);
+    let list = Vec::from_iter(list.filter_map(host_of));
+    let reader = list[1];
+    save_in_a_cut(&mut cluster, &list[5..], &key);
+    heal(&mut cluster);
+    cluster.cut(&[reader], &[c]);
+    cluster.run_for(seconds(5));
+    cluster.hold(|packet| packet.kind == "mark" || may_bring_rows(packet));
+    [a, b].into_iter().for_each(|owner| cluster.restart(owner));
+    cluster.run_for(seconds(1));
+    let read = cluster.submit(reader, &key, Request::Read(strictly(2)));
+    cluster.run_for(millis(100));
+    let is_handoff = |kind| matches!(kind, "survey" | "offer" | "give" | "store" | "mark");
+    cluster.hold(move |packet| is_handoff(packet.kind));
+    let mut held = cluster.take_held();
+    held.retain(|packet| !is_handoff(packet.kind));
+    held.into_iter().for_each(|packet| cluster.deliver(packet));
+    cluster.wait(read);
+    assert_eq!(cluster.says(read), "1 mug");
+    cluster.finish();
+}
+
 #[test]
 fn holders_remind_owners_that_have_all_restarted_together() {
     let key = cart("k");
@@ -183,7 +226,7 @@ fn read_across_a_handoff(meanwhile: impl Fn(&mut Cluster, Host)) {
     save_in_a_cut(&mut cluster, &fallbacks, &key);
     heal(&mut cluster);
     cluster.hold(move |packet| packet.kind == "read" && fallbacks.contains(&packet.to));
-    let read = cluster.submit(b, &key, cartwheel_checker::Request::Read(strictly(2)));
+    let read = cluster.submit(b, &key, Request::Read(strictly(2)));
     cluster.run_for(millis(200));
     let mut held = cluster.take_held();
     cluster.release();
@@ -209,6 +252,30 @@ fn read_across_a_handoff(meanwhile: impl Fn(&mut Cluster, Host)) {
 #[test]
 fn a_read_asks_the_owners_again_if_the_holders_have_just_let_go() {
     read_across_a_handoff(|_, _| {});
+}
+
+/// The read takes three round trips, and each has its own time.
+#[test]
+fn a_read_behind_a_slow_link_waits_for_the_owner_that_it_asks_again() {
+    for delay in [millis(900), millis(1600)] {
+        let key = cart("k");
+        let (mut cluster, [a, b, _]) = nine(&key);
+        let ([reader, _], fallbacks) = (neighbours(&cluster, b), neighbours(&cluster, a));
+        save_in_a_cut(&mut cluster, &fallbacks, &key);
+        heal(&mut cluster);
+        cluster.slow_links_of(&[reader], SlowLink { delay, ..slow() });
+        cluster.run_for(seconds(20));
+        let read = Read {
+            strict: false,
+            ..strictly(2)
+        };
+        let read = cluster.submit(reader, &key, Request::Read(read));
+        cluster.run_for(delay + millis(100));
+        cluster.release();
+        cluster.wait(read);
+        assert_eq!(cluster.says(read), "1 mug", "{delay:?}");
+        cluster.finish();
+    }
 }
 
 /// It would go on asking itself, and never finish the event.
@@ -265,11 +332,7 @@ fn a_write_from_behind_a_link_that_has_just_become_slow_is_read_beyond_it() {
     let (mut cluster, [a, _, c]) = nine(&key);
     let side = data_center_of(&cluster, c);
     let others = Vec::from_iter(cluster.hosts().filter(|host| !side.contains(host)));
-    let link = SlowLink {
-        delay: millis(900),
-        ..SlowLink::default()
-    };
-    cluster.slow_link(&side, &others, link);
+    cluster.slow_link(&side, &others, slow());
     for number in 0..5 {
         let key = beside(&key, number);
         cluster.save(c, &key, add("mug", 1));
@@ -313,15 +376,33 @@ fn a_listing_has_a_cart_that_only_fallbacks_have() {
     cluster.finish();
 }
 
+#[test]
+fn a_listing_waits_for_slow_holders() {
+    let key = cart("k");
+    let (mut cluster, [a, b, _]) = nine(&key);
+    let fallbacks = neighbours(&cluster, a);
+    save_in_a_cut(&mut cluster, &fallbacks, &key);
+    cluster.slow_links_of(&fallbacks, slow());
+    heal(&mut cluster);
+    cluster.run_for(seconds(20));
+    let partition = cluster.layout().partition_of(&key);
+    let list = List {
+        space: Space::Cart,
+        from: Place::start_of(partition),
+        until: Partition(partition.0 + 1),
+        limit: 10,
+        strict: false,
+    };
+    let listed = cluster.list(b, list).unwrap();
+    assert_eq!(Vec::from_iter(listed.keys.iter().map(|it| &it.key)), [&key]);
+    cluster.finish();
+}
+
 /// The owners that have the mug are slow to answer, and nothing is cut or down.
 #[test]
 fn a_read_waits_for_slow_owners_that_have_a_saved_write() {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
-    let link = SlowLink {
-        delay: millis(900),
-        ..SlowLink::default()
-    };
-    cluster.slow_links_of(&[b, c], link);
+    cluster.slow_links_of(&[b, c], slow());
     cluster.run_for(seconds(10));
     cluster.hold(move |packet| packet.to == a && may_bring_rows(packet));
     cluster.save(b, &key, add("mug", 1));
@@ -408,4 +489,26 @@ fn a_write_through_a_newcomer_is_not_answered_while_a_previous_owner_may_still_v
     };
     let read = cluster.read_with(previous, &key, read);
     assert_ne!(cluster.says(read), "nothing");
+}
+
+/// Syncs for leases carry marks from owner to owner, and must not keep bringing back those that have been struck off.
+#[test]
+fn marks_go_while_the_owners_are_busy_under_leases() {
+    let shape = Shape {
+        reads: Reads::Local,
+        ..Shape::default()
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    let owners = cluster.owners(&key);
+    let fallbacks = neighbours(&cluster, owners[0]);
+    save_in_a_cut(&mut cluster, &fallbacks, &key);
+    heal(&mut cluster);
+    cluster.release();
+    for number in 0..900 {
+        let (key, owner) = (beside(&key, number), owners[number % 3]);
+        cluster.save(owner, &key, add("pen", 1));
+        cluster.read(owner, &key);
+        cluster.run_for(millis(50));
+    }
+    assert_eq!(marks(&cluster), 0);
 }

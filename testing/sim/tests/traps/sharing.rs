@@ -2,7 +2,9 @@
 
 use cartwheel_checker::{Change, Read, Request, Write};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, object, put, remove, seconds, set};
+use cartwheel_sim::{
+    Cluster, Host, Shape, SlowLink, add, cart, millis, object, put, remove, seconds, set,
+};
 
 use crate::{cart_bound_for, may_bring_rows};
 
@@ -346,4 +348,41 @@ fn an_updated_context_does_not_spread_half_of_a_request_that_only_its_issuer_has
 
     cluster.save(B, &key, set(seen, "hat", 2));
     assert_eq!(in_the_end(&mut cluster, &key), "2 hat, 1 mug");
+}
+
+/// A request that has waited two minutes in a stream is refused, so one that is sent again faster than the stream drains never counts.
+#[test]
+fn reads_that_share_over_a_narrow_stream_are_all_answered() {
+    let mut cluster = cluster_of(1);
+    let keys = Vec::from_iter((0..3).map(|number| cart(&number.to_string())));
+    for key in &keys {
+        cluster.save(A, key, on_every_owner("pen"));
+    }
+    let seen = Vec::from_iter(keys.iter().map(|key| cluster.read(A, key)));
+    cluster.hold(|packet| packet.from == A && may_bring_rows(packet));
+    for (key, seen) in keys.iter().zip(seen) {
+        let mut write = on_one_node(remove(seen, "pen"));
+        let items = (0..20).map(|number| format!("{number:0100}"));
+        write
+            .changes
+            .extend(items.flat_map(|item| add(&item, 1).changes));
+        cluster.save(A, key, write);
+    }
+    let link = SlowLink {
+        delay: millis(100),
+        stream_bytes_per_second: Some(40),
+        ..SlowLink::default()
+    };
+    cluster.slow_link(&[A], &[B, C], link);
+    cluster.run_for(seconds(2));
+    cluster.take_held();
+    cluster.release();
+    let read = |key| cluster.submit(A, key, Request::Read(strict(2)));
+    let reads = Vec::from_iter(keys.iter().map(read));
+    let are_answered = |it: &Cluster| reads.iter().all(|read| it.outcome(*read).is_some());
+    assert!(
+        cluster.run_until(seconds(1200), are_answered),
+        "a read is never answered"
+    );
+    assert!(reads.iter().all(|read| cluster.says(*read) != "refused"));
 }

@@ -54,6 +54,8 @@ struct Asked {
     /// Its first reply is overdue, or it has said that it is waiting for a slow disk.
     is_late: bool,
     heard: Heard,
+    /// The best that it has claimed, whichever ring it believes in.
+    claimed: Readiness,
     /// The latest that it has answered.
     round: u16,
     readiness: Readiness,
@@ -102,6 +104,8 @@ pub(super) struct Reading {
     round: u16,
     /// The latest round that an owner has been asked for at once. Further tries are paced, as for any question.
     round_begun: u16,
+    /// When that was.
+    round_began: Time,
     witnesses: Witnesses,
     /// The time that two clocks were known to have reached before the read began.
     agreed_before: Timestamp,
@@ -142,6 +146,7 @@ impl Reading {
             marks,
             round: 0,
             round_begun: 0,
+            round_began: now,
             witnesses: Witnesses::default(),
             agreed_before: local.agreement.time,
             clearance: None,
@@ -188,6 +193,7 @@ impl Reading {
                 is_awaited: false,
                 is_late: false,
                 heard: Heard::InFull,
+                claimed: readiness,
                 round: 0,
                 readiness,
                 copy: Some(0),
@@ -244,7 +250,9 @@ impl Reading {
             None if readiness > Readiness::WriteOnly => Heard::InFull,
             None => Heard::InPart,
         };
-        if is_first {
+        // Catching up brings an owner its marks.
+        if is_first || readiness > asked.claimed {
+            asked.claimed = readiness;
             self.marks.extend(marks);
         }
         let age = local.real_now - self.really_began;
@@ -415,10 +423,9 @@ impl Reading {
             self.ask_for_clock(local);
         }
         tally.expects_reply = self.expects_reply(local);
-        tally.expects_first_reply = self
-            .asked
-            .iter()
-            .any(|it| it.heard == Heard::NotYet && it.is_expected(local));
+        if let Some(asked) = self.latest_new_question(local) {
+            (tally.expects_first_reply, tally.age_at_question) = (true, asked - self.began);
+        }
         if quorum::awaits_backing(&tally, backing) {
             (tally.expects_reply, tally.expects_first_reply) = (true, true);
             // A pong wakes no read.
@@ -534,7 +541,7 @@ impl Reading {
         if self.round > self.round_begun
             && !self.asked.iter().any(|it| is_voter(it) && it.is_awaited)
         {
-            self.round_begun = self.round;
+            (self.round_begun, self.round_began) = (self.round, local.now);
             let question = self.question();
             let voters = self.asked.iter_mut().filter(|it| is_voter(it));
             if let Some(voter) = voters.min_by_key(|it| local.distance(it.node)) {
@@ -562,6 +569,17 @@ impl Reading {
             .is_some_and(|(row, clocks)| {
                 expiry::wants_another_witness(row, &self.witnesses, clocks)
             })
+    }
+
+    /// When the latest question was first put, of those that are new to their replicas and can be expected to get a reply.
+    fn latest_new_question(&self, local: &Local) -> Option<Time> {
+        let first_put = |it: &Asked| match it.heard {
+            Heard::NotYet => Some(it.sent),
+            _ => (it.readiness == Readiness::Quorum && self.awaits_round())
+                .then_some(self.round_began),
+        };
+        let expected = self.asked.iter().filter(|it| it.is_expected(local));
+        expected.filter_map(first_put).max()
     }
 
     fn expects_reply(&self, local: &Local) -> bool {
@@ -681,6 +699,7 @@ impl Reading {
             is_awaited: true,
             is_late: false,
             heard: Heard::NotYet,
+            claimed: Readiness::WriteOnly,
             round: 0,
             readiness: Readiness::WriteOnly,
             copy: None,

@@ -46,8 +46,10 @@ pub(crate) struct Tally {
     pub wants_witness: bool,
     /// A replica that is not down has yet to reply to the latest question.
     pub expects_reply: bool,
-    /// One of those has never replied.
+    /// One of those has never replied, or not in a round that the read needs.
     pub expects_first_reply: bool,
+    /// How old the read was when it first asked the last of them. Each is given the same time.
+    pub age_at_question: Duration,
     /// A replica has never replied, and has not been given up on.
     pub may_get_reply: bool,
 }
@@ -130,7 +132,7 @@ pub(crate) fn verdict(tally: &Tally) -> Verdict {
     let is_as_good_as_it_gets =
         !tally.expects_reply && (tally.has_tokens || tally.age >= TOKEN_PATIENCE);
     let patience = if tally.expects_first_reply {
-        SLOW_REPLY_PATIENCE
+        tally.age_at_question + SLOW_REPLY_PATIENCE
     } else {
         DEGRADE_AFTER
     };
@@ -252,6 +254,18 @@ mod tests {
                     },
                 ),
                 Degraded,
+            ),
+            (
+                "a holder is only slow, and the owners were slow to name it",
+                after(
+                    8800,
+                    Tally {
+                        expects_first_reply: true,
+                        age_at_question: millis(5000),
+                        ..expecting(one_vote)
+                    },
+                ),
+                Wait,
             ),
             (
                 "the other owners are down",

@@ -315,15 +315,16 @@ impl Round {
                     std::time::Duration::from_micros((self.bytes * MICROS_PER_BYTE) as u64);
                 let pauses = Backoff {
                     first: 2 * local.detector.timeout(it.node, Wait::Network) + to_send,
-                    doublings: 6,
+                    doublings: if size == Size::Large { 16 } else { 6 },
                 };
-                // Copies of something large would pile up in a slow stream.
+                // Copies that piled up in a slow stream would come so late that they were all refused. So a further try is
+                // a hedge, which a stream that is behind drops. What is too large for that waits ever longer.
                 it.due = match size {
                     Size::Small => now + pauses.pause(it.tries).min(LONGEST_RESEND_PAUSE),
                     _ => now + pauses.pause(it.tries + 2),
                 };
                 let traffic = match size {
-                    Size::Small if it.tries > 0 => Traffic::Hedge,
+                    Size::Small | Size::Medium if it.tries > 0 => Traffic::Hedge,
                     _ => size.traffic(),
                 };
                 it.tries += 1;

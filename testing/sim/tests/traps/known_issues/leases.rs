@@ -5,7 +5,7 @@ use cartwheel_protocol::Reads;
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Revert, Shape, add, cart, millis, remove, seconds};
 
-use super::{A, B, C, add_once, answer_to, data_center_of, on_every_owner, shape};
+use super::{A, B, C, answer_to, on_every_owner, shape};
 use crate::may_bring_rows;
 
 /// The story gives what its last read showed. The cart had only a pen before the write that the read must reflect.
@@ -104,63 +104,10 @@ fn several_steps_of_the_grantors_clock_do_not_end_a_lease_before_the_holder_stop
     });
 }
 
-/// The third owner has been serving reads, and its data center is cut off from the first owner's.
-fn with_c_cut_off_from_a(key: &Key, reads: Reads, nodes_per_dc: usize) -> (Cluster, [Host; 3]) {
-    let mut cluster = with_a_pen(key, reads, nodes_per_dc);
-    let owners @ [a, _, c] = cluster.owners(key).try_into().unwrap();
-    let [near_a, near_c] = [a, c].map(|host| data_center_of(&cluster, host));
-    cluster.cut(&near_a, &near_c);
-    cluster.cut(&near_c, &near_a);
-    cluster.read(c, key);
-    cluster.run_for(seconds(4));
-    (cluster, owners)
-}
-
 fn read_after(cluster: &mut Cluster, write: OperationId, holder: Host, key: &Key) -> String {
     cluster.wait(write);
     assert!(cluster.says(write).starts_with("saved"));
     cluster.shows(holder, key)
-}
-
-#[test]
-fn a_write_whose_grantor_is_lost_just_after_it_has_acknowledged_is_read_at_the_holder() {
-    assert_fresh(|key, reads| {
-        let (mut cluster, [a, b, c]) = with_c_cut_off_from_a(key, reads, 1);
-        // Or a repair might happen to bring it the write.
-        cluster.hold(move |packet| packet.to == c && may_bring_rows(packet));
-        let write = cluster.begin(a, key, add("mug", 1));
-        let b_has_it = |cluster: &Cluster| cluster.stored(b, key).quantity(b"mug") > 0;
-        assert!(cluster.run_until(seconds(1), b_has_it));
-        cluster.cut(&[a], &[b]);
-        read_after(&mut cluster, write, c, key)
-    });
-}
-
-/// A replica takes a keyed write's delta only once its record is on disk, so it cannot name its holders from memory.
-#[test]
-fn a_keyed_write_that_a_slow_grantor_saves_late_is_read_at_the_holder() {
-    assert_fresh(|key, reads| {
-        let (mut cluster, [a, b, c]) = with_c_cut_off_from_a(key, reads, 1);
-        cluster.hang_disk(b);
-        let write = cluster.begin(a, key, add_once("mug"));
-        cluster.run_for(millis(1500));
-        cluster.mend_disk(b);
-        read_after(&mut cluster, write, c, key)
-    });
-}
-
-/// The write is answered on A and a fallback, and has ended before B's disk wakes. So nobody has C's lease revoked.
-#[test]
-fn a_keyed_write_that_reaches_the_grantor_after_it_has_ended_is_read_at_the_holder() {
-    assert_fresh(|key, reads| {
-        let (mut cluster, [a, b, c]) = with_c_cut_off_from_a(key, reads, 3);
-        cluster.hang_disk(b);
-        let write = cluster.save(a, key, add_once("mug"));
-        cluster.run_for(seconds(2));
-        cluster.mend_disk(b);
-        cluster.run_for(millis(50));
-        read_after(&mut cluster, write, c, key)
-    });
 }
 
 /// The coordinator loses both owners at once, so it has no way to have the lease revoked.

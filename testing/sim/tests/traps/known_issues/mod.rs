@@ -88,11 +88,6 @@ fn in_the_end(cluster: &mut Cluster, key: &Key) -> String {
     shown
 }
 
-fn data_center_of(cluster: &Cluster, host: Host) -> Vec<Host> {
-    let is_beside = |other: &Host| cluster.dc(*other) == cluster.dc(host);
-    cluster.hosts().filter(is_beside).collect()
-}
-
 /// The cart has a pen, whose dot its first owner issued. Calling it again gives the snapshot to go back to.
 fn at_snapshot(key: &Key, nodes_per_dc: usize) -> Cluster {
     let mut cluster = cluster_of(nodes_per_dc);
