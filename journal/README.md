@@ -182,6 +182,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [An `EXPIRE` that answers 0 can still give a deadline](bug-expire-answers-zero.md): after a degraded read it now says `-UNCONFIRMED`.
 - [A read gives up on slow owners](bug-read-gives-up-on-slow-owners.md) (fixed).
 - [A read's second round never ends behind a narrow stream](bug-second-round-never-ends.md) (fixed).
+- [A link that has just become slow is taken for a cut](bug-slow-link-taken-for-a-cut.md) (open).
 - [A line's details could make its cart unreadable](bug-unparsable-details.md) (fixed): they are now refused if a strict JSON parser would refuse them.
 
 ### Hangs, crashes and refusals

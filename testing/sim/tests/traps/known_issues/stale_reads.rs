@@ -1,9 +1,10 @@
 //! A read misses a saved write, although a node that has the write, or knows better, is in reach. A refusal would do.
 
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Revert, SlowLink, cart, millis, remove, seconds};
+use cartwheel_sim::{Cluster, Revert, SlowLink, add, cart, millis, remove, seconds};
 
 use super::{A, B, C, answer_to, at_snapshot, cluster_of, on_every_owner, read_strictly};
+use crate::neighbours;
 
 /// C is cut off while A and B save a removal. Then A is put back, with a clock that is right.
 fn revert_with_one_witness(key: &Key, before: impl Fn(&mut Cluster)) -> Cluster {
@@ -67,4 +68,38 @@ fn two_replaced_owners_that_are_most_of_their_cluster_give_no_stale_strict_read(
     assert_eq!(answer, "saved");
     let shown = read_strictly(&mut cluster, A, &key, 2);
     assert_ne!(shown, "1 pen", "a strict read showed a removed item");
+}
+
+/// Nothing is cut or down. A's peers have been silent for half a second, and their answers are on the way.
+#[test]
+#[should_panic = "the read missed a saved write"]
+fn a_read_waits_for_owners_whose_links_have_just_become_slow() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.run_for(seconds(10));
+    let link = SlowLink {
+        delay: millis(900),
+        ..SlowLink::default()
+    };
+    cluster.slow_links_of(&[A], link);
+    assert_eq!(answer_to(&mut cluster, B, &key, add("mug", 1)), "saved");
+    let shown = cluster.shows(A, &key);
+    assert!(shown.starts_with("1 mug"), "the read missed a saved write");
+}
+
+/// The write must be answered within 2 s, and its mark takes longer to cross.
+#[test]
+#[should_panic = "the read missed a saved write"]
+fn a_strict_read_finds_a_degraded_write_from_behind_a_link_that_has_just_become_very_slow() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let [a, _, c] = cluster.owners(&key).try_into().unwrap();
+    cluster.run_for(seconds(30));
+    let link = SlowLink {
+        delay: seconds(2),
+        ..SlowLink::default()
+    };
+    cluster.slow_links_of(&[&neighbours(&cluster, c)[..], &[c]].concat(), link);
+    let answer = answer_to(&mut cluster, c, &key, add("mug", 1));
+    assert_eq!(answer, "saved (degraded)");
+    let shown = read_strictly(&mut cluster, a, &key, 2);
+    assert_ne!(shown, "nothing", "the read missed a saved write");
 }
