@@ -132,7 +132,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [An emptied cart or a plain `SET` took another write's deadline](bug-deadline-of-another-write.md) (fixed): a deadline counts only while something that was seen under it is left.
 - [A deadline from before a delete took later adds](bug-deadline-from-before-a-delete.md) (fixed): a write that empties a cart now says when.
 - [One machine's wrong clock expired carts](bug-one-machines-clock.md) (fixed): clocks and notes count by machine.
-- [Concurrent decrements count as one](bug-concurrent-decrements.md) (fixed, but for a line that is overdrawn, and a very old checkout of a line that keeps being lowered).
+- [Concurrent decrements count as one](bug-concurrent-decrements.md) (fixed, but for a very old checkout of a line that keeps being lowered, and a late renewal of one that was lowered across its deadline).
 - [An abandoned command removed a later add](bug-abandoned-command.md) (fixed): a node now looks at the connection between a request's read and its write.
 - [A close behind a full socket is not seen](bug-close-behind-a-full-socket.md): after a stall, a connection now reads ahead to find it.
 - [A handoff left fewer than W copies](bug-handoff-below-w.md) (fixed): stand-ins keep rows while the owners are too few.

@@ -22,7 +22,7 @@ Removing a unit from a matching never leaves more units free, so no removal rais
 - A line whose units are all taken shows 0, and goes when a checkout removes them. Tickets and accounts alone are no line, and keep no key's name.
 - What a lowering knowingly takes below zero is **owed**: dots that each count as minus one. They add up, and a removal ends those that it saw.
 - A replica may have a ticket and lack its units. A context then leaves the ticket out, since a removal that ended it and not them would raise the quantity.
-- A merge of a guest's cart brings only the units that no ticket takes.
+- A merge of a guest's cart brings only the units that no ticket takes, and what is owed.
 
 An account is a list of entries, each with some tickets and what they saw. A lowering supersedes the accounts that it read and repeats them in its own, so
 only concurrent lowerings have one each. Three rules keep the list short:
@@ -35,6 +35,10 @@ Units, tickets, accounts and what is owed each get a lane of their own, so each 
 
 A lowering is still a `set` where the line does not show a sum: beside a concurrent value that is no number, and past the largest number.
 
+Concurrent lowerings that overdraw a line without knowing it stop at zero, where Redis goes below. That follows from the rules that a lowering hides no add and that
+no removal raises a quantity. Let three take one each of two mugs, while seven are added. Redis's answer is 6, and a checkout of the first two must leave 7.
+So this is by design. `concurrent_lowerings_that_overdraw_a_line_stop_at_zero` shows it, and the recorder's story `lowerings` allows that much and no more.
+
 ## Tests
 
 - `concurrent_lowerings_of_added_units_each_take_one` and `concurrent_lowerings_of_an_assigned_value_each_take_one` were expected to fail, and now pass.
@@ -44,23 +48,19 @@ A lowering is still a `set` where the line does not show a sum: beside a concurr
   quantity. That search found one that did at first: a removal ended a ticket whose account had been folded into one that it had not seen.
 - The history checker now adds up due lowerings, follows what they leave of an assigned number, and catches a toy store in which they count as one.
   It allows two new things, neither of which can be told from a concurrent history. A removal whose read lacked an add may leave a lowering to take from that add.
-  And a lowering that is retried with an idempotency key, which no client's API can send, may take twice.
-- Ten planted bugs each have a story that catches them.
+  And a lowering that is retried with an idempotency key, which no client's API can send, may take twice before the final copies, and for good if another lowering, a removal or a set may have read them apart.
+- Eleven planted bugs each have a story that catches them.
 
 ## Cost
 
 - A lowering asks an issuer for dots, as an add does. That is one more round trip if its coordinator is no owner.
-- A line that three issuers raise and lower a million times peaks at 540 bytes, where it had 59. Its context stays under 200. Each concurrent lowering adds an
+- A line that three issuers raise and lower a million times peaks at 571 bytes, where it had 59, so its test allows 571 where it allowed 199. Its context stays under 200.
+  It has five runs for each issuer and one more, where it had four. Each concurrent lowering adds an
   account of 30 to 200 bytes until the next one folds them. Accounts do not count toward the size of a cart.
 - Reading such a line decodes its accounts and matches them. With a thousand different accounts that is quadratic at worst.
-- A lowering that loses to a checkout leaves its account, with the item's name, until the next write that removes the item or clears the cart, or an expiry.
 - Rows have three new kinds of label, which older builds cannot read, and a request for dots says what they are for.
 
 ## What is left
-
-Concurrent lowerings that overdraw a line without knowing it stop at zero, where Redis goes below. That follows from the rules that a lowering hides no add and that
-no removal raises a quantity. Let three take one each of two mugs, while seven are added. Redis's answer is 6, and a checkout of the first two must leave 7.
-`concurrent_lowerings_that_overdraw_a_line_take_it_below_zero` is expected to fail, and the recorder's story `lowerings` reports such cases.
 
 Rule 3 forgets something. After it, a ticket may take a unit that only a later lowering saw. Nothing shows until a removal or another lowering, whose read is
 older than eight rises of the line, takes the old units away. `a_checkout_from_before_many_lowerings_leaves_all_that_was_added_since` is expected to fail.
@@ -68,6 +68,10 @@ older than eight rises of the line, takes the old units away. `a_checkout_from_b
 No line of bounded size can be exact here. Let one side of a cut raise and lower a line many times, while the other takes off all that it read at some
 earlier moment. What must be left depends on the lowest that the line has been since that moment. Any moment may be the one, and a line that drifts upward has
 as many different answers as it has units.
+
+A late renewal can undo a lowering that saw both expired units and later ones, if the line has been lowered again meanwhile. The second lowering is shown the expired
+units as superseded, and leaves them out of its account. A fix would have to tell it which are only hidden, and keep the entries that name those.
+`a_late_renewal_brings_back_a_lowering_that_saw_expired_and_later_units` is expected to fail.
 
 ## Attempts that failed
 
@@ -77,3 +81,22 @@ These two were worked out by hand, and not built.
   nothing, where 4 of the 5 must stay. It is now a planted bug, and it is what rule 3 does to the oldest entries only.
 - **End the lowest units as before, and move a ticket on only when two have taken the same.** A removal that buries one of the two accounts lets the other ticket
   fall back on a dead unit, and the quantity rises.
+
+## Independent attack
+
+It found five faults. Each is fixed, with a test that failed before.
+
+- **A lowering that lost to a removal kept the item's name on disk**, against the promise of erasure. A store now buries a field in which nothing is live but lowerings whose
+  units have all ended. `lowerings_that_lose_to_a_removal_leave_no_name_on_any_owner`.
+- **Expiry could hide a lowering and not its units**, if the owners' notes had only the lowering. Four mugs became five. `a_lowering_does_not_expire_without_the_units_that_it_saw`.
+- **Expiry could hide the units and not their lowering.** The next cart's first lowering then dropped it, and a late renewal brought the units back whole. A lowering is now hidden
+  exactly when all that it saw is. `a_late_renewal_brings_back_a_line_with_its_lowerings`. One case is [left](#what-is-left).
+- **A retried merge of a guest's cart could bring a mug too many**, once the line had been below zero. One attempt paid what was owed with units and took the debt back, and a later one
+  could not bring it again. What is owed is now always brought. `a_merge_that_is_retried_after_lowerings_brings_what_the_guest_has_left` tries 33,614 histories.
+- **Two equal sets with one timestamp showed as lowered though the lowering saw only one**, so that a removal raised the quantity. `a_lowering_takes_nothing_from_an_equal_set_that_it_did_not_see`.
+
+Rows with made-up accounts, overlapping roles and the largest counters made nothing panic: `no_account_makes_a_reader_panic_or_write_a_bad_row`. Only nodes make accounts, and a
+client can cause no more of them than it has lowerings in flight. HTTP's lists of values and the export go by what lowerings have left.
+
+Two checks were looser than they had to be. The limit on a busy line's bytes was 700, and is now what the format needs. The checker let a retried lowering count twice for good, and now
+holds the final copies to counting it once, unless another write may have read them apart. The simulator's ledger lets a lowering's own tickets and account, and no other dots, be buried as they arrive.

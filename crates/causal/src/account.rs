@@ -82,3 +82,71 @@ pub(crate) fn decode(mut bytes: &[u8]) -> Result<Vec<Entry>, Malformed> {
     }
     Ok(entries)
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::labels::Kind;
+    use crate::{Allocation, Assignment, Context, Need, Plan, Row, Timestamp};
+
+    /// Few lanes and counters, so that spans often meet, and the extremes among them.
+    fn span() -> impl Strategy<Value = Span> {
+        let counter = || prop_oneof![4 => 0..6u64, 1 => Span::LIMIT - 2..Span::LIMIT];
+        (prop_oneof![0..3u64, Just(u64::MAX)], counter(), counter()).prop_map(|(lane, a, b)| Span {
+            lane: Lane(lane),
+            start: a.min(b),
+            end: a.max(b) + 1,
+        })
+    }
+
+    /// Any dots in any role, and accounts that name any dots or are noise.
+    fn part() -> impl Strategy<Value = Row> {
+        let dots = || vec(span(), 0..3).prop_map(Dots::from_iter);
+        let entry = (dots(), dots()).prop_map(|(tickets, seen)| Entry { tickets, seen });
+        let account = prop_oneof![
+            4 => vec(entry, 0..12).prop_map(|entries| encode(&entries)),
+            1 => vec(prop_oneof![0..4u8, any::<u8>()], 0..24),
+        ];
+        (0..10, span(), span(), account).prop_map(|(role, span, other, account)| {
+            let one = |span: Span| Span {
+                end: span.start + 1,
+                ..span
+            };
+            let assigning = |value| {
+                let timestamp = Timestamp(0);
+                Row::assigning(b"mug", Assignment { timestamp, value }, one(span))
+            };
+            match role {
+                0 => Row::live(b"mug", span),
+                1 => assigning(b"9223372036854775807"),
+                2 => assigning(b"3"),
+                3 => Row::live_as(b"mug", Kind::Owed, &[], span),
+                4 => Row::superseding(b"mug", one(span)),
+                5 if span.lane != other.lane => Row::aliasing(&[&[one(span)], &[one(other)]]),
+                5..8 => Row::live_as(b"mug", Kind::Tickets, &[], span),
+                _ => Row::live_as(b"mug", Kind::Account, &account, one(span)),
+            }
+        })
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(5000))]
+
+        #[test]
+        fn no_account_makes_a_reader_panic_or_write_a_bad_row(mut parts in vec(part(), 0..8), by in 1..5u32) {
+            let row = Row::merge_all(&mut parts);
+            row.lines().for_each(|line| _ = (line.value(), line.values().count()));
+            let changes = row.lowering(&Plan::default(), b"mug", by).map(|it| it.change);
+            let plan = Plan::of(changes);
+            let span = |(need, lane): (Need, u64)| Span { lane: Lane(lane), start: 0, end: need.dots.into() };
+            let spans = plan.needs().zip(9..).map(span).collect();
+            let delta = plan.delta(Some(&Context::of(&row)), &Allocation { spans, ..Allocation::default() });
+            for made in [row.merge(&delta), row.graft(b"guest"), row.burying_idle_lowerings()] {
+                prop_assert_eq!(Row::decode(&made.encode()), Ok(made));
+            }
+        }
+    }
+}

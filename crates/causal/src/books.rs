@@ -1,6 +1,7 @@
 //! A line's tickets and accounts, as one row has them: what they take, and the one account that can stand for them all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::Serialize;
 
@@ -8,7 +9,7 @@ use crate::account::{self, Entry};
 use crate::dots::Dots;
 use crate::labels::Kind;
 use crate::matching::{Demand, Matching};
-use crate::row::{Run, Stage};
+use crate::row::{Run, Stage, State};
 use crate::{Lane, Row, Span, whole_number};
 
 /// An account has at most this many entries, unless they saw different assignments. See [`Books::join_oldest`].
@@ -298,6 +299,49 @@ impl Row {
         }
         parts.push(self.without(&Self::killing(ahead)));
         Some(Self::merge_all(&mut parts))
+    }
+
+    /// The lowerings that have nothing left to take from, as dead: each account whose units and assignments have all
+    /// ended, and its tickets.
+    #[must_use]
+    pub fn idle_lowerings(&self) -> Self {
+        if !self.labels.has(Kind::Account) {
+            return Self::default();
+        }
+        let ended = self.with_twins(&self.dots_from(Stage::Superseded));
+        let mut idle = Vec::new();
+        for (label, span) in self.live_runs() {
+            let entries = label.entries();
+            if !entries.is_empty() && entries.iter().all(|it| it.seen.without(&ended).is_empty()) {
+                idle.push(span);
+                idle.extend(entries.iter().flat_map(|entry| entry.tickets.spans()));
+            }
+        }
+        Self::killing(self.with_twins(&idle.into_iter().collect()).spans())
+    }
+
+    /// This row, with all dead in each field where nothing is live but [idle lowerings](Self::idle_lowerings). They lost
+    /// to a removal that did not see them, and would keep the name of the line that it removed.
+    #[must_use]
+    pub fn burying_idle_lowerings(self) -> Self {
+        let is_bare = |places: &Range<usize>| {
+            let mut kinds = (places.clone()).filter_map(|it| self.labels.kind(it as State));
+            !kinds.clone().any(Kind::is_contents) && kinds.any(|kind| kind == Kind::Account)
+        };
+        if !self.labels.has(Kind::Account) {
+            return self;
+        }
+        let fields = self.labels.fields(0..self.labels.len());
+        let bare = Vec::from_iter(fields.filter(|it| is_bare(&it.1)).map(|it| it.0));
+        if bare.is_empty() {
+            return self;
+        }
+        let bare = self.only_fields(bare.into_iter());
+        let busy = bare.without(&bare.idle_lowerings());
+        let busy = BTreeSet::from_iter(busy.live_runs().map(|(label, _)| label.field));
+        let fields = bare.labels.fields(0..bare.labels.len()).map(|it| it.0);
+        let over = bare.only_fields(fields.filter(|field| !busy.contains(field)));
+        self.merge(&over.seen().merge(&over.idle_lowerings()))
     }
 
     /// The live tickets and accounts, as dead.

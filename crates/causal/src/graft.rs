@@ -57,7 +57,7 @@ fn graft_line(row: &Row, source: &[u8], runs: &[(Label, Span)], parts: &mut Vec<
     rest.resize(of_kind(Kind::Assignment).count(), 0);
     let assignments = || of_kind(Kind::Assignment).zip(rest.iter().copied());
     let units = dots_of(Kind::Units).without(&row.with_twins(&taken));
-    let mut owed = dots_of(Kind::Owed).count();
+    let owed = dots_of(Kind::Owed).count();
 
     // Concurrent sets never add up, so only the largest is brought.
     let numbers = assignments().filter_map(|((label, span), taken)| {
@@ -70,13 +70,7 @@ fn graft_line(row: &Row, source: &[u8], runs: &[(Label, Span)], parts: &mut Vec<
     let sum = i128::from(number) + i128::from(units.count()) - i128::from(owed);
     let is_quantity = sum > 0;
     // A line that was set to -3 and then given 5 brings 2 units.
-    if is_quantity {
-        owed = owed.saturating_add(number.min(0).unsigned_abs());
-    } else {
-        owed = 0;
-    }
-    let paid = units.lowest(owed);
-    owed -= paid.count();
+    let paid = units.lowest(u64::from(is_quantity) * number.min(0).unsigned_abs());
 
     let mut bring = |label: Label, dots: Dots| {
         for span in dots.spans().flat_map(|span| images(source, label, span)) {
@@ -84,17 +78,15 @@ fn graft_line(row: &Row, source: &[u8], runs: &[(Label, Span)], parts: &mut Vec<
         }
     };
     bring(Label::units(field), units.without(&paid));
-    if !is_quantity {
-        of_kind(Kind::Owed).for_each(|(label, span)| bring(*label, Dots::from_iter([*span])));
-    }
+    // What is owed comes along. If units paid it here, a later graft might choose others, which one has taken back.
+    of_kind(Kind::Owed).for_each(|(label, span)| bring(*label, Dots::from_iter([*span])));
     for (label, span) in of_kind(Kind::Assignment) {
         if number_in(*label).is_none_or(|number| number <= 0 && !is_quantity) {
             bring(*label, Dots::from_iter([*span]));
         }
     }
-    for (&(label, span), taken) in assignments().filter(|(it, _)| number_in(it.0) > Some(0)) {
+    for (&(label, span), start) in assignments().filter(|(it, _)| number_in(it.0) > Some(0)) {
         for (dot, image) in span.dots().zip(images(source, label, span)) {
-            let start = taken.saturating_add(owed);
             if largest.is_none_or(|(_, Reverse(largest))| largest != dot) {
                 parts.push(Row::killing([image]));
             } else if start < image.end {

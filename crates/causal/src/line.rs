@@ -197,10 +197,16 @@ impl Row {
                         self.labels.kind(*place as State) == Some(Kind::Assignment)
                             && dots[place - first] > 0
                     };
-                    let assigned = places
-                        .filter(is_assigned)
-                        .map(|it| runs_by_state[from(it)].span);
-                    let (units, rest) = Books::of(self, runs.iter().copied()).taken(assigned);
+                    let assigned = Vec::from_iter(
+                        (places.filter(is_assigned))
+                            .map(|it| &runs_by_state[from(it)..from(it + 1)]),
+                    );
+                    let spans = assigned.iter().copied().flatten().map(|run| run.span);
+                    let (units, rest) = Books::of(self, runs.iter().copied()).taken(spans);
+                    // Equal sets with one timestamp share a label, which shows the one that has lost least.
+                    let mut rest = rest.into_iter();
+                    let least = |runs: &&[Run]| rest.by_ref().take(runs.len()).min().unwrap_or(0);
+                    let rest = assigned.iter().map(least).collect();
                     (line.added, line.taken) = (line.added.saturating_sub(units.count()), rest);
                 }
                 (line.added, line.owed) = (

@@ -3,22 +3,9 @@
 #[expect(dead_code, reason = "the other tests use the rest")]
 mod cart;
 
-use cartwheel_causal::{Change, Plan, Row, Value};
+use cartwheel_causal::{Change, Plan, Row};
 
 use self::cart::{Cart, add};
-
-#[test]
-#[should_panic = "a saved lowering takes nothing"]
-fn concurrent_lowerings_that_overdraw_a_line_take_it_below_zero() {
-    let mut cart = Cart::default();
-    let two_mugs = cart.write(1, &Row::default(), &[add("mug", 2)]);
-    for actor in 1..=3 {
-        let lowering = two_mugs.lowering(&Plan::default(), b"mug", 1);
-        cart.write(actor, &two_mugs, &[lowering.unwrap().change]);
-    }
-    let left = Some(Value::Number(-1));
-    assert_eq!(cart.mugs(), left, "a saved lowering takes nothing");
-}
 
 /// The checkout saw ten mugs, of which nine were taken off. Nobody who took one of those had seen the later forty.
 #[test]

@@ -5,8 +5,8 @@ mod cart;
 use cart::{Cart, add, remove, set};
 use cartwheel_causal::{CannotLower, Change, Context, Lane, Plan, Row, Span, Value};
 
-/// What a busy line may take, with the accounts of a few concurrent lowerings.
-const MOST_BYTES: usize = 700;
+/// What a busy line may take, with the accounts of a few concurrent lowerings. The worst history here needs 571.
+const MOST_BYTES: usize = 572;
 
 /// One step of a request.
 #[derive(Debug, Clone)]
@@ -99,6 +99,20 @@ fn concurrent_lowerings_add_up_to_zero_and_knowingly_below_it() {
     }
 }
 
+/// Redis would leave 6. But the third lowering saw none of the seven, and the checkout must not raise the quantity.
+#[test]
+fn concurrent_lowerings_that_overdraw_a_line_stop_at_zero() {
+    let (mut cart, two_mugs) = Cart::after(&[add("mug", 2)]);
+    for actor in 1..=3 {
+        cart.send(actor, &two_mugs, &[LowerMugs(1)]);
+    }
+    assert_eq!(cart.mugs(), Some(Value::Number(0)));
+    cart.write(1, &Row::default(), &[add("mug", 7)]);
+    assert_eq!(cart.row.quantity(b"mug"), 7);
+    cart.write(2, &two_mugs, &[Change::Clear]);
+    assert_eq!(cart.row.quantity(b"mug"), 7);
+}
+
 /// Each has seen one add more than the last, so that no two accounts are alike.
 #[test]
 fn a_thousand_concurrent_lowerings_all_count_and_the_next_folds_them() {
@@ -146,6 +160,20 @@ fn concurrent_values_are_listed_as_lowerings_have_left_them() {
     let line = cart.row.line(b"mug").unwrap();
     assert_eq!(Vec::from_iter(line.values()), [&b"0"[..], b"6", b"5"]);
     assert_eq!((line.added, line.value()), (0, Value::Number(6)));
+}
+
+/// The two sets have one timestamp, and so one label.
+#[test]
+fn a_lowering_takes_nothing_from_an_equal_set_that_it_did_not_see() {
+    let sets = [1, 2].map(|actor| Cart::default().write(actor, &Row::default(), &[set("mug", 9)]));
+    for seen in &sets {
+        let mut cart = Cart::default();
+        cart.row = sets[0].merge(&sets[1]);
+        cart.send(3, seen, &[LowerMugs(1)]);
+        let before = cart.row.quantity(b"mug");
+        cart.write(3, seen, &[remove("mug")]);
+        assert_eq!((before, cart.row.quantity(b"mug")), (9, 9));
+    }
 }
 
 #[test]

@@ -289,6 +289,32 @@ fn a_lowering_that_an_attempt_reads_after_its_claim_is_heeded() {
     assert_eq!(graft.quantity(b"mug"), 3);
 }
 
+/// Every history of five steps, in each of which the guest edits or an attempt stops after its graft.
+#[test]
+fn a_merge_that_is_retried_after_lowerings_brings_what_the_guest_has_left() {
+    for start in [add("mug", 4), set("mug", 4)] {
+        for history in 0..7u32.pow(5) {
+            let mut world = World::with_guest(std::slice::from_ref(&start));
+            world.merge_halfway(ADA);
+            let steps = [0, 1, 2, 3, 4].map(|place| history / 7u32.pow(place) % 7);
+            for step in steps {
+                let lower = |by| world.guest.lowering(&Default::default(), b"mug", by);
+                match step {
+                    0 => world.merge_halfway(ADA),
+                    1..4 => world.write(step.into(), &[lower(2 * step - 1).unwrap().change]),
+                    4 => world.write(2, &[set("mug", 3)]),
+                    _ => world.write(u64::from(step) - 3, &[add("mug", step - 4)]),
+                }
+            }
+            let left = world.guest.quantity(b"mug");
+            world.merge(ADA, None);
+            let moved = world.shoppers[ADA].quantity(b"mug");
+            assert_eq!(moved, left, "{start:?} {steps:?}");
+            assert_eq!(world.guest.lines().count(), 0, "{start:?} {steps:?}");
+        }
+    }
+}
+
 /// A read shows an expired line as superseded, though a renewal may yet bring it back.
 #[test]
 fn a_line_that_is_hidden_by_expiry_is_neither_ended_nor_taken_back() {

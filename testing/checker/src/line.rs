@@ -135,7 +135,9 @@ impl Line {
             effect.taking = Some(Taking { amount, basis });
             self.start_lowering(write, amount, sight);
         }
-        self.was_replaced |= change.replaces || change.doubt != Doubt::None;
+        let may_replace = change.replaces || change.doubt != Doubt::None;
+        self.was_replaced |= may_replace;
+        self.units.is_taking_read |= may_replace && self.units.lowered > 0;
         if change.doubt == Doubt::MayBeASet {
             effect.removes = sight.live.max(change.takes);
             sight
@@ -225,7 +227,8 @@ impl Line {
     ) -> Option<RangeInclusive<u64>> {
         let it = &self.assignments[self.assignments[id].original];
         let (number, missing) = (it.value.number()?, self.units.most_missing(due));
-        let (mut most, mut surely, mut units) = (self.blind_drains - it.spared, 0, 0);
+        let blind = (self.blind_drains - it.spared).saturating_sub(self.units.given_back(due));
+        let (mut most, mut surely, mut units) = (blind, 0, 0);
         for drain in &it.drains {
             most += drain.amount.min(missing.saturating_sub(drain.fewest_seen));
             // A lowering may have seen one copy and not the other.

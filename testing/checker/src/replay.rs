@@ -64,6 +64,7 @@ impl Progress {
 struct RetryProgress {
     assignments: Vec<(LineId, AssignmentId)>,
     merged: Option<Strength>,
+    has_given_back: bool,
 }
 
 /// A context that some write will use.
@@ -307,7 +308,16 @@ impl<'s> Replay<'s> {
         let RetryProgress {
             assignments,
             merged,
+            has_given_back,
         } = &mut retries[retry];
+        // Only the final copies are held to this. A read need not bring together twins that it does not show.
+        if strength == 0 && !std::mem::replace(has_given_back, true) {
+            for level in &mut self.levels {
+                for (line, effect) in effects.iter() {
+                    level[*line].due.merged_takings += effect.taking.map_or(0, |it| it.amount);
+                }
+            }
+        }
         for (&need, level) in self.needs.iter().zip(&mut self.levels) {
             if need <= strength && *merged < Some(need) {
                 effects

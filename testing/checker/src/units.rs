@@ -31,6 +31,8 @@ pub(crate) struct Due {
     pub floor: u64,
     /// The spare units that have been merged with their first copy.
     pub merged: u64,
+    /// The same, for what the twins of lowerings take.
+    pub merged_takings: u64,
 }
 
 impl Due {
@@ -62,6 +64,8 @@ pub(crate) struct Units {
     removed: u64,
     /// The part of that which lowerings have asked for.
     pub lowered: u64,
+    /// Whether a write other than a lowering itself may have read what that took.
+    pub is_taking_read: bool,
     writes: u32,
     /// At least this much of `removed` counts some unit again.
     overlap: u64,
@@ -112,6 +116,7 @@ impl Units {
         if effect.buries > 0 {
             self.burials.push((write, effect.buries));
         }
+        self.is_taking_read |= effect.taking.is_some() && at < self.open_until;
         self.writes += 1;
         self.added += effect.adds;
         self.removed += effect.removes;
@@ -155,7 +160,14 @@ impl Units {
     /// A lowering may take part of a copy.
     pub fn start_lowering(&mut self, amount: u64) {
         self.spare_step = 1;
+        self.is_taking_read |= self.lowered > 0;
         self.lowered += amount;
+    }
+
+    /// How much the twins of a lowering have given back by meeting. Another write that read them apart may have
+    /// ended the units that they took between them, and then they give back nothing.
+    pub fn given_back(&self, due: &Due) -> u64 {
+        u64::from(!self.is_taking_read) * due.merged_takings
     }
 
     /// The twin of a lowering takes units of its own until the two have met.
@@ -176,7 +188,7 @@ impl Units {
 
     /// The most units that a read can lack for any reason: those that have not arrived, and those that were taken.
     pub fn most_missing(&self, due: &Due) -> u64 {
-        self.added - due.added + self.removed
+        self.added - due.added + self.removed - self.given_back(due)
     }
 
     /// How many units a read may show a second time. Until the line is lowered, a copy is there whole or not at all.
@@ -224,7 +236,7 @@ impl Units {
             fewest = fewest.max(added.saturating_sub(removed));
         }
         fewest.max(
-            (due.added + self.overlap + absent)
+            (due.added + self.overlap + absent + self.given_back(due))
                 .max(due.floor)
                 .saturating_sub(self.removed),
         )

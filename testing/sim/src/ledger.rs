@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use cartwheel_causal::{Change, Dot, Field, Plan, Row, Span};
+use cartwheel_causal::{Dot, Field, Plan, Purpose, Row, Span};
 use cartwheel_checker::{OperationId, Time};
 use cartwheel_disk::Disk;
 use cartwheel_protocol::{
@@ -301,8 +301,14 @@ impl Ledger {
         );
 
         let mut fresh = without_time(&token).without(&context.unwrap_or_default().dots());
-        let lowers = |change: &Change| matches!(change, Change::Lower { .. });
-        if matches!(&edit, Edit::Cart(changes) if changes.iter().any(lowers)) {
+        let bookkeeping = match &edit {
+            Edit::Cart(changes) => (Plan::of(changes.clone()).needs())
+                .filter(|need| matches!(need.purpose, Purpose::Tickets | Purpose::Account))
+                .map(|need| u64::from(need.dots))
+                .sum(),
+            Edit::Put(_) | Edit::Delete => 0,
+        };
+        if bookkeeping > 0 {
             // It supersedes the accounts that it read, which its context may leave out.
             fresh = fresh.without(&token.ended());
         }
@@ -335,6 +341,12 @@ impl Ledger {
                     .ever_live
                     .without(&account.lines_among(&account.ever_live)),
             );
+            // A lowering that has lost to a removal is buried as it arrives, so its tickets and account were never live.
+            let stillborn = write.fresh.without(&write.fresh.without(&unexplained));
+            let stillborn = stillborn.without(&account.ever_live);
+            if stillborn.live_spans().map(Span::units).sum::<u64>() <= bookkeeping {
+                unexplained = unexplained.without(&stillborn);
+            }
             account.check_spared(&key, &write, &unexplained);
         }
         account.confirmed.push(write);

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use cartwheel_causal::{
-    Allocation, Assignment, Change, Context, Lane, Plan, Row, STRING_FIELD, Span, Timestamp, Value,
+    Allocation, Assignment, Change, Context, Lane, Need, Plan, Row, STRING_FIELD, Span, Timestamp,
+    Value,
 };
 
 use super::records::{DEADLINE, FIELDS, Record};
@@ -22,12 +23,13 @@ fn write(copy: &Row, now: u64, changes: impl FnOnce(&Moment) -> Vec<Change>) -> 
     }));
     let (mut plan, context) = (Plan::of(changes(&moment)), Context::of(&timeline.shown()));
     prepare(&mut plan, &context);
-    let dot = |start| Span {
-        lane: Lane(now),
-        start,
-        end: start + 1,
+    let mut end = 0;
+    let dots = |need: Need| {
+        let (lane, start) = (Lane(now), end);
+        end += u64::from(need.dots);
+        Span { lane, start, end }
     };
-    let spans = (0..plan.needs().count() as u64).map(dot).collect();
+    let spans = plan.needs().map(dots).collect();
     let allocation = Allocation { spans, timestamp };
     complete(&mut plan, Some(&context), &allocation);
     copy.merge(&delta(&plan, Some(&context), &allocation))
@@ -149,6 +151,41 @@ fn items(row: &Row, now: u64) -> Vec<String> {
         .items()
         .map(|(item, _)| String::from_utf8_lossy(item).into())
         .collect()
+}
+
+fn add_mugs(copy: &Row, now: u64, quantity: u32) -> Row {
+    let field = b"mug"[..].into();
+    write(copy, now, |_| vec![Change::Add { field, quantity }])
+}
+
+/// Takes one mug off what was read at `read_at`.
+fn lower(copy: &Row, read_at: u64, now: u64) -> Row {
+    let read = Timeline::at(copy, Timestamp(read_at), &|_| Row::default()).shown();
+    let lowering = read.lowering(&Plan::default(), b"mug", 1).unwrap();
+    write(copy, now, |_| vec![lowering.change])
+}
+
+fn mugs(row: &Row, now: u64, noted: &Row) -> u64 {
+    let shown = Timeline::at(row, Timestamp(now), &|_| noted.seen()).shown();
+    shown.quantity(b"mug")
+}
+
+/// The first lowering is saved just after the deadline, and the second is of the next cart.
+#[test]
+fn a_late_renewal_brings_back_a_line_with_its_lowerings() {
+    let five = expire(&add_mugs(&Row::default(), 1, 5), 2, 10);
+    let next = lower(&add_mugs(&lower(&five, 9, 11), 12, 3), 13, 13);
+    assert_eq!(mugs(&next, 14, &five), 2);
+    assert_eq!(mugs(&next.merge(&expire(&five, 3, 20)), 14, &five), 6);
+}
+
+#[test]
+fn a_lowering_does_not_expire_without_the_units_that_it_saw() {
+    let pen = expire(&add_line(&Row::default(), 1, "pen"), 2, 10);
+    let five = add_mugs(&Row::default(), 3, 5);
+    let four = lower(&five, 4, 4);
+    let noted = pen.merge(&four.without(&five));
+    assert_eq!(mugs(&pen.merge(&four), 11, &noted), 4);
 }
 
 #[test]
@@ -368,5 +405,19 @@ mod known_issues {
         let row = both.merge(&mug.seen());
         let shown = Timeline::at(&row, Timestamp(11), &|_| row.seen()).shown();
         assert!(!shown.has_line(b"pen"), "the pen has outlived its cart");
+    }
+
+    /// Three lowerings saw five mugs that expire and one that does not.
+    #[test]
+    #[should_panic = "a saved lowering is lost"]
+    fn a_late_renewal_brings_back_a_lowering_that_saw_expired_and_later_units() {
+        let five = expire(&add_mugs(&Row::default(), 1, 5), 2, 10);
+        let mut row = add_mugs(&five, 11, 1);
+        for now in [12, 13, 14] {
+            row = lower(&row, 9, now);
+        }
+        let next = lower(&add_mugs(&row, 15, 3), 16, 16);
+        let renewed = next.merge(&expire(&five, 3, 20));
+        assert_eq!(mugs(&renewed, 17, &five), 5, "a saved lowering is lost");
     }
 }

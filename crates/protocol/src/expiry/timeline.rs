@@ -103,11 +103,22 @@ impl<'a> Timeline<'a> {
                 // A later deadline's writer was shown these, and was told that they would live.
                 let renewed = union(later.iter().map(Spell::covered));
                 let taken = timeline.taken_by(spell, end, noted_by(end));
-                timeline.hidden = timeline.hidden.merge(&taken.without(&renewed));
+                timeline.hide(&taken.without(&renewed));
             }
             timeline.spells[place].state = end.map_or(State::Running, |_| State::Over);
         }
         timeline
+    }
+
+    /// A lowering is hidden when all that it saw is, whenever it was made. Without it, units that are left would show a
+    /// larger quantity. And if it stayed, the next lowering would drop it, though a renewal may yet bring its units back.
+    fn hide(&mut self, dots: &Row) {
+        let lowerings = self.row.bookkeeping();
+        self.hidden = self.hidden.merge(&dots.without(&lowerings));
+        if !lowerings.is_empty() {
+            let idle = self.row.merge(&self.hidden).idle_lowerings();
+            self.hidden = self.hidden.merge(&idle);
+        }
     }
 
     /// Whether the cart has, or is about to receive, something that was seen under the spell.

@@ -241,7 +241,7 @@ impl Store {
         let key = &parcel.key;
         let before = self.encoded_row(key)?;
         let old = self.decode(key, &before)?;
-        let row = Arc::new(old.merge(incoming));
+        let row = Arc::new(old.merge(incoming).burying_idle_lowerings());
         if row == old {
             return Ok(Merged {
                 row,

@@ -64,6 +64,24 @@ fn a_lowering_that_was_never_confirmed_need_not_travel_with_the_next() {
 }
 
 #[test]
+fn a_retried_lowering_counts_once_when_its_attempts_have_met() {
+    for by in [add, set] {
+        let (mut script, seen) = three_mugs(by);
+        for _ in 0..2 {
+            let attempt = Write {
+                w: 2,
+                context: Some(seen),
+                changes: vec![lower("mug", 1)],
+                idempotency_key: Some(1),
+                ..Write::default()
+            };
+            script.push(Request::Write(attempt), DEGRADED);
+        }
+        assert_eq!(script.mugs_left(), [2]);
+    }
+}
+
+#[test]
 fn a_lowering_hides_no_saved_add() {
     let (mut script, _) = three_mugs(add);
     script.send(None, &[add("mug", 10)], DEGRADED);

@@ -95,6 +95,30 @@ fn a_removal_that_saw_a_lowering_and_not_its_add_raises_nothing() {
     assert_eq!(cluster.shows(a, &key), "3 mug");
 }
 
+/// The second lowering has superseded the account of the first, which has the name too.
+#[test]
+fn lowerings_that_lose_to_a_removal_leave_no_name_on_any_owner() {
+    for is_removal_first in [false, true] {
+        let (key, (mut cluster, hosts @ [a, _, c])) = (cart("k"), three());
+        cluster.save(a, &key, add("mug", 5));
+        cluster.save(a, &key, add("pen", 1));
+        let five_mugs = cluster.read(a, &key);
+        cluster.save(a, &key, lower(five_mugs, "mug", 1));
+        let four_mugs = cluster.read(a, &key);
+        let mut writes = [lower(four_mugs, "mug", 1), remove(five_mugs, "mug")];
+        writes.rotate_left(is_removal_first.into());
+        for write in writes {
+            cluster.save(c, &key, write);
+        }
+        cluster.finish();
+        for host in hosts {
+            let row = cluster.stored(host, &key);
+            assert!(!row.encode().windows(3).any(|it| it == b"mug"), "{row:?}");
+        }
+        assert_eq!(cluster.shows(a, &key), "1 pen");
+    }
+}
+
 #[test]
 fn a_lowering_beside_a_checkout_brings_nothing_back() {
     let (key, (mut cluster, [phone, laptop, _])) = (cart("k"), three());
