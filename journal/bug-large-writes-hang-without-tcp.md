@@ -50,3 +50,8 @@ On six real nodes, we wrote 10 bytes and 4 KB through a node with a firewall and
 - With only its incoming connections blocked, or only its outgoing ones, every write was saved at once.
 - With all TCP from it dropped, its own writes were refused, the first large ones after 11 s. The other node's were all saved.
 - With TCP blocked between all nodes, every write was refused after the first 11 s, however small. That is the first cost above at its worst. All was well 3 s after the block was lifted.
+
+## Independent attack
+
+The test that replaced the story is stricter: the message must arrive, in both directions and at two sizes, where a refusal would have done. The story could not pass under any fix in the
+transport. No test now takes a client's write through such a path: that rests on the protocols sending again after a reset. By reading, a stalled reader does bring on small packets, which costs only speed.

@@ -1,6 +1,6 @@
 # Membership got stuck
 
-*2027-01-05. Status: fixed, except that [the member list never shrinks](../docs/known-defects.md#the-member-list-never-shrinks), and one run does not settle.*
+*2027-01-05. Status: fixed, except that [the member list never shrinks](../docs/known-defects.md#the-member-list-never-shrinks), and [racing retries keep a cluster from being Settled](../docs/known-defects.md#a-cluster-is-not-settled-while-retries-keep-racing).*
 
 ## How it showed
 
@@ -31,13 +31,26 @@ a member whose record was gone. A list of bounded size needs credentials that ex
 - `a_hello_that_is_shown_to_the_wrong_member_does_not_cut_off_the_right_one`, and the others in `transport/tests/links/hellos.rs`
 - `a_node_can_join_after_half_a_year_of_churn` and `three_years_of_churn_keep_no_joiner_out_and_let_no_removed_member_in`
 
-This one is expected to fail: `a_node_can_join_after_nine_years_of_churn`.
-
-No test shows that `cartwheel-faults --rush` with seed 73 does not settle. It still did not after these fixes, on an overloaded machine. The member lists agreed, and the node in question
-had no backlog and lacked no rows, so it must have owed idempotency records (`protocol/src/status.rs`). Why it did is not known.
+These are expected to fail: `a_node_can_join_after_nine_years_of_churn` and `a_healthy_cluster_is_settled_although_retries_keep_racing`.
 
 ## Cost
 
 - A full list takes several hundred MB on every node, and each change to it walks it. No cluster has been run with such a list.
 - A seed under a second address costs a handshake whenever it is called. If a member is still listed at that address, the first call waits about 2 s.
 - Someone who forwards every hello, faster than the seed answers, can still hide a seed that is not yet listed as a member.
+
+## Independent attack
+
+**The run with seed 73 that does not settle has nothing to do with membership.** In the simulator, nine nodes took 200 writes a second, and were asked 99 times whether all were settled.
+
+| | No racing retries | One write in ten sent through two nodes at once |
+|---|---|---|
+| Nothing fails | 99 | 0 |
+| One message in 1,000 is lost | 98 | 0 |
+| A join, a leave and a power cut came first | 99 | 0, with that loss |
+
+Two attempts that meet leave records to deliver, and a node that has those is not settled (`is_behind` in `background/record_delivery.rs`). Records also wait in one queue, so one
+whose coordinator's verdict was lost holds up the rest for 3 s. The real run failed again, and its unsettled nodes had up to 105 records in that queue, and no hints.
+
+It is not fixed. Leaving recent records out would weaken "Settled", which the checker takes to mean that all earlier attempts have met. A shorter queue would not do either, since the simulator's
+cluster fails with no loss. Each node would have to say *up to when* it is settled, and whoever waits would compare that with when it began. That was not built.

@@ -23,3 +23,7 @@ So every member has at least 1.3 s to answer before any refusal.
 ## Cost
 
 A node that has given up on nearly all of 600 members, and is being sent writes, sends 1,200 small packets a second. It sends none of them once W nodes may yet answer.
+
+## Independent attack
+
+In the simulator, with 600 nodes and 20 writes a second, a lone node sent at most 1,198 probes in a second, and none after the heal. A data center that was cut off sent none.

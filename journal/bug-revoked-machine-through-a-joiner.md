@@ -1,6 +1,6 @@
 # A revoked machine stopped the cluster through a joiner
 
-*2027-01-05. Status: fixed for nodes that join, restart, wake or are cut off. [Open](../docs/known-defects.md#a-removed-machine-can-get-in-through-a-node-that-has-not-heard-of-its-removal) for rows, for an empty disk whose only seed is the thief, and for two thieves.*
+*2027-01-05. Status: fixed for nodes that join, restart, wake or are cut off. [Open](../docs/known-defects.md#a-removed-machine-can-get-in-through-a-node-that-has-not-heard-of-its-removal) for rows, for an empty disk whose only seed is the thief, for two thieves, and for made-up members and successors.*
 
 ## How it showed
 
@@ -65,9 +65,19 @@ Two more were thought through and not built.
   member lists. After 15 s, half of the questions to members now go on a stream: `a_node_whose_questions_are_dropped_as_datagrams_asks_on_streams`. Asking more rarely did not help.
 - **Writes need no seed.** Any two nodes save them after a cold start or a pause, even if one has an empty disk: `any_two_nodes_that_start_cold_with_no_seed_save_writes` and
   `nodes_that_wake_with_no_seed_in_reach_save_writes`. But the node on the empty disk stays out until a seed is back. That is now a known issue with a test.
+- **The hearing can be walked around**, which is open. A process exits when it hears of a successor, and such a record is taken on one peer's word: `a_thief_replaces_nobody_through_a_member_that_was_cut_off_with_it`.
+  Holding those records for a hearing too made that test pass, and broke no story. But in seed 332 of the search a process that had lost its name then never came to agree with the others, so it was undone.
+  The cause of that was not found, and it may lie in the hearing as it is.
+- **An order to two survivors left their lists different for good**, and `cartwheel remove` waits until they agree. Each node numbers a removal by its own clock, so the later number never had a second voice. The
+  simulator's orders all had the same number. A node that has taken an order, or two peers' word for it, now takes a later number from anybody: `a_minority_comes_to_agree_although_its_two_orders_have_different_numbers`.
+  It forgets that at a restart, after which the order may have to be given again.
+- **An order to one node of a minority** is on that node's disk, and spreads after the heal. Meanwhile `cartwheel remove` and `leave` go on waiting, and now say why.
+  For a name that is not on the ring, `remove` said "revoked" at once, while the node's neighbours still let the machine in. It now waits too: `a_revocation_is_not_reported_as_done_while_a_node_in_reach_ignores_it`.
+  The admin API and `--no-wait` still say only that one node has accepted the order.
 
 ### What is left, and why
 
+- **Made-up members.** A hearing for each join would have every node question its seeds throughout a founding. That was not tried.
 - **Rows.** To a node that has not heard of the removal, the thief looks just like the one honest survivor, with whom it must save writes (`any_two_nodes_that_start_cold_with_no_seed_save_writes`).
   Even signed orders would not change that. Only credentials that expire would put an end to it.
 - **An empty disk whose only seed in reach is the thief** has no list of other witnesses. To refuse a lone seed would keep every joiner out while most seeds are down.

@@ -3,7 +3,7 @@
 use std::io::{IsTerminal, stdin};
 
 use anyhow::{Result, ensure};
-use cartwheel_admin::api::{Accepted, Overview, Preview, Removed, Status, WorkKind};
+use cartwheel_admin::api::{Accepted, Node, Overview, Preview, Removed, Status, WorkKind};
 use serde_json::json;
 
 use crate::client::{Client, Connection, encode, fetch_overview};
@@ -145,9 +145,17 @@ impl Dismiss {
         }
         ensure!(self.yes || confirms()?, "nothing was changed");
         order_removal(client, name)?;
+        let mut outcome = "are being revoked; `cartwheel status` shows whether the news has spread";
+        if !self.no_wait {
+            progress::watch(client, &[], |overview| match overview.rings_agree {
+                true => Progress::Done,
+                false => spreading(overview),
+            })?;
+            outcome = "are revoked";
+        }
         self.connection
-            .show(&json!({"node": name, "done": true}), |_| {
-                say!("The credentials of {name} are revoked.")
+            .show(&json!({"node": name, "done": !self.no_wait}), |_| {
+                say!("The credentials of {name} {outcome}.")
             });
         Ok(())
     }
@@ -219,11 +227,30 @@ fn is_up(overview: &Overview, name: &str) -> bool {
 fn wait_until_gone(client: &Client, name: &str) -> Result<Overview> {
     progress::watch(client, &MOVES, |overview| {
         match overview.nodes().find(|node| node.name == name) {
+            None | Some(Node { leaving: true, .. })
+                if !overview.rings_agree && is_minority(overview) =>
+            {
+                spreading(overview)
+            }
             None => moves(overview),
             Some(node) if node.leaving => Progress::Working,
-            Some(_) => Progress::Waiting("spreading the news".into()),
+            Some(_) => spreading(overview),
         }
     })
+}
+
+fn is_minority(overview: &Overview) -> bool {
+    let up = overview.nodes().filter(|node| node.vitals.is_some());
+    2 * up.count() < overview.nodes().count()
+}
+
+/// A minority does not take one node's word for an order.
+fn spreading(overview: &Overview) -> Progress {
+    let advice = match is_minority(overview) {
+        true => "; most members are unreachable, so give the same order to a second node",
+        false => "",
+    };
+    Progress::Waiting(format!("spreading the news{advice}"))
 }
 
 fn moves(overview: &Overview) -> Progress {

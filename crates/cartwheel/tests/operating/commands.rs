@@ -1,7 +1,7 @@
 //! The command line.
 
 use std::collections::BTreeMap;
-use std::io::{self, Read, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
 use std::sync::mpsc;
@@ -380,5 +380,24 @@ fn bash_completes_commands() -> Result<()> {
         Command::new("bash").args(["-c", script, BINARY]).text()?,
         "leave\n"
     );
+    Ok(())
+}
+
+#[test]
+fn a_revocation_is_not_reported_as_done_while_a_node_in_reach_ignores_it() -> Result<()> {
+    let mut cluster = Cluster::start(spec(2))?;
+    let lost = cluster.names_except(&["east-1", "east-2"]);
+    cluster.kill_all(&lost)?;
+    let mut command = cartwheel(&cluster, "remove stolen-1 --yes");
+    let mut command = command.stderr(Stdio::piped()).spawn()?;
+    let mut lines = BufReader::new(command.stderr.take().unwrap()).lines();
+    let is_waiting = lines.any(|line| line.is_ok_and(|it| it.contains("to a second node")));
+    assert!(is_waiting, "it did not wait for east-2");
+
+    cluster.restart_all(&lost)?;
+    let status = cluster.wait_for("the order to spread", |_| {
+        command.try_wait()?.context("it still waits")
+    })?;
+    assert!(status.success());
     Ok(())
 }

@@ -9,7 +9,7 @@
 //!
 //! The first takes a round trip, and the second lets a minority act on an order that an operator gives to two of its nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cartwheel_ring::{Member, Members, NodeId, Phase};
@@ -20,6 +20,8 @@ use crate::local::Local;
 /// Beyond this many from one peer, dismissals are dropped. Comparing lists brings them again.
 const MAX_HELD_PER_PEER: usize = 4096;
 const MAX_PEERS: usize = 64;
+/// Beyond this many, a later number waits for a hearing like any other.
+const MAX_ORDERS: usize = 4096;
 
 /// What one peer has said, and has not been believed yet.
 struct Claims {
@@ -31,6 +33,31 @@ struct Claims {
 pub(super) struct Hearing {
     pub inquest: Inquest,
     claims: BTreeMap<NodeId, Claims>,
+}
+
+/// The names that this node has dismissed on an operator's order or on two peers' word, since a hearing last reached half.
+///
+/// Each node numbers an order by its own clock, so only one node can vouch for the later number of two orders. One is
+/// enough for these names, or the lists of a minority would never agree.
+#[derive(Default)]
+pub(super) struct Orders(BTreeSet<NodeId>);
+
+impl Orders {
+    pub fn note(&mut self, name: NodeId) {
+        if self.0.len() < MAX_ORDERS {
+            self.0.insert(name);
+        }
+    }
+
+    /// Whether `record` only repeats one of them.
+    pub fn is_repeated_by(&self, members: &Members, record: &Member) -> bool {
+        let is_same = |listed: &Arc<Member>| {
+            listed.revoked_until.is_some() && listed.stage() == record.stage()
+        };
+        self.0.contains(&record.id())
+            && record.phase.is_gone()
+            && members.get(record.id()).is_some_and(is_same)
+    }
 }
 
 /// Whether `record` would take a member off the ring, or revoke its credentials.

@@ -22,8 +22,8 @@ use std::time::Duration;
 
 use cartwheel_ring::{Member, NodeId, Phase};
 
-use self::hearing::{Hearing, is_dismissal};
-use self::inquest::{Finding, Inquest};
+use self::hearing::{Hearing, Orders, is_dismissal};
+use self::inquest::{Finding, Inquest, is_revocation_news};
 pub use self::roll::RollCall;
 use crate::expiry::Asked;
 use crate::local::{Local, ReplyTo};
@@ -76,6 +76,7 @@ pub(crate) struct Gossip {
     inquest: Option<Inquest>,
     /// Present while dismissals are held.
     hearing: Option<Hearing>,
+    orders: Orders,
     /// When any peer was last heard from, on the driver's clock.
     last_heard: Time,
     /// Records wait here when they come faster than a large ring is worth redrawing.
@@ -101,6 +102,7 @@ impl Gossip {
             seeds: vec![Seed::Silent; seeds],
             inquest: Some(Inquest::new(local, seeds)),
             hearing: None,
+            orders: Orders::default(),
             last_heard: local.real_now,
             inbox: Vec::new(),
             rumour: vec![local.me],
@@ -149,6 +151,7 @@ impl Gossip {
     fn pursue_hearing(&mut self, local: &mut Local) {
         self.hearing.take_if(|it| it.is_idle(local.view.members()));
         if let Some(hearing) = self.hearing.take_if(|it| it.inquest.has_heard_half(local)) {
+            self.orders = Orders::default();
             let revoked = hearing.inquest.revocations(local);
             self.learn_at_once(local, revoked.into_iter().map(|(_, it)| it).collect());
             self.learn(local, hearing.into_records(local.view.members()));
@@ -160,13 +163,19 @@ impl Gossip {
     /// Returns the record if it may be accepted now. Otherwise it waits for a hearing.
     fn screen(&mut self, local: &Local, from: NodeId, record: Arc<Member>) -> Option<Arc<Member>> {
         let members = local.view.members();
+        let is_grave =
+            is_dismissal(members, &record) && !self.orders.is_repeated_by(members, &record);
         // A node with no member list has nobody to ask but the seeds that it already believes.
-        if record.id() == from || !local.view.founded || !is_dismissal(members, &record) {
+        if record.id() == from || !local.view.founded || !is_grave {
             return Some(record);
         }
         let begin = || Hearing::new(local, self.seeds.len());
         let hearing = self.hearing.get_or_insert_with(begin);
-        hearing.hold(members, from, record)
+        let seconded = hearing.hold(members, from, record)?;
+        if is_revocation_news(members, &seconded) {
+            self.orders.note(seconded.id());
+        }
+        Some(seconded)
     }
 
     fn review_inquest(&mut self, local: &mut Local) {
@@ -509,7 +518,7 @@ impl Gossip {
     fn accept(&mut self, local: &mut Local, records: Vec<Arc<Member>>) {
         // Once a witness is listed as revoked, nobody accuses it any more, and it would seem credible.
         for record in &records {
-            if inquest::is_revocation_news(local.view.members(), record) {
+            if is_revocation_news(local.view.members(), record) {
                 let hearing = self.hearing.as_mut().map(|it| &mut it.inquest);
                 for inquest in self.inquest.iter_mut().chain(hearing) {
                     inquest.dismiss(record.id());
@@ -634,6 +643,7 @@ impl Gossip {
         match order {
             Dismissal::Leave => record.phase = record.phase.max(Phase::Leaving),
             Dismissal::Remove { revoked_until } => {
+                self.orders.note(id);
                 // Whatever the clocks say, this revokes the credentials that followed the last removal.
                 let after_last = listed.revoked_until.map(|last| last.saturating_add(1));
                 record.revoked_until = Some(revoked_until).max(after_last);

@@ -164,17 +164,7 @@ async fn a_train_of_tiny_forgeries_costs_no_more_than_one() {
 #[tokio::test]
 async fn a_flood_of_recorded_hellos_takes_a_few_handshakes_a_turn_and_keeps_no_member_waiting() {
     let (mut a, mut b) = pair().await;
-    let mut recorded = Node::start(3).await;
-    recorded.meet(b.id, b.addr);
-    b.way().is_cut = true;
-    while b.way().datagrams.len() < 300 {
-        recorded.send(b.id, Traffic::Gossip, b"");
-        recorded.peers.rekey();
-        recorded.turn().await;
-    }
-    recorded.way().is_cut = true;
-    b.way().is_cut = false;
-    let hellos = b.way().datagrams.clone();
+    let hellos = record_hellos_to(&b).await;
     let udp = UdpSocket::bind("127.0.0.1:0").await.unwrap();
     for hello in hellos.iter().chain(&hellos) {
         udp.send_to(hello, b.bound).await.unwrap();
@@ -201,6 +191,41 @@ async fn a_flood_of_recorded_hellos_takes_a_few_handshakes_a_turn_and_keeps_no_m
         b.control().handshakes() <= hellos.len() as u64 + 1,
         "a hello costs its work once"
     );
+}
+
+/// A known issue. Only the hellos from members' addresses go ahead.
+#[tokio::test]
+#[should_panic = "the joiner waited behind"]
+async fn a_flood_of_recorded_hellos_keeps_no_joiner_waiting() {
+    let (mut joiner, mut b) = (Node::start(1).await, Node::start(2).await);
+    joiner.meet(b.id, b.addr);
+    let udp = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    for hello in record_hellos_to(&b).await {
+        udp.send_to(&hello, b.bound).await.unwrap();
+    }
+    joiner.send(b.id, Traffic::Request, b"hello");
+    b.run_with(&mut joiner, |it| it.control().handshakes() > 0)
+        .await;
+    let handshakes = b.control().handshakes();
+    assert!(
+        handshakes < 50,
+        "the joiner waited behind {handshakes} replays"
+    );
+}
+
+/// Three hundred different hellos of another node, none of which has arrived.
+async fn record_hellos_to(b: &Node) -> Vec<Vec<u8>> {
+    let mut recorded = Node::start(3).await;
+    recorded.meet(b.id, b.addr);
+    b.way().is_cut = true;
+    while b.way().datagrams.len() < 300 {
+        recorded.send(b.id, Traffic::Gossip, b"");
+        recorded.peers.rekey();
+        recorded.turn().await;
+    }
+    recorded.way().is_cut = true;
+    b.way().is_cut = false;
+    b.way().datagrams.clone()
 }
 
 #[tokio::test]

@@ -153,6 +153,12 @@ impl Cluster {
         assert!(self.drive(via, |node, now| node.remove(now, &name, 0).is_ok()));
     }
 
+    /// Gives `via` an order to remove `host` that another node has had already. A real order is numbered by its node's clock.
+    pub fn repeat_removal(&mut self, host: Host, via: Host, number: u64) {
+        let name = self.machines[host].member.name.clone();
+        assert!(self.drive(via, |node, now| node.remove(now, &name, number).is_ok()));
+    }
+
     /// Asks a node what an import or export does. Gives the number of peers that it still waits for.
     pub fn peers_awaited(&mut self, host: Host, within: Duration) -> usize {
         let awaited = self.drive(host, |node, now| node.settle(now, within));

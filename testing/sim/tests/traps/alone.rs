@@ -1,5 +1,6 @@
 //! A node that reaches nobody: how soon it refuses writes, and how soon it takes them again.
 
+use cartwheel_checker::Write;
 use cartwheel_sim::{Cluster, Host, Shape, SlowLink, add, cart, millis, seconds};
 
 const LONER: Host = 0;
@@ -26,6 +27,26 @@ fn a_node_that_was_idle_while_it_was_cut_off_refuses_its_first_write_in_time() {
             "its client has had to send it again"
         );
     }
+}
+
+/// A known issue. It hears one peer, so it has not asked the others, and this write needs three.
+#[test]
+#[should_panic = "its client has had to send it again"]
+fn two_nodes_that_were_idle_while_they_were_cut_off_refuse_their_first_write_in_time() {
+    let (key, mut cluster) = (cart("k"), cluster_of(40));
+    cluster.isolate(&[LONER, LONER + 3]);
+    cluster.run_for(seconds(10));
+    let write = Write {
+        w: 3,
+        ..add("mug", 1)
+    };
+    let write = cluster.begin(LONER, &key, write);
+    cluster.run_for(seconds(2));
+    assert_eq!(
+        cluster.says(write),
+        "refused",
+        "its client has had to send it again"
+    );
 }
 
 /// The node has given every member up, and has lately searched them all for an earlier write. Then one is back.

@@ -303,6 +303,29 @@ fn survivors_that_are_a_minority_follow_an_order_that_is_given_to_two_of_them() 
     assert!(cluster.run_until(seconds(10), |cluster| know(cluster) == [true; 4]));
 }
 
+/// `cartwheel remove` waits until the lists agree, and two real orders never have the same number.
+#[test]
+fn a_minority_comes_to_agree_although_its_two_orders_have_different_numbers() {
+    for survivors in [&[7, 8][..], &[6, 7, 8], &[4, 6, 7, 8]] {
+        for pause in [millis(0), seconds(10)] {
+            let mut cluster = nine();
+            let lost = all_but(&cluster, survivors);
+            lost.into_iter().for_each(|host| cluster.crash(host));
+            assert!(cluster.remove_alive(0, 7));
+            cluster.run_for(pause);
+            cluster.repeat_removal(0, 8, 1000);
+            let agree = |cluster: &Cluster| {
+                let digest = |at: Host| cluster.node(at).unwrap().members().digest();
+                survivors.iter().all(|at| digest(*at) == digest(8))
+            };
+            assert!(
+                cluster.run_until(seconds(30), agree),
+                "the lists of {survivors:?} differ"
+            );
+        }
+    }
+}
+
 /// The open bugs of `docs/known-defects.md`. Each test asks for the right answer, and is expected to fail.
 mod known_issues {
     use super::*;
@@ -320,6 +343,52 @@ mod known_issues {
         cluster.run_for(seconds(10));
         let is_listed = lists(&cluster, VICTIM, 0, Phase::Active);
         assert!(is_listed, "a member was removed");
+    }
+
+    /// A process exits when it hears of a successor, so that record does as much harm as a removal. This thief comes by
+    /// it with a process that takes the name where only he can hear it.
+    #[test]
+    #[should_panic = "a member was replaced"]
+    fn a_thief_replaces_nobody_through_a_member_that_was_cut_off_with_it() {
+        let (mut cluster, holder, thief) = (nine(), 5, 8);
+        let (members, others) = (
+            all_but(&cluster, &[VICTIM, thief]),
+            all_but(&cluster, &[thief]),
+        );
+        separate(&mut cluster, &[VICTIM, thief], &members);
+        assert!(cluster.remove_alive(thief, 0));
+        let id = NodeId::of(cluster.name(holder));
+        let listed = |cluster: &Cluster, at: Host| {
+            let members = cluster.node(at).unwrap().members();
+            members.get(id).unwrap().incarnation
+        };
+        let before = listed(&cluster, VICTIM);
+
+        let impostor = cluster.replace(holder);
+        separate(&mut cluster, &[impostor], &others);
+        cluster.point_seed_at(impostor, thief);
+        assert!(cluster.run_until(seconds(60), |cluster| listed(cluster, thief) > before));
+        cluster.run_for(seconds(10));
+        assert_eq!(listed(&cluster, VICTIM), before, "a member was replaced");
+    }
+
+    /// The others would take the made-up member for an owner that is down.
+    #[test]
+    #[should_panic = "a member was made up"]
+    fn a_thief_adds_nobody_through_a_member_that_is_cut_off_with_it() {
+        let (mut cluster, thief) = (nine(), 8);
+        let (members, others) = (
+            all_but(&cluster, &[VICTIM, thief]),
+            all_but(&cluster, &[thief]),
+        );
+        separate(&mut cluster, &[VICTIM, thief], &members);
+        assert!(cluster.remove_alive(thief, 0));
+        let phantom = cluster.join(0);
+        separate(&mut cluster, &[phantom], &others);
+        cluster.point_seed_at(phantom, thief);
+        cluster.run_for(seconds(30));
+        let is_listed = lists(&cluster, VICTIM, phantom, Phase::Active);
+        assert!(!is_listed, "a member was made up");
     }
 
     /// With no member list, it has nobody else to ask.

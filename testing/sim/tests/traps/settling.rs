@@ -1,5 +1,6 @@
 //! A round of settling ends only when every owner that is here has what was saved before it began.
 
+use cartwheel_checker::Write;
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, Snapshot, add, cart, millis, seconds};
 
@@ -190,4 +191,27 @@ fn a_round_of_settling_ends_although_another_client_keeps_asking_for_a_new_one()
         cluster.peers_awaited(a, millis(100 * step)) == 0
     });
     assert!(has_ended, "the export's round never ends");
+}
+
+/// A known issue. Nothing fails here, and nothing moves. One write in ten is sent through two nodes at once.
+#[test]
+#[should_panic = "the nodes were never settled together"]
+fn a_healthy_cluster_is_settled_although_retries_keep_racing() {
+    let mut cluster = Cluster::settled(Shape::default(), 0);
+    let mut was_settled = false;
+    for step in 0..2000 {
+        let key = cart(&format!("k{}", step / 20));
+        let write = Write {
+            idempotency_key: Some(step as u64),
+            ..add("mug", 1)
+        };
+        if step % 10 == 0 {
+            cluster.begin((step + 4) % 9, &key, write.clone());
+        }
+        cluster.begin(step % 9, &key, write);
+        cluster.run_for(millis(5));
+        let mut nodes = cluster.hosts().filter_map(|host| cluster.node(host));
+        was_settled |= step >= 200 && nodes.all(|node| node.status().settled);
+    }
+    assert!(was_settled, "the nodes were never settled together");
 }
