@@ -37,3 +37,7 @@ A new owner makes one more round of inquiries before it copies anything. `Compar
 ## Attempts that failed
 
 We looked for a way to work out from the member list alone who can ever have owned a partition. Bounded loads and provisional numbers let any change move any seat, so there is none.
+
+## Independent attack
+
+The rules for former voters and heirs were read, and no fault was found. No new story was tried. The story of the mirrors now allows 30 s where it allowed 600, which is stricter.

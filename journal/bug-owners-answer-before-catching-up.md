@@ -38,3 +38,10 @@ restarted owners now expect a refusal.
 - If two owners restart while the third is away, all reads of their keys fail until it is back or removed, even degraded ones. They used to be answered. Writes go on.
 - After a cold start, reads fail for about 2.5 s, where they used to be degraded.
 - `Compared` has two more flags.
+
+## Independent attack
+
+- The model's long search fails at seed 1075257, as it did before this fix. A disk that is rolled back to when its node was the only member votes alone, until another member calls.
+  Nothing on the disk tells that from a restart of a cluster of one, which must serve. `a_disk_from_when_its_node_was_the_only_member_does_not_vote_alone` is expected to fail.
+- The changed tests were reviewed. Each asks for a refusal where it took a wrong or unfounded answer, and the checker excuses less.
+- The exception for founding was only read, and no fault was found in it.

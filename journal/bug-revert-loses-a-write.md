@@ -57,3 +57,11 @@ witnesses would only raise the number of machines that it takes.
   then choose different witnesses.
 - Storing another node's dots while the step is under way was not built either. If the step then fails, the write can neither be answered nor be made again.
 - Turning to whichever chain was prompt nearly doubled a hot cart's actors at the end of an overload, when new requests overtook the replies to old ones.
+
+## Independent attack
+
+- The four decisions, the bounds of the tables and the handling of hostile steps and times were read, and no fault was found.
+- A node that is put back to when it was the only member is its own witness again, and a write that it then confirms is lost. It has nobody to ask, so the only cure that we know is a new actor for every write
+  in a cluster of one, whose rows would then grow without end. `a_node_that_is_reverted_to_when_it_was_the_only_member_ends_no_saved_write` is expected to fail.
+- A node that is cut off alone adds ten bytes to a cart with each write. `a_cart_does_not_grow_with_the_writes_of_a_node_that_has_no_witness` is expected to fail.
+- `a_strict_read_does_not_count_attempts_that_race_twice` had been moved to one new timing. It now tries every lead from 0 to 16 ms.

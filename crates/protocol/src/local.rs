@@ -15,7 +15,7 @@ use crate::expiry::{
 };
 use crate::health::{DiskHealth, FailureDetector, Health};
 use crate::idempotency::{IdempotencyId, IdempotencyRecord, Twins};
-use crate::identity::{Contacts, Name, StoredName};
+use crate::identity::{Contacts, Name, StoredName, WakeCheck};
 use crate::issuer::Issuer;
 use crate::leases::Leases;
 use crate::marks::{self, Marks};
@@ -86,6 +86,8 @@ pub(crate) struct Local {
 
     pub name: Name,
     pub contacts: Contacts,
+    /// A check that has let the gate open. This node's copies answer no read until it is over.
+    pub late_check: Option<WakeCheck>,
     /// When the node last heard of a removal or a replacement, or may have.
     fenced_at: Time,
     pub view: View,
@@ -155,6 +157,7 @@ impl Local {
             memory_begins: None,
             name,
             contacts: Contacts::new(&mut rng),
+            late_check: None,
             fenced_at: now,
             view: View::new(layout),
             panel: Panel::default(),
@@ -287,6 +290,7 @@ impl Local {
         self.run_began = self.now;
         (self.is_first_run, self.is_founding) = (false, false);
         self.fenced_at = self.now;
+        self.late_check = None;
         self.partitions.distrust();
     }
 

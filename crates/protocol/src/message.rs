@@ -238,6 +238,8 @@ pub(crate) enum WakeMessage {
     Checked {
         woke: Time,
         heard_another_life: bool,
+        /// The sender has restarted during that pause, which was long.
+        has_restarted: bool,
     },
     /// "I have had a request with that number before."
     Refused,

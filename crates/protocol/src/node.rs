@@ -50,6 +50,7 @@ pub struct Node {
     next_beat: Time,
     pauses: PauseDetector,
     gate: Gate,
+    started: Time,
     held: Vec<Held>,
 }
 
@@ -71,6 +72,7 @@ impl Node {
             next_beat: now,
             pauses: PauseDetector::new(now),
             gate: Gate::Open,
+            started: now,
             held: Vec::new(),
         };
         // A supervisor may start a replaced node for ever. Only a disk with rows on it is worth a new name.
@@ -434,6 +436,9 @@ impl Node {
     }
 
     fn route(&mut self, from: ReplyTo, body: Body) {
+        if self.is_read_too_soon(&body) {
+            return self.hold_message(from, body);
+        }
         let local = &mut self.local;
         local.detector.received(
             from.node,

@@ -10,7 +10,7 @@ use crate::message::Id;
 
 /// A further chain of one asker pushes out the one that it has used least lately.
 const CHAINS_PER_ASKER: usize = 4;
-/// Twice the most names that a cluster can list. At that many, every chain is forgotten.
+/// Far more than a cluster has members. At that many, every chain is forgotten.
 const MAX_ASKERS: usize = 1 << 17;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -25,6 +25,7 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
         || read.key.space() != Space::Cart
         || local.store.has_unsynced_expiry(&read.key)
         || local.store.has_unsettled(&read.key)
+        || local.late_check.is_some()
         || local.backing(&[], local.now) != Backing::Enough
     {
         return None;

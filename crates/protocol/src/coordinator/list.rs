@@ -276,6 +276,7 @@ impl Group {
         let backing = local.backing(&self.owners, began);
         let mut tally = Tally {
             lacks_backing: backing != Backing::Enough,
+            owners_are_most: local.panel.is_mostly(&self.owners),
             awaits_holders: needs.more_replies,
             wants_every_owner: needs.every_owner,
             r: local.settings.r,

@@ -405,6 +405,7 @@ impl Gossip {
                 local,
                 sender,
                 WakeMessage::Checked {
+                    has_restarted: false,
                     woke: *woke,
                     heard_another_life: false,
                 },

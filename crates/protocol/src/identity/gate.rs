@@ -6,6 +6,9 @@
 //! After a short pause, which is nearly always a busy machine, the node asks a few peers. After a long one it asks every
 //! member, since any of them may have coordinated a write that this node confirmed. Either way it goes on as before
 //! unless one of them objects. A member that is down holds nothing up, and objects when it returns.
+//!
+//! A member that is late may be the only one that knows better. So after a long pause the node answers no read until all that
+//! were in reach have answered, or have been silent for as long as makes a member unreachable. Writes do not wait for that.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -16,7 +19,7 @@ use cartwheel_ring::NodeId;
 use super::Contest;
 use crate::local::Local;
 use crate::message::WakeMessage;
-use crate::timing::identity::{ASK_AGAIN_AFTER, CHECK_PATIENCE, ROUND_TRIP_SLACK};
+use crate::timing::identity::{ASK_AGAIN_AFTER, CHECK_PATIENCE, READS_PATIENCE, ROUND_TRIP_SLACK};
 use crate::{Time, Traffic};
 
 /// How many peers are asked after a short pause. The node waits for half of them.
@@ -56,6 +59,7 @@ pub(crate) enum Finding {
 }
 
 /// The question "what did you last hear from me?", put to some peers. Its times are on the driver's clock.
+#[derive(Clone)]
 pub(crate) struct WakeCheck {
     woke: Time,
     paused_for: Duration,
@@ -124,11 +128,13 @@ impl WakeCheck {
         })
     }
 
-    /// Takes an answer, to the question asked on waking at `woke`, whose envelope showed nothing wrong.
-    pub fn answered(&mut self, from: NodeId, woke: Time) {
-        if woke == self.woke {
+    /// Takes an answer, to the question asked on waking at `woke`, whose envelope showed nothing wrong. Says whether it was awaited.
+    pub fn answered(&mut self, from: NodeId, woke: Time) -> bool {
+        let is_awaited = woke == self.woke && self.awaited.contains(&from);
+        if is_awaited {
             self.awaited.retain(|node| *node != from);
         }
+        is_awaited
     }
 
     /// Asks whoever is due, and returns the finding once there is one.
@@ -141,6 +147,16 @@ impl WakeCheck {
                 Finding::Hiccup
             });
         }
+        self.ask_if_due(local);
+        None
+    }
+
+    /// Whether reads must still wait, though the check has had its finding.
+    pub fn holds_up_reads(&self, now: Time) -> bool {
+        self.is_long && !self.awaited.is_empty() && now - self.woke < READS_PATIENCE
+    }
+
+    pub fn ask_if_due(&mut self, local: &mut Local) {
         if local.real_now >= self.next_ask {
             self.next_ask = local.real_now + ASK_AGAIN_AFTER;
             ask(
@@ -150,7 +166,6 @@ impl WakeCheck {
                 self.paused_for + (local.real_now - self.woke),
             );
         }
-        None
     }
 
     pub fn next_tick(&self, now: Time) -> Time {

@@ -1,8 +1,8 @@
 //! Making sure that most of the cluster knows of no removal that this node has missed.
 //!
 //! Two owners that are removed or replaced while they are cut off go on voting, and their votes look like any others to
-//! a member that is cut off with them. So a node that has reason to think itself cut off trusts a quorum that lacks an
-//! owner only if most of its **panel** has lately agreed with it on who has been ousted. No successor votes until
+//! a member that is cut off with them. So a node that has reason to think itself cut off trusts a quorum
+//! only if most of its **panel** has lately agreed with it on who has been ousted. No successor votes until
 //! [`FENCE_DELAY`](crate::timing::identity::FENCE_DELAY) after an ousting, which is longer than such an answer counts.
 //!
 //! The panel is the whole of a small cluster, and a sample of a large one. Each data center has the same weight.
@@ -86,6 +86,10 @@ impl Panel {
         self.seats.iter_mut().for_each(|seat| seat.answered = None);
     }
 
+    pub fn is_mostly(&self, nodes: &[NodeId]) -> bool {
+        self.is_most(|seat| nodes.contains(&seat.node))
+    }
+
     fn is_most(&self, includes: impl Fn(&Seat) -> bool) -> bool {
         let weigh = |seat: &Seat| seat.weight;
         let included: usize = self.seats.iter().filter(|it| includes(it)).map(weigh).sum();
@@ -125,9 +129,19 @@ impl Local {
         }
     }
 
+    fn may_be_cut_off(&self, owners: &[NodeId]) -> bool {
+        self.now < self.panel.doubt_ends || owners.iter().any(|it| self.is_down(*it))
+    }
+
+    /// Whether so much of the panel is down that it could back no request to these owners. It asks nobody.
+    pub fn has_lost_most(&self, owners: &[NodeId]) -> bool {
+        let is_up = |seat: &Seat| seat.node == self.me || !self.is_down(seat.node);
+        self.may_be_cut_off(owners) && !self.panel.is_most(is_up)
+    }
+
     /// For a request that `began` at some time, and may do without some of these owners. It asks the panel if need be.
     pub fn backing(&mut self, owners: &[NodeId], began: Time) -> Backing {
-        if self.now >= self.panel.doubt_ends && !owners.iter().any(|it| self.is_down(*it)) {
+        if !self.may_be_cut_off(owners) {
             return Backing::Enough;
         }
         // With every owner down there is no quorum to back.

@@ -11,7 +11,7 @@ use crate::coordinator::Coordinator;
 use crate::identity::{Claim, Envelope, Finding, Gate, Judgement, Verdict, WakeCheck};
 use crate::local::ReplyTo;
 use crate::membership::random_members;
-use crate::message::{Body, GossipMessage, WakeMessage};
+use crate::message::{Body, GossipMessage, ReplicaRequest, WakeMessage};
 use crate::parked::Parked;
 use crate::timing::identity::LONG_PAUSE;
 use crate::{Destination, Message, Output, Refusal, Reply, Request, Ticket, Time, Traffic};
@@ -121,9 +121,23 @@ impl Node {
         );
         if self.gate.is_open() || is_harmless {
             self.route(from, body);
-        } else if self.held.len() < MAX_HELD_EVENTS {
+        } else {
+            self.hold_message(from, body);
+        }
+    }
+
+    pub(super) fn hold_message(&mut self, from: ReplyTo, body: Body) {
+        if self.held.len() < MAX_HELD_EVENTS {
             self.held.push(Held::Message(from, body));
         }
+    }
+
+    pub(super) fn is_read_too_soon(&self, body: &Body) -> bool {
+        self.local.late_check.is_some()
+            && matches!(
+                body,
+                Body::Request(ReplicaRequest::Read { .. } | ReplicaRequest::List(_))
+            )
     }
 
     fn is_from_another_incarnation(&self, from: NodeId, envelope: &Envelope) -> bool {
@@ -162,6 +176,9 @@ impl Node {
             ) => {
                 let slept = self.local.real_now.saturating_sub(paused_for);
                 let heard_another_life = self.local.contacts.has_heard_another_life(from, slept);
+                let has_restarted = paused_for >= LONG_PAUSE
+                    && self.local.real_now - self.started < paused_for
+                    && !self.local.is_first_run;
                 // The answer that matters most is the echo in the envelope.
                 self.local.send(
                     from,
@@ -169,11 +186,30 @@ impl Node {
                     WakeMessage::Checked {
                         woke,
                         heard_another_life,
+                        has_restarted,
                     },
                 );
             }
-            (&WakeMessage::Checked { woke, .. }, Gate::Checking(check)) => {
-                check.answered(from, woke)
+            (
+                &WakeMessage::Checked {
+                    woke,
+                    has_restarted,
+                    ..
+                },
+                gate,
+            ) => {
+                let check = match gate {
+                    Gate::Checking(check) => Some(check),
+                    _ => None,
+                };
+                let mut was_awaited = false;
+                for check in check.into_iter().chain(&mut self.local.late_check) {
+                    was_awaited |= check.answered(from, woke);
+                }
+                // It has forgotten what it heard, so its word is no proof that this was only a pause.
+                if was_awaited && has_restarted {
+                    self.presume_reverted();
+                }
             }
             _ => {}
         }
@@ -235,8 +271,21 @@ impl Node {
         }
         match &mut self.gate {
             Gate::Checking(check) => match check.advance(&mut self.local) {
-                Some(finding) => self.conclude(finding),
+                Some(finding) => {
+                    if check.holds_up_reads(self.local.real_now) {
+                        self.local.late_check = Some(check.clone());
+                    }
+                    self.conclude(finding)
+                }
                 None => self.next_tick = check.next_tick(self.local.real_now),
+            },
+            Gate::Open => match self.local.late_check.take() {
+                Some(mut check) if check.holds_up_reads(self.local.real_now) => {
+                    check.ask_if_due(&mut self.local);
+                    self.local.late_check = Some(check);
+                }
+                Some(_) => self.release_held(),
+                None => {}
             },
             Gate::Closing if self.local.store.awaited_batch().is_none() => {
                 self.gate = Gate::Closed;

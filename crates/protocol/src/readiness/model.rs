@@ -697,6 +697,14 @@ fn no_schedule_loses_sight_of_a_write() {
     assert_eq!((0..100_000).find(|seed| fails(*seed, None)), None);
 }
 
+/// An open bug of `docs/known-defects.md`: a disk is rolled back to when its node was the only member.
+#[test]
+#[should_panic = "a node votes alone"]
+fn known_issues_include_a_disk_that_lists_no_other_member() {
+    assert!(!fails(1_075_257, None), "a node votes alone");
+}
+
+/// It fails at the seed above.
 #[test]
 #[ignore = "takes minutes"]
 fn no_schedule_of_three_million_loses_sight_of_a_write() {

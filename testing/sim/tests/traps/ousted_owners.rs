@@ -127,3 +127,37 @@ fn read_beside_removed_owners(reader: usize) {
     let shown = cluster.shows([member, a, c][reader], &key);
     assert_eq!(shown, "1 pen (degraded)");
 }
+
+/// Their writes are missed by every other node's reads.
+#[test]
+fn two_removed_owners_on_a_small_side_flag_the_writes_that_they_confirm() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+    cluster.save(b, &key, on_every_owner("pen"));
+    cluster.isolate(&[a, c]);
+    [a, c]
+        .into_iter()
+        .for_each(|host| _ = cluster.remove_alive(host, b));
+    cluster.run_for(seconds(20));
+    let answer = answer_to(&mut cluster, a, &key, add("mug", 1));
+    assert_eq!(read_strictly(&mut cluster, b, &key, 2), "1 pen");
+    assert_ne!(answer, "saved", "the write is not flagged");
+}
+
+/// They miss no owner, but they are a small side all the same.
+#[test]
+fn three_removed_owners_that_are_cut_off_together_give_no_stale_strict_read() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let owners = cluster.owners(&key);
+    let [member, _] = neighbours(&cluster, owners[0]);
+    cluster.save(member, &key, on_every_owner("pen"));
+    cluster.isolate(&owners);
+    for &host in &owners {
+        cluster.remove_alive(host, member);
+    }
+    cluster.run_for(seconds(20));
+    let answer = answer_to(&mut cluster, member, &key, add("mug", 1));
+    assert_eq!(answer, "saved");
+    let shown = read_strictly(&mut cluster, owners[0], &key, 3);
+    assert_ne!(shown, "1 pen", "a strict read missed a saved write");
+}

@@ -119,10 +119,14 @@ fn a_strict_read_does_not_count_a_retry_twice_on_new_owners() {
 /// Nothing fails. The client gives up at once, and tries again in another data center.
 #[test]
 fn a_strict_read_does_not_count_attempts_that_race_twice() {
+    // C's witness is 8 ms farther away, so with that lead both have their dots at the same moment.
+    (0..=16).for_each(race_attempts);
+}
+
+fn race_attempts(lead: u64) {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     cluster.begin(C, &key, add_once("mug"));
-    // C's witness is that much farther away, so both have their dots at the same moment.
-    cluster.run_for(millis(8));
+    cluster.run_for(millis(lead));
     cluster.begin(A, &key, add_once("mug"));
     let mut reads = Vec::new();
     for _ in 0..50 {

@@ -2,7 +2,9 @@
 
 use cartwheel_checker::{Read, Request, Write};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Packet, Revert, Shape, add, cart, millis, seconds};
+use cartwheel_sim::{
+    Cluster, Host, Packet, Revert, Shape, SlowLink, add, cart, millis, remove, seconds,
+};
 
 use crate::{may_bring_rows, neighbours};
 
@@ -405,4 +407,88 @@ fn a_node_that_is_reverted_together_with_its_witness_takes_new_actors_if_it_sees
     let owner = cluster.owners(&key)[0];
     let tv = answer_to(&mut cluster, owner, &key, add("tv", 1));
     assert_nothing_is_lost(&mut cluster, &key, &tv);
+}
+
+fn read_strictly(cluster: &mut Cluster, host: Host, key: &Key, r: u8) -> String {
+    let read = Read {
+        r,
+        strict: true,
+        ..Read::default()
+    };
+    let read = cluster.read_with(host, key, read);
+    cluster.says(read)
+}
+
+/// C is cut off while A and B save a removal. Then A is put back, with a clock that is right.
+fn revert_with_one_witness(key: &Key, before: impl Fn(&mut Cluster)) -> Cluster {
+    let mut cluster = at_snapshot(key, 1);
+    cluster.isolate(&[C]);
+    let seen = cluster.read(B, key);
+    assert_eq!(
+        answer_to(&mut cluster, B, key, remove(seen, "pen")),
+        "saved"
+    );
+    cluster.run_for(seconds(3));
+    before(&mut cluster);
+    cluster.mend_all();
+    cluster.revert(A, at_snapshot(key, 1), Revert::ClockRunsOn);
+    cluster
+}
+
+#[test]
+fn a_reverted_node_waits_for_a_witness_that_is_only_slow() {
+    let key = cart("k");
+    let mut cluster = revert_with_one_witness(&key, |cluster| {
+        let link = SlowLink {
+            delay: millis(400),
+            ..SlowLink::default()
+        };
+        cluster.slow_links_of(&[B], link);
+    });
+    let shown = read_strictly(&mut cluster, A, &key, 2);
+    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
+}
+
+/// B is running and answers at once. It has the removal on its disk, and has forgotten what it had heard from A.
+#[test]
+fn a_reverted_node_is_found_out_by_a_witness_that_has_restarted() {
+    let key = cart("k");
+    let mut cluster = revert_with_one_witness(&key, |cluster| {
+        cluster.crash(A);
+        cluster.restart(B);
+        cluster.run_for(millis(100));
+    });
+    let shown = read_strictly(&mut cluster, A, &key, 2);
+    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
+}
+
+/// Its vote is as stale for another coordinator, which has heard nothing of the lost past.
+#[test]
+fn a_reverted_node_that_waits_for_a_slow_witness_gives_no_vote_and_saves_writes() {
+    let key = cart("k");
+    let mut cluster = revert_with_one_witness(&key, |cluster| {
+        let link = SlowLink {
+            delay: millis(900),
+            ..SlowLink::default()
+        };
+        cluster.slow_links_of(&[B], link);
+    });
+    let began = cluster.now();
+    cluster.save(A, &cart("other"), add("mug", 1));
+    assert!(cluster.now() - began < millis(700));
+    let shown = read_strictly(&mut cluster, C, &key, 2);
+    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
+}
+
+#[test]
+fn a_member_that_dies_during_a_long_pause_delays_the_sleepers_reads_and_fails_none() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 1);
+    cluster.pause(A);
+    cluster.crash(B);
+    cluster.run_for(seconds(5));
+    cluster.resume(A);
+    let began = cluster.now();
+    assert_eq!(read_strictly(&mut cluster, A, &key, 2), "1 pen");
+    assert!(cluster.now() - began < seconds(3));
 }

@@ -173,6 +173,7 @@ impl Reading {
         if state.is_owner
             && state.readiness > Readiness::WriteOnly
             && !local.has_holes_in(partition)
+            && local.late_check.is_none()
             && !local.store.has_unsynced_expiry(&reading.read.key)
             && let Ok(page) = local.store.page(&reading.read.key, start)
             && reading.make_room_for(&page)
@@ -407,6 +408,7 @@ impl Reading {
         let mut tally = self.tally(local);
         let backing = local.backing(&self.owners, self.began);
         tally.lacks_backing = backing != Backing::Enough;
+        tally.owners_are_most = tally.lacks_backing && local.panel.is_mostly(&self.owners);
         if quorum::is_complete(&tally) {
             local.counters.leased_reads += u64::from(quorum::is_leased(&tally));
             return self.conclude(local, repairs);

@@ -32,6 +32,8 @@ pub(crate) struct Tally {
     pub has_vouched_vote: bool,
     /// The coordinator may be cut off with owners that have been removed or replaced, as `membership/panel.rs` explains.
     pub lacks_backing: bool,
+    /// Even so, the votes of all the owners would do, because they are most of the cluster.
+    pub owners_are_most: bool,
     /// The most other owners that one of them speaks for, under its leases.
     pub leased_votes: usize,
     /// Some replica that is fit to answer has answered.
@@ -94,7 +96,11 @@ fn has_votes(tally: &Tally) -> bool {
 }
 
 pub(crate) fn awaits_backing(tally: &Tally, backing: Backing) -> bool {
-    backing == Backing::Awaited && has_votes(tally) && tally.votes < tally.owners
+    backing == Backing::Awaited && has_votes(tally) && !has_votes_of_most(tally)
+}
+
+fn has_votes_of_most(tally: &Tally) -> bool {
+    tally.owners_are_most && tally.votes >= tally.owners
 }
 
 pub(crate) fn is_complete(tally: &Tally) -> bool {
@@ -102,7 +108,7 @@ pub(crate) fn is_complete(tally: &Tally) -> bool {
 }
 
 fn has_quorum(tally: &Tally) -> bool {
-    let is_backed = !tally.lacks_backing || tally.votes >= tally.owners;
+    let is_backed = !tally.lacks_backing || has_votes_of_most(tally);
     is_backed && has_votes(tally) && tally.has_tokens && !tally.awaits_holders
 }
 

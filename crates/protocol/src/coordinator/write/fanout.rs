@@ -439,8 +439,17 @@ impl Fanout {
         members.filter(may_store).take(w).count()
     }
 
+    /// Whether the owners that have confirmed the write may have been ousted unawares. Unlike a read, a write does not wait
+    /// for the panel.
+    fn is_on_small_side(&self, local: &Local, tally: &Tally) -> bool {
+        tally.w > 1 && local.has_lost_most(&self.owners)
+    }
+
     pub fn verdict(&self, local: &mut Local, tally: &Tally) -> Verdict {
-        let verdict = sloppy_quorum::verdict(tally, || self.count_in_reach(local, tally.w));
+        let verdict = match sloppy_quorum::verdict(tally, || self.count_in_reach(local, tally.w)) {
+            Verdict::Saved if self.is_on_small_side(local, tally) => Verdict::Degraded,
+            verdict => verdict,
+        };
         let mut grantors = self
             .targets
             .iter()

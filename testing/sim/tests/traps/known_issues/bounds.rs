@@ -4,7 +4,7 @@ use cartwheel_checker::{Change, Write};
 use cartwheel_sim::storm::{Scenario, Storm};
 use cartwheel_sim::{Cluster, Cpu, Shape, add, cart, millis, remove, seconds};
 
-use super::{A, B, C, cluster_of, shape};
+use super::{A, B, C, add_alone, cluster_of, shape};
 use crate::beside;
 
 #[test]
@@ -162,4 +162,21 @@ fn reads_keep_their_p99_through_a_data_centers_outage() {
         .unwrap();
     let p99: u64 = reads.figure.split(' ').next().unwrap().parse().unwrap();
     assert!(p99 <= 50, "read p99 has passed 50 ms: {}", reads.figure);
+}
+
+#[test]
+#[should_panic = "the row grows with every write"]
+fn a_cart_does_not_grow_with_the_writes_of_a_node_that_has_no_witness() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.isolate(&[A]);
+    let sizes = [(); 2].map(|()| {
+        for _ in 0..100 {
+            cluster.save(A, &key, add_alone("mug"));
+        }
+        cluster.stored(A, &key).encode().len()
+    });
+    assert!(
+        sizes[1] < sizes[0] + 100,
+        "the row grows with every write: {sizes:?} bytes"
+    );
 }

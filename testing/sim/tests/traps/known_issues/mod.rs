@@ -97,3 +97,25 @@ fn at_snapshot(key: &Key, nodes_per_dc: usize) -> Cluster {
     assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(owner)));
     cluster
 }
+
+/// A cluster of one node, whose cart has a pen. Calling it again gives the snapshot to go back to.
+fn only_member(key: &Key) -> Cluster {
+    let shape = Shape {
+        datacenters: 1,
+        r: 1,
+        w: 1,
+        ..shape(1)
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    cluster.save(A, key, add_alone("pen"));
+    cluster.run_for(seconds(1));
+    assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
+    cluster
+}
+
+fn add_alone(item: &str) -> Write {
+    Write {
+        w: 1,
+        ..add(item, 1)
+    }
+}

@@ -2,7 +2,8 @@
 
 use cartwheel_sim::{Revert, add, cart, seconds};
 
-use super::{A, B, C, answer_to, at_snapshot, in_the_end, on_every_owner};
+use super::{A, B, C, add_alone, answer_to, at_snapshot, in_the_end, on_every_owner, only_member};
+use crate::cart_bound_for;
 
 /// B is A's witness. C still has the mug, but has restarted, and so has forgotten what it heard from A.
 #[test]
@@ -21,4 +22,23 @@ fn a_node_that_is_reverted_together_with_its_witness_ends_no_saved_write() {
     answer_to(&mut cluster, A, &key, add("tv", 1));
     let cart = in_the_end(&mut cluster, &key);
     assert!(cart.contains("1 mug"), "a saved write is lost: {cart}");
+}
+
+/// A was its own witness when the snapshot was taken. The cart has since moved to a member that A no longer knows of.
+#[test]
+#[should_panic = "a saved write is lost"]
+fn a_node_that_is_reverted_to_when_it_was_the_only_member_ends_no_saved_write() {
+    let key = cart_bound_for(&only_member(&cart("k")), &["a2"]);
+    let mut cluster = only_member(&key);
+    cluster.save(A, &key, add_alone("mug"));
+    let joiner = cluster.join(0);
+    cluster.settle();
+    cluster.revert(A, only_member(&key), Revert::ClockGoesBack);
+    cluster.isolate(&[A]);
+    cluster.save(A, &key, add_alone("tv"));
+    cluster.mend_all();
+    cluster.run_for(seconds(60));
+    cluster.settle();
+    let cart = cluster.shows(joiner, &key);
+    assert_eq!(cart, "1 mug, 1 pen, 1 tv", "a saved write is lost");
 }

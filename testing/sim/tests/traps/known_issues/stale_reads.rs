@@ -1,55 +1,12 @@
 //! A read misses a saved write, although a node that has the write, or knows better, is in reach. A refusal would do.
 
-use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Revert, SlowLink, add, cart, millis, remove, seconds};
+use cartwheel_checker::Write;
+use cartwheel_sim::{Revert, SlowLink, add, cart, millis, remove, seconds};
 
-use super::{A, B, C, answer_to, at_snapshot, cluster_of, on_every_owner, read_strictly};
+use super::{
+    A, B, C, answer_to, at_snapshot, cluster_of, on_every_owner, only_member, read_strictly,
+};
 use crate::neighbours;
-
-/// C is cut off while A and B save a removal. Then A is put back, with a clock that is right.
-fn revert_with_one_witness(key: &Key, before: impl Fn(&mut Cluster)) -> Cluster {
-    let mut cluster = at_snapshot(key, 1);
-    cluster.isolate(&[C]);
-    let seen = cluster.read(B, key);
-    assert_eq!(
-        answer_to(&mut cluster, B, key, remove(seen, "pen")),
-        "saved"
-    );
-    cluster.run_for(seconds(3));
-    before(&mut cluster);
-    cluster.mend_all();
-    cluster.revert(A, at_snapshot(key, 1), Revert::ClockRunsOn);
-    cluster
-}
-
-#[test]
-#[should_panic = "a strict read showed a removed item"]
-fn a_reverted_node_waits_for_a_witness_that_is_only_slow() {
-    let key = cart("k");
-    let mut cluster = revert_with_one_witness(&key, |cluster| {
-        let link = SlowLink {
-            delay: millis(400),
-            ..SlowLink::default()
-        };
-        cluster.slow_links_of(&[B], link);
-    });
-    let shown = read_strictly(&mut cluster, A, &key, 2);
-    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
-}
-
-/// B is running and answers at once. It has the removal on its disk, and has forgotten what it had heard from A.
-#[test]
-#[should_panic = "a strict read showed a removed item"]
-fn a_reverted_node_is_found_out_by_a_witness_that_has_restarted() {
-    let key = cart("k");
-    let mut cluster = revert_with_one_witness(&key, |cluster| {
-        cluster.crash(A);
-        cluster.restart(B);
-        cluster.run_for(millis(100));
-    });
-    let shown = read_strictly(&mut cluster, A, &key, 2);
-    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
-}
 
 /// They are two of the three members that they know of, so they see just what they would if B had died.
 #[test]
@@ -102,4 +59,54 @@ fn a_strict_read_finds_a_degraded_write_from_behind_a_link_that_has_just_become_
     assert_eq!(answer, "saved (degraded)");
     let shown = read_strictly(&mut cluster, a, &key, 2);
     assert_ne!(shown, "nothing", "the read missed a saved write");
+}
+
+/// The disk lists no other member, and those that have joined since are out of reach.
+#[test]
+#[should_panic = "a strict read showed a removed item"]
+fn a_disk_from_when_its_node_was_the_only_member_does_not_vote_alone() {
+    let key = cart("k");
+    let mut cluster = only_member(&key);
+    let old_disk = cluster.snapshot(A);
+    let joiners = [0, 0].map(|dc| cluster.join(dc));
+    cluster.settle();
+    let seen = cluster.read(joiners[0], &key);
+    cluster.save(
+        joiners[0],
+        &key,
+        Write {
+            w: 1,
+            ..remove(seen, "pen")
+        },
+    );
+    cluster.settle();
+    cluster.isolate(&[A]);
+    cluster.roll_back(old_disk);
+    cluster.start(A);
+    cluster.run_for(seconds(10));
+    let shown = read_strictly(&mut cluster, A, &key, 1);
+    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
+}
+
+/// C is cut off while A and B save a removal. Then A is put back, with a clock that is right.
+#[test]
+#[should_panic = "a strict read showed a removed item"]
+fn a_reverted_node_waits_for_a_witness_that_takes_seconds() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 1);
+    cluster.isolate(&[C]);
+    let seen = cluster.read(B, &key);
+    let answer = answer_to(&mut cluster, B, &key, remove(seen, "pen"));
+    assert_eq!(answer, "saved");
+    cluster.run_for(seconds(3));
+    let link = SlowLink {
+        delay: seconds(4),
+        ..SlowLink::default()
+    };
+    cluster.slow_links_of(&[B], link);
+    cluster.run_for(seconds(1));
+    cluster.mend_all();
+    cluster.revert(A, at_snapshot(&key, 1), Revert::ClockRunsOn);
+    let shown = read_strictly(&mut cluster, A, &key, 2);
+    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
 }
