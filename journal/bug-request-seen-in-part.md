@@ -30,4 +30,4 @@ A context gets such removals from a read. An updated context also gets them from
 
 ## Cost
 
-A read that races both a removal and an add takes a second round trip, and sends the row. In the simulated storm of 60 nodes that is about one read in fifteen, and read p99 is 24 ms. A store and its reply are a byte or two longer.
+A read that races both a removal and an add takes a second round trip, and sends the row. In the simulated storm of 60 nodes that is about one read in fifteen. A store and its reply are a byte or two longer.

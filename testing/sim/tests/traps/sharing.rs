@@ -390,3 +390,18 @@ fn reads_that_share_over_a_narrow_stream_are_all_answered() {
     );
     assert!(reads.iter().all(|read| cluster.says(*read) != "refused"));
 }
+
+/// The read wants all three owners, and one is down.
+#[test]
+fn a_degraded_read_finds_twins_among_the_replicas_that_answer_it() {
+    let key = cart("k");
+    let mut cluster = with_retries_on_one_owner(&key, adds(1));
+    cluster.crash(B);
+    let of_all = Read {
+        r: 3,
+        ..Read::default()
+    };
+    let read = cluster.read_with(C, &key, of_all);
+    assert_eq!(cluster.says(read), "1 mug (degraded)");
+    cluster.finish();
+}

@@ -440,7 +440,7 @@ impl Reading {
         match quorum::verdict(&tally) {
             Verdict::Wait => {}
             Verdict::Answer => return self.conclude(local, repairs),
-            Verdict::Degraded => return Some(Ok(self.finish(local, repairs, true))),
+            Verdict::Degraded => return self.conclude_degraded(local, repairs),
             Verdict::AnyCopy => {
                 let merged = self.merged.take().unwrap_or_default();
                 self.merged = Some(

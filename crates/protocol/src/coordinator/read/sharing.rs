@@ -9,7 +9,8 @@
 //! No read waits for a disk, so an owner replies once it has these in memory. Any write that it confirms later is behind them.
 //!
 //! A page brings only a few records. A replica that has more is first read again, for those whose dots a majority lacks.
-//! A read that cannot finish all this is degraded.
+//! A read that cannot finish all this is degraded. One that is degraded already gives its records to the replicas that have
+//! answered it, since one of those may have a twin's.
 
 use cartwheel_causal::Row;
 use cartwheel_ring::{NodeId, Space};
@@ -27,8 +28,8 @@ use crate::readiness::Readiness;
 use crate::store::{Page, Parcel};
 use crate::timing::BUDGET_PAUSE;
 use crate::timing::read::{
-    ASK_AGAIN_AFTER, LONGEST_RESEND_PAUSE, READINESS_PATIENCE, RECHECK, SLOW_REPLY_PATIENCE,
-    STOCK_PATIENCE,
+    ASK_AGAIN_AFTER, LONGEST_RESEND_PAUSE, READINESS_PATIENCE, RECHECK, SHARING_PATIENCE,
+    SLOW_REPLY_PATIENCE, STOCK_PATIENCE,
 };
 use crate::timing::write::MICROS_PER_BYTE;
 use crate::{Found, Refusal, Time, Traffic};
@@ -59,6 +60,7 @@ pub(super) struct Sharing {
     /// The replicas that have been read again.
     reread: SmallVec<[NodeId; 1]>,
     aliases: Row,
+    is_degraded: bool,
     /// The records that were on too few owners, once the read has done all that it had to.
     shared: Option<Vec<IdempotencyRecord>>,
 }
@@ -84,6 +86,9 @@ impl Reading {
         local: &mut Local,
         repairs: &mut ReadRepairs,
     ) -> Option<Result<Found, Refusal>> {
+        if self.sharing.is_degraded {
+            return self.conclude_degraded(local, repairs);
+        }
         let round = match self.sharing.round.take() {
             Some(round) if round.needed > 0 => Some(round),
             Some(ref round) if let ReplicaRequest::Share { parcel, .. } = &round.request => {
@@ -107,6 +112,48 @@ impl Reading {
         self.sharing.round = Some(round);
         self.wake = local.now + RECHECK;
         None
+    }
+
+    /// Goes on with a read that has settled for a degraded answer.
+    pub(super) fn conclude_degraded(
+        &mut self,
+        local: &mut Local,
+        repairs: &mut ReadRepairs,
+    ) -> Option<Result<Found, Refusal>> {
+        self.sharing.is_degraded = true;
+        let round = (self.sharing.round.take()).or_else(|| self.round_among_answerers(local));
+        let is_open =
+            |it: &Round| !it.awaited.is_empty() && local.now - it.began < SHARING_PATIENCE;
+        let Some(mut round) = round.filter(|it| is_open(it)) else {
+            return Some(Ok(self.finish(local, repairs, true)));
+        };
+        round.send_due(local, self);
+        self.sharing.round = Some(round);
+        self.wake = local.now + RECHECK;
+        None
+    }
+
+    fn round_among_answerers(&self, local: &Local) -> Option<Box<Round>> {
+        let records = self.unsettled_records();
+        if records.is_empty() || self.copies.len() == 1 {
+            return None;
+        }
+        let shown = self.shown();
+        let lacks_some = |it: &&Shown| !records.iter().all(|record| record.is_seen_by(&it.row));
+        let nodes = Vec::from_iter(shown.iter().filter(lacks_some).map(|it| it.node));
+        let parcel = Parcel {
+            records,
+            ..Parcel::bare(self.read.key.clone(), Row::default().encode().into())
+        };
+        let (id, bytes, needed) = (self.id, parcel.bytes(), nodes.len());
+        let request = ReplicaRequest::Share { id, parcel };
+        Some(Box::new(Round::new(
+            local,
+            request,
+            bytes,
+            nodes.into_iter(),
+            needed,
+        )))
     }
 
     /// As in the first round, a read waits for nodes that are only slow, and a strict one for any that may be.
@@ -260,7 +307,8 @@ impl Reading {
         let is_share = |it: &&mut Box<Round>| matches!(it.request, ReplicaRequest::Share { .. });
         if let Some(round) = self.sharing.round.as_mut().filter(is_share) {
             // An owner that does not vote may still lack the records of its predecessor.
-            round.replied(local, from, owners == Some(self.owners.digest()));
+            let counts = self.sharing.is_degraded || owners == Some(self.owners.digest());
+            round.replied(local, from, counts);
             self.sharing.aliases = self.sharing.aliases.merge(&aliases);
         }
     }
