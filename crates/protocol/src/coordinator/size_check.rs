@@ -2,8 +2,8 @@
 //!
 //! The issuer's copy may have missed a clear, so its word refuses nothing. The write takes these steps:
 //!
-//! 1. The coordinator makes a read of the cart that is not degraded, and [`overflows`] applies the write to what that shows.
-//!    A write that fits asks for its dots again, marked as checked.
+//! 1. The coordinator reads the cart, and [`overflows`] applies the write to what that shows.
+//!    A write that fits asks for its dots again, marked as checked. A degraded read holds the cart only to its ceiling.
 //! 2. A write that overflows and has no idempotency key is refused.
 //! 3. One with a key may be the retry of a stored write. So it asks each of the other owners for dots in turn. An owner
 //!    with its record grants them, and the read has given the owners any record that it met elsewhere.
@@ -114,12 +114,7 @@ impl SizeChecks {
             }
             let id = local.new_id();
             local.counters.size_checks += batch.writers.len() as u64;
-            // A degraded answer may have missed a clear, so it waits for owners that are slow.
-            let read = Read {
-                strict: true,
-                trusts_clocks: true,
-                ..Read::of(batch.destination.key.clone())
-            };
+            let read = Read::of(batch.destination.key.clone());
             Readers::join(local, reads, Asker::SizeCheck(id), read);
             self.writers += batch.writers.len();
             self.reading.insert(id, batch);
@@ -154,8 +149,13 @@ impl SizeChecks {
 
         let ceiling = local.settings.ceiling();
         let hides_too_much = cart.moment.hidden_bytes > ceiling;
+        let is_degraded = cart.degraded;
         let cart = MeasuredCart::of(&cart.decoded);
-        let limit = local.settings.max_cart_bytes;
+        // A degraded read may have missed a clear.
+        let limit = match is_degraded {
+            true => ceiling,
+            false => local.settings.max_cart_bytes,
+        };
         let (mut fitting, mut keyed, mut far_over) =
             (SmallVec::new(), SmallVec::new(), SmallVec::new());
         // The read has shown nothing of the writes that the issuer was still waiting for. They get until the deadline.
@@ -165,6 +165,7 @@ impl SizeChecks {
         };
         for mut writer in std::mem::take(&mut batch.writers) {
             if writer.needs_numbers
+                && !is_degraded
                 && let Some(refusal) = why_no_number(cart.row, writer.plan.fields())
             {
                 local.reply(writer.ticket, Reply::Refused(refusal));
@@ -175,6 +176,7 @@ impl SizeChecks {
                     && !writer.plan.clears()
                     && overflows(cart, &writer.plan, writer.context.as_ref(), 0));
             if !is_piling_up && !overflows(cart, &writer.plan, writer.context.as_ref(), limit) {
+                local.counters.size_checks_undecided += u64::from(is_degraded);
                 writer.size_check = SizeCheck::Passed { up_to };
                 fitting.push(writer);
             } else if writer.request.is_some() {

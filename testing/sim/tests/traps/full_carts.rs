@@ -486,3 +486,29 @@ fn the_retry_of_a_write_that_was_saved_on_fallbacks_is_not_refused() {
     let retry = answer_to(&mut cluster, owner, &key, keyed(add("ink", 1)));
     assert_ne!(retry, "cartfull", "the retry of a saved write was refused");
 }
+
+/// The small side gives a full cart the benefit of the doubt, but not without end.
+#[test]
+fn a_cart_stops_at_the_ceiling_on_the_small_side_of_a_split_and_then_reaches_every_owner() {
+    for is_keyed in [false, true] {
+        let (key, mut cluster) = (cart("k"), cluster_with_real_limit(2));
+        let [a, _, c] = cluster.owners(&key).try_into().unwrap();
+        let is_far = |host: &Host| cluster.dc(*host) == cluster.dc(c);
+        cluster.isolate(&Vec::from_iter(cluster.hosts().filter(is_far)));
+        cluster.run_for(seconds(10));
+        let numbered = |number| Write {
+            idempotency_key: is_keyed.then_some(number),
+            ..large_add(number)
+        };
+        for number in 0..10 {
+            let expected = ["saved (degraded)", "cartfull"][usize::from(number >= 6)];
+            let answer = answer_to(&mut cluster, c, &key, numbered(number));
+            assert_eq!(answer, expected, "add {number}");
+        }
+        if is_keyed {
+            cluster.save(c, &key, numbered(5));
+        }
+        cluster.finish();
+        assert_eq!(cluster.stored(a, &key).lines().count(), 6 * 60);
+    }
+}

@@ -405,3 +405,36 @@ fn a_degraded_read_finds_twins_among_the_replicas_that_answer_it() {
     assert_eq!(cluster.says(read), "1 mug (degraded)");
     cluster.finish();
 }
+
+/// The cart takes 5,000 keyed adds a second. B's memory is short, so its confirmations strike no record off.
+#[test]
+fn an_owner_catches_up_on_a_very_hot_cart_with_keyed_writes() {
+    let unwatched = Shape {
+        audit: false,
+        ..shape(1)
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(unwatched, 0));
+    let mut writes = adds(u64::MAX);
+    let mut shop = |cluster: &mut Cluster| {
+        for write in writes.by_ref().take(5) {
+            cluster.begin(A, &key, write);
+        }
+        cluster.run_for(millis(1));
+    };
+    cluster.save(A, &key, on_every_owner("pen"));
+    cluster.wipe(B);
+    cluster.start(B);
+    cluster.settle();
+    cluster.crash(C);
+    (0..4000).for_each(|_| shop(&mut cluster));
+    cluster.wipe(C);
+    cluster.start(C);
+    let has_caught_up = (0..15_000).any(|turn| {
+        shop(&mut cluster);
+        turn > 1000 && turn % 100 == 0 && cluster.node(C).unwrap().status().catching_up == 0
+    });
+    assert!(
+        has_caught_up,
+        "the owner does not catch up while the cart is hot"
+    );
+}

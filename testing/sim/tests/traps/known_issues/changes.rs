@@ -1,8 +1,8 @@
 //! A change counts twice, or counts in part.
 
-use cartwheel_checker::{Change, OperationId, Write};
+use cartwheel_checker::{Change, OperationId, Outcome, Read, Write};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, cart, remove, seconds, set};
+use cartwheel_sim::{Cluster, cart, object, put, remove, seconds, set};
 
 use super::{A, B, C, add_once, cluster_of, in_the_end, on_every_owner, read_strictly};
 use crate::may_bring_rows;
@@ -47,6 +47,45 @@ fn a_strict_read_does_not_count_a_retry_twice_after_a_wipe() {
     cluster.save(C, &key, add_once("mug"));
     let shown = read_strictly(&mut cluster, C, &key, 3);
     assert_ne!(shown, "2 mug", "a retry counts twice");
+}
+
+/// The first page shows the first attempt. The retry then takes dots of its own, which sort into a later page.
+#[test]
+#[should_panic = "one put is shown on two pages"]
+fn a_put_that_is_retried_between_two_pages_is_shown_once() {
+    // Twins sort by their issuers, in either order.
+    for (first, second) in [(A, C), (C, A)] {
+        let (key, mut cluster) = (object("k"), cluster_of(1));
+        let attempt = Write {
+            idempotency_key: Some(1),
+            w: 1,
+            ..put(None, "v")
+        };
+        cluster.hold(move |packet| {
+            packet.to == second && (may_bring_rows(packet) || packet.kind == "share")
+        });
+        cluster.save(first, &key, attempt.clone());
+        for name in ["large1", "large2", "large3"] {
+            cluster.save(first, &key, put(None, name));
+        }
+        let mut page = cluster.read(B, &key);
+        cluster.save(second, &key, attempt);
+        cluster.finish();
+
+        let mut shown = cluster.says(page);
+        while let Some(Outcome::Shown { more: true, .. }) = cluster.outcome(page) {
+            let next = Read {
+                r: 3,
+                page: Some(page),
+                ..Read::default()
+            };
+            page = cluster.read_with(B, &key, next);
+            shown += &cluster.says(page);
+        }
+        let copies = shown.matches("1 v").count();
+        assert!(copies > 0, "{shown}");
+        assert_eq!(copies, 1, "one put is shown on two pages");
+    }
 }
 
 #[test]
