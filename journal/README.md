@@ -175,7 +175,9 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A retry counted twice, or brought a removed item back](bug-retry-counts-twice.md) (fixed in part): dots no longer travel ahead of their records. Two cases with a lost disk are left.
 - [A failing Redis read made clients repeat the adds beside it](bug-tryagain-repeats-adds.md) (fixed): it gets `-TRYAGAIN` only where a resend is harmless, and fails before the client times out.
 - [A request was seen in part](bug-request-seen-in-part.md) (fixed in part): a quorum read first writes back a request that too few replicas have.
-- [A full cart refused wrongly](bug-full-cart-refuses-wrongly.md) (fixed): only a read that is not degraded can call a cart full.
+- [A full cart refused wrongly](bug-full-cart-refuses-wrongly.md) (fixed): a degraded read holds a cart only to four times the limit.
+- [A retried put shows on two pages](bug-twins-on-two-pages.md) (open): a cursor names only the twins that were known.
+- [Marks doubled what a move sends](bug-marks-in-every-sync.md) (fixed): only a sync that needs marks now gets them.
 - [`HINCRBY` can give a wrong answer](bug-hincrby-answers-wrongly.md): it is now refused on text, answered in turn, and nil when the quantity is not known.
 - [Expired sessions came back, and overwritten strings showed again](bug-sessions-came-back.md) (fixed): a Redis write now carries the time of two clocks.
 - [A line can outlive its cart's deadline](bug-line-outlives-its-cart.md) (open).

@@ -14,7 +14,7 @@ Only owners were asked for the record, and a degraded read counted as proof that
 
 ## Fix
 
-The check's read is strict. If it is refused or late, the write is accepted. The error says that *this attempt* wrote nothing, since an earlier one may be in flight or out of reach.
+A degraded read holds a cart only to its ceiling, which is four times the limit. If the read is refused or late, the write is accepted. The error says that *this attempt* wrote nothing, since an earlier one may be in flight or out of reach.
 
 The read [asks the fallbacks that hold the cart's degraded writes](bug-reads-miss-degraded-writes.md), and [gives the owners](bug-retry-counts-twice.md) any record that it meets there.
 
@@ -27,4 +27,12 @@ A story that expected the small side of a split to refuse now expects it to acce
 
 ## Cost
 
-The small side of a split does not enforce the limit, and a write there to a cart that may be full waits up to 700 ms for the read.
+The small side of a split lets a cart grow to its ceiling. One that is over the ceiling there is still called full if it has been cleared on the other side.
+
+## Attempts that failed
+
+- **Making the check's read strict.** On the small side it always failed, so a cart there grew without end, and each write waited 700 ms.
+
+## Independent attack
+
+That growth was found by `a_cart_stops_at_the_ceiling_on_the_small_side_of_a_split_and_then_reaches_every_owner`, which failed before the ceiling was put back.

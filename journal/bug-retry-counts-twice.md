@@ -31,7 +31,7 @@ A record is **unsettled** on a node until that node knows it to be on a majority
   A cure would fetch hours of records at every start, since an old disk looks like any other.
 - A context carries no records. A removal that builds on a degraded read can therefore end dots on nodes that never get their record.
 
-A read in several pages can also show twins on different pages, if the first page was read before the second twin could be seen. The cursor [names only the twins that were known](twins.md#twins-on-different-pages).
+A read in several pages can also [show twins on different pages](bug-twins-on-two-pages.md).
 
 ## Tests
 
@@ -55,3 +55,9 @@ up to half an hour for a busy node, by arithmetic. A partition with two or three
 
 - **Counting any owner toward the majority.** In seed 268 a record was settled by a new owner that had yet to get its predecessor's, and so met no twin. Only voters count now.
 - **Replying to the second round after an fsync.** With slow disks everywhere, read p99 went from 25 to 857 ms. An owner now replies from memory, as it does to the first round.
+
+## Independent attack
+
+- **A very hot cart.** At 5,000 keyed adds a second, its records passed 8,192 for a second or two while a wiped owner came back, and the owner then caught up
+  (`an_owner_catches_up_on_a_very_hot_cart_with_keyed_writes`). A load of rows that includes such a cart waits as a whole meanwhile.
+- **Moves that sent twice what changed owner** were not caused by the later votes, but [by marks](bug-marks-in-every-sync.md).

@@ -611,6 +611,8 @@ pub(crate) enum RepairMessage {
         steps: Steps,
         lens: Lens,
         groups: Vec<Print>,
+        /// Only a node that is about to answer reads needs them, and they can outweigh the rest many times.
+        wants_marks: bool,
     },
     /// The state of every partition, as runs, and the roots of each group that differs.
     Compared {

@@ -118,7 +118,17 @@ impl Background {
                 ref steps,
                 lens,
                 ref groups,
-            } => serve::compare(local, from, id, steps, lens, groups, &self.records),
+                wants_marks,
+            } => serve::compare(
+                local,
+                from,
+                id,
+                steps,
+                lens,
+                groups,
+                wants_marks,
+                &self.records,
+            ),
             RepairMessage::Describe {
                 id,
                 partition,

@@ -26,6 +26,10 @@ pub(super) const MAX_SCANNED: u64 = 2000;
 
 /// The reply waits for the disk. That way it also promises that the ring it names is stored, and that
 /// every write confirmed under an earlier one is where the scans that follow will find it.
+#[expect(
+    clippy::too_many_arguments,
+    reason = "they are the fields of the request"
+)]
 pub(super) fn compare(
     local: &mut Local,
     from: ReplyTo,
@@ -33,6 +37,7 @@ pub(super) fn compare(
     steps: &Steps,
     lens: Lens,
     groups: &[Print],
+    wants_marks: bool,
     records: &RecordDelivery,
 ) {
     let partitions: Vec<_> = steps
@@ -67,7 +72,7 @@ pub(super) fn compare(
         .filter(|(_, previous)| *previous != PreviousOwners::NONE)
         .collect();
 
-    let marks = partitions.iter().filter(|_| matches!(lens, Lens::Whole));
+    let marks = partitions.iter().filter(|_| wants_marks);
     let marks = marks.flat_map(|it| local.marks.table.in_partition(*it));
     let marks = marks.cloned().collect();
     let is_owed = |partition: &Partition| records.owes_successor(local, *partition, from.node);

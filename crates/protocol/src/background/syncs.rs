@@ -151,6 +151,12 @@ impl Syncs {
         partitions: &[Partition],
     ) {
         let steps = Steps::to(partitions);
+        let is_behind = |it: &Partition| local.partitions.of(*it).readiness < Readiness::Quorum;
+        let wants_marks = match purpose {
+            Purpose::CatchUp => partitions.iter().any(is_behind),
+            Purpose::Lease => true,
+            Purpose::Inquiry | Purpose::Repair | Purpose::Settling => false,
+        };
         let partitions: Vec<_> = partitions
             .iter()
             .map(|&partition| (partition, local.store.root(partition)))
@@ -171,6 +177,7 @@ impl Syncs {
             steps,
             lens,
             groups,
+            wants_marks,
         });
         self.open.insert((peer, purpose), 1);
         self.comparisons.insert(

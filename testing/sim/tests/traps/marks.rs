@@ -512,3 +512,28 @@ fn marks_go_while_the_owners_are_busy_under_leases() {
     }
     assert_eq!(marks(&cluster), 0);
 }
+
+/// Voters ask a new owner several times a second whether it votes yet. On real nodes, the marks in its replies doubled the cost of a move.
+#[test]
+fn marks_are_sent_to_an_owner_that_catches_up_and_not_back_to_the_voters() {
+    let key = cart_bound_for(&nine(&cart("k")).0, &["a4"]);
+    let (mut cluster, [_, _, c]) = nine(&key);
+    let side = data_center_of(&cluster, c);
+    save_in_a_cut(&mut cluster, &side, &key);
+    cluster.release();
+    for number in 0..100 {
+        cluster.save(c, &beside(&key, number), add("mug", 1));
+    }
+    cluster.hold(may_bring_rows);
+    heal(&mut cluster);
+    let new = cluster.join(0);
+    cluster.hold(move |packet| match packet.kind {
+        "compared" => packet.to != new && packet.bytes.len() > 1000,
+        kind => matches!(kind, "survey" | "offer" | "give" | "store"),
+    });
+    cluster.run_for(seconds(20));
+    assert!(cluster.node(new).unwrap().status().marks >= 100);
+    let is_needless = cluster.held().iter().any(|it| it.kind == "compared");
+    assert!(!is_needless, "a voter was sent marks");
+    cluster.finish();
+}
