@@ -42,3 +42,9 @@ Both were on paper.
 - A merge could ask every node that may be a fallback. Any node may be one, and of 600 one is always down, so no merge would succeed.
 - A retry could give way for good, by ending the graft's dots in its own shopper's cart and withdrawing that cart's claims. But an attempt that was only paused would
   then save a graft that brings nothing, and clear the guest's cart. The lines would be lost.
+
+## Independent attack
+
+The ballots were checked on paper against claims that overlap in part, withdrawals and paused attempts. No way was found to move a line twice.
+The claim that takes the place of 32 has no ballot, so a stopped rival that one of them had outbid counted again, and both carts were refused for good.
+One claim now stays for each such rival. `a_rival_that_was_outbid_stays_so_after_any_number_of_failed_attempts` fails without that.

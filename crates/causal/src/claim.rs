@@ -185,7 +185,11 @@ impl Attempt {
                 Standing::Proposed(highest.map_or(0, |ballot| ballot.saturating_add(1)))
             }
         };
-        self.claiming(lines, &ours, standing)
+        let replaced = match standing {
+            Standing::Firm => replaceable(ours, &rivals),
+            _ => Vec::new(),
+        };
+        self.claiming(lines, &replaced, standing)
     }
 
     /// The live lines and details. After a merge with the same key has finished, only those that are half moved.
@@ -220,11 +224,11 @@ impl Attempt {
         }
     }
 
-    fn claiming(&mut self, lines: &Row, ours: &[&Entry], standing: Standing) -> Step {
+    fn claiming(&mut self, lines: &Row, replaced: &[&Entry], standing: Standing) -> Step {
         let (dot, claim) = (self.next_dot, self.claim_on(lines));
         (self.next_dot.start, self.next_dot.end) = (dot.end, dot.end + 1);
         let (mut stored, mut parts) = (claim.clone(), vec![self.withdrawal()]);
-        for other in ours.iter().filter(|_| standing == Standing::Firm) {
+        for other in replaced {
             stored.dots = stored.dots.merge(&other.claim.dots);
             stored.brought = stored.brought.merge(&other.claim.brought);
             stored.dropped = stored.dropped.merge(&other.claim.dropped);
@@ -319,6 +323,18 @@ fn within(lines: &Row, dots: &Row) -> Row {
 /// Whether two sets of dots have one in common.
 fn meet(one: &Row, other: &Row) -> bool {
     one.without(other).runs != one.runs
+}
+
+/// A firm claim outbids nobody. So for each rival, one claim stays that shows that it has not gone ahead.
+fn replaceable<'a>(mut ours: Vec<&'a Entry>, rivals: &[&Entry]) -> Vec<&'a Entry> {
+    let kept = Vec::from_iter(rivals.iter().filter_map(|rival| {
+        let has_beaten = |it: &&&Entry| {
+            matches!(it.standing, Standing::Accepted(_)) && it.outbids(&rival.claim, rival.standing)
+        };
+        ours.iter().find(has_beaten).map(|it| it.dot)
+    }));
+    ours.retain(|it| !kept.contains(&it.dot));
+    ours
 }
 
 fn claims_in(guest: &Row) -> impl Iterator<Item = Entry> {

@@ -438,6 +438,29 @@ fn no_number_of_failed_attempts_lets_another_shopper_have_what_they_moved() {
     }
 }
 
+/// Both claims are accepted, and only the higher may have gone ahead. The claim that takes the place of many must not lose that.
+#[test]
+fn a_rival_that_was_outbid_stays_so_after_any_number_of_failed_attempts() {
+    let mut world = World::with_guest(&[add("mug", 2)]);
+    let [bob, ada] = [BOB, ADA].map(|shopper| world.begin(shopper, None));
+    for login in [bob, bob, bob, ada, ada, ada, bob, ada] {
+        world.step(login);
+    }
+    for _ in 0..70 {
+        let login = world.begin(ADA, None);
+        while !matches!(world.logins[login].next, Next::Clear(..) | Next::Ended) {
+            world.step(login);
+        }
+    }
+    let after = world.retried();
+    assert_eq!(
+        after.guest.lines().count(),
+        0,
+        "the merge cannot be finished"
+    );
+    assert_eq!(after.moved("mug"), 2);
+}
+
 /// An open bug.
 #[test]
 #[should_panic = "the guest's row has grown"]
