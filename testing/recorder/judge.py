@@ -129,9 +129,16 @@ class Key:
     def may_lack_a_copy(self, command, reach, t0, t1):
         """A removal needs some owner's copy. A lowering needs one that has caught up, for its reply."""
         world = self.world
-        owners = reach & set(self.end["final"][self.key]) - (world.behind(t0, t1) if command == "negative HINCRBY" else set())
-        may_have_moved = world.during(t0 - 30, self.last_moment, "join", "going", "undead") or world.during(t0 - 30, t1, "loss")
-        return not world.all_in_reach(t0 - VOTES_WITHIN, t1) and (not owners or bool(may_have_moved))
+        fit = reach - (world.behind(t0, t1) if command == "negative HINCRBY" else set())
+        if world.all_in_reach(t0 - VOTES_WITHIN, t1):
+            return False
+        if world.during(t0 - 30, t1, "join", "going", "undead", "loss"):
+            return True
+        # Only the owners at the end are known. If a data center's members have changed since, any of those that it had may have been its owner.
+        dc = lambda node: node.split("-")[0]
+        changed = {dc(node) for node in world.hit(t1, self.last_moment, "join", "going", "undead")}
+        unsure = changed & {dc(node) for node in world.nodes - world.hit(t0, t1, "absent") - fit}
+        return all(dc(owner) in unsure or owner not in fit and dc(owner) not in changed for owner in self.end["final"][self.key])
 
     def is_hidden(self, w, r):
         """The one excuse for not knowing of a saved write: no copy may have been in reach, or the news of it may still have been on its way."""

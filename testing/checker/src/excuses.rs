@@ -11,6 +11,9 @@ pub const SLOWEST_NEWS: Time = 8_800 * (SECOND / 1000);
 /// How long after a fault's end the news of a degraded write may take to reach its owners.
 const NEWS_OF_A_WRITE: Time = 2 * SECOND;
 
+/// A write that takes so long may have given up on its owners.
+const STALL: Time = SECOND / 2;
+
 pub(crate) struct Excuses<'h> {
     setup: &'h Setup,
     faults: &'h [Fault],
@@ -221,6 +224,21 @@ impl<'h> Excuses<'h> {
             .chain(self.repaired.iter().copied());
         ring_change.end >= self.first_start
             && !handed_off.any(|time| (ring_change.end..=at).contains(&time))
+    }
+
+    /// Whether no fault overlapped the operation, or had just ended.
+    pub fn is_calm(&self, operation: &Operation) -> bool {
+        self.faults.iter().all(|fault| {
+            matches!(fault.kind, FaultKind::WrongClock(_))
+                || fault.start > operation.end
+                || fault.end.saturating_add(SLOWEST_NEWS) < operation.start
+        })
+    }
+
+    /// Whether a write may have been saved without any owner that is fit to answer reads. One that has waited for
+    /// its owners in vain has met a stall of the machine, which is a fault that nobody records.
+    pub fn may_lack_owners(&self, write: &Operation) -> bool {
+        !self.is_calm(write) || write.end.saturating_sub(write.start) >= STALL
     }
 
     /// Whether anything was slow, down or cut off. A fault with no end lasts as long as the history.

@@ -20,8 +20,10 @@
 //! - `line`: the writes to one line. `units`: the arithmetic of its adds and removals. `reading`: what it may show.
 //! - `lowering`: what a lowering takes, and from what.
 //! - `expiry`: the carts that have deadlines, which are checked apart.
+//! - `adding`: when an add may be refused for text, or answered with no quantity.
 //! - `listing`: what a field must show, given the values that it holds.
 
+mod adding;
 mod context;
 mod excuses;
 mod expiry;
@@ -61,7 +63,7 @@ pub fn check(history: &History) -> Verdict {
     verdict.coverage.keys = keys.len() as u64;
     verdict.coverage.final_copies = history.copies.len() as u64;
     for (key, (operations, copies)) in keys {
-        check_adds_to_text(&operations, &mut verdict);
+        adding::check_answers(&operations, history, &excuses, &mut verdict);
         if expiry::has_deadlines(&operations) {
             expiry::check_cart(key, &operations, &copies, history, &excuses, &mut verdict);
             continue;
@@ -74,36 +76,6 @@ pub fn check(history: &History) -> Verdict {
         (a.kind, &a.key, a.operation, &a.detail).cmp(&(b.kind, &b.key, b.operation, &b.detail))
     });
     verdict
-}
-
-/// Only an add may be refused for finding text, and only if text had been sent for its field.
-fn check_adds_to_text(operations: &[&Operation], verdict: &mut Verdict) {
-    fn changes(operation: &Operation) -> &[Change] {
-        match &operation.request {
-            Request::Write(write) => &write.changes,
-            Request::Read(_) => &[],
-        }
-    }
-    for refused in operations
-        .iter()
-        .filter(|it| it.outcome == Outcome::NotANumber)
-    {
-        let is_its_text = |change: &Change| {
-            matches!((change, changes(refused)), (Change::Assign(field, value), [Change::Add(item, _)])
-                if field == item && value.parse::<i64>().is_err())
-        };
-        let earlier = operations
-            .iter()
-            .filter(|it| it.start < refused.end && it.outcome != Outcome::NotSent);
-        if !earlier.flat_map(|it| changes(it)).any(is_its_text) {
-            verdict.anomalies.push(Anomaly {
-                kind: AnomalyKind::WronglyRefused,
-                key: refused.key.clone(),
-                operation: Some(refused.id),
-                detail: "its field was said to hold text, and none had been sent".into(),
-            });
-        }
-    }
 }
 
 /// The checks that need no other operation.

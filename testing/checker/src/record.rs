@@ -106,6 +106,9 @@ pub struct Operation {
     /// below zero. For a write with an `Expire`, saved or not, the deadline that the store gave it, if that is known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reported: Option<u64>,
+    /// A saved `HINCRBY` was answered with nil.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub got_nil: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -18,6 +18,7 @@ fn one_lost_add_is_found_among_a_million_operations() {
             request,
             outcome,
             reported: None,
+            got_nil: false,
         });
         id
     };

@@ -101,13 +101,13 @@ pub(crate) fn stock(client: &mut Client, key: &Key, change: &Change) -> Result<A
     };
     ask(client, &words, |reply| {
         let quantity = match (reply, change) {
-            // It is saved, and no owner could say what the line holds.
+            // It is saved, and no owner could say what the line holds. The checker asks whether that can be so.
             (Value::Null, Change::Add(..)) => None,
             (_, Change::Expire(Some(_))) if is_saved_unseen(reply) => None,
             _ => u64::try_from(reply.as_i64()?).ok(),
         };
         let reported = quantity.filter(|_| matches!(change, Change::Add(..) | Change::Lower(..)));
-        Some(json!({"degraded": true, "reported": reported}))
+        Some(json!({"degraded": true, "reported": reported, "got_nil": reply.is_null()}))
     })
 }
 

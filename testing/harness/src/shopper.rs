@@ -487,6 +487,7 @@ impl Shopper {
             request,
             outcome,
             reported: body.as_ref().and_then(|body| body["reported"].as_u64()),
+            got_nil: body.as_ref().is_some_and(|body| body["got_nil"] == true),
         });
         (id, body)
     }

@@ -108,3 +108,53 @@ fn an_add_is_refused_for_text_only_where_there_was_some() {
     s.blind(assign("mug", "blue"));
     assert_eq!(s.with(refuse), []);
 }
+
+/// One of Redis's own commands, so long after all that went before.
+fn stock(s: &mut Script, pause: Time, change: Change, outcome: Outcome) -> &mut Operation {
+    let start = s.history.operations.last().map_or(0, |it| it.end) + pause;
+    let reads_first = !matches!(change, Change::Add(..));
+    s.send(None, &[change], outcome);
+    let operation = s.history.operations.last_mut().unwrap();
+    (operation.start, operation.end) = (start, start + 1);
+    if let Request::Write(write) = &mut operation.request {
+        write.reads_first = reads_first;
+    }
+    operation
+}
+
+const SAVED_BY_STOCK: Outcome = Outcome::Saved { degraded: true };
+
+#[test]
+fn an_add_is_not_refused_for_text_that_was_removed() {
+    let refuse = |s: &mut Script| _ = stock(s, 1, add("mug", 1), Outcome::NotANumber);
+    let remove = |field: &str| Change::Remove(field.into());
+    for removal in [remove("mug"), Change::Clear, assign("mug", "2")] {
+        let mut s = cart();
+        stock(&mut s, 1, assign("mug", "blue"), SAVED_BY_STOCK);
+        stock(&mut s, 2 * SECOND, remove("pen"), SAVED_BY_STOCK);
+        stock(&mut s, 1, removal.clone(), Outcome::Unanswered);
+        assert_eq!(s.with(refuse), []);
+        stock(&mut s, 1, removal, SAVED_BY_STOCK);
+        assert_eq!(s.with(refuse), [WronglyRefused]);
+        stock(&mut s, 1, assign("mug", "red"), Outcome::Unanswered);
+        assert_eq!(s.with(refuse), []);
+    }
+}
+
+#[test]
+fn an_add_gets_nil_only_beside_text_or_in_a_fault() {
+    let nil_after =
+        |pause| move |s: &mut Script| stock(s, pause, add("mug", 1), SAVED_BY_STOCK).got_nil = true;
+    let mut s = cart();
+    assert_eq!(s.with(nil_after(1)), [WronglyRefused]);
+    s.history.faults.push(Fault {
+        start: 0,
+        end: SECOND,
+        kind: FaultKind::Down("b".into()),
+    });
+    assert_eq!(s.with(nil_after(1)), []);
+    assert_eq!(s.with(nil_after(2 * SECOND)), []);
+    assert_eq!(s.with(nil_after(20 * SECOND)), [WronglyRefused]);
+    stock(&mut s, 1, assign("mug", "blue"), SAVED_BY_STOCK);
+    assert_eq!(s.with(nil_after(20 * SECOND)), []);
+}

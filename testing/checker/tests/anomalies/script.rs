@@ -103,6 +103,7 @@ impl Script {
             request,
             outcome,
             reported: None,
+            got_nil: false,
         });
         id
     }

@@ -164,6 +164,7 @@ impl Toy {
             request,
             outcome,
             reported: None,
+            got_nil: false,
         };
         self.history.operations.push(operation);
         let to_visit = self.any_owners(visits);

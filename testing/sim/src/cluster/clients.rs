@@ -81,6 +81,7 @@ impl Cluster {
             request,
             outcome,
             reported,
+            got_nil: false,
         });
         self.clients.calls.push(Call::default());
         match opened.filter(|_| self.node(host).is_some()) {
