@@ -50,3 +50,4 @@ On paper, we passed each write's token to later reads as `after`. That only find
 - At first only a read that was not degraded could stand for forgotten writes, so every pooled connection failed its first `HSET` on the small side of a cut. A saved write now tells its connection which owners have yet to confirm it, and a
   degraded read names its voters. Writes that every owner has confirmed are forgotten first. Of the others, the connection keeps a second filter and the set of owners that missed one.
 - Connections to three nodes took turns at 95,000 random commands on the same keys, with lowerings, pipelines, transactions, `HSCAN` and deadlines that passed. Every reply was Redis's, so no remembered delta brought anything back.
+- The rule for a single owner's vote was checked on paper against wiped owners, new owners, retries and writes at a small W. No way round it was found.

@@ -25,3 +25,7 @@ A read that is not degraded can still miss a cart whose every copy is on fallbac
 ## Cost
 
 On the small side of a cut, every `EXPIRE` of a missing key gets an error, as after an `HDEL` of the last line. A client that then repeats a whole pipeline repeats its adds.
+
+## Independent attack
+
+The replies of transactions that expire, delete and refill a key were checked on paper. The only 0 that still gives a deadline is the one above, after a read that is not degraded.

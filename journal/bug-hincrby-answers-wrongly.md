@@ -42,6 +42,9 @@ On paper, an add with no report made a read for its answer. That read waits for 
 
 - After one degraded write to a key, its connection's adds were never checked again, even long after the outage. They now go unchecked only if such a write removed something and left no text of its own in the way.
   `an_add_is_refused_for_text_that_its_connection_wrote_in_an_outage_that_is_over` fails without that.
+- A field that was given text, and 5 across a cut, shows 5. With no fault left, every `HINCRBY` of 1 was then saved, answered 5 and never shown. Such a field now counts as text, so the add is refused, or answered with nil in doubt.
+  `an_add_to_a_number_that_hides_text_is_not_answered_as_if_it_counted` fails without that. The cost is an error that says "not an integer" of a field that shows one, until an `HSET`.
 - The recorder's story `replies` found 47 adds to text or to a string that were saved in a fault. The 20 that we read were on the small side of a cut, and the text was the connection's own, so it was in reach. What is out of reach is whether
-  somebody has removed it. They are saved by the rule that an add in doubt is never refused, and the story still lists them.
-- The recorder took nil for an answer at any time. It now finds fault with one when a healthy owner that has caught up was in reach. The harness's shoppers still take it at any time.
+  somebody has removed it. They are saved by the rule that an add in doubt is never refused, and are [an open bug](bug-add-to-text-in-a-cut.md).
+- The recorder took nil for an answer at any time. It now finds fault with one when a healthy owner that has caught up was in reach. The checker allows it only beside text, in a fault or the 8.8 s after one, or when the add took half a second, which means that the machine stalled.
+- The checker took a refusal for text that had been removed long before. It no longer does, if the removal was made in a calm, a second or more after the text was saved.

@@ -35,3 +35,7 @@ These are expected to fail:
 - `a_holder_that_is_put_back_by_less_than_a_term_shows_the_write_that_it_confirmed`
 - `several_steps_of_the_grantors_clock_do_not_end_a_lease_before_the_holder_stops_using_it`
 - `a_write_whose_coordinator_loses_holder_and_grantor_together_is_read_at_the_holder`
+
+## Independent attack
+
+The revocation was checked on paper against keyed writes that wait for their records, and leases that are granted meanwhile. Nothing was found beyond the open case above.

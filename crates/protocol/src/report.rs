@@ -4,7 +4,7 @@
 //! otherwise report units that were deleted long ago.
 
 use bytes::Bytes;
-use cartwheel_causal::{Field, KeyType, Row, STRING_FIELD, Value};
+use cartwheel_causal::{Field, KeyType, Row, STRING_FIELD};
 use cartwheel_ring::Key;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -23,10 +23,8 @@ pub fn why_no_number<'a>(
     if cart.has_line(STRING_FIELD) && cart.key_type() == Some(KeyType::String) {
         return Some(Refusal::OnlyAString);
     }
-    let is_text = |field: &Field| {
-        cart.line(field)
-            .is_some_and(|line| matches!(line.value(), Value::Bytes(_)))
-    };
+    // No add counts beside text, even if a concurrent number is what shows.
+    let is_text = |field: &Field| cart.line(field).is_some_and(|line| line.sum().is_none());
     fields.any(is_text).then_some(Refusal::NotANumber)
 }
 

@@ -102,9 +102,9 @@ impl Shape {
 pub fn quantity_after_add(saved: &Saved, field: &[u8], later: u64, reply: &mut Reply) {
     let value = |line: Line<'_>| {
         let line = line.before_adding(later);
-        match line.value() {
-            Value::Number(number) => Some(number),
-            Value::Bytes(_) => None,
+        match (line.value(), line.sum()) {
+            (Value::Number(number), Some(_)) => Some(number),
+            _ => None,
         }
     };
     let known = saved.known.as_ref();

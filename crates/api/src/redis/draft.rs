@@ -443,6 +443,12 @@ impl<'a> Draft<'a> {
     }
 
     fn add(&mut self, field: &Field, quantity: u32, reply: &mut Reply) {
+        // No add counts beside text, even if a concurrent number is what shows.
+        let untouched = self.row().filter(|_| !self.overlay.contains_key(field));
+        if (untouched.and_then(|row| row.line(field))).is_some_and(|line| line.sum().is_none()) {
+            reply.error("ERR", NOT_AN_INTEGER);
+            return;
+        }
         match self
             .number(field)
             .and_then(|number| number.checked_add(quantity.into()).ok_or(OVERFLOW))

@@ -202,10 +202,52 @@ fn an_add_is_refused_for_text_that_its_connection_wrote_in_an_outage_that_is_ove
     Ok(())
 }
 
-/// An open bug of `docs/known-defects.md`. The test is expected to fail.
+/// The number is the later value, so it shows. But its write could not see the text to remove it, and no add counts beside that.
+#[test]
+fn an_add_to_a_number_that_hides_text_is_not_answered_as_if_it_counted() -> Result<()> {
+    let mut stage = Stage::new()?;
+    let mut other = Redis::connect(stage.cluster.node(&stage.door).redis_addr)?;
+    other.call("HSET 0 tv blue")?;
+    stage.cluster.settle()?;
+    stage.cluster.cut_off(&stage.owners)?;
+    assert_eq!(stage.redis.say("HSET 0 tv 5")?, ":1");
+    stage.cluster.heal()?;
+    stage.cluster.settle()?;
+    assert_eq!(other.say("HGET 0 tv")?, "5");
+    assert_eq!(other.say("CART.ADD 0 tv 1")?, "$-1");
+    // On a busy machine, a check may run out of time.
+    let reply = stage.cluster.wait_for("an add to be refused", |_| {
+        let reply = other.say("HINCRBY 0 tv 1")?;
+        ensure!(reply != "$-1");
+        Ok(reply)
+    })?;
+    assert_eq!(reply, "-ERR hash value is not an integer");
+    let replies = other.pipeline(&["MULTI", "HGET 0 tv", "HINCRBY 0 tv 1", "EXEC"])?;
+    assert_eq!(replies[3].to_string(), format!("[5 {reply}]"));
+    other.call("HSET 0 tv 5")?;
+    assert_eq!(other.say("HINCRBY 0 tv 1")?, ":6");
+    Ok(())
+}
+
+/// Open bugs of `docs/known-defects.md`. The tests are expected to fail.
 mod known_issues {
     use super::*;
     use crate::known_issues::run;
+
+    /// One owner is in reach, and has the text. It cannot know that nobody has removed it.
+    #[test]
+    #[should_panic = "an add to text was saved"]
+    fn an_add_to_text_is_refused_on_the_small_side_of_a_cut() {
+        run(|| {
+            let mut stage = Stage::new()?;
+            stage.insist("HSET # tv blue")?;
+            stage.cluster.settle()?;
+            stage.cluster.cut_off(&stage.owners[1..])?;
+            let reply = stage.redis.say("HINCRBY 0 tv 1")?;
+            assert!(reply.starts_with("-ERR"), "an add to text was saved");
+            Ok(())
+        });
+    }
 
     /// Every write is degraded, so even a read that is not could miss one that has been forgotten.
     #[test]
