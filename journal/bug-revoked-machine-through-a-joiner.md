@@ -1,6 +1,6 @@
 # A revoked machine stopped the cluster through a joiner
 
-*2027-01-05. Status: fixed for nodes that join, restart, wake or are cut off. [Open](../docs/known-defects.md#a-removed-machine-can-get-in-through-a-node-that-has-not-heard-of-its-removal) for rows, for an empty disk whose only seed is the thief, for two thieves, and for made-up members and successors.*
+*2027-01-05. Status: fixed for nodes that join, restart, wake or are cut off. [Open](../docs/known-defects.md#a-removed-machine-can-get-in-through-a-node-that-has-not-heard-of-its-removal) for rows, for an empty disk whose only seed is the thief, for two thieves, and for made-up members.*
 
 ## How it showed
 
@@ -23,7 +23,7 @@ majority decides. The node is informed when a credible seed is, or when most of 
 
 Until then it believes a refusal of its own credential only from two seeds, from most members, or from one seed after 15 s.
 
-A member that is cut off together with the thief cannot know that it has missed anything. So every node that has a member list also holds a **hearing** for each leave or removal that a peer reports
+A member that is cut off together with the thief cannot know that it has missed anything. So every node that has a member list also holds a **hearing** for each leave, removal or replacement that a peer reports
 of a third member ([`gossip/hearing.rs`](../crates/protocol/src/gossip/hearing.rs)). It asks the same witnesses, and accepts the news once half of the seeds or of the members have answered and the peer is
 not revoked. Or it accepts it when a second peer says the same. Nobody repeats what it only holds, so one thief is never two.
 
@@ -37,7 +37,7 @@ What must not be lost is in `a_node_that_restarts_while_its_seeds_are_down_saves
 
 ## Cost
 
-- A leave or a removal takes one more round trip at each hop, and each node asks its seeds once. If most seeds are down, the first nodes to hear must ask half of the members, four at a time.
+- A leave, a removal, or the news of a member's new disk or address takes one more round trip at each hop, and each node asks its seeds once. If most seeds are down, the first nodes to hear must ask half of the members, four at a time.
 - Among a minority of both seeds and members, an order spreads only if it is given to two nodes. That includes the removal of a thief. The simulator's operator repeats an order that has not spread, so its search does not show this cost.
 - Two more kinds of message, and a round trip before a joiner gets the member list. It waits 0.3 s more if most of its seeds are silent.
 - A node on an empty disk whose seeds are all down takes writes once a member calls, but does not vote until a seed is back.
@@ -65,9 +65,10 @@ Two more were thought through and not built.
   member lists. After 15 s, half of the questions to members now go on a stream: `a_node_whose_questions_are_dropped_as_datagrams_asks_on_streams`. Asking more rarely did not help.
 - **Writes need no seed.** Any two nodes save them after a cold start or a pause, even if one has an empty disk: `any_two_nodes_that_start_cold_with_no_seed_save_writes` and
   `nodes_that_wake_with_no_seed_in_reach_save_writes`. But the node on the empty disk stays out until a seed is back. That is now a known issue with a test.
-- **The hearing can be walked around**, which is open. A process exits when it hears of a successor, and such a record is taken on one peer's word: `a_thief_replaces_nobody_through_a_member_that_was_cut_off_with_it`.
-  Holding those records for a hearing too made that test pass, and broke no story. But in seed 332 of the search a process that had lost its name then never came to agree with the others, so it was undone.
-  The cause of that was not found, and it may lie in the hearing as it is.
+- **The hearing could be walked around.** A process exits when it hears of a successor, and such a record was taken on one peer's word. It now waits for a hearing too, unless it is about the
+  peer or the node itself: `a_thief_replaces_nobody_through_a_member_that_was_cut_off_with_it`, with a planted bug.
+- **A replaced process could wait for ever to agree with the members.** It alone knew the record of another replaced process, which counted as a removal, and its word is never held. Such a record
+  now needs no hearing. Seed 332 of the search never settled without that, once replacements had a hearing.
 - **An order to two survivors left their lists different for good**, and `cartwheel remove` waits until they agree. Each node numbers a removal by its own clock, so the later number never had a second voice. The
   simulator's orders all had the same number. A node that has taken an order, or two peers' word for it, now takes a later number from anybody: `a_minority_comes_to_agree_although_its_two_orders_have_different_numbers`.
   It forgets that at a restart, after which the order may have to be given again.

@@ -1,8 +1,8 @@
 //! Checking a peer's word before another member is taken off the ring on it.
 //!
 //! A node can be cut off, together with a stolen machine, from the news of that machine's removal. It cannot tell when
-//! that has begun. So it holds every **dismissal** that a peer tells it of, which is a leave or a removal of a third member,
-//! until one of two things has happened:
+//! that has begun. So it holds every **dismissal** that a peer tells it of, which is a leave, a removal or a replacement
+//! of a third member, until one of two things has happened:
 //!
 //! - Half of the seeds, or of the members, have been asked what is revoked, and the peer is not.
 //! - A second peer has said the same. A node repeats only what it has accepted, so one thief is never two.
@@ -63,8 +63,16 @@ impl Orders {
 /// Whether `record` would take a member off the ring, or revoke its credentials.
 pub(super) fn is_dismissal(members: &Members, record: &Member) -> bool {
     let stage = members.get(record.id()).map(|listed| listed.stage());
-    (record.phase != Phase::Active && Some(record.stage()) > stage)
+    // A replaced process's record was never on the ring, and its only source may be another such, whose word is not held.
+    (record.phase != Phase::Active && Some(record.stage()) > stage && !has_suffix(record))
         || is_revocation_news(members, record)
+}
+
+/// Whether `record` would make the process that holds a member's name give it up.
+pub(super) fn is_replacement(members: &Members, record: &Member) -> bool {
+    members.get(record.id()).is_some_and(|listed| {
+        !listed.phase.is_gone() && listed.incarnation.term > 0 && record.is_later_than(listed)
+    })
 }
 
 fn revocation_of(members: &Members, peer: NodeId) -> Option<u64> {
@@ -91,7 +99,12 @@ impl Hearing {
         self.forget_the_revoked(members);
         let others = self.claims.iter().filter(|(peer, _)| **peer != from);
         let mut said = others.filter_map(|(_, claims)| claims.records.get(&record.id()));
-        if said.any(|it| it.stage() >= record.stage() && it.revoked_until >= record.revoked_until) {
+        let says_as_much = |it: &Arc<Member>| {
+            it.stage() >= record.stage()
+                && it.revoked_until >= record.revoked_until
+                && !(is_replacement(members, &record) && record.is_later_than(it))
+        };
+        if said.any(says_as_much) {
             return Some(record);
         }
         if self.claims.len() < MAX_PEERS || self.claims.contains_key(&from) {
@@ -115,7 +128,8 @@ impl Hearing {
     pub fn is_idle(&mut self, members: &Members) -> bool {
         self.forget_the_revoked(members);
         self.claims.retain(|_, claims| {
-            claims.records.retain(|_, it| is_dismissal(members, it));
+            let records = &mut claims.records;
+            records.retain(|_, it| is_dismissal(members, it) || is_replacement(members, it));
             !claims.records.is_empty()
         });
         self.claims.is_empty()

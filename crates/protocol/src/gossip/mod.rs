@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use cartwheel_ring::{Member, NodeId, Phase};
 
-use self::hearing::{Hearing, Orders, is_dismissal};
+use self::hearing::{Hearing, Orders, is_dismissal, is_replacement};
 use self::inquest::{Finding, Inquest, is_revocation_news};
 pub use self::roll::RollCall;
 use crate::expiry::Asked;
@@ -163,8 +163,10 @@ impl Gossip {
     /// Returns the record if it may be accepted now. Otherwise it waits for a hearing.
     fn screen(&mut self, local: &Local, from: NodeId, record: Arc<Member>) -> Option<Arc<Member>> {
         let members = local.view.members();
-        let is_grave =
-            is_dismissal(members, &record) && !self.orders.is_repeated_by(members, &record);
+        // A process that has been replaced must stop at once, on anybody's word.
+        let is_grave = (is_dismissal(members, &record)
+            && !self.orders.is_repeated_by(members, &record))
+            || (record.id() != local.me && is_replacement(members, &record));
         // A node with no member list has nobody to ask but the seeds that it already believes.
         if record.id() == from || !local.view.founded || !is_grave {
             return Some(record);

@@ -303,6 +303,32 @@ fn survivors_that_are_a_minority_follow_an_order_that_is_given_to_two_of_them() 
     assert!(cluster.run_until(seconds(10), |cluster| know(cluster) == [true; 4]));
 }
 
+/// A process exits when it hears of a successor, so that record does as much harm as a removal. This thief comes by
+/// it with a process that takes the name where only he can hear it.
+#[test]
+fn a_thief_replaces_nobody_through_a_member_that_was_cut_off_with_it() {
+    let (mut cluster, holder, thief) = (nine(), 5, 8);
+    let (members, others) = (
+        all_but(&cluster, &[VICTIM, thief]),
+        all_but(&cluster, &[thief]),
+    );
+    separate(&mut cluster, &[VICTIM, thief], &members);
+    assert!(cluster.remove_alive(thief, 0));
+    let id = NodeId::of(cluster.name(holder));
+    let listed = |cluster: &Cluster, at: Host| {
+        let members = cluster.node(at).unwrap().members();
+        members.get(id).unwrap().incarnation
+    };
+    let before = listed(&cluster, VICTIM);
+
+    let impostor = cluster.replace(holder);
+    separate(&mut cluster, &[impostor], &others);
+    cluster.point_seed_at(impostor, thief);
+    assert!(cluster.run_until(seconds(60), |cluster| listed(cluster, thief) > before));
+    cluster.run_for(seconds(10));
+    assert_eq!(listed(&cluster, VICTIM), before, "a member was replaced");
+}
+
 /// `cartwheel remove` waits until the lists agree, and two real orders never have the same number.
 #[test]
 fn a_minority_comes_to_agree_although_its_two_orders_have_different_numbers() {
@@ -343,33 +369,6 @@ mod known_issues {
         cluster.run_for(seconds(10));
         let is_listed = lists(&cluster, VICTIM, 0, Phase::Active);
         assert!(is_listed, "a member was removed");
-    }
-
-    /// A process exits when it hears of a successor, so that record does as much harm as a removal. This thief comes by
-    /// it with a process that takes the name where only he can hear it.
-    #[test]
-    #[should_panic = "a member was replaced"]
-    fn a_thief_replaces_nobody_through_a_member_that_was_cut_off_with_it() {
-        let (mut cluster, holder, thief) = (nine(), 5, 8);
-        let (members, others) = (
-            all_but(&cluster, &[VICTIM, thief]),
-            all_but(&cluster, &[thief]),
-        );
-        separate(&mut cluster, &[VICTIM, thief], &members);
-        assert!(cluster.remove_alive(thief, 0));
-        let id = NodeId::of(cluster.name(holder));
-        let listed = |cluster: &Cluster, at: Host| {
-            let members = cluster.node(at).unwrap().members();
-            members.get(id).unwrap().incarnation
-        };
-        let before = listed(&cluster, VICTIM);
-
-        let impostor = cluster.replace(holder);
-        separate(&mut cluster, &[impostor], &others);
-        cluster.point_seed_at(impostor, thief);
-        assert!(cluster.run_until(seconds(60), |cluster| listed(cluster, thief) > before));
-        cluster.run_for(seconds(10));
-        assert_eq!(listed(&cluster, VICTIM), before, "a member was replaced");
     }
 
     /// The others would take the made-up member for an owner that is down.
