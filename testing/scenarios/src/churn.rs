@@ -173,11 +173,20 @@ pub fn run(args: &Args) -> Result<Findings> {
 
     let report = running.finish()?.audit()?;
     findings.answers("Shoppers", &report);
-    let intact = cold_bench.audit()?.tally.counts.exactly_audited_carts;
-    let all = args.cold_carts;
+    let counts = cold_bench.audit()?.tally.counts;
+    let (intact, all) = (counts.exactly_audited_carts, args.cold_carts);
+    // A cart cannot be checked exactly if its read was degraded, or its write was sent again with no idempotency key.
+    let measured = match intact == all {
+        true => intact.to_string(),
+        false => format!(
+            "{intact}, with {} wrong and {} in doubt",
+            counts.wrong,
+            counts.audited_carts - intact
+        ),
+    };
     findings.count(
         "Cold carts that read as they were written",
-        intact.to_string(),
+        measured,
         &all.to_string(),
         intact == all,
     );
