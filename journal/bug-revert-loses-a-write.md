@@ -65,3 +65,9 @@ witnesses would only raise the number of machines that it takes.
   in a cluster of one, whose rows would then grow without end. `a_node_that_is_reverted_to_when_it_was_the_only_member_ends_no_saved_write` is expected to fail.
 - A node that is cut off alone adds ten bytes to a cart with each write. `a_cart_does_not_grow_with_the_writes_of_a_node_that_has_no_witness` is expected to fail.
 - `a_strict_read_does_not_count_attempts_that_race_twice` had been moved to one new timing. It now tries every lead from 0 to 16 ms.
+
+## A stalled witness cost actors
+
+On a busy machine `a_session_that_is_refreshed_again_and_again_stays_small` failed once. The likely cause is that a write went to another chain as soon as its witness was 25 ms late, which
+adds an actor to the row. A write now stays with the usual chain for up to 130 ms, less the time that its links take. `a_witness_that_stalls_for_a_moment_costs_a_cart_no_actor` shows that.
+A longer stall still costs a row up to two more actors for each issuer.

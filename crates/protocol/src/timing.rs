@@ -304,6 +304,8 @@ pub(crate) mod chains {
     pub const HOLDDOWN: Duration = millis(1000);
     /// How long an issuer or a hot key stays with its chain once another is prompt, if the witness is silent and if it is slow.
     pub const STAY_IF_SILENT: Duration = millis(100);
+    /// Any other write stays for as long as it could still be saved within this, by way of the other chain.
+    pub const STAY_WITHIN: Duration = millis(130);
     pub const STAY_IF_SLOW: Duration = millis(2000);
     /// Between the requests for a new witness, while no chain is prompt.
     pub const SEARCH_WAVES: Backoff = Backoff {

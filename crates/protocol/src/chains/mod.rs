@@ -29,7 +29,9 @@ use crate::health::{Health, Wait};
 use crate::issuer::{Issuer, Requester};
 use crate::local::{Local, ReplyTo};
 use crate::message::{Id, ReplicaRequest, ReplicaResponse};
-use crate::timing::chains::{HOLDDOWN, LOOK_NEARER, SEARCH_WAVES, STAY_IF_SILENT, STAY_IF_SLOW};
+use crate::timing::chains::{
+    HOLDDOWN, LOOK_NEARER, SEARCH_WAVES, STAY_IF_SILENT, STAY_IF_SLOW, STAY_WITHIN,
+};
 use crate::timing::health::{GIVE_UP_SILENCE, IN_TIME};
 use crate::timing::hot_keys::LATELY;
 use crate::timing::write::{ALLOCATING, RESEND_PAUSE};
@@ -156,7 +158,7 @@ pub(crate) struct Chains {
     /// Of the requests to open a chain. It changes with each chain that is taken, so none is taken twice.
     opening: Option<Id>,
     search: Option<Search>,
-    /// The chain that patient callers last had, and since when another has been prompt while it was not.
+    /// The chain that was last chosen, and since when another has been prompt while it was not.
     usual: Option<Id>,
     bettered: Option<Time>,
     next_look_nearer: Time,
@@ -259,12 +261,10 @@ pub(crate) fn choose(local: &mut Local, is_patient: bool, in_reach: Option<NodeI
     if let Some(own) = local.chains.own.iter().find(|own| is_prompt(local, own)) {
         let chain = own.id;
         local.chains.search = None;
-        if is_patient && let Some(usual) = stay_with_usual(local) {
+        if let Some(usual) = stay_with_usual(local, is_patient) {
             return Choice::Slow(usual);
         }
-        if is_patient {
-            (local.chains.usual, local.chains.bettered) = (Some(chain), None);
-        }
+        (local.chains.usual, local.chains.bettered) = (Some(chain), None);
         return Choice::Prompt(chain);
     }
     local.chains.bettered = None;
@@ -292,13 +292,18 @@ pub(crate) fn choose(local: &mut Local, is_patient: bool, in_reach: Option<NodeI
     }
 }
 
-/// The usual chain, if it is not prompt though another is, and may be about to be. When a network recovers, replies that
+/// The usual chain, if it is not prompt though another is, and may be about to be. A busy machine stalls now and then. And when a network recovers, replies that
 /// were sent before are still on their way.
-fn stay_with_usual(local: &mut Local) -> Option<Id> {
+fn stay_with_usual(local: &mut Local, is_patient: bool) -> Option<Id> {
     let chains = &local.chains;
     let place = (chains.own.iter()).position(|own| Some(own.id) == chains.usual)?;
     let own = &chains.own[place];
     if is_prompt(local, own) || own.chain.held() >= MAX_HELD {
+        return None;
+    }
+    let stepping_for = (own.chain.under_way()).map_or(Duration::ZERO, |_| local.now - own.began);
+    let is_out_of_time = stepping_for + 4 * local.detector.longest_distance() >= STAY_WITHIN;
+    if !is_patient && (is_out_of_time || local.is_down(own.witness)) {
         return None;
     }
     let (usual, silence) = (own.id, local.detector.silence(own.witness, local.now));

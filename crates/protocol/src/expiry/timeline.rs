@@ -161,7 +161,9 @@ impl<'a> Timeline<'a> {
         let is_overtaken = Deadline::At(emptied) <= spell.until
             && lifetimes().any(|it| is_earlier(it.given))
             && lifetimes().all(|it| is_earlier(it.given) || it.covered.is_empty());
-        let sightings = self.sightings.iter().filter(|(_, it)| is_earlier(it.by));
+        // A sighting with no time was made by a writer who was shown the deadline over its lines.
+        let sightings =
+            (self.sightings.iter()).filter(|(_, it)| it.by.is_none() || is_earlier(it.by));
         let seen = (sightings.map(|(_, it)| &it.covered)).chain(lifetimes().map(|it| &it.hidden));
         is_overtaken.then(|| union(seen.cloned().chain([spell.covered()])))
     }

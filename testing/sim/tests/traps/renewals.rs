@@ -596,3 +596,22 @@ fn a_clear_with_an_old_context_leaves_a_later_deadline_over_later_adds() {
     cluster.run_for(seconds(20));
     assert_eq!(cluster.shows(a, &key), "nothing");
 }
+
+/// Nothing fails, and the cart is never empty. The mug was the only line when the first context was read.
+#[test]
+fn removing_the_only_line_of_an_old_context_leaves_the_deadline_over_later_lines() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    cluster.run_for(seconds(2));
+    mug_for(seconds(20), &mut cluster, a, &key);
+    cluster.run_for(seconds(2));
+    let old = cluster.read(a, &key);
+    cluster.save(a, &key, add("pen", 1));
+    cluster.save(a, &key, add("hat", 1));
+    let new = cluster.read(a, &key);
+    cluster.save(a, &key, remove(new, "hat"));
+    cluster.save(a, &key, remove(old, "mug"));
+    cluster.run_for(seconds(30));
+    let shown = cluster.shows(a, &key);
+    assert_eq!(shown, "nothing", "the cart has lost its deadline");
+}

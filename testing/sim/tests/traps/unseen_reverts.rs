@@ -492,3 +492,28 @@ fn a_member_that_dies_during_a_long_pause_delays_the_sleepers_reads_and_fails_no
     assert_eq!(read_strictly(&mut cluster, A, &key, 2), "1 pen");
     assert!(cluster.now() - began < seconds(3));
 }
+
+/// Any other witness would mean another actor in the row, for good.
+#[test]
+fn a_witness_that_stalls_for_a_moment_costs_a_cart_no_actor() {
+    let shape = Shape {
+        nodes_per_dc: 1,
+        round_trips: [millis(1); 3],
+        ..Shape::default()
+    };
+    let (key, mut cluster, [a, b, c]) = (cart("k"), Cluster::settled(shape, 0), [0, 1, 2]);
+    cluster.save(a, &key, add("mug", 1));
+    for stalled in [b, c, b, c] {
+        cluster.pause(stalled);
+        let write = cluster.begin(a, &key, add("mug", 1));
+        cluster.run_for(millis(100));
+        cluster.resume(stalled);
+        cluster.wait(write);
+        for _ in 0..10 {
+            cluster.run_for(millis(300));
+            cluster.save(a, &key, add("mug", 1));
+        }
+    }
+    assert_eq!(cluster.stored(a, &key).actor_count(), 1);
+    cluster.finish();
+}
