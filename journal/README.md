@@ -190,6 +190,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Hangs, crashes and refusals
 
+- [A node went on answering itself](bug-node-answers-itself.md) (fixed): a question to itself was repeated at once.
 - [A blip left requests waiting for minutes](bug-a-blip-left-requests-waiting.md) (fixed): the retry budget now refunds a resend that made up for a loss.
 - [A pipeline that was sent whole could deadlock](bug-pipeline-deadlocks.md) (fixed): a large reply waited for the client to read the one before.
 - [A transaction of 40 KB took gigabytes](bug-keepttl-takes-gigabytes.md) (fixed): each `SET` with `KEEPTTL` removed every field of the cart again.

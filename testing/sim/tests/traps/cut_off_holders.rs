@@ -93,3 +93,31 @@ fn a_keyed_write_that_reaches_the_grantor_after_it_has_ended_is_read_at_the_hold
         read_after(&mut cluster, write, c, key)
     });
 }
+
+/// The coordinator loses the grantor just after sending it the write. Each step of its clock makes any wait longer.
+#[test]
+fn a_write_that_waits_for_a_lease_is_saved_in_time_although_the_clock_steps() {
+    let shape = Shape {
+        reads: Reads::Local,
+        ..Shape::default()
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+    [c, b]
+        .into_iter()
+        .for_each(|holder| _ = cluster.read(holder, &key));
+    cluster.run_for(seconds(7));
+    cluster.cut(&[a], &[c]);
+    cluster.run_for(seconds(4));
+    let began = cluster.now();
+    let write = cluster.begin(a, &key, add("mug", 1));
+    cluster.run_for(millis(10));
+    cluster.cut(&[a], &[b]);
+    for _ in 0..4 {
+        cluster.run_for(millis(300));
+        cluster.jump_clock(a, seconds(30));
+    }
+    cluster.wait(write);
+    assert!(cluster.says(write).starts_with("saved"));
+    assert!(cluster.now() - began <= seconds(2));
+}

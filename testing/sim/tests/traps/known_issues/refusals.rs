@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use cartwheel_checker::OperationId;
-use cartwheel_protocol::Reads;
 use cartwheel_sim::{Cluster, Cpu, Shape, SlowLink, add, cart, millis, seconds};
 
 use super::{A, B, C, answer_to, cluster_of, shape};
@@ -97,31 +96,6 @@ fn a_node_that_takes_its_name_at_a_new_address_saves_a_write_in_time() {
     let successor = cluster.replace(B);
     cluster.run_for(millis(200));
     let write = cluster.begin(successor, &cart("k"), add("mug", 1));
-    assert_saved_in_time(&mut cluster, write);
-}
-
-/// The write waits for a lease that cannot be revoked, and each step of its coordinator's clock makes it wait longer.
-#[test]
-fn a_write_that_waits_for_a_lease_is_saved_in_time_although_the_clock_steps() {
-    let shape = Shape {
-        reads: Reads::Local,
-        ..shape(3)
-    };
-    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
-    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
-    [c, b]
-        .into_iter()
-        .for_each(|holder| _ = cluster.read(holder, &key));
-    cluster.run_for(seconds(7));
-    cluster.cut(&[a], &[c]);
-    cluster.run_for(seconds(4));
-    let write = cluster.begin(a, &key, add("mug", 1));
-    cluster.run_for(millis(10));
-    cluster.cut(&[a], &[b]);
-    for _ in 0..4 {
-        cluster.run_for(millis(300));
-        cluster.jump_clock(a, seconds(30));
-    }
     assert_saved_in_time(&mut cluster, write);
 }
 
