@@ -161,9 +161,7 @@ impl<'a> Timeline<'a> {
         let is_overtaken = Deadline::At(emptied) <= spell.until
             && lifetimes().any(|it| is_earlier(it.given))
             && lifetimes().all(|it| is_earlier(it.given) || it.covered.is_empty());
-        // A sighting with no time was made by a writer who was shown the deadline over its lines.
-        let sightings =
-            (self.sightings.iter()).filter(|(_, it)| it.by.is_none() || is_earlier(it.by));
+        let sightings = self.sightings.iter().filter(|(_, it)| is_earlier(it.by));
         let seen = (sightings.map(|(_, it)| &it.covered)).chain(lifetimes().map(|it| &it.hidden));
         is_overtaken.then(|| union(seen.cloned().chain([spell.covered()])))
     }

@@ -597,21 +597,46 @@ fn a_clear_with_an_old_context_leaves_a_later_deadline_over_later_adds() {
     assert_eq!(cluster.shows(a, &key), "nothing");
 }
 
-/// Nothing fails, and the cart is never empty. The mug was the only line when the first context was read.
+/// Nothing fails. The client keeps the context that each write gives back, which still names the ended deadline.
 #[test]
-fn removing_the_only_line_of_an_old_context_leaves_the_deadline_over_later_lines() {
+fn an_edit_with_an_updated_context_brings_no_deadline_back_to_an_emptied_cart() {
     let key = cart("k");
     let (mut cluster, [a, ..]) = nine(&key);
     cluster.run_for(seconds(2));
     mug_for(seconds(20), &mut cluster, a, &key);
     cluster.run_for(seconds(2));
-    let old = cluster.read(a, &key);
-    cluster.save(a, &key, add("pen", 1));
-    cluster.save(a, &key, add("hat", 1));
-    let new = cluster.read(a, &key);
-    cluster.save(a, &key, remove(new, "hat"));
-    cluster.save(a, &key, remove(old, "mug"));
+    let read = cluster.read(a, &key);
+    let mut updated = cluster.save(a, &key, remove(read, "mug"));
+    for item in ["pen", "hat"] {
+        let write = Write {
+            context: Some(updated),
+            ..add(item, 1)
+        };
+        updated = cluster.save(a, &key, write);
+    }
+    cluster.save(a, &key, remove(updated, "hat"));
     cluster.run_for(seconds(30));
-    let shown = cluster.shows(a, &key);
-    assert_eq!(shown, "nothing", "the cart has lost its deadline");
+    assert_eq!(cluster.shows(a, &key), "1 pen");
+}
+
+#[test]
+fn an_edit_that_could_not_see_a_clear_puts_no_later_add_under_the_old_deadline() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    cluster.run_for(seconds(2));
+    mug_for(seconds(60), &mut cluster, a, &key);
+    cluster.run_for(seconds(1));
+    let [d, e] = neighbours(&cluster, c);
+    cluster.isolate(&[c, d, e]);
+    renew(&mut cluster, c, &key, 60);
+    cluster.run_for(seconds(2));
+    let read = cluster.read(a, &key);
+    cluster.save(a, &key, clear(read));
+    cluster.run_for(seconds(2));
+    cluster.save(c, &key, add("pen", 1));
+    let read = cluster.read(c, &key);
+    cluster.save(c, &key, remove(read, "mug"));
+    heal(&mut cluster);
+    cluster.run_for(seconds(70));
+    assert_eq!(cluster.shows(a, &key), "1 pen");
 }

@@ -48,3 +48,23 @@ fn a_clear_with_a_context_from_before_the_deadline_brings_no_line_back() {
     );
     assert_eq!(cluster.shows(0, &key), "nothing", "the pen is back");
 }
+
+/// Nothing fails, and the cart is never empty. The mug was the only line when the first context was read.
+#[test]
+#[should_panic = "the cart has lost its deadline"]
+fn removing_the_only_line_of_an_old_context_leaves_the_deadline_over_later_lines() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let a = cluster.owners(&key)[0];
+    cluster.run_for(seconds(2));
+    mug_for(seconds(20), &mut cluster, a, &key);
+    cluster.run_for(seconds(2));
+    let old = cluster.read(a, &key);
+    cluster.save(a, &key, add("pen", 1));
+    cluster.save(a, &key, add("hat", 1));
+    let new = cluster.read(a, &key);
+    cluster.save(a, &key, remove(new, "hat"));
+    cluster.save(a, &key, remove(old, "mug"));
+    cluster.run_for(seconds(30));
+    let shown = cluster.shows(a, &key);
+    assert_eq!(shown, "nothing", "the cart has lost its deadline");
+}
