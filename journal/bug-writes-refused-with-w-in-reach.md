@@ -33,3 +33,11 @@ These are expected to fail:
 - `a_write_that_waits_for_a_lease_is_saved_in_time_although_the_clock_steps`
 
 No test yet shows the late writes that only random search has found.
+
+## Independent attack
+
+Three of 19,000 fresh seeds failed at `15b8eee` and `508621e`. None lost a write or gave a wrong answer, and none has a story yet.
+
+- 9104687: a write took 2.018 s. Its coordinator had just woken, and held it for 0.2 s while it checked with its peers. A write's age counts only from its release, and an add may read its line until the age of 1.8 s.
+- 4000009100651: a retried add with w=4 took 2.011 s, just after slow links had recovered. It was stored again with its twin's aliases. It is not traced further.
+- 4000009100698: a write with w=3 was refused 2.1 s after a cut of 8.6 s had healed, among nodes with slow processors. The first ping from a peer reached its coordinator only 0.4 s before that.
