@@ -187,6 +187,9 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A read gives up on slow owners](bug-read-gives-up-on-slow-owners.md) (fixed).
 - [A read's second round never ends behind a narrow stream](bug-second-round-never-ends.md) (fixed).
 - [A link that has just become slow is taken for a cut](bug-slow-link-taken-for-a-cut.md) (open).
+- [A degraded write is answered before its mark has arrived](bug-answered-before-its-mark.md) (open): in a partial cut, reads miss it for a moment.
+- [A degraded read shows half of a request](bug-degraded-read-shows-half.md) (open): a later edit's context brings the removal without the add.
+- [`HINCRBY` answers nil with healthy owners in reach](bug-nil-with-owners-in-reach.md) (open).
 - [A line's details could make its cart unreadable](bug-unparsable-details.md) (fixed): they are now refused if a strict JSON parser would refuse them.
 
 ### Hangs, crashes and refusals

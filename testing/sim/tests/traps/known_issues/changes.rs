@@ -129,3 +129,21 @@ fn an_edit_after_a_degraded_read_does_not_spread_half_of_a_request() {
     let left = in_the_end(&mut cluster, &key);
     assert_ne!(left, "1 hat", "half of a request was applied");
 }
+
+/// Every step but the last has its quorum. C misses the swap, and gets the edit, whose context says that the mug is gone.
+#[test]
+#[should_panic = "half of a request is shown"]
+fn a_degraded_read_does_not_show_half_of_a_request_that_a_later_edit_has_spread() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(A, &key, on_every_owner("mug"));
+    let mut swap = remove(cluster.read(A, &key), "mug");
+    swap.changes.push(Change::Add("pen".into(), 1));
+    cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+    cluster.save(A, &key, swap);
+    let seen = cluster.read(A, &key);
+    assert_eq!(cluster.says(seen), "1 pen");
+    cluster.save(C, &key, set(seen, "hat", 1));
+    cluster.isolate(&[C]);
+    let shown = cluster.shows(C, &key);
+    assert_ne!(shown, "1 hat (degraded)", "half of a request is shown");
+}
