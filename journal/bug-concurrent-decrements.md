@@ -100,3 +100,10 @@ client can cause no more of them than it has lowerings in flight. HTTP's lists o
 
 Two checks were looser than they had to be. The limit on a busy line's bytes was 700, and is now what the format needs. The checker let a retried lowering count twice for good, and now
 holds the final copies to counting it once, unless another write may have read them apart. The simulator's ledger lets a lowering's own tickets and account, and no other dots, be buried as they arrive.
+
+A second attack, on those fixes, found that two were incomplete. Each test failed before its fix.
+
+- **A retried merge could still lose a unit, or bring one too many, if the guest's line had been *set* below zero.** Attempts paid for the negative number with different units. It now
+  comes along as units that are owed, so it adds to the shopper's quantity as a positive number does. Before, a line that was still below zero became a rival to the shopper's own set.
+  `a_merge_that_is_retried_brings_what_is_left_of_a_line_that_was_set_below_zero`.
+- **Equal sets with one timestamp and neighbouring dots** are one run in a row, and a lowering that saw either took from both. `a_lowering_takes_nothing_from_an_equal_set_with_the_next_dot`.

@@ -96,12 +96,17 @@ impl<'a> Books<'a> {
         }));
         let units = self.matching(&entries, &[], 0).taken;
         let mut known = BTreeMap::new();
-        let rest = |span| {
-            let witnesses = witnesses(&entries, &self.row.first_twins(Dots::from_iter([span])));
+        let mut rest_of = |dots: &Dots| {
+            let witnesses = witnesses(&entries, dots);
             *known.entry(witnesses).or_insert_with_key(|witnesses| {
                 let all = self.matching(&entries, witnesses, u64::MAX).taken;
                 all.count().saturating_sub(units.count())
             })
+        };
+        // Equal sets with neighbouring dots share a span, which stands for the one that has lost least.
+        let rest = |span| {
+            let sets = seen_alike(&entries, self.row.first_twins(Dots::from_iter([span])));
+            sets.iter().map(&mut rest_of).min().unwrap_or(0)
         };
         let rest = assignments.map(rest).collect();
         (units, rest)
@@ -235,6 +240,21 @@ impl<'a> Books<'a> {
 /// For each entry, whether it saw an assignment.
 fn witnesses(entries: &[Entry], assignment: &Dots) -> Vec<bool> {
     Vec::from_iter(entries.iter().map(|entry| assignment.meets(&entry.seen)))
+}
+
+/// Splits dots into parts of which each entry saw all or nothing.
+fn seen_alike(entries: &[Entry], dots: Dots) -> Vec<Dots> {
+    let mut parts = vec![dots];
+    for Entry { seen, .. } in entries {
+        for place in 0..parts.len() {
+            if parts[place].count() > 1 && parts[place].meets(seen) {
+                let unseen = parts[place].without(seen);
+                parts[place] = parts[place].and(seen);
+                parts.extend((!unseen.is_empty()).then_some(unseen));
+            }
+        }
+    }
+    parts
 }
 
 /// Puts the entries that saw least first, and joins those that saw the same. Concurrent accounts list the same earlier

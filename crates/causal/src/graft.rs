@@ -4,8 +4,8 @@
 //! dots is worked out from a dot of the source and from the source's key. Two grafts that saw the same unit therefore
 //! bring the same dot, and merging them counts it once. Once that dot has been removed, no later graft brings it back.
 //!
-//! Quantities add up in the receiving cart, so an assignment of the number `n` becomes `n` units. Every other dot stays
-//! what it was.
+//! Quantities add up in the receiving cart, so an assignment of the number `n` becomes `n` units, which are owed if it
+//! is negative. Every other dot stays what it was.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -67,28 +67,28 @@ fn graft_line(row: &Row, source: &[u8], runs: &[(Label, Span)], parts: &mut Vec<
     });
     let largest = numbers.max();
     let number = largest.map_or(0, |(number, _)| number);
-    let sum = i128::from(number) + i128::from(units.count()) - i128::from(owed);
-    let is_quantity = sum > 0;
-    // A line that was set to -3 and then given 5 brings 2 units.
-    let paid = units.lowest(u64::from(is_quantity) * number.min(0).unsigned_abs());
+    let is_quantity = i128::from(number) + i128::from(units.count()) > i128::from(owed);
 
     let mut bring = |label: Label, dots: Dots| {
         for span in dots.spans().flat_map(|span| images(source, label, span)) {
             parts.push(Row::of_run(Labels::one(label), Run { span, state: 0 }));
         }
     };
-    bring(Label::units(field), units.without(&paid));
+    bring(Label::units(field), units);
     // What is owed comes along. If units paid it here, a later graft might choose others, which one has taken back.
     of_kind(Kind::Owed).for_each(|(label, span)| bring(*label, Dots::from_iter([*span])));
     for (label, span) in of_kind(Kind::Assignment) {
-        if number_in(*label).is_none_or(|number| number <= 0 && !is_quantity) {
+        let shows = number_in(*label).is_none_or(|it| it == number && !is_quantity);
+        if shows && units_in(*label).is_none() {
             bring(*label, Dots::from_iter([*span]));
         }
     }
-    for (&(label, span), start) in assignments().filter(|(it, _)| number_in(it.0) > Some(0)) {
+    for (&(label, span), start) in assignments().filter(|(it, _)| units_in(it.0).is_some()) {
         for (dot, image) in span.dots().zip(images(source, label, span)) {
             if largest.is_none_or(|(_, Reverse(largest))| largest != dot) {
                 parts.push(Row::killing([image]));
+            } else if number < 0 {
+                parts.push(Row::live_as(field, Kind::Owed, &[], image));
             } else if start < image.end {
                 parts.push(Row::live(field, Span { start, ..image }));
             }
@@ -100,9 +100,15 @@ fn number_in(label: Label) -> Option<i64> {
     whole_number(label.assignment()?.value)
 }
 
+/// How many units an assignment becomes, added or owed. Zero stays as it is, and so does a debt too large for a lane.
+fn units_in(label: Label) -> Option<u64> {
+    let number = number_in(label)?;
+    (number > 0 || (1..Span::LIMIT).contains(&number.unsigned_abs())).then(|| number.unsigned_abs())
+}
+
 /// The dots that stand for some of the source's in another cart. They depend on nothing else in the source.
 fn images(source: &[u8], label: Label, span: Span) -> Vec<Span> {
-    let Some(quantity @ 1..) = number_in(label) else {
+    let Some(quantity) = units_in(label) else {
         let actor = derived_actor(source, span.lane.actor().lane(0).0, None);
         return vec![Span {
             lane: actor.lane(span.lane.number()),
@@ -119,7 +125,7 @@ fn images(source: &[u8], label: Label, span: Span) -> Vec<Span> {
         Span {
             lane,
             start: 0,
-            end: quantity.unsigned_abs().min(Span::LIMIT),
+            end: quantity.min(Span::LIMIT),
         }
     };
     span.dots().map(units_of).collect()

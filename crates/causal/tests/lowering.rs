@@ -176,6 +176,31 @@ fn a_lowering_takes_nothing_from_an_equal_set_that_it_did_not_see() {
     }
 }
 
+/// One issuer has given the two sets one timestamp and neighbouring dots, so the row holds them as one run.
+#[test]
+fn a_lowering_takes_nothing_from_an_equal_set_with_the_next_dot() {
+    let mut both = Row::default();
+    let sets = [(); 2].map(|()| {
+        let mut cart = Cart::default();
+        cart.row = both.clone();
+        let delta = cart.write(1, &Row::default(), &[set("mug", 9)]);
+        both = cart.row;
+        delta
+    });
+    assert_eq!(both.live_spans().count(), 1);
+    for seen in &sets {
+        let mut cart = Cart::default();
+        cart.row = both.clone();
+        cart.send(3, seen, &[LowerMugs(1)]);
+        let shown = [&cart.row, &cart.row.graft(b"guest")].map(|row| row.quantity(b"mug"));
+        assert_eq!(shown, [9, 9]);
+        cart.send(3, &cart.row.clone(), &[LowerMugs(2)]);
+        assert_eq!(cart.row.quantity(b"mug"), 7);
+        cart.write(3, seen, &[remove("mug")]);
+        assert_eq!(cart.row.quantity(b"mug"), 7);
+    }
+}
+
 #[test]
 fn a_set_beside_a_lowering_replaces_the_units_that_both_saw() {
     let (mut cart, seen) = Cart::after(&[add("mug", 3)]);

@@ -315,6 +315,27 @@ fn a_merge_that_is_retried_after_lowerings_brings_what_the_guest_has_left() {
     }
 }
 
+/// Attempts that paid for the negative number with units chose different ones, and each took back what the other had brought.
+#[test]
+fn a_merge_that_is_retried_brings_what_is_left_of_a_line_that_was_set_below_zero() {
+    for history in 0..4u32.pow(6) {
+        let mut world = World::with_guest(&[set("mug", -1)]);
+        let steps = [0, 1, 2, 3, 4, 5].map(|place| history / 4u32.pow(place) % 4);
+        for step in steps {
+            let lowering = world.guest.lowering(&Default::default(), b"mug", 1);
+            match step {
+                0 => world.merge_halfway(ADA),
+                1 => world.write(1, &[lowering.unwrap().change]),
+                _ => world.write(u64::from(step) - 1, &[add("mug", 5 - step)]),
+            }
+        }
+        let left = world.guest.line(b"mug").map(|line| line.sum());
+        world.merge(ADA, None);
+        let moved = world.shoppers[ADA].line(b"mug").map(|line| line.sum());
+        assert_eq!(moved, left, "{steps:?}");
+    }
+}
+
 /// A read shows an expired line as superseded, though a renewal may yet bring it back.
 #[test]
 fn a_line_that_is_hidden_by_expiry_is_neither_ended_nor_taken_back() {
