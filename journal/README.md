@@ -190,6 +190,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A degraded write is answered before its mark has arrived](bug-answered-before-its-mark.md) (open): in a partial cut, reads miss it for a moment.
 - [A degraded read shows half of a request](bug-degraded-read-shows-half.md) (open): a later edit's context brings the removal without the add.
 - [`HINCRBY` answers nil with healthy owners in reach](bug-nil-with-owners-in-reach.md) (open).
+- [300 nodes with a hot cart stop answering](bug-collapse-at-300-nodes.md) (open): they carried the same load before the latest fixes.
 - [A line's details could make its cart unreadable](bug-unparsable-details.md) (fixed): they are now refused if a strict JSON parser would refuse them.
 
 ### Hangs, crashes and refusals
