@@ -500,3 +500,40 @@ fn a_read_shares_only_what_the_owners_that_it_heard_lack() {
     );
     cluster.finish();
 }
+
+/// One request swaps a mug and a cup for a hat. B shows another removal of the mug, from memory, so it is sent only the rest.
+/// It restarts before that arrives, and A then loses its disk.
+#[test]
+fn an_owner_that_restarts_in_the_middle_of_a_read_is_not_left_with_half_of_a_request() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(A, &key, on_every_owner("mug"));
+    cluster.save(A, &key, on_every_owner("cup"));
+    let seen = cluster.read(A, &key);
+    let mut swap = on_one_node(remove(seen, "mug"));
+    swap.changes.extend(remove(seen, "cup").changes);
+    swap.changes.push(Change::Add("hat".into(), 1));
+    cluster.hold(|packet| may_bring_rows(packet) || packet.kind == "share");
+    cluster.save(A, &key, swap);
+    cluster.slow_disk(B, millis(300));
+    cluster.begin(B, &cart("other"), on_one_node(add("ink", 1)));
+    cluster.run_for(millis(20));
+    cluster.begin(B, &key, on_one_node(remove(seen, "mug")));
+    cluster.run_for(millis(80));
+    let is_share = |packet: &cartwheel_sim::Packet| packet.kind == "share" && packet.to == B;
+    cluster.submit(A, &key, Request::Read(strict(2)));
+    assert!(cluster.run_until(millis(150), |cluster| cluster.held().iter().any(is_share)));
+    let share = cluster.take_held().into_iter().find(is_share).unwrap();
+    cluster.crash(B);
+    cluster.mend_disk(B);
+    cluster.start(B);
+    cluster.run_for(millis(100));
+    cluster.deliver(share);
+    cluster.run_for(seconds(1));
+    cluster.wipe(A);
+    cluster.take_held();
+    cluster.release();
+    cluster.heal();
+    cluster.run_for(seconds(30));
+    let cart = read_strictly(&mut cluster, C, &key, 3);
+    assert_ne!(cart, "1 hat, 1 mug", "half of a request was applied");
+}
