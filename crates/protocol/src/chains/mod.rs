@@ -293,9 +293,12 @@ pub(crate) fn choose(local: &mut Local, is_patient: bool, in_reach: Option<NodeI
 }
 
 /// The chain on which a fallback issues a key's dots: a prompt one that has done so before, or else the `chosen` one. To go back
-/// to a better witness would add an actor to the row, and a fallback stands in only for a while.
+/// to a better witness would add an actor to the row, and a fallback stands in only for a while. But a witness on this
+/// node's machine would be put back with it, and is left as soon as there is another.
 pub(crate) fn for_fallback(local: &Local, key: &Key, chosen: Id) -> Id {
-    let familiar = |own: &&Own| is_prompt(local, own) && own.issuer.has_outstanding(key);
+    let familiar = |own: &&Own| {
+        !own.rank.shares_machine && is_prompt(local, own) && own.issuer.has_outstanding(key)
+    };
     let own = local.chains.own.iter().find(familiar);
     own.map_or(chosen, |own| own.id)
 }

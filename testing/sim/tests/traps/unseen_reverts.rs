@@ -517,3 +517,57 @@ fn a_witness_that_stalls_for_a_moment_costs_a_cart_no_actor() {
     assert_eq!(cluster.stored(a, &key).actor_count(), 1);
     cluster.finish();
 }
+
+/// A witness on the node's own machine would be put back with it, so it will do only while there is no other.
+#[test]
+fn a_fallback_leaves_a_witness_on_its_own_machine_once_another_answers() {
+    let shape = Shape {
+        nodes_per_dc: 4,
+        nodes_per_machine: 2,
+        ..Shape::default()
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    let owner = cluster.owners(&key)[0];
+    let mut near = cluster.strangers(&key);
+    near.retain(|host| cluster.dc(*host) == cluster.dc(owner));
+    let machine = |cluster: &Cluster, host| {
+        let number: usize = cluster.name(host)[1..].parse().unwrap();
+        (cluster.dc(host), (number - 1) / 2)
+    };
+    let machines = Vec::from_iter(cluster.hosts().map(|host| machine(&cluster, host)));
+    let is_within = move |packet: &Packet| machines[packet.from] == machines[packet.to];
+    let write = |cluster: &mut Cluster| {
+        answer_to(cluster, near[0], &key, add("mug", 1));
+    };
+    cluster.isolate(&cluster.owners(&key));
+    cluster.run_for(seconds(10));
+    let is_near = is_within.clone();
+    cluster.hold(move |packet| matches!(packet.kind, "step" | "open chain") && !is_near(packet));
+    for number in 0..20 {
+        for &host in &near {
+            answer_to(
+                &mut cluster,
+                host,
+                &cart(&number.to_string()),
+                add("pen", 1),
+            );
+        }
+    }
+    write(&mut cluster);
+    cluster.release();
+    cluster.run_for(seconds(60));
+    write(&mut cluster);
+    cluster.run_for(seconds(60));
+
+    let steps = std::rc::Rc::new(std::cell::Cell::new(0));
+    let count = steps.clone();
+    cluster.tamper(move |packet| {
+        count.set(count.get() + usize::from(packet.kind == "step" && is_within(packet)));
+    });
+    write(&mut cluster);
+    assert_eq!(
+        steps.get(),
+        0,
+        "dots rest on a witness on their own machine"
+    );
+}
