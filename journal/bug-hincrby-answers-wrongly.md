@@ -46,7 +46,7 @@ On paper, an add with no report made a read for its answer. That read waits for 
   `an_add_to_a_number_that_hides_text_is_not_answered_as_if_it_counted` fails without that. The cost is an error that says "not an integer" of a field that shows one, until an `HSET`.
 - The recorder's story `replies` found 47 adds to text or to a string that were saved in a fault. The 20 that we read were on the small side of a cut, and the text was the connection's own, so it was in reach. What is out of reach is whether
   somebody has removed it. They are saved by the rule that an add in doubt is never refused, and are [an open bug](bug-add-to-text-in-a-cut.md).
-- The recorder took nil for an answer at any time. It now finds fault with one when a healthy owner that has caught up was in reach. The checker allows it only beside text, or in a fault or the 8.8 s after one.
-  Any operation that took half a second counts as a fault, since the machine has stalled. At first only a slow add was excused. But when six of nine nodes were stopped for 6 s
-  without the record saying so, the others took them for down, and rightly answered nil within milliseconds.
+- The recorder took nil for an answer at any time. It now finds fault with one when a healthy owner that has caught up was in reach. The checker allows it only beside text, in a fault or the 8.8 s after one, or when the add took half a second, which means that the machine stalled.
 - The checker took a refusal for text that had been removed long before. It no longer does, if the removal was made in a calm, a second or more after the text was saved.
+- A stall of the machine that the record does not name can make the checker find fault with a nil that was right. We had it take any operation of half a second for such a stall, and undid that: an independent review
+  showed that the store's own slowness then excused wrong answers. Stalls would have to be measured apart from the store.

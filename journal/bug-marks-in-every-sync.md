@@ -26,5 +26,6 @@ The request is a byte longer. An owner that is catching up still gets the marks 
 ## Another way for that test to fail
 
 With three copies of it and a search on four cores, one run checked only 59,889 of its 60,000 cold carts exactly. Pausing a node for 4 s while the carts are loaded does the same, on older builds too, with
-no cart wrong. The client sent those writes again after 2 s of silence, with no idempotency key, so that the audit had to allow two totals. The client of the cold carts now waits 14 s for a silent node.
-The test also says how many carts were wrong, and how many in doubt.
+no cart wrong. We infer that the client sends those writes again, with no idempotency key, so that the audit must allow two totals. The test now says how many carts were wrong, and how many in doubt.
+
+We had the client of the cold carts wait 14 s for a silent node, and undid that: an independent review found that it let a node be silent for so long with no fault.

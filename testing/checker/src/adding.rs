@@ -33,7 +33,7 @@ pub(crate) fn check_answers(
 ) {
     let is_in_question = |(operation, _): &(&Operation, &Write)| match operation.outcome {
         Outcome::NotANumber => true,
-        Outcome::Saved { .. } => operation.got_nil && excuses.is_calm(operation),
+        Outcome::Saved { .. } => operation.got_nil && !excuses.may_lack_owners(operation),
         _ => false,
     };
     let mut adds = writes(operations).filter(is_in_question).peekable();

@@ -11,7 +11,7 @@ pub const SLOWEST_NEWS: Time = 8_800 * (SECOND / 1000);
 /// How long after a fault's end the news of a degraded write may take to reach its owners.
 const NEWS_OF_A_WRITE: Time = 2 * SECOND;
 
-/// An operation that takes so long has met a fault, or a stall of the machine, which is a fault that nobody records.
+/// A write that takes so long may have given up on its owners.
 const STALL: Time = SECOND / 2;
 
 pub(crate) struct Excuses<'h> {
@@ -23,8 +23,6 @@ pub(crate) struct Excuses<'h> {
     settled: &'h [Settled],
     /// See [`Excuses::times_in_reach`].
     in_reach: Vec<Range<Time>>,
-    /// From the start of each operation that met a stall until the nodes have got over it. In order, and apart.
-    stalls: Vec<Range<Time>>,
     /// When the first and the last operation started.
     first_start: Time,
     last_start: Time,
@@ -66,7 +64,6 @@ impl<'h> Excuses<'h> {
             repaired,
             settled,
             in_reach: times_in_reach(history),
-            stalls: stalls(history),
             first_start,
             last_start,
         }
@@ -229,15 +226,19 @@ impl<'h> Excuses<'h> {
             && !handed_off.any(|time| (ring_change.end..=at).contains(&time))
     }
 
-    /// Whether no fault or stall overlapped the operation, or had just ended. After either, a node may take owners for down.
+    /// Whether no fault overlapped the operation, or had just ended.
     pub fn is_calm(&self, operation: &Operation) -> bool {
-        let next = (self.stalls).partition_point(|stall| stall.end < operation.start);
-        (self.stalls.get(next)).is_none_or(|stall| stall.start > operation.end)
-            && self.faults.iter().all(|fault| {
-                matches!(fault.kind, FaultKind::WrongClock(_))
-                    || fault.start > operation.end
-                    || fault.end.saturating_add(SLOWEST_NEWS) < operation.start
-            })
+        self.faults.iter().all(|fault| {
+            matches!(fault.kind, FaultKind::WrongClock(_))
+                || fault.start > operation.end
+                || fault.end.saturating_add(SLOWEST_NEWS) < operation.start
+        })
+    }
+
+    /// Whether a write may have been saved without any owner that is fit to answer reads. One that has waited for
+    /// its owners in vain has met a stall of the machine, which is a fault that nobody records.
+    pub fn may_lack_owners(&self, write: &Operation) -> bool {
+        !self.is_calm(write) || write.end.saturating_sub(write.start) >= STALL
     }
 
     /// Whether anything was slow, down or cut off. A fault with no end lasts as long as the history.
@@ -296,18 +297,4 @@ fn insert<'h>(set: &mut Vec<&'h str>, node: &'h str) {
     if !set.contains(&node) {
         set.push(node);
     }
-}
-
-fn stalls(history: &History) -> Vec<Range<Time>> {
-    let slow = (history.operations.iter()).filter(|it| it.end.saturating_sub(it.start) >= STALL);
-    let mut stalls = Vec::from_iter(slow.map(|it| it.start..it.end.saturating_add(SLOWEST_NEWS)));
-    stalls.sort_by_key(|stall| stall.start);
-    stalls.dedup_by(|next, stall| {
-        let meets = next.start <= stall.end;
-        if meets {
-            stall.end = stall.end.max(next.end);
-        }
-        meets
-    });
-    stalls
 }

@@ -16,9 +16,6 @@ use crate::stage::{Stage, addresses};
 /// Ownership is read from `CLUSTER SLOTS`.
 const SLOTS: f64 = 16_384.0;
 const LEAD_IN_SECONDS: u64 = 5;
-/// Cold carts are written and read while every node is up. So their client waits for a silent one, until just before the
-/// load generator would give up on the cluster. An add that it sent again could count twice, and its cart would be in doubt.
-const COLD_TIMEOUT_MS: u64 = 14_000;
 
 /// Each names a data center. Its oldest member is the one to go.
 #[derive(Clone, Copy)]
@@ -95,10 +92,7 @@ pub fn run(args: &Args) -> Result<Findings> {
     ))?;
     let cluster = args.stage.start(4, rounds + 6)?;
     let bench = Bench::preload(&addresses(&cluster), &load)?;
-    let cold = Load::from_flags(&format!(
-        "--carts {} --threads 3 --timeout-ms {COLD_TIMEOUT_MS}",
-        args.cold_carts
-    ))?;
+    let cold = Load::from_flags(&format!("--carts {} --threads 3", args.cold_carts))?;
     let cold_bench = Bench::preload(&addresses(&cluster), &cold)?;
     let carts = [copies::carts_of(&cold), copies::carts_of(&load)].concat();
     let mut findings = Findings::new(format!(
@@ -181,7 +175,7 @@ pub fn run(args: &Args) -> Result<Findings> {
     findings.answers("Shoppers", &report);
     let counts = cold_bench.audit()?.tally.counts;
     let (intact, all) = (counts.exactly_audited_carts, args.cold_carts);
-    // A cart cannot be checked exactly if its write was sent again with no idempotency key.
+    // A cart cannot be checked exactly if its read was degraded, or its write was sent again with no idempotency key.
     let measured = match intact == all {
         true => intact.to_string(),
         false => format!(

@@ -158,16 +158,3 @@ fn an_add_gets_nil_only_beside_text_or_in_a_fault() {
     stock(&mut s, 1, assign("mug", "blue"), SAVED_BY_STOCK);
     assert_eq!(s.with(nil_after(20 * SECOND)), []);
 }
-
-/// A coordinator that has just been stalled may take every owner for down, and go to fallbacks at once.
-#[test]
-fn an_add_may_get_nil_just_after_another_operation_met_a_stall() {
-    let nil_after =
-        |pause| move |s: &mut Script| stock(s, pause, add("mug", 1), SAVED_BY_STOCK).got_nil = true;
-    let mut s = cart();
-    stock(&mut s, 1, add("pen", 1), SAVED_BY_STOCK).end += SECOND / 4;
-    assert_eq!(s.with(nil_after(1)), [WronglyRefused]);
-    stock(&mut s, 1, add("pen", 1), SAVED_BY_STOCK).end += SECOND;
-    assert_eq!(s.with(nil_after(1)), []);
-    assert_eq!(s.with(nil_after(20 * SECOND)), [WronglyRefused]);
-}
