@@ -48,3 +48,8 @@ Both were on paper.
 The ballots were checked on paper against claims that overlap in part, withdrawals and paused attempts. No way was found to move a line twice.
 The claim that takes the place of 32 has no ballot, so a stopped rival that one of them had outbid counted again, and both carts were refused for good.
 One claim now stays for each such rival. `a_rival_that_was_outbid_stays_so_after_any_number_of_failed_attempts` fails without that.
+
+## A race in the test that is expected to fail
+
+`a_merge_follows_a_removal_that_only_fallbacks_have` cut six nodes into three and three. Half of a cluster answers no strict read once it has noticed the cut, so the test reached its wrong answer only
+if the merge came first. In 4 of 24 runs on a busy machine the merge was refused instead. It now cuts off two fallbacks, and asserts the same.

@@ -38,6 +38,8 @@ fn a_merge_follows_a_removal_that_only_fallbacks_have() {
         let owners = cluster.owners("carts/guest")?;
         let mut fallbacks = cluster.names();
         fallbacks.retain(|name| !owners.contains(name));
+        // The owners must be with most of the cluster. In an even split they refuse the merge, once they have noticed it.
+        fallbacks.truncate(2);
         cluster.client(NODE).add("guest?w=3", "mug", 2)?.json()?;
         let context = strict_read(&cluster, "guest")?["context"].take();
 
