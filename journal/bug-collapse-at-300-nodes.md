@@ -17,30 +17,18 @@ No answer was wrong, and the audit found the 100,000 carts right. The hot cart's
 
 ## Cause
 
-One cause is found. On a hot cart 95% of reads meet a request that is still on its way, and each sent its whole row to the owners in its second round. With 30 nodes and 10,000 requests a second
-to one cart, that made 66 MB/s between nodes, where `9648f46` had 35.
+Not traced. There is four times the traffic before any fault, so the faults do not begin it. Suspects are a read's second round on a hot cart (`coordinator/read/sharing.rs`), the records that travel with rows, and marks.
 
-The rest is not traced. Once the owners are behind, reads are hedged, and their replies grow from under 3 KB to over 20 KB. Those replies were nine tenths of the traffic in a collapse.
-We infer that the row gains actors and gaps from fallbacks, which keeps the owners behind. Second rounds and witnesses also give a hot cart's owners two fifths more messages than before.
+## Fix
 
-## Fix, in part
-
-A second round now sends each voter only what it lacks, and goes to the other owners only if those are late. The 30 nodes then exchange 39 MB/s. **300 nodes still fail:**
-
-| Build | Before the faults | In the cut | A minute after the heal |
-|---|--:|--:|--:|
-| Dev, sixteen cores, beside a build and other tests | 167 to 473 MB/s | 312 to 875 MB/s | 1,085 MB/s |
-| Release, 32 cores, beside other tests | 49 MB/s | 46 MB/s | 474 MB/s |
-
-So the release build carries the load through the kills and the cut, and collapses in the rejoin. It has not been tried on an idle machine.
-
-An independent attack found that an owner which restarted between the two rounds could be left with half of a request. It now keeps no such row unless it votes.
-A row that arrives only after the owner votes again might still do that. One attempt to show it failed.
+One attempt was undone. On a hot cart 95% of reads send their whole row in a second round. `f17aa50` to `7ac6316` sent only what each voter lacks, which took 30 nodes from 66 MB/s to 39, where `9648f46` had 35.
+A release build of 300 nodes then held through the kills and the cut, but still collapsed in the rejoin. Those commits also changed marks, records and fallbacks' witnesses, and one of the changes
+made `slow_disks_everywhere_start_no_storm` fail. We have not traced which.
 
 ## Tests
 
-`a_read_shares_only_what_the_owners_that_it_heard_lack` and `an_owner_that_restarts_in_the_middle_of_a_read_is_not_left_with_half_of_a_request`. No test shows the collapse itself yet.
+None yet.
 
 ## Cost
 
-A second round waits one timeout longer if an owner falls silent between the rounds.
+None yet.

@@ -57,8 +57,6 @@ The checker now holds every read to a degraded write, from 2 s after the last cu
 - **Asking an owner again at once for as long as it took.** Random search found a coordinator that had stopped voting, and went on asking itself without end.
 - **Asking an owner to pass a mark on each time that the write was looked at.** A coordinator that was that owner, and whose write was waiting for the news of a ring, answered itself
   without end. `two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths` never finished.
-- **Sending marks again in whole bursts.** An owner that is too busy to confirm them was sent all the more. It now gets one message at a time until it has answered a whole sending
-  (`owners_that_confirm_no_marks_are_sent_few`).
 - We did not try making each read wait for every owner. It finds nothing that only fallbacks have, and one slow node would hold up all the reads of its keys.
 
 ## Independent attack

@@ -71,6 +71,3 @@ witnesses would only raise the number of machines that it takes.
 On a busy machine `a_session_that_is_refreshed_again_and_again_stays_small` failed once. The likely cause is that a write went to another chain as soon as its witness was 25 ms late, which
 adds an actor to the row. A write now stays with the usual chain for up to 130 ms, less the time that its links take. `a_witness_that_stalls_for_a_moment_costs_a_cart_no_actor` shows that.
 A longer stall still costs a row up to two more actors for each issuer.
-
-A fallback that went back to its first witness added an actor to a hot cart too, which `a_hot_cart_whose_owners_limp_grows_with_neither_its_coordinators_nor_its_writes` found. It now stays with a prompt chain
-on which it has issued the key's dots. An independent attack found that this could be a witness on its own machine, which it now leaves (`a_fallback_leaves_a_witness_on_its_own_machine_once_another_answers`).

@@ -190,10 +190,6 @@ impl Issuer {
         earlier.flatten()
     }
 
-    pub fn has_outstanding(&self, key: &Key) -> bool {
-        self.outstanding.contains_key(key)
-    }
-
     pub fn has_answered(&self, requester: Requester) -> bool {
         self.granted.contains_key(&requester)
     }

@@ -19,7 +19,7 @@ mod model;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cartwheel_ring::{Key, NodeId};
+use cartwheel_ring::NodeId;
 use serde::{Deserialize, Serialize};
 
 use self::chain::{Chain, Register, Ruling, Step};
@@ -290,17 +290,6 @@ pub(crate) fn choose(local: &mut Local, is_patient: bool, in_reach: Option<NodeI
         None if searched_for < patience => Choice::Soon,
         None => Choice::None,
     }
-}
-
-/// The chain on which a fallback issues a key's dots: a prompt one that has done so before, or else the `chosen` one. To go back
-/// to a better witness would add an actor to the row, and a fallback stands in only for a while. But a witness on this
-/// node's machine would be put back with it, and is left as soon as there is another.
-pub(crate) fn for_fallback(local: &Local, key: &Key, chosen: Id) -> Id {
-    let familiar = |own: &&Own| {
-        !own.rank.shares_machine && is_prompt(local, own) && own.issuer.has_outstanding(key)
-    };
-    let own = local.chains.own.iter().find(familiar);
-    own.map_or(chosen, |own| own.id)
 }
 
 /// The usual chain, if it is not prompt though another is, and may be about to be. A busy machine stalls now and then. And when a network recovers, replies that

@@ -100,9 +100,6 @@ pub(super) fn allocate(
             let chain = match requester {
                 None => own_chain,
                 Some(_) => match chains::choose(local, true, Some(from.node)) {
-                    Choice::Prompt(chain) if !local.owners_of(key).contains(&local.me) => {
-                        Some(chains::for_fallback(local, key, chain))
-                    }
                     Choice::Prompt(chain) | Choice::Slow(chain) => Some(chain),
                     // The coordinator asks again, or goes elsewhere.
                     Choice::Soon | Choice::None if first_new.is_some() => return Ok(()),

@@ -3,7 +3,7 @@
 use cartwheel_checker::{Read, Request, Write};
 use cartwheel_protocol::{List, Place, Reads, Traffic};
 use cartwheel_ring::{Key, Member, Members, NodeId, Partition, Ring, Space};
-use cartwheel_sim::{Cluster, Host, Packet, Shape, SlowLink, add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Host, Shape, SlowLink, add, cart, millis, seconds};
 
 use crate::{beside, cart_bound_for, may_bring_rows, neighbours, nine, three};
 
@@ -535,27 +535,5 @@ fn marks_are_sent_to_an_owner_that_catches_up_and_not_back_to_the_voters() {
     assert!(cluster.node(new).unwrap().status().marks >= 100);
     let is_needless = cluster.held().iter().any(|it| it.kind == "compared");
     assert!(!is_needless, "a voter was sent marks");
-    cluster.finish();
-}
-
-/// They may be overloaded, and whole bursts would keep them so.
-#[test]
-fn owners_that_confirm_no_marks_are_sent_few() {
-    let key = cart("k");
-    let (mut cluster, [a, _, c]) = nine(&key);
-    let side = data_center_of(&cluster, c);
-    cluster.isolate(&side);
-    cluster.run_for(seconds(10));
-    for number in 0..250 {
-        cluster.save(c, &beside(&key, number), add("mug", 1));
-    }
-    let is_mark =
-        move |packet: &Packet| packet.kind == "mark" && (packet.from, packet.to) == (c, a);
-    cluster.hold(move |packet| is_mark(packet) || may_bring_rows(packet));
-    heal(&mut cluster);
-    cluster.take_held();
-    cluster.run_for(seconds(4));
-    let sent = cluster.held().iter().filter(|it| is_mark(it)).count();
-    assert!((1..=21).contains(&sent), "{sent} messages");
     cluster.finish();
 }

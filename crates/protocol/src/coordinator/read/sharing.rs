@@ -4,16 +4,13 @@
 //!   replica knows of. So the record goes to the owners, who keep it and send back its aliases. That also puts it on enough
 //!   nodes before the reader can remove its dots.
 //! - **The row**, if fewer than W replicas have shown some dead dots, and fewer than W some others. They may be the halves of
-//!   one request, and the reader's next write will repeat only the dead ones. On a hot cart nearly every read finds that. So a
-//!   voter that has shown its row gets only what that lacks, and the other owners get the whole row only if those are late.
+//!   one request, and the reader's next write will repeat only the dead ones.
 //!
 //! No read waits for a disk, so an owner replies once it has these in memory. Any write that it confirms later is behind them.
 //!
 //! A page brings only a few records. A replica that has more is first read again, for those whose dots a majority lacks.
 //! A read that cannot finish all this is degraded. One that is degraded already gives its records to the replicas that have
 //! answered it, since one of those may have a twin's.
-
-use std::time::Duration;
 
 use cartwheel_causal::Row;
 use cartwheel_ring::{NodeId, Space};
@@ -50,8 +47,6 @@ pub(super) struct Round {
 
 struct Awaited {
     node: NodeId,
-    /// What it is sent in place of the round's request, and the size of that.
-    shorter: Option<(ReplicaRequest, usize)>,
     tries: u32,
     due: Time,
     /// It has replied, and cannot do it just now.
@@ -144,11 +139,7 @@ impl Reading {
             return None;
         }
         let shown = self.shown();
-        let lacks_some = |it: &&Shown| {
-            !records
-                .iter()
-                .all(|record| record.is_wholly_seen_by(&it.row))
-        };
+        let lacks_some = |it: &&Shown| !records.iter().all(|record| record.is_seen_by(&it.row));
         let nodes = Vec::from_iter(shown.iter().filter(lacks_some).map(|it| it.node));
         let parcel = Parcel {
             records,
@@ -207,7 +198,7 @@ impl Reading {
         }
 
         let mut records = self.unsettled_records();
-        records.retain(|record| !record.is_wholly_seen_by(&common));
+        records.retain(|record| !record.is_seen_by(&common));
         // A read that asked for fewer than W copies has chosen to rely on fewer.
         let w = local.settings.w.min(shown.len());
         let is_in_part = may_be_in_part && {
@@ -223,9 +214,7 @@ impl Reading {
         }
 
         let has_it_all = |it: &&Shown| {
-            records
-                .iter()
-                .all(|record| record.is_wholly_seen_by(&it.row))
+            records.iter().all(|record| record.is_seen_by(&it.row))
                 && (!is_in_part || it.row.covers(&merged))
         };
         let holders = SmallVec::<[_; 3]>::from_iter(voters().filter(has_it_all).map(|it| it.node));
@@ -245,17 +234,13 @@ impl Reading {
         let (id, bytes) = (self.id, parcel.bytes());
         let others = self.owners.iter().filter(|it| !holders.contains(it));
         local.counters.reads_shared += 1;
-        let mut round = Round::new(
+        Some(Round::new(
             local,
             ReplicaRequest::Share { id, parcel },
             bytes,
             others.copied(),
             wanted.saturating_sub(holders.len()).max(1),
-        );
-        if is_in_part {
-            round.shorten(local, &merged, voters());
-        }
-        Some(round)
+        ))
     }
 
     fn shown(&self) -> SmallVec<[Shown<'_>; 3]> {
@@ -339,7 +324,6 @@ impl Round {
     ) -> Self {
         let awaited = nodes.map(|node| Awaited {
             node,
-            shorter: None,
             tries: 0,
             due: local.now,
             is_unable: false,
@@ -350,40 +334,6 @@ impl Round {
             began: local.now,
             awaited: awaited.collect(),
             needed,
-        }
-    }
-
-    /// Leaves out of a `Share` what each of the `voters` has shown. If they are enough, the other owners are only a hedge.
-    fn shorten<'a>(
-        &mut self,
-        local: &Local,
-        merged: &Row,
-        voters: impl Iterator<Item = &'a Shown<'a>>,
-    ) {
-        let ReplicaRequest::Share { id, parcel } = &self.request else {
-            return;
-        };
-        let (mut shortened, mut patience) = (0, Duration::ZERO);
-        for shown in voters {
-            let Some(it) = self.awaited.iter_mut().find(|it| it.node == shown.node) else {
-                continue;
-            };
-            let parcel = Parcel {
-                records: parcel.records.clone(),
-                ..Parcel::bare(
-                    parcel.key.clone(),
-                    merged.beyond(&shown.row).encode().into(),
-                )
-            };
-            let (id, bytes) = (*id, parcel.bytes());
-            it.shorter = Some((ReplicaRequest::Share { id, parcel }, bytes));
-            shortened += 1;
-            patience = patience.max(local.detector.timeout(it.node, Wait::Network));
-        }
-        if shortened >= self.needed {
-            for it in self.awaited.iter_mut().filter(|it| it.shorter.is_none()) {
-                (it.tries, it.due) = (1, local.now + patience);
-            }
         }
     }
 
@@ -403,18 +353,14 @@ impl Round {
     }
 
     fn send_due(&mut self, local: &mut Local, reading: &Reading) {
-        let now = local.now;
+        let (now, size) = (local.now, Size::of(self.bytes));
         for it in self.awaited.iter_mut().filter(|it| now >= it.due) {
-            let (request, bytes) = match &it.shorter {
-                Some((request, bytes)) => (request, *bytes),
-                None => (&self.request, self.bytes),
-            };
-            let size = Size::of(bytes);
             it.due = now + BUDGET_PAUSE;
             if local.is_down(it.node) {
                 probe(local, it.node);
             } else if it.tries == 0 || local.pay_for_resend(it.node, reading.id, Purpose::Retry) {
-                let to_send = Duration::from_micros((bytes * MICROS_PER_BYTE) as u64);
+                let to_send =
+                    std::time::Duration::from_micros((self.bytes * MICROS_PER_BYTE) as u64);
                 let pauses = Backoff {
                     first: 2 * local.detector.timeout(it.node, Wait::Network) + to_send,
                     doublings: if size == Size::Large { 16 } else { 6 },
@@ -430,7 +376,7 @@ impl Round {
                     _ => size.traffic(),
                 };
                 it.tries += 1;
-                local.ask(it.node, traffic, request.clone());
+                local.ask(it.node, traffic, self.request.clone());
             }
         }
     }
