@@ -173,7 +173,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Merging a guest's cart revived, doubled and dropped lines](bug-merge-of-a-guests-cart.md) (fixed): a merge now reads every owner, and claims the lines first.
 - [A merge can miss a removal, or be refused for good](bug-merge-misses-or-blocks.md): attempts now agree on a winner. A removal that is out of reach is still missed.
 - [A retry counted twice, or brought a removed item back](bug-retry-counts-twice.md) (fixed in part): dots no longer travel ahead of their records. Two cases with a lost disk are left.
-- [One dot stands for a whole record](bug-one-dot-stands-for-a-record.md) (open): after an edit of one of a retried request's lines, a strict read can count the others twice.
+- [One dot stands for a whole record](bug-one-dot-stands-for-a-record.md) (fixed): after an edit of one of a retried request's lines, a strict read could count the others twice.
 - [A failing Redis read made clients repeat the adds beside it](bug-tryagain-repeats-adds.md) (fixed): it gets `-TRYAGAIN` only where a resend is harmless, and fails before the client times out.
 - [A request was seen in part](bug-request-seen-in-part.md) (fixed in part): a quorum read first writes back a request that too few replicas have.
 - [A full cart refused wrongly](bug-full-cart-refuses-wrongly.md) (fixed): a degraded read holds a cart only to four times the limit.

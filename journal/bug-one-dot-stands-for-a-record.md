@@ -1,6 +1,6 @@
 # One dot stands for a whole record
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: fixed.*
 
 ## How it showed
 
@@ -16,20 +16,20 @@ Both histories have the same steps:
 
 A context carries dots and no records. So step 3 takes one of the attempt's two dots to owners that lack its record.
 
-`IdempotencyRecord::is_seen_by` is true if a row has seen *any* of the record's dots. `Reading::next_round` therefore finds the record on a majority, and shares nothing. The attempts do not meet,
-and the second line has a live dot from each. That lasts until the record is delivered in the background.
+A row was taken to have a record if it had seen *any* of the record's dots. `Reading::next_round` therefore found the record on a majority, and shared nothing. The attempts did not meet,
+and the second line had a live dot from each. That lasted until the record is delivered in the background.
 
-`Local::keep_unsettled` and `Store::unsettled` ask the same question. So, by the code, an owner with the one dead dot can also take the other dot from a repair and not keep the record that came with it.
+`Local::keep_unsettled` and `Store::unsettled` asked the same question. So, by the code, an owner with the one dead dot could also take the other dot from a repair and not keep the record that came with it.
 
 ## Fix
 
-`f17aa50` fixed it, and was undone with [the other changes in that commit](bug-collapse-at-300-nodes.md). A replica should count as having a record only if it has seen all of its dots, while a parcel should bring the record if it has any.
-If an edit has ended all the dots, none is left to count twice, but the twin's stay live until the records meet.
+A replica counts as having a record only if it has seen all of its dots (`IdempotencyRecord::is_wholly_seen_by`), while a parcel brings the record if it has any.
+If an edit has ended all the dots, none is left to count twice, but the twin's stay live until the records meet. That is [still open](bug-retry-counts-twice.md).
 
 ## Tests
 
-`a_strict_read_does_not_count_a_retry_twice_after_one_of_its_lines_is_removed` is expected to fail. It first takes the same steps without the removal, and that read is right.
+`a_strict_read_does_not_count_a_retry_twice_after_one_of_its_lines_is_removed` first takes the same steps without the removal, and that read is right. The planted bug `one-dot-stands-for-a-record` undoes the fix.
 
 ## Cost
 
-None yet.
+A read takes its second round in a few more cases. That was not measured.

@@ -31,8 +31,7 @@ A record is **unsettled** on a node until that node knows it to be on a majority
   A cure would fetch hours of records at every start, since an old disk looks like any other.
 - A context carries no records. A removal that builds on a degraded read can therefore end dots on nodes that never get their record.
 
-With no disk lost, such a removal can make reads [count the request's other lines twice](bug-one-dot-stands-for-a-record.md).
-A read in several pages can also [show twins on different pages](bug-twins-on-two-pages.md).
+A read in several pages can [show twins on different pages](bug-twins-on-two-pages.md).
 
 ## Tests
 

@@ -68,7 +68,14 @@ impl IdempotencyRecord {
         self.key.as_bytes().len() + 32 + 16 * self.allocation.spans.len()
     }
 
-    /// Whether a row has this attempt's dots, live or not.
+    /// Whether a row has every dot of this attempt, and so came by the record too. Only some of them may have come in the
+    /// context of an edit, which has no records.
+    pub fn is_wholly_seen_by(&self, row: &Row) -> bool {
+        let dots = Row::killing(self.allocation.spans.iter().copied());
+        dots.without(row).is_empty()
+    }
+
+    /// Whether a row has any of this attempt's dots, live or not.
     pub fn is_seen_by(&self, row: &Row) -> bool {
         let spans = &self.allocation.spans;
         spans.iter().any(|span| row.has_seen_any(*span))

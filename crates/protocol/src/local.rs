@@ -503,7 +503,7 @@ impl Local {
     fn keep_unsettled(&mut self, parcel: &Parcel, row: &Row) -> Result<(), StoreUnavailable> {
         let own = self.store.row(&parcel.key)?;
         let is_new =
-            |record: &&IdempotencyRecord| record.is_seen_by(row) && !record.is_seen_by(&own);
+            |record: &&IdempotencyRecord| record.is_seen_by(row) && !record.is_wholly_seen_by(&own);
         let records = Vec::from_iter(parcel.records.iter().filter(is_new).cloned());
         if !records.is_empty() && self.are_records_of(&parcel.key, &records) {
             let partition = self.partition_of(&parcel.key);

@@ -94,7 +94,7 @@ impl Store {
         }
         let entries = index.by_key.get(&self.nameless(key));
         let all = entries.into_iter().flat_map(BTreeMap::values).flatten();
-        let mut wanted = all.filter(|record| !record.is_seen_by(known));
+        let mut wanted = all.filter(|record| !record.is_wholly_seen_by(known));
         let records = wanted.by_ref().take(most).cloned().collect();
         Unsettled {
             records,

@@ -406,6 +406,34 @@ fn a_degraded_read_finds_twins_among_the_replicas_that_answer_it() {
     cluster.finish();
 }
 
+/// A alone has the first attempt at adding a mug and a pen, and B and C have the retry. No disk is lost.
+/// Returns the number of pens in a strict read that asks A, before A's rows and records have spread.
+fn pens_after_a_retry(is_mug_removed: bool) -> String {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    let mut both = add_once("mug");
+    both.changes.push(Change::Add("pen".into(), 1));
+    cluster.store_only_on_coordinator(A, &key, both.clone());
+    let seen = cluster.read(A, &key);
+    assert_eq!(cluster.says(seen), "1 mug, 1 pen (degraded)");
+    cluster.save(C, &key, both);
+    if is_mug_removed {
+        cluster.save(B, &key, remove(seen, "mug"));
+    }
+    cluster.hold(|packet| packet.from == A && may_bring_rows(packet));
+    cluster.mend_all();
+    cluster.run_for(seconds(2));
+    let shown = read_strictly(&mut cluster, A, &key, 2);
+    shown.trim_start_matches("1 mug, ").into()
+}
+
+/// The removal takes one of the first attempt's dots to B and C, but not its record.
+#[test]
+fn a_strict_read_does_not_count_a_retry_twice_after_one_of_its_lines_is_removed() {
+    assert_eq!(pens_after_a_retry(false), "1 pen");
+    let pens = pens_after_a_retry(true);
+    assert_ne!(pens, "2 pen", "the retry's other line counts twice");
+}
+
 /// The cart takes 5,000 keyed adds a second. B's memory is short, so its confirmations strike no record off.
 #[test]
 fn an_owner_catches_up_on_a_very_hot_cart_with_keyed_writes() {

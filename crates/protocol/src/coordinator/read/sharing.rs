@@ -139,7 +139,11 @@ impl Reading {
             return None;
         }
         let shown = self.shown();
-        let lacks_some = |it: &&Shown| !records.iter().all(|record| record.is_seen_by(&it.row));
+        let lacks_some = |it: &&Shown| {
+            !records
+                .iter()
+                .all(|record| record.is_wholly_seen_by(&it.row))
+        };
         let nodes = Vec::from_iter(shown.iter().filter(lacks_some).map(|it| it.node));
         let parcel = Parcel {
             records,
@@ -198,7 +202,7 @@ impl Reading {
         }
 
         let mut records = self.unsettled_records();
-        records.retain(|record| !record.is_seen_by(&common));
+        records.retain(|record| !record.is_wholly_seen_by(&common));
         // A read that asked for fewer than W copies has chosen to rely on fewer.
         let w = local.settings.w.min(shown.len());
         let is_in_part = may_be_in_part && {
@@ -214,7 +218,9 @@ impl Reading {
         }
 
         let has_it_all = |it: &&Shown| {
-            records.iter().all(|record| record.is_seen_by(&it.row))
+            records
+                .iter()
+                .all(|record| record.is_wholly_seen_by(&it.row))
                 && (!is_in_part || it.row.covers(&merged))
         };
         let holders = SmallVec::<[_; 3]>::from_iter(voters().filter(has_it_all).map(|it| it.node));
