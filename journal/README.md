@@ -216,6 +216,9 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 - [Read p99 passes 50 ms](bug-reads-pass-50-ms.md) (open).
 - [A cart's metadata can grow without bound](bug-metadata-grows.md) (open).
+- [Overload grew a hot cart for good](bug-overload-grows-a-hot-cart.md) (fixed).
+- [Adds grew a large cart without end](bug-large-cart-runs-out-of-lanes.md) (fixed).
+- [Requests and hints outlasted an overload](bug-overload-outlasts-its-clients.md) (fixed).
 - [Values that replaced nothing grew a row without bound](bug-values-pile-up.md) (fixed): their number has a bound of its own.
 - [Replay and repair can move far more than differs](bug-repair-moves-too-much.md) (open).
 - [A slightly slower fsync caused a burst of resends](bug-slower-fsync-resends.md) (fixed): a slow disk's time is kept until a write has waited a quarter longer.

@@ -1,6 +1,6 @@
 # A hot cart waits for its issuers
 
-*2027-01-04. Status: current.*
+*2027-01-04. Status: current. A hot cart has since become [more patient](bug-overload-grows-a-hot-cart.md).*
 
 **Decision.** All coordinators of a key ask the same few nodes for dots, in the same order. A write to a hot key waits for an issuer that
 is slow, and passes only one that is silent. Dots that a write does not use are cancelled reliably, and an issuer grants at most 64

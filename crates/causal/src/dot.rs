@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 const LANE_BITS: u32 = 12;
+/// Enough for every line of a cart that is many times over the default limit to be busy.
+const ACTORS_WITH_ANNEXES: u64 = 256;
 
 /// The identity under which one process issues dots for one partition. It is drawn at random and never stored,
 /// so no disk, however old, can lead a node to issue a dot twice.
@@ -16,6 +18,15 @@ impl Actor {
     /// Actors need only differ from the others in the same row.
     pub fn from_random(bits: u64) -> Self {
         Self(bits >> (LANE_BITS + 1))
+    }
+
+    /// The actors that this one goes on to, each when it has opened every lane of the one before. It comes first itself.
+    /// They are as unlikely to be another's as if they had been drawn.
+    pub(crate) fn with_annexes(self) -> impl Iterator<Item = Self> {
+        const STRIDE: u64 = 0xd6e8_feb8_6659_fd93;
+        let bits = self.0 << (LANE_BITS + 1);
+        (0..ACTORS_WITH_ANNEXES)
+            .map(move |it| Self::from_random(bits.wrapping_add(STRIDE.wrapping_mul(it))))
     }
 
     pub fn lane(self, number: u16) -> Lane {

@@ -6,7 +6,8 @@
 //! its adds extend one run, all that its sets supersede is another, and the lane is free for another line once its last dot is dead.
 //!
 //! An actor therefore costs a row a few runs for each line that is busy at one time, whatever the
-//! number of writes or of items. The choice depends on the row alone, so nothing else is remembered.
+//! number of writes or of items. One that has opened all its lanes goes on in those of an *annex*, which is an actor
+//! derived from it. The choice depends on the row alone, so nothing else is remembered.
 
 use smallvec::SmallVec;
 
@@ -52,8 +53,8 @@ fn next_span(tips: &[Tip], actor: Actor, state: State, runs: u8, need: &Need) ->
         start: last.end,
         end: last.end + u64::from(units),
     };
-    let first_of = |number| Span {
-        lane: actor.lane(number),
+    let first_of = |lane| Span {
+        lane,
         start: 0,
         end: units.into(),
     };
@@ -68,15 +69,22 @@ fn next_span(tips: &[Tip], actor: Actor, state: State, runs: u8, need: &Need) ->
         |purpose| extend(&|tip| state != NEW && tip.state == state && tip.purpose == purpose);
     let own = || own_for(Some(need.purpose)).or_else(|| own_for(None));
     let shared = || match tips.first() {
-        Some(tip) if tip.span.lane.number() == 0 => {
+        Some(tip) if tip.span.lane == actor.lane(0) => {
             Some(after(tip.span)).filter(|span| span.is_valid())
         }
-        _ => Some(first_of(0)),
+        _ => Some(first_of(actor.lane(0))),
     };
-    let freed = || extend(&|tip| tip.state == DEAD && tip.span.lane.number() > 0);
+    let freed = || extend(&|tip| tip.state == DEAD && tip.span.lane != actor.lane(0));
     let unused = || {
-        let number = tips.last().map_or(1, |tip| tip.span.lane.number() + 1);
-        (number < Actor::LANES).then(|| first_of(number))
+        let last = tips.last().map_or(actor.lane(0), |tip| tip.span.lane);
+        let lane = match last.number() + 1 {
+            Actor::LANES => {
+                let mut from_last = actor.with_annexes().skip_while(|it| *it != last.actor());
+                from_last.nth(1)?.lane(0)
+            }
+            number => last.actor().lane(number),
+        };
+        Some(first_of(lane))
     };
 
     if runs < BUSY_RUNS {
@@ -108,7 +116,7 @@ impl Row {
         let mut tips = SmallVec::<[Tip; 32]>::new();
         let mut run_counts = SmallVec::<[u8; 256]>::from_elem(0, self.labels.len());
         let first_states = self.labels.first_states();
-        for run in self.runs_of(actor) {
+        for run in self.runs_with_annexes(actor) {
             let run = Tip {
                 state: first_states
                     .get(run.state as usize)
@@ -136,13 +144,25 @@ impl Row {
                 state,
                 purpose: Some(need.purpose),
             };
-            match tips.binary_search_by_key(&span.lane, |tip| tip.span.lane) {
-                Ok(lane) => tips[lane] = tip,
-                Err(lane) => tips.insert(lane, tip),
+            match tips.iter().position(|it| it.span.lane == span.lane) {
+                Some(place) => tips[place] = tip,
+                None if span.lane == actor.lane(0) => tips.insert(0, tip),
+                None => tips.push(tip),
             }
             spans.push(span);
         }
         Some(spans)
+    }
+
+    /// In the order in which the lanes were opened.
+    fn runs_with_annexes(&self, actor: Actor) -> impl Iterator<Item = &Run> {
+        let mut is_open = true;
+        let runs_if_open = move |actor| {
+            let runs = is_open.then(|| self.runs_of(actor))?;
+            is_open = (runs.last()).is_some_and(|run| run.span.lane.number() + 1 == Actor::LANES);
+            Some(runs)
+        };
+        actor.with_annexes().map_while(runs_if_open).flatten()
     }
 
     /// The runs of this row that end after the last dot that `shown` has in their lane. An issuer calls this on the dots
@@ -184,7 +204,12 @@ impl Row {
     /// Only the dots that `actor` issued, as if they were dead.
     #[must_use]
     pub fn issued_by(&self, actor: Actor) -> Self {
-        let runs = self.runs_of(actor).iter().map(|run| Run {
+        // A row may have an annex's dots without those that led to it.
+        let has_runs = |actor: &Actor| !self.runs_of(*actor).is_empty();
+        let mut actors = Vec::from_iter(actor.with_annexes().filter(has_runs));
+        actors.sort_unstable();
+        let runs = actors.into_iter().flat_map(|actor| self.runs_of(actor));
+        let runs = runs.map(|run| Run {
             state: DEAD,
             ..*run
         });

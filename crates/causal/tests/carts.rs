@@ -329,3 +329,25 @@ fn a_twin_costs_its_row_three_bytes_until_its_line_is_replaced() {
     cart.write(1, &cart.row.clone(), &[set("mug", 1)]);
     assert!(cart.row.encode().len() < 50);
 }
+
+/// No line is new, and nothing is concurrent. There are more busy lines than one actor has lanes.
+#[test]
+fn adds_to_the_lines_of_a_large_cart_do_not_grow_it() {
+    let mut cart = Cart::default();
+    let adds = Vec::from_iter((0..20_000).map(|line| add(&format!("sku{line}"), 1)));
+    let runs = [(); 2].map(|()| {
+        for _ in 0..12 {
+            for request in adds.chunks(1000) {
+                cart.write(1, &Row::default(), request);
+            }
+        }
+        cart.row.run_count()
+    });
+    assert!(
+        runs[1] < runs[0] + 20_000,
+        "the row grows with every add: {runs:?} runs"
+    );
+    for line in 0..20_000 {
+        assert_eq!(cart.row.quantity(format!("sku{line}").as_bytes()), 24);
+    }
+}

@@ -27,26 +27,6 @@ fn a_checkout_from_before_many_lowerings_leaves_all_that_was_added_since() {
     assert_eq!(left, 32, "a lowering takes units that it did not see");
 }
 
-/// No line is new, and nothing is concurrent. At this rate the context is soon too long to send back with a `clear`.
-#[test]
-#[should_panic = "the row grows with every add"]
-fn adds_to_the_lines_of_a_large_cart_do_not_grow_it() {
-    let mut cart = Cart::default();
-    let adds = Vec::from_iter((0..20_000).map(|line| add(&format!("sku{line}"), 1)));
-    let runs = [(); 2].map(|()| {
-        for _ in 0..12 {
-            for request in adds.chunks(1000) {
-                cart.write(1, &Row::default(), request);
-            }
-        }
-        cart.row.run_count()
-    });
-    assert!(
-        runs[1] < runs[0] + 20_000,
-        "the row grows with every add: {runs:?} runs"
-    );
-}
-
 #[test]
 #[should_panic = "the row grows with every merge"]
 fn a_cart_that_is_cleared_keeps_nothing_of_the_guests_that_were_merged_into_it() {

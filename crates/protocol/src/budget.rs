@@ -238,7 +238,7 @@ mod tests {
             id,
             grants: Vec::new(),
             dead: Default::default(),
-            is_hot: false,
+            hot_key: None,
         };
         for (answers, took, health, refund) in [
             (&[Hedge][..], 30, Slow, PROMPT_REFUND),

@@ -27,6 +27,7 @@ use crate::store::{
     Hold, MAX_CARRIED, Merged, Parcel, Recovered, Store, StoreUnavailable, read_all,
 };
 use crate::timing::health::{IN_TIME, LAG};
+use crate::timing::hot_keys;
 use crate::timing::identity::FENCE_DELAY;
 use crate::unsynced::{UnsyncedReplies, UnsyncedReply};
 use crate::{
@@ -705,6 +706,14 @@ impl Local {
     pub fn may_yet_answer(&self, node: NodeId) -> bool {
         node == self.me
             || (self.detector.may_yet_answer(node, self.now) && self.view.is_present(node))
+    }
+
+    /// Whether a hot key may pass the node over. That takes far more than being down, which a busy node often is.
+    pub fn is_out_of_reach(&self, node: NodeId) -> bool {
+        let round_trip = self.detector.round_trip(node).unwrap_or_default();
+        self.detector.silence(node, self.now) >= hot_keys::PATIENCE + 2 * round_trip
+            || !self.is_reachable(node)
+            || !self.may_yet_answer(node)
     }
 
     /// For sorting nodes, nearest first: this one, then its data center, then the others by their round trips.

@@ -300,6 +300,8 @@ pub(crate) enum ReplicaRequest {
         /// In a node's request to itself: the chain whose actors it wants. With none, it gets an actor for this request alone.
         #[serde(skip)]
         chain: Option<Id>,
+        /// The coordinator would rather wait than have a new actor.
+        is_hot: bool,
     },
     /// "The dots for these requests, granted or not, were never used and never will be."
     Cancel {
@@ -437,8 +439,8 @@ pub(crate) enum ReplicaResponse {
         id: Id,
         grants: Vec<Grant>,
         dead: Row,
-        /// Many coordinators are asking for this key's dots.
-        is_hot: bool,
+        /// The key, if many coordinators are asking for its dots.
+        hot_key: Option<Key>,
     },
     Cancelled {
         allocations: Vec<Id>,

@@ -11,7 +11,7 @@ use cartwheel_ring::{Layout, Member, Members, NodeId, Partition, Phase, Ring};
 use self::waking::Held;
 use crate::background::Background;
 use crate::chains;
-use crate::coordinator::Coordinator;
+use crate::coordinator::{Coordinator, Unwanted};
 use crate::expiry::WallClock;
 use crate::gossip::{Dismissal, Gossip, RollCall};
 use crate::identity::{Claim, Departure, Gate, PauseDetector};
@@ -278,12 +278,13 @@ impl Node {
             || self.coordinator.in_flight() >= STALLED_ALLOWANCE * self.local.settings.max_in_flight
     }
 
-    /// Nothing is refused for being slow, so requests that wait for a hung disk could fill the node for good. This drops
-    /// those that have stalled and whose clients have gone. It takes time in proportion to the requests under way.
+    /// Nothing is refused for being slow, so requests that wait for a hung disk could fill the node for good, and those of an
+    /// overload would outlast it. This drops those that have stalled and whose clients have gone. It takes time in proportion to the requests under way.
     pub fn abandon(&mut self, now: Time, has_gone: &dyn Fn(Ticket) -> bool) {
         self.begin(now);
         if self.gate.is_open() {
-            self.coordinator.abandon(&mut self.local, has_gone);
+            let is_full = self.is_backlogged();
+            (self.coordinator).abandon(&mut self.local, Unwanted { has_gone, is_full });
         }
         self.finish();
     }

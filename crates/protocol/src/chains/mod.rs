@@ -28,12 +28,13 @@ use crate::budget::Purpose;
 use crate::health::{Health, Wait};
 use crate::issuer::{Issuer, Requester};
 use crate::local::{Local, ReplyTo};
+use crate::membership::check_on;
 use crate::message::{Id, ReplicaRequest, ReplicaResponse};
 use crate::timing::chains::{
     HOLDDOWN, LOOK_NEARER, SEARCH_WAVES, STAY_IF_SILENT, STAY_IF_SLOW, STAY_WITHIN,
 };
 use crate::timing::health::{GIVE_UP_SILENCE, IN_TIME};
-use crate::timing::hot_keys::LATELY;
+use crate::timing::hot_keys::{HOT_MEMORY, LATELY};
 use crate::timing::write::{ALLOCATING, RESEND_PAUSE};
 use crate::{Map, Time, Traffic};
 
@@ -117,6 +118,8 @@ struct Own {
     tries: u32,
     /// Until then the chain is not prompt, because a step was overdue.
     held_down: Time,
+    /// Until then it counts as one whose actors a hot key has.
+    hot_until: Time,
 }
 
 /// How good a witness a member is, best first.
@@ -292,6 +295,59 @@ pub(crate) fn choose(local: &mut Local, is_patient: bool, in_reach: Option<NodeI
     }
 }
 
+/// The chain to issue a hot key's dots on. Another would add an actor to the row, so the node keeps to one that it has
+/// used for that, until the witness is proven worse than another.
+pub(crate) fn choose_for_hot_key(local: &mut Local, in_reach: Option<NodeId>) -> Choice {
+    let mut choice = choose(local, true, in_reach);
+    let (Choice::Prompt(chosen) | Choice::Slow(chosen)) = choice else {
+        return choice;
+    };
+    let now = local.now;
+    let other = local.chains.get(chosen).expect("it has just been chosen");
+    let is_kept = |own: &&Own| {
+        let is_bettered = own.chain.under_way().is_some()
+            && now - own.began >= ALLOCATING.deadline
+            && (local.detector).has_answered_in_time(other.witness, own.began);
+        now < own.hot_until
+            && own.chain.held() < MAX_HELD
+            && local.may_yet_answer(own.witness)
+            && !other.rank.is_well_above(own.rank)
+            && !is_bettered
+    };
+    let kept = local.chains.own.iter().find(is_kept);
+    let mut chain = chosen;
+    if let Some(own) = kept.filter(|_| now >= other.hot_until) {
+        (chain, choice) = (own.id, Choice::Slow(own.id));
+        if is_overdue(local, chain) {
+            is_proven(local, chosen);
+        }
+    }
+    for own in local.chains.own.iter_mut().filter(|own| own.id == chain) {
+        own.hot_until = now + HOT_MEMORY;
+    }
+    choice
+}
+
+/// A write may be about to find itself cut off. It should not have to find that out about its witness afterwards.
+pub(crate) fn check_on_witness(local: &mut Local) {
+    if let Choice::Prompt(chain) | Choice::Slow(chain) = choose(local, true, None) {
+        is_proven(local, chain);
+    }
+}
+
+/// Whether the chain's witness has just answered in time. If not, it is pinged: one that is asked nothing looks prompt.
+pub(crate) fn is_proven(local: &mut Local, chain: Id) -> bool {
+    let Some(witness) = local.chains.witness(chain) else {
+        return false;
+    };
+    let since = local.now.saturating_sub(2 * IN_TIME);
+    let has_answered = local.detector.has_answered_in_time(witness, since);
+    if !has_answered && !local.detector.is_awaited(witness) {
+        check_on(local, witness);
+    }
+    has_answered
+}
+
 /// The usual chain, if it is not prompt though another is, and may be about to be. A busy machine stalls now and then. And when a network recovers, replies that
 /// were sent before are still on their way.
 fn stay_with_usual(local: &mut Local, is_patient: bool) -> Option<Id> {
@@ -370,6 +426,7 @@ fn begin(local: &mut Local, witness: NodeId, id: Id) {
         due: local.now,
         tries: 0,
         held_down: local.now,
+        hot_until: local.now,
     };
     let place = chains.own.iter().position(|it| rank.is_well_above(it.rank));
     chains.own.insert(place.unwrap_or(chains.own.len()), own);
@@ -465,7 +522,12 @@ fn opened(local: &mut Local, witness: NodeId, chain: Id, took: Duration) {
         return;
     }
     if own.len() >= MAX_CHAINS {
-        let down = own.iter().rposition(|own| local.is_down(own.witness));
+        let is_dispensable = |own: &Own| match local.now < own.hot_until {
+            true if took <= IN_TIME => local.is_out_of_reach(own.witness),
+            true => !local.may_yet_answer(own.witness),
+            false => local.is_down(own.witness),
+        };
+        let down = own.iter().rposition(is_dispensable);
         let farther = || own.iter().rposition(|own| rank.is_well_above(own.rank));
         let Some(place) = down.or_else(farther) else {
             return;

@@ -35,6 +35,21 @@ enum Progress {
     Done,
 }
 
+/// Which stalled requests may be dropped.
+#[derive(Clone, Copy)]
+pub(crate) struct Unwanted<'a> {
+    pub has_gone: &'a dyn Fn(Ticket) -> bool,
+    /// The node has no room for more, and gives up its own requests too.
+    pub is_full: bool,
+}
+
+impl Unwanted<'_> {
+    fn includes(self, ticket: Option<Ticket>) -> bool {
+        let clients = ticket.filter(|ticket| !ticket.is_own());
+        clients.map_or(self.is_full, self.has_gone)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Coordinator {
     reads: Map<Id, Box<Readers>>,
@@ -216,16 +231,17 @@ impl Coordinator {
             ReplicaResponse::Allocated {
                 id,
                 ref grants,
-                is_hot,
+                ref hot_key,
                 ..
             } => {
+                // Also if the answer is too late for its write, as all are under overload.
+                if let Some(key) = hot_key {
+                    self.allocations.note_hot(key, local.now);
+                }
                 let Some(write) = self.allocations.write_of(id) else {
                     return;
                 };
                 if let Some(writing) = self.writes.get_mut(&write) {
-                    if is_hot {
-                        self.allocations.note_hot(writing.key(), local.now);
-                    }
                     if self.allocations.is_chosen(id) {
                         return;
                     }
@@ -356,18 +372,18 @@ impl Coordinator {
     }
 
     /// Ends the stalled requests that nobody waits for any more.
-    pub fn abandon(&mut self, local: &mut Local, has_gone: &dyn Fn(Ticket) -> bool) {
-        let has_gone = &|ticket: Ticket| ticket.is_own() || has_gone(ticket);
+    pub fn abandon(&mut self, local: &mut Local, unwanted: Unwanted) {
         self.reads.retain(|_, read| {
-            read.abandon(local, &mut self.read_convoys, has_gone) == Progress::UnderWay
+            read.abandon(local, &mut self.read_convoys, unwanted) == Progress::UnderWay
         });
         self.writes.retain(|_, write| {
-            write.abandon(local, &mut self.write_convoys, &mut self.replicas, has_gone)
+            let (convoys, allocations) = (&mut self.write_convoys, &mut self.allocations);
+            write.abandon(local, convoys, allocations, &mut self.replicas, unwanted)
                 == Progress::UnderWay
         });
         for (_, listing) in self
             .listings
-            .extract_if(|_, listing| has_gone(listing.ticket))
+            .extract_if(|_, listing| unwanted.includes(Some(listing.ticket)))
         {
             local.abandon(listing.ticket);
         }

@@ -6,11 +6,11 @@ use cartwheel_causal::{PageCursor, Row};
 use cartwheel_ring::Key;
 use smallvec::SmallVec;
 
-use super::Progress;
 use super::convoy::{Convoy, Convoys};
 use super::expiring::Expiries;
 use super::read::{ReadRepairs, Reading};
 use super::size_check::SizeChecks;
+use super::{Progress, Unwanted};
 use crate::expiry::{self, Verdict};
 use crate::local::Local;
 use crate::message::Id;
@@ -251,16 +251,10 @@ impl Readers {
         &mut self,
         local: &mut Local,
         convoys: &mut ReadConvoys,
-        has_gone: &dyn Fn(Ticket) -> bool,
+        unwanted: Unwanted,
     ) -> Progress {
-        if !self.convoy.is_stalled(local.now)
-            || !self
-                .convoy
-                .riders
-                .iter()
-                .filter_map(Reader::ticket)
-                .all(has_gone)
-        {
+        let is_wanted = |reader: &Reader| !unwanted.includes(reader.ticket());
+        if !self.convoy.is_stalled(local.now) || self.convoy.riders.iter().any(is_wanted) {
             return Progress::UnderWay;
         }
         convoys.arrived(local.now, &self.convoy);

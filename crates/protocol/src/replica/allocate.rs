@@ -46,6 +46,7 @@ pub(super) fn allocate(
         ref writes,
         with_dead,
         chain: own_chain,
+        is_hot,
     } = *request
     else {
         unreachable!("the caller has matched it");
@@ -97,9 +98,13 @@ pub(super) fn allocate(
                 matches!(source, Source::New) && !write.needs.is_empty()
             };
             let first_new = sources.iter().zip(writes).position(is_new);
+            let choose = |local: &mut Local| match is_hot {
+                true => chains::choose_for_hot_key(local, Some(from.node)),
+                false => chains::choose(local, true, Some(from.node)),
+            };
             let chain = match requester {
                 None => own_chain,
-                Some(_) => match chains::choose(local, true, Some(from.node)) {
+                Some(_) => match choose(local) {
                     Choice::Prompt(chain) | Choice::Slow(chain) => Some(chain),
                     // The coordinator asks again, or goes elsewhere.
                     Choice::Soon | Choice::None if first_new.is_some() => return Ok(()),
@@ -140,7 +145,7 @@ pub(super) fn allocate(
         id,
         grants,
         dead,
-        is_hot: windows.is_hot(key),
+        hot_key: windows.is_hot(key).then(|| key.clone()),
     };
     match withheld_on {
         Some(chain) => {

@@ -160,7 +160,7 @@ impl Cluster {
         self.conclude(id, Outcome::Unanswered);
     }
 
-    /// Tells a node which of its clients have given up, as the runtime does when the node is backlogged.
+    /// Tells a node which of its clients have given up, as the runtime does ten times a second.
     pub fn abandon_requests(&mut self, host: Host) {
         let gone: Vec<_> = (0..self.clients.calls.len() as u64)
             .filter(|id| self.outcome(*id).is_some())

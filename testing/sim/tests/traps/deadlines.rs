@@ -286,6 +286,28 @@ fn stalled_writes_are_dropped_once_their_clients_have_gone() {
 }
 
 #[test]
+fn so_are_writes_that_still_wait_for_their_dots() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    let [writer, _] = neighbours(&cluster, a);
+    // That makes the cart hot, so its writes wait for the owners.
+    for _ in 0..40 {
+        cluster.begin(writer, &key, add("mug", 1));
+        cluster.run_for(millis(15));
+    }
+    cluster.run_for(millis(100));
+    cluster.hold(|packet| packet.kind == "allocated");
+    let gone = cluster.begin(writer, &key, add("mug", 1));
+    cluster.run_for(seconds(3));
+    cluster.give_up(gone);
+    cluster.abandon_requests(writer);
+    assert_eq!(cluster.counters().get("requests_abandoned"), 1);
+    cluster.release();
+    cluster.finish();
+    assert_eq!(cluster.shows(a, &key), "40 mug");
+}
+
+#[test]
 fn a_malformed_delta_is_not_sent_again_and_is_not_taken_for_a_slow_disk() {
     let shape = Shape {
         nodes_per_dc: 1,

@@ -543,3 +543,29 @@ fn leavers_whose_orders_crossed_wait_until_w_members_remain() {
     cluster.finish();
     assert_eq!(cluster.holders(&key).len(), 2);
 }
+
+/// As after an overload, in which any node may have been any key's fallback.
+#[test]
+fn hints_in_nearly_every_partition_are_handed_off_within_three_minutes() {
+    let shape = Shape {
+        nodes_per_dc: 20,
+        partitions: 1024,
+        audit: false,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    let island = Vec::from_iter(cluster.hosts().filter(|it| cluster.dc(*it) == 0).take(2));
+    cluster.isolate(&island);
+    let saved = Vec::from_iter((0..2000).map(|number| cart(&format!("k{number}"))));
+    for key in &saved {
+        cluster.save(island[0], key, add("mug", 1));
+    }
+    cluster.run_for(seconds(5));
+    cluster.mend_all();
+    cluster.run_for(seconds(180));
+    for key in saved {
+        let (mut owners, holders) = (cluster.owners(&key), cluster.holders(&key));
+        owners.sort_unstable();
+        assert_eq!(holders, owners, "hints are left");
+    }
+}

@@ -1,10 +1,10 @@
 //! A busy cart's row stays small.
 
 use cartwheel_causal::Row;
-use cartwheel_checker::Write;
+use cartwheel_checker::{Change, Write};
 use cartwheel_protocol::Traffic;
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Shape, SlowLink, add, cart, millis, remove, seconds, set};
+use cartwheel_sim::{Cluster, Cpu, Host, Shape, SlowLink, add, cart, millis, remove, seconds, set};
 
 use crate::{neighbours, nine, three};
 
@@ -317,4 +317,109 @@ fn an_issuer_grants_a_window_of_dots_and_holds_back_further_requests() {
     }
     hot.cluster.run_for(millis(5));
     assert!((64..70).contains(&(hot.cluster.counters().get("allocations") - granted)));
+}
+
+/// One cart of ten lines takes 500 writes a second through 60 nodes, whose processors cannot keep up for a while.
+/// While nodes are only slow, no more than three in each data center may number its writes.
+#[test]
+fn overload_does_not_grow_a_hot_cart() {
+    let (key, mut cluster) = (
+        cart("hot"),
+        Cluster::settled(
+            Shape {
+                watches_disks: false,
+                nodes_per_dc: 20,
+                audit: false,
+                ..Shape::default()
+            },
+            0,
+        ),
+    );
+    let write_for = |cluster: &mut Cluster, length: usize| {
+        for number in 0..500 * length {
+            let changes = vec![Change::Add(format!("item{}", number / 7 % 10), 1)];
+            cluster.begin(
+                number % 60,
+                &key,
+                Write {
+                    changes,
+                    ..add("", 1)
+                },
+            );
+            cluster.run_for(millis(2));
+        }
+    };
+    write_for(&mut cluster, 2);
+    for _ in 0..2 {
+        for host in cluster.hosts() {
+            cluster.starve(
+                host,
+                Cpu {
+                    per_event: millis(40),
+                    ..Cpu::default()
+                },
+            );
+        }
+        write_for(&mut cluster, 15);
+        cluster.hosts().for_each(|host| cluster.mend_cpu(host));
+        write_for(&mut cluster, 5);
+    }
+    cluster.run_for(seconds(60));
+    let row = cluster.row_on_disk(cluster.owners(&key)[0], &key);
+    let (bytes, actors) = (row.encode().len(), row.actor_count());
+    assert!(
+        actors <= 9 && bytes < 4096,
+        "the hot cart has grown for good: {bytes} bytes, from {actors} actors"
+    );
+}
+
+/// A hot cart is patient, but not beyond the promise.
+#[test]
+fn writes_to_a_hot_cart_are_saved_within_two_seconds_whoever_falls_silent() {
+    for fault in ["one owner", "all owners", "an island"] {
+        let mut hot = HotCart::in_cluster_of(10);
+        let is_near = |host: &Host| hot.cluster.dc(*host) == 0 && !hot.owners.contains(host);
+        let writers = Vec::from_iter(hot.cluster.hosts().filter(is_near).take(4));
+        hot.cluster.isolate(match fault {
+            "one owner" => &hot.owners[..1],
+            "all owners" => &hot.owners,
+            _ => &writers,
+        });
+        let begin = |writer: &Host| hot.cluster.begin(*writer, &hot.key, add("item0", 1));
+        let writes = Vec::from_iter(writers.iter().map(begin));
+        hot.cluster.run_for(seconds(2));
+        for write in writes {
+            let answer = hot.cluster.says(write);
+            assert!(answer.starts_with("saved"), "{fault}: {answer}");
+        }
+    }
+}
+
+#[test]
+fn a_cart_with_more_busy_lines_than_an_actor_has_lanes_loses_no_add() {
+    let shape = Shape {
+        audit: false,
+        watches_disks: false,
+        ..Shape::default()
+    };
+    let (mut cluster, key) = (Cluster::settled(shape, 0), cart("k"));
+    let owner = cluster.owners(&key)[0];
+    let items = Vec::from_iter((0..5000).map(|line| format!("sku{line}")));
+    for _ in 0..14 {
+        for items in items.chunks(1000) {
+            let changes = Vec::from_iter(items.iter().map(|it| Change::Add(it.clone(), 1)));
+            cluster.save(
+                owner,
+                &key,
+                Write {
+                    changes,
+                    ..add("", 1)
+                },
+            );
+        }
+    }
+    cluster.run_for(seconds(1));
+    let row = cluster.row_on_disk(owner, &key);
+    assert!(items.iter().all(|it| row.quantity(it.as_bytes()) == 14));
+    assert_eq!(row.actor_count(), 2, "one, and its annex");
 }

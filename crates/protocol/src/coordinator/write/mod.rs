@@ -20,7 +20,7 @@ mod sloppy_quorum;
 use std::sync::Arc;
 
 use cartwheel_causal::Row;
-use cartwheel_ring::{Key, NodeId};
+use cartwheel_ring::NodeId;
 use smallvec::SmallVec;
 
 use self::allocate::Allocating;
@@ -30,15 +30,15 @@ use self::replicate::Storing;
 use self::search::Search;
 use self::send_window::{SendWindows, Stream};
 use self::sloppy_quorum::Verdict;
-use super::Progress;
 use super::convoy::Convoy;
 use super::recount::{Recount, Recounts};
 use super::size_check::{self, Doubted, SizeChecks};
 use super::writers::{self, Destination, WriteConvoys, Writer};
+use super::{Progress, Unwanted};
 use crate::local::Local;
 use crate::message::{Grant, Id, ReplicaRequest, ReplicaResponse, Size, Stamp};
 use crate::timing::write::{LINGER, RECHECK};
-use crate::{Refusal, Reply, Ticket, Time, Traffic};
+use crate::{Refusal, Reply, Time, Traffic};
 
 /// What all of a coordinator's writes know of the replicas together.
 #[derive(Default)]
@@ -138,10 +138,6 @@ impl Writing {
 
     pub fn id(&self) -> Id {
         self.id
-    }
-
-    pub fn key(&self) -> &Key {
-        &self.convoy.route.key
     }
 
     /// Whether an issuer's answer has what each writer that is waiting for dots asked for.
@@ -297,12 +293,14 @@ impl Writing {
                         .iter()
                         .filter(|writer| writer.needs_dots())
                 };
+                let is_hot = allocations.is_hot(key);
                 let message = |id, chain| ReplicaRequest::Allocate {
                     id,
                     key: key.clone(),
                     writes: waiting().map(Writer::wanted).collect(),
                     with_dead: waiting().any(Writer::has_context),
                     chain,
+                    is_hot,
                 };
                 self.wake =
                     allocating.advance(local, allocations, self.id, &self.convoy.route, message);
@@ -378,22 +376,29 @@ impl Writing {
         &mut self,
         local: &mut Local,
         convoys: &mut WriteConvoys,
+        allocations: &mut Allocations,
         replicas: &mut Replicas,
-        has_gone: &dyn Fn(Ticket) -> bool,
+        unwanted: Unwanted,
     ) -> Progress {
-        let Stage::Storing(storing) = &self.stage else {
-            return Progress::UnderWay;
-        };
-        let is_wanted = self.answered.is_some()
-            || !self
-                .convoy
-                .riders
-                .iter()
-                .all(|writer| has_gone(writer.ticket));
-        if is_wanted || !self.convoy.is_stalled(local.now) {
+        let is_wanted = |writer: &Writer| !unwanted.includes(Some(writer.ticket));
+        if self.answered.is_some()
+            || !self.convoy.is_stalled(local.now)
+            || self.convoy.riders.iter().any(is_wanted)
+        {
             return Progress::UnderWay;
         }
-        storing.fanout.call_off(replicas);
+        let has_dots = match &self.stage {
+            Stage::Allocating(allocating) => allocating.has_chosen(),
+            Stage::Storing(_) => true,
+        };
+        // Its dots would be a gap for good.
+        if has_dots && !unwanted.is_full && allocations.is_hot(&self.convoy.route.key) {
+            return Progress::UnderWay;
+        }
+        match &mut self.stage {
+            Stage::Allocating(allocating) => allocating.cancel_all(local, allocations),
+            Stage::Storing(storing) => storing.fanout.call_off(replicas),
+        }
         convoys.arrived(local.now, &self.convoy);
         self.convoy
             .riders

@@ -1,10 +1,10 @@
 //! Metadata, replay and read latency pass their bounds.
 
-use cartwheel_checker::{Change, Write};
+use cartwheel_checker::Write;
 use cartwheel_sim::storm::{Scenario, Storm};
-use cartwheel_sim::{Cluster, Cpu, Shape, add, cart, millis, remove, seconds};
+use cartwheel_sim::{add, cart, remove, seconds};
 
-use super::{A, B, C, add_alone, cluster_of, shape};
+use super::{A, B, C, add_alone, cluster_of};
 use crate::beside;
 
 #[test]
@@ -54,59 +54,6 @@ fn a_cart_does_not_grow_with_retries_that_were_stored_twice() {
     assert!(
         sizes[1] < sizes[0] + 100,
         "the row grows with every twin: {sizes:?} bytes"
-    );
-}
-
-/// One cart of ten lines takes 500 writes a second through 60 nodes, whose processors cannot keep up for a while.
-/// While nodes are only slow, no more than three in each data center may number its writes.
-#[test]
-#[should_panic = "the hot cart has grown for good"]
-fn overload_does_not_grow_a_hot_cart() {
-    let (key, mut cluster) = (
-        cart("hot"),
-        Cluster::settled(
-            Shape {
-                watches_disks: false,
-                ..shape(20)
-            },
-            0,
-        ),
-    );
-    let write_for = |cluster: &mut Cluster, length: usize| {
-        for number in 0..500 * length {
-            let changes = vec![Change::Add(format!("item{}", number / 7 % 10), 1)];
-            cluster.begin(
-                number % 60,
-                &key,
-                Write {
-                    changes,
-                    ..add("", 1)
-                },
-            );
-            cluster.run_for(millis(2));
-        }
-    };
-    write_for(&mut cluster, 2);
-    for _ in 0..2 {
-        for host in cluster.hosts() {
-            cluster.starve(
-                host,
-                Cpu {
-                    per_event: millis(40),
-                    ..Cpu::default()
-                },
-            );
-        }
-        write_for(&mut cluster, 15);
-        cluster.hosts().for_each(|host| cluster.mend_cpu(host));
-        write_for(&mut cluster, 5);
-    }
-    cluster.run_for(seconds(60));
-    let row = cluster.row_on_disk(cluster.owners(&key)[0], &key);
-    let (bytes, actors) = (row.encode().len(), row.actor_count());
-    assert!(
-        actors <= 9,
-        "the hot cart has grown for good: {bytes} bytes, from {actors} actors"
     );
 }
 
