@@ -147,6 +147,8 @@ impl Message {
             Body::Background(RepairMessage::Echo { .. }) => "echo",
             Body::Background(RepairMessage::Deliver { .. }) => "deliver",
             Body::Background(RepairMessage::Delivered { .. }) => "delivered",
+            Body::Background(RepairMessage::Started { .. }) => "started",
+            Body::Background(RepairMessage::StartHeard { .. }) => "start heard",
         }
     }
 }
@@ -707,6 +709,13 @@ pub(crate) enum RepairMessage {
         verdict: Verdict,
         meeting: Meeting,
     },
+    /// "I have started, perhaps on an older disk", as `background/announcement.rs` explains.
+    Started {
+        run: Id,
+    },
+    StartHeard {
+        run: Id,
+    },
 }
 
 /// What came of putting delivered records beside an owner's own.
@@ -728,6 +737,7 @@ impl RepairMessage {
                 | Self::Handed { .. }
                 | Self::Echo { .. }
                 | Self::Delivered { .. }
+                | Self::StartHeard { .. }
         )
     }
 }

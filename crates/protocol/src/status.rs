@@ -18,7 +18,7 @@ pub struct Status {
     pub founded: bool,
     /// Nothing to catch up on, hand off or move, and no row that repair has put off or has failed to fetch.
     pub settled: bool,
-    /// There is such a row, or a member's disk was lost and this node has yet to sync from the other owners since.
+    /// There is such a row, or a member has started or lost its disk and this node has yet to sync from the other owners since.
     pub lacks_rows: bool,
     pub disk_works: bool,
 
@@ -167,7 +167,8 @@ pub(crate) fn of(
         }
     }
     let unfinished = status.catching_up + status.moving_out + status.hinted_partitions;
-    let is_behind = background.owes_records(local) || status.lacks_rows;
+    let is_behind =
+        background.owes_records(local) || background.owes_announcement(local) || status.lacks_rows;
     status.settled = status.founded && status.disk_works && unfinished == 0 && !is_behind;
     status
 }

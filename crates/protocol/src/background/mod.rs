@@ -8,6 +8,7 @@
 //! So has the **sweep** for carts that have fallen due.
 //! Between data centers all of it also stays under the cap of their **link**.
 
+mod announcement;
 mod catch_up;
 mod descent;
 mod handoff;
@@ -26,8 +27,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use self::{
-    catch_up::CatchUp, handoffs::Handoffs, record_delivery::RecordDelivery, repair::Repair,
-    settling::Settling, sweep::Sweeper, syncs::Syncs,
+    announcement::Announcement, catch_up::CatchUp, handoffs::Handoffs,
+    record_delivery::RecordDelivery, repair::Repair, settling::Settling, sweep::Sweeper,
+    syncs::Syncs,
 };
 use cartwheel_ring::{Key, NodeId};
 
@@ -46,6 +48,7 @@ pub(crate) struct Background {
     repair: Repair,
     handoffs: Handoffs,
     settling: Settling,
+    announcement: Announcement,
     records: RecordDelivery,
     sweeper: Sweeper,
 }
@@ -64,6 +67,7 @@ impl Background {
             self.repair.beat(local, &mut self.syncs);
             lease_syncs::begin(local, &mut self.syncs);
             self.settling.beat(local, &mut self.syncs);
+            self.announcement.beat(local);
             self.handoffs.beat(local);
             self.records.beat(local);
             self.sweeper.beat(local);
@@ -109,7 +113,14 @@ impl Background {
             markers::echo(local, from, run, sent);
             return Ok(());
         }
-        if !self.is_ready(local) {
+        let is_ready = self.is_ready(local);
+        // A node with no disk answers too, since it will catch up once it has one.
+        if let RepairMessage::Started { run } = *request {
+            self.settling.hear_of_start(local.now);
+            local.answer(from, RepairMessage::StartHeard { run });
+            return Ok(());
+        }
+        if !is_ready {
             return Ok(());
         }
         match *request {
@@ -211,6 +222,9 @@ impl Background {
                 } => self
                     .records
                     .answered(local, from, id, partition, &verdict, meeting),
+                RepairMessage::StartHeard { run } if run == local.run => {
+                    self.announcement.heard_by(from)
+                }
                 _ => self.syncs.replied(local, from, reply),
             }
             self.catch_up.credit(local, self.syncs.take_finished());
@@ -255,6 +269,11 @@ impl Background {
     /// whether a peer may have rows whose hints were lost with a disk.
     pub fn lacks_rows(&self, local: &Local) -> bool {
         self.syncs.lacks_rows() || self.settling.may_lack_rows(local)
+    }
+
+    /// Whether a member in reach has yet to hear that this node has started.
+    pub fn owes_announcement(&self, local: &Local) -> bool {
+        self.announcement.is_owed(local)
     }
 
     pub fn has_work_under_way(&self) -> bool {

@@ -4,7 +4,8 @@
 //! got. An import or export must know. In a **round**, each node syncs once from every other owner of its partitions,
 //! and hands its other rows once to each of their owners. It then waits only for those that are away.
 //!
-//! A node also makes a round of syncs by itself when it hears that a member's disk is lost. That disk may have held the
+//! A node also makes a round of syncs by itself when it hears that a member's disk is lost, or that a member has
+//! [started](super::announcement), which it may have done on an older disk. What is lost may include the
 //! only hints for a write that one owner has, and then nothing else shows that the other owners lack it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,7 @@ use crate::local::Local;
 use crate::readiness::Readiness;
 use crate::store::Digest;
 use crate::time::millis;
+use crate::timing::ACKNOWLEDGEMENT_LIFE;
 
 /// A round ends when nobody has asked about it for this long.
 const LIFETIME: Duration = Duration::from_secs(30);
@@ -37,6 +39,8 @@ pub(super) struct Settling {
     /// For each member that an earlier round was done with, under the same member list: when that round began.
     done_with: BTreeMap<NodeId, Time>,
     after_loss: Option<Round>,
+    /// When the node last heard of a start, unless a round has begun since.
+    heard_of_start: Option<Time>,
     /// Each member's disk, as of the member list with this digest.
     disks: (Digest, Vec<(NodeId, u32)>),
 }
@@ -110,10 +114,16 @@ impl Settling {
         awaited
     }
 
-    /// Whether a disk has been lost since this node last synced from some other owner that is here.
+    pub fn hear_of_start(&mut self, now: Time) {
+        self.heard_of_start = Some(now);
+    }
+
+    /// Whether a disk may have been lost since this node last synced from some other owner that is here.
     pub fn may_lack_rows(&self, local: &Local) -> bool {
         let awaited = self.after_loss.iter().flat_map(|it| it.unsynced.keys());
-        self.has_news_of_loss(local) || awaited.copied().any(|peer| !local.is_down(peer))
+        self.heard_of_start.is_some()
+            || self.has_news_of_loss(local)
+            || awaited.copied().any(|peer| !local.is_down(peer))
     }
 
     fn has_news_of_loss(&self, local: &Local) -> bool {
@@ -124,13 +134,17 @@ impl Settling {
         self.disks.0 != local.view.digest() && self.disks.1.iter().any(is_lost)
     }
 
+    fn begin_after_loss(&mut self, local: &Local) {
+        self.number += 1;
+        self.after_loss = Some(Round::new(local, local.real_now, self.number));
+    }
+
     fn follow_ring(&mut self, local: &Local) {
         if self.disks.0 == local.view.digest() {
             return;
         }
         if self.after_loss.is_some() || self.has_news_of_loss(local) {
-            self.number += 1;
-            self.after_loss = Some(Round::new(local, local.real_now, self.number));
+            self.begin_after_loss(local);
         }
         let others = local.view.members().present();
         let others = others.filter(|(id, _)| *id != local.me);
@@ -142,6 +156,11 @@ impl Settling {
         self.round
             .take_if(|it| local.real_now > it.last_wanted + LIFETIME);
         self.follow_ring(local);
+        // By then no write that is under way counts on the old disk. And nodes that start together share one round.
+        let is_due = |heard: &mut Time| local.now - *heard >= ACKNOWLEDGEMENT_LIFE;
+        if self.heard_of_start.take_if(is_due).is_some() {
+            self.begin_after_loss(local);
+        }
         let finished = syncs.take_settled();
         if let Some(round) = &mut self.round {
             let is_of_voter = |it: &&Synced| it.testimony.state.readiness == Readiness::Quorum;

@@ -112,9 +112,7 @@ fn owners_are_not_settled_until_they_have_a_write_whose_hints_were_on_a_removed_
     });
 }
 
-/// A known issue.
 #[test]
-#[should_panic = "the cluster was settled while an owner lacked a saved write"]
 fn owners_are_not_settled_until_they_have_a_write_whose_hints_were_rolled_back() {
     lose_the_only_hints(|cluster, fallback, old_disk| {
         cluster.roll_back(old_disk);
