@@ -136,7 +136,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [An abandoned command removed a later add](bug-abandoned-command.md) (fixed): a node now looks at the connection between a request's read and its write.
 - [A close behind a full socket is not seen](bug-close-behind-a-full-socket.md): after a stall, a connection now reads ahead to find it.
 - [A handoff left fewer than W copies](bug-handoff-below-w.md) (fixed): stand-ins keep rows while the owners are too few.
-- [The cluster was "Settled" while a saved write had one copy](bug-settled-with-one-copy.md) (fixed, but for a rolled-back disk): owners now compare after a disk is lost.
+- [The cluster was "Settled" while a saved write had one copy](bug-settled-with-one-copy.md) (fixed): owners now compare after a disk is lost, and after any start.
 - [A memory snapshot can lose a saved write](bug-revert-loses-a-write.md) (fixed, unless the node's witness is put back too).
 - [A replaced node started again with a retired secret](bug-retired-secret.md) (fixed): each run of a node begins with the secrets that were read last.
 - [An export left out saved carts, and said that all matched](bug-export-omits-carts.md) (fixed): it now waits until no member can hold a write that reads would miss.
@@ -152,6 +152,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 ### Security
 
 - [A revoked machine stopped the cluster through a joiner](bug-revoked-machine-through-a-joiner.md) (fixed in part): a node asks what is revoked before it believes callers, and before it takes one peer's word for a removal.
+- [A removed machine's last message was believed](bug-last-word-of-a-removed-machine.md) (fixed): a removed member's word dismisses nobody.
 - [A stand-in kept a row to itself](bug-stand-in-misses-a-row.md) (fixed): its handoff began before the row was on its disk.
 - [A removal left a credential valid](bug-removal-leaves-a-credential.md) (fixed): a removal closes the name, and only its number opens it again.
 - [One token can slow the others, and a readable credential is accepted](bug-one-token-stalls-others.md): fixed, but for floods of handshakes.
@@ -168,7 +169,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [One Redis connection can lose its own order](bug-connection-loses-its-order.md): it now remembers its writes, and merges them into its reads.
 - [Two owners on old or empty disks answer before they have caught up](bug-owners-answer-before-catching-up.md) (fixed): only an owner that votes can vouch for another.
 - [With six owners, the default quorums did not overlap](bug-six-owners-read-stale.md) (fixed): `init` now chooses R + W > N.
-- [Replaced, removed or reverted owners give stale reads that are not flagged](bug-ousted-owners-read-stale.md) (fixed in part): the small side of a cut flags its reads.
+- [Replaced, removed or reverted owners give stale reads that are not flagged](bug-ousted-owners-read-stale.md) (fixed in part): the small side of a cut flags its reads, and a node that wakes waits or catches up.
 - [A lone node shows carts as empty while their rows read wrong](bug-lone-node-shows-lost-rows-as-empty.md) (fixed): it refuses reads until the rows are back, or are given up.
 - [Merging a guest's cart revived, doubled and dropped lines](bug-merge-of-a-guests-cart.md) (fixed): a merge now reads every owner, and claims the lines first.
 - [A merge can miss a removal, or be refused for good](bug-merge-misses-or-blocks.md): attempts now agree on a winner. A removal that is out of reach is still missed.

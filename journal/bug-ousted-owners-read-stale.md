@@ -1,6 +1,6 @@
 # Replaced, removed or reverted owners give stale reads that are not flagged
 
-*2027-01-05. Status: fixed for removed and replaced owners, unless they are cut off with most of the cluster.*
+*2027-01-05. Status: fixed, but for two cases that cannot be, and a slow witness to some reverts.*
 
 ## How it showed
 
@@ -24,7 +24,22 @@ most of its *panel* has agreed with it, within 1.5 s, on who has been removed or
 
 Two owners that are most of their cluster see just what they would if the rest had died, and reads must go on then. A write does not wait for the panel, but is degraded if most of that is down.
 
-After a pause of 2 s or more, a node's copies answer no read until every member that was in reach has sent its echo, or for 2.5 s. If one of them has restarted during the pause, its word shows nothing, and the node catches up.
+After a pause, a node asks for echoes (`identity/gate.rs`). Its *fellows* are the other owners of its partitions, and have whatever it may have lost.
+
+- If the pause was of 2 s or more, and all its fellows have answered but some other member has not, it catches up as after a restart.
+- Otherwise its copies answer no read until every member that was in reach has answered, or for 8.8 s, which is as long as any round trip is waited for. After a shorter pause it waits only for its fellows.
+- If one that answers has restarted during the pause, its word shows nothing, and the node catches up.
+
+A node whose disk lists no other member does not vote while one of its seeds is silent. That seed may have joined since the disk was copied.
+
+## What cannot be fixed
+
+In each case a node gets the very same messages, at the same times, in two histories. So it gives the same answer in both.
+
+- **Two replaced owners of three.** In one history the third node has died. In the other it is cut off, the operator has replaced the two, and the three have saved a removal. In the first, reads must go on, or one dead
+  node would stop them. In the second, the new members must vote, or a cluster could never be mended after losing two machines. Then the same read is stale. Only the operator can tell dead from cut off.
+- **A disk from when its node was alone, with no other seed.** In one history the only member restarts. In the other, nodes joined, saved a removal and are cut off, and the disk is rolled back. A cluster of one must
+  serve after a restart, so the read is stale in the second.
 
 ## Tests
 
@@ -35,18 +50,34 @@ After a pause of 2 s or more, a node's copies answer no read until every member 
 - `two_removed_owners_on_a_small_side_flag_the_writes_that_they_confirm`, with `a-small-side-flags-no-write`
 - `a_reverted_node_waits_for_a_witness_that_is_only_slow`, with `reads-wait-for-no-late-echo`
 - `a_reverted_node_is_found_out_by_a_witness_that_has_restarted`, with `a-restarted-peer-vouches-for-a-pause`
+- `a_reverted_node_waits_for_a_witness_that_takes_seconds`
+- `a_reverted_node_catches_up_if_only_a_member_that_is_down_could_tell_it`, with `a-silent-member-is-taken-to-know-nothing`
+- `a_node_that_is_put_back_by_a_second_waits_for_a_fellow_owner_that_is_slow_or_has_restarted`, with `reads-wait-for-nobody-after-a-short-pause`
+- `a_disk_from_when_its_node_was_the_only_member_does_not_vote_alone`, with `a-lone-disk-waits-for-no-seed`
+
+`a_member_that_dies_during_a_long_pause_delays_the_sleepers_reads_and_fails_none` asked for its answer within 3 s. For those 3 s the node sees just what it does with a witness that takes seconds, so the
+test asked for a stale read there. It now allows 9 s, and asks for the same answer.
 
 These are expected to fail:
 
+- `a_reverted_node_waits_for_a_slow_witness_that_was_unreachable_at_the_snapshot`, which is open
 - `two_replaced_owners_that_are_most_of_their_cluster_give_no_stale_strict_read`
-- `a_reverted_node_waits_for_a_witness_that_takes_seconds`
+- `a_node_knows_of_members_that_neither_its_disk_nor_its_seeds_name`
 
 ## Cost
 
 - With half of the cluster or more out of reach, reads are degraded or fail even where the owners are up. Writes go on, and are degraded.
 - In an outage, a node that serves reads sends up to 20 more pings every 750 ms, and its first read after a rest waits for them.
 - Pings and pongs carry one more hash.
-- If a member dies during a node's long pause, that node's copies answer no read for 2.5 s. If one restarts, the node catches up as after its own restart. `Checked` has one more flag.
+- If a fellow dies during a node's pause, that node's copies answer no read for 8.8 s. If one restarts, the node catches up as after its own restart. `Checked` has one more flag.
+- In a large cluster some member is always down or slow, so a pause of 2 s costs a node its vote for as long as a restart does, which is about 2.5 s.
+- A cluster's only member serves no reads after a restart while it has a seed that is down.
+
+## Attempts that failed
+
+We made a node catch up after every long pause that left *any* member silent, fellows too. No read was stale then. But a node cannot catch up without all its fellows, so with one owner down, a pause or a clock step
+of 2 s on a second stopped their keys' reads until the first was back. A node that was cut off lost its degraded reads too. Five tests that ask for those reads failed, such as
+`a_long_pause_costs_no_vote_while_another_owner_is_down`. That one also allows no more than a round trip for a fellow that was unreachable before the pause, which leaves the open case.
 
 ## Independent attack
 

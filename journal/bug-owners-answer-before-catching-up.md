@@ -42,6 +42,6 @@ restarted owners now expect a refusal.
 ## Independent attack
 
 - The model's long search fails at seed 1075257, as it did before this fix. A disk that is rolled back to when its node was the only member votes alone, until another member calls.
-  Nothing on the disk tells that from a restart of a cluster of one, which must serve. `a_disk_from_when_its_node_was_the_only_member_does_not_vote_alone` is expected to fail.
+  Nothing on the disk tells that from a restart of a cluster of one, which must serve. It now [waits for its seeds](bug-ousted-owners-read-stale.md), if it has any.
 - The changed tests were reviewed. Each asks for a refusal where it took a wrong or unfounded answer, and the checker excuses less.
 - The exception for founding was only read, and no fault was found in it.

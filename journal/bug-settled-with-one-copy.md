@@ -1,6 +1,6 @@
 # The cluster was "Settled" while a saved write had one copy
 
-*2027-01-05. Status: fixed for a wipe, a replacement and a removal. Open for an older copy of the same disk.*
+*2027-01-05. Status: fixed.*
 
 ## How it showed
 
@@ -17,22 +17,24 @@ caught up, no node knew of anything left to do. Merkle repair found the differen
 When a node hears that a member has another disk, or has been removed, it makes a round of syncs from the other owners of its partitions (`protocol/src/background/settling.rs`).
 It is not settled until that is done. It does not wait for an owner that is down, until that one is back. It syncs from one that cannot vote as from any other.
 
-An older copy of a disk has the same number in the member list, so it starts no round. That would take a round after every restart, which has not been tried.
-And [a read can still miss a degraded write](bug-reads-miss-degraded-writes.md) before the cluster has settled.
+An older copy of a disk has the same number in the member list, and its node cannot tell that from a restart. So every start is treated alike. The node tells each member
+that it has started (`background/announcement.rs`), and is not settled until all those in reach have answered. A member that hears is not settled until it has made such a round. It begins the
+round when it has heard of no start for 2 s, so nodes that start together share one. A node that finds that it was put back to a snapshot does the same.
 
 ## Tests
 
 - `owners_are_not_settled_until_they_have_a_write_whose_hints_were_wiped`, with the planted bug `lost-hints-go-unnoticed`
 - `owners_are_not_settled_until_they_have_a_write_whose_hints_were_on_a_removed_node`
-- `owners_are_not_settled_until_they_have_a_write_whose_hints_were_rolled_back`, which is expected to fail
+- `owners_are_not_settled_until_they_have_a_write_whose_hints_were_rolled_back`, with `a-start-begins-no-round`
 
 The test that first showed it is unchanged, and passed 60 runs of 60 under the same load.
 
 ## Cost
 
-Each lost disk costs about one more round of repair in the whole cluster, under the pacer, and every node shows as catching up until its part is done. While an owner is up
+Each lost disk, and each start, costs about one more round of repair in the whole cluster, under the pacer, and every node shows as catching up until its part is done. While an owner is up
 with a failed disk, those that share partitions with it stay so. Those that share partitions with one that is down make their round again at each change of the
-member list, until it is back or removed. No message or format has changed.
+member list, until it is back or removed. A start also costs two small messages with each member, at 40 members a second, so a node of 600 is settled 15 s after its start at the soonest. It votes as soon as before.
+Those two messages are new. No disk format has changed.
 
 ## Independent attack
 

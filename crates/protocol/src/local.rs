@@ -81,6 +81,8 @@ pub(crate) struct Local {
     pub is_first_run: bool,
     /// The node founded the cluster in this run, and has yet to vote in any partition.
     pub is_founding: bool,
+    /// The run began on a disk that listed no other member, and a seed that may be one has yet to answer.
+    pub awaits_seeds: bool,
     /// When the node last finished catching up on a partition that had been written to. Catching up brings rows and
     /// no idempotency records, so it may lack any record from before then.
     pub memory_begins: Option<Time>,
@@ -155,6 +157,7 @@ impl Local {
             run_began: now,
             is_first_run: false,
             is_founding: false,
+            awaits_seeds: false,
             memory_begins: None,
             name,
             contacts: Contacts::new(&mut rng),
@@ -219,6 +222,7 @@ impl Local {
         for (_, record) in self.view.members().all() {
             self.store.put_member(record);
         }
+        self.awaits_seeds = self.view.founded && self.view.present() == [self.me];
         let datacenters = self.settings.layout.datacenters.len();
         self.panel.follow(&self.view, self.me, datacenters);
         self.store_name();

@@ -495,8 +495,8 @@ pub(crate) mod identity {
 
     /// How long a node that has woken waits for its peers' echoes.
     pub const CHECK_PATIENCE: Duration = millis(300);
-    /// How long its copies answer no read after a long pause, while a member that was in reach has sent no echo.
-    pub const READS_PATIENCE: Duration = health::UNREACHABLE_SILENCE;
+    /// How long its copies answer no read after a pause, while a member that was in reach has sent no echo.
+    pub const READS_PATIENCE: Duration = health::GIVE_UP_UNANSWERED;
     /// By how much an answer may take longer than the shortest round trip of its link.
     pub const ROUND_TRIP_SLACK: Duration = millis(8);
     /// How long the holder of a name must be silent to lose it, by how often the challenger has taken it before.

@@ -95,7 +95,11 @@ impl Hearing {
         record: Arc<Member>,
     ) -> Option<Arc<Member>> {
         // One credential admits any number of names with a suffix, and no revocation lists those.
-        members.get(from).filter(|sender| !has_suffix(sender))?;
+        let sender = members.get(from).filter(|sender| !has_suffix(sender))?;
+        // Its message was on its way when this node heard of its removal, so no witness would accuse it of anything new.
+        if sender.phase == Phase::Removed {
+            return None;
+        }
         self.forget_the_revoked(members);
         let others = self.claims.iter().filter(|(peer, _)| **peer != from);
         let mut said = others.filter_map(|(_, claims)| claims.records.get(&record.id()));

@@ -205,6 +205,8 @@ impl Gossip {
         self.corrected.clear();
         self.consider_founding(local);
         self.consider_leaving(local);
+        local.awaits_seeds &=
+            local.view.present() == [local.me] && self.seeds.contains(&Seed::Silent);
         if local.view.founded && local.store.is_open() && local.partitions.catching_up().is_empty()
         {
             local.name.mark_caught_up();

@@ -7,10 +7,15 @@
 //! member, since any of them may have coordinated a write that this node confirmed. Either way it goes on as before
 //! unless one of them objects. A member that is down holds nothing up, and objects when it returns.
 //!
-//! A member that is late may be the only one that knows better. So after a long pause the node answers no read until all that
-//! were in reach have answered, or have been silent for as long as makes a member unreachable. Writes do not wait for that.
+//! A member that is late may be the only one that knows better. Writes do not wait for it, but reads do:
+//!
+//! - Whatever the node has lost, its **fellows** have, who are the other owners of its partitions. So if all of them have answered
+//!   after a long pause, and some other member has not, the node catches up as after a restart.
+//! - Otherwise it answers no read until those that were in reach have answered, for as long as any round trip is waited for.
+//!   After a short pause it waits only for its fellows.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -67,6 +72,10 @@ pub(crate) struct WakeCheck {
     /// The check was begun again, because the process was paused in the middle of it.
     is_second: bool,
     awaited: Vec<NodeId>,
+    /// Those that were unreachable before a long pause, and have not answered.
+    unreachable: Vec<NodeId>,
+    /// The fellows that have not answered.
+    fellows: BTreeSet<NodeId>,
     /// The check lasts at least until then.
     earliest_end: Time,
     /// How many of the awaited peers need not answer.
@@ -81,6 +90,9 @@ impl WakeCheck {
             .collect();
         peers.sort_by_key(|node| Reverse(local.contacts.last_heard(*node)));
         peers.truncate(ASKED_AFTER_SHORT_PAUSE);
+        let fellows = fellows(local);
+        peers.retain(|node| !fellows.contains(node));
+        peers.extend(fellows.iter().filter(|node| !local.is_down(**node)));
         let woke = local.real_now;
         Self {
             woke,
@@ -90,6 +102,8 @@ impl WakeCheck {
             is_second: false,
             spared: peers.len() / 2,
             awaited: peers,
+            unreachable: Vec::new(),
+            fellows,
             next_ask: woke,
         }
     }
@@ -114,6 +128,8 @@ impl WakeCheck {
             is_second: false,
             spared: 0,
             awaited,
+            unreachable,
+            fellows: fellows(local),
             next_ask: woke,
         }
     }
@@ -131,8 +147,10 @@ impl WakeCheck {
     /// Takes an answer, to the question asked on waking at `woke`, whose envelope showed nothing wrong. Says whether it was awaited.
     pub fn answered(&mut self, from: NodeId, woke: Time) -> bool {
         let is_awaited = woke == self.woke && self.awaited.contains(&from);
-        if is_awaited {
+        if woke == self.woke {
             self.awaited.retain(|node| *node != from);
+            self.unreachable.retain(|node| *node != from);
+            self.fellows.remove(&from);
         }
         is_awaited
     }
@@ -141,7 +159,9 @@ impl WakeCheck {
     pub fn advance(&mut self, local: &mut Local) -> Option<Finding> {
         let is_answered = self.awaited.len() <= self.spared && local.real_now >= self.earliest_end;
         if is_answered || local.real_now - self.woke >= CHECK_PATIENCE {
-            return Some(if self.is_long {
+            return Some(if self.must_catch_up() {
+                Finding::MayBeBehind
+            } else if self.is_long {
                 Finding::LongPause
             } else {
                 Finding::Hiccup
@@ -153,7 +173,19 @@ impl WakeCheck {
 
     /// Whether reads must still wait, though the check has had its finding.
     pub fn holds_up_reads(&self, now: Time) -> bool {
-        self.is_long && !self.awaited.is_empty() && now - self.woke < READS_PATIENCE
+        let may_know_better = |node| self.is_long || self.fellows.contains(node);
+        self.awaited.iter().any(may_know_better) && now - self.woke < READS_PATIENCE
+    }
+
+    /// Whether a member is silent after a long pause, and the node can catch up without it.
+    pub fn must_catch_up(&self) -> bool {
+        let is_any_silent = !(self.awaited.is_empty() && self.unreachable.is_empty());
+        self.is_long && is_any_silent && self.fellows.is_empty()
+    }
+
+    /// Whether it takes over from a check that is still holding up reads.
+    pub fn is_long(&self) -> bool {
+        self.is_long
     }
 
     pub fn ask_if_due(&mut self, local: &mut Local) {
@@ -184,6 +216,16 @@ fn other_members(local: &Local) -> impl Iterator<Item = NodeId> {
         .iter()
         .copied()
         .filter(|node| *node != local.me)
+}
+
+fn fellows(local: &Local) -> BTreeSet<NodeId> {
+    let partitions = local.settings.layout.all_partitions();
+    let mut fellows = BTreeSet::new();
+    for partition in partitions.filter(|it| local.partitions.of(*it).is_owner) {
+        fellows.extend(local.view.ring().owners(partition).iter());
+    }
+    fellows.remove(&local.me);
+    fellows
 }
 
 fn ask(local: &mut Local, peers: &[NodeId], woke: Time, paused_for: Duration) {

@@ -176,9 +176,8 @@ impl Node {
             ) => {
                 let slept = self.local.real_now.saturating_sub(paused_for);
                 let heard_another_life = self.local.contacts.has_heard_another_life(from, slept);
-                let has_restarted = paused_for >= LONG_PAUSE
-                    && self.local.real_now - self.started < paused_for
-                    && !self.local.is_first_run;
+                let has_restarted =
+                    self.local.real_now - self.started < paused_for && !self.local.is_first_run;
                 // The answer that matters most is the echo in the envelope.
                 self.local.send(
                     from,
@@ -272,7 +271,8 @@ impl Node {
         match &mut self.gate {
             Gate::Checking(check) => match check.advance(&mut self.local) {
                 Some(finding) => {
-                    if check.holds_up_reads(self.local.real_now) {
+                    let is_first = check.is_long() || self.local.late_check.is_none();
+                    if is_first && check.holds_up_reads(self.local.real_now) {
                         self.local.late_check = Some(check.clone());
                     }
                     self.conclude(finding)
@@ -280,6 +280,7 @@ impl Node {
                 None => self.next_tick = check.next_tick(self.local.real_now),
             },
             Gate::Open => match self.local.late_check.take() {
+                Some(check) if check.must_catch_up() => self.conclude(Finding::MayBeBehind),
                 Some(mut check) if check.holds_up_reads(self.local.real_now) => {
                     check.ask_if_due(&mut self.local);
                     self.local.late_check = Some(check);

@@ -55,6 +55,8 @@ pub(crate) struct Facts {
     pub own: PartitionState,
     /// Whether the syncs began after every acknowledgement from an earlier run had stopped counting.
     pub old_acknowledgements_expired: bool,
+    /// The disk lists no other member, and a seed that may have become one since has yet to answer.
+    pub awaits_seeds: bool,
     /// N.
     pub replicas: usize,
     /// N - 1, unless a data center is short of members.
@@ -114,7 +116,7 @@ pub(crate) enum Grounds {
 
 pub(crate) fn grounds_to_vote(facts: &Facts) -> Option<Grounds> {
     let has_told_predecessor = facts.own.has_moved_in() || facts.dc_peers == Coverage::All;
-    if !facts.old_acknowledgements_expired {
+    if !facts.old_acknowledgements_expired || facts.awaits_seeds {
         None
     } else if facts.has_enough_owners() && has_told_predecessor {
         Some(Grounds::Owners)

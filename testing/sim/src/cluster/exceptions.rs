@@ -22,6 +22,9 @@ use super::{Cluster, Host, Revert, Standing};
 /// How long a node that wakes waits for its peers, on the slowest clock.
 const WAKE_CHECK: history::Time = 310 * (history::SECOND / 1000);
 
+/// And how long its reads wait for the other owners of its partitions.
+const READS_PATIENCE: history::Time = 9300 * (history::SECOND / 1000);
+
 /// How long a holder uses a lease, on the slowest clock.
 const LEASE_TERM: history::Time = 420 * (history::SECOND / 1000);
 
@@ -30,6 +33,8 @@ pub(super) struct Unawareness {
     host: Host,
     /// The running members that had heard from the node since the snapshot, and that it would wait for.
     witnesses: Vec<Host>,
+    /// Those of them that own a partition together with it, and that were in its reach at the snapshot.
+    fellows: Vec<Host>,
     /// All the processes that had heard from the node since the snapshot, and that still run.
     informants: Vec<Host>,
     reverted_at: Time,
@@ -75,12 +80,22 @@ impl Cluster {
             let listed = node.members().get(machine.member.id());
             listed.is_some_and(|it| it.peer_addr == machine.member.peer_addr && !it.phase.is_gone())
         };
-        let witnesses = informants.iter().copied().filter(is_witness).collect();
+        let witnesses: Vec<Host> = informants.iter().copied().filter(is_witness).collect();
+        let is_fellow = |peer: &Host| {
+            let id = self.machines[*peer].member.id();
+            let mut owners = self
+                .layout
+                .all_partitions()
+                .map(|it| node.ring().owners(it));
+            node.is_reachable(id) && owners.any(|it| it.contains(&id) && it.contains(&node.id()))
+        };
+        let fellows = witnesses.iter().copied().filter(is_fellow).collect();
         let reverts_known = node.counters().reverts;
         let start = self.stamp();
         self.unawarenesses.push(Unawareness {
             host,
             witnesses,
+            fellows,
             informants,
             reverted_at: self.now,
             revert,
@@ -166,14 +181,12 @@ impl Cluster {
             .iter()
             .filter(|it| it.revert == Revert::ClockRunsOn)
             .filter(|it| {
-                self.in_reach(
-                    it.host,
-                    &it.witnesses,
-                    it.start,
-                    it.start + WAKE_CHECK,
-                    Condition::Healthy,
-                )
-                .is_empty()
+                let has_none = |peers: &[Host], patience, condition| {
+                    self.in_reach(it.host, peers, it.start, it.start + patience, condition)
+                        .is_empty()
+                };
+                has_none(&it.witnesses, WAKE_CHECK, Condition::Healthy)
+                    && has_none(&it.fellows, READS_PATIENCE, Condition::Reachable)
             })
     }
 

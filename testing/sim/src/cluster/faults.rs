@@ -38,6 +38,12 @@ impl Cluster {
             .seeds[0] = seed;
     }
 
+    /// From now on, every seed of a running node leads to itself.
+    pub fn make_its_own_seed(&mut self, host: Host) {
+        let process = self.machines[host].process.as_mut();
+        process.expect("it is running").seeds.fill(host);
+    }
+
     pub(super) fn start_as(&mut self, host: Host, is_executor: bool) {
         if self.node(host).is_some() {
             return;

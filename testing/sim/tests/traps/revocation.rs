@@ -392,7 +392,7 @@ mod known_issues {
 
     /// With no member list, it has nobody else to ask.
     #[test]
-    #[should_panic = "left unasked"]
+    #[should_panic = "a member was removed"]
     fn a_thief_who_is_the_only_seed_in_reach_of_an_empty_disk_is_not_believed() {
         let mut cluster = nine();
         cluster.crash(VICTIM);

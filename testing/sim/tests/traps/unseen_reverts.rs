@@ -449,6 +449,139 @@ fn a_reverted_node_waits_for_a_witness_that_is_only_slow() {
     assert_ne!(shown, "1 pen", "a strict read showed a removed item");
 }
 
+/// C is cut off while A and B save a removal. Then A is put back, with a clock that is right.
+#[test]
+fn a_reverted_node_waits_for_a_witness_that_takes_seconds() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 1);
+    cluster.isolate(&[C]);
+    let seen = cluster.read(B, &key);
+    let answer = answer_to(&mut cluster, B, &key, remove(seen, "pen"));
+    assert_eq!(answer, "saved");
+    cluster.run_for(seconds(3));
+    let link = SlowLink {
+        delay: seconds(4),
+        ..SlowLink::default()
+    };
+    cluster.slow_links_of(&[B], link);
+    cluster.run_for(seconds(1));
+    cluster.mend_all();
+    cluster.revert(A, at_snapshot(&key, 1), Revert::ClockRunsOn);
+    let shown = read_strictly(&mut cluster, A, &key, 2);
+    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
+}
+
+/// The stranger alone has heard from the first owner since the snapshot, and has crashed. The second owner has the removal.
+#[test]
+fn a_reverted_node_catches_up_if_only_a_member_that_is_down_could_tell_it() {
+    let key = cart("k");
+    let at_snapshot = || {
+        let mut cluster = at_snapshot(&key, 3);
+        let (owners, stranger) = (cluster.owners(&key), cluster.strangers(&key)[0]);
+        let others = Vec::from_iter(
+            cluster
+                .hosts()
+                .filter(|it| ![owners[0], stranger].contains(it)),
+        );
+        cluster.cut(&owners[..1], &others);
+        cluster.cut(&[stranger], &owners[2..]);
+        (cluster, owners, stranger)
+    };
+    let (mut cluster, owners, stranger) = at_snapshot();
+    cluster.hold(|packet| matches!(packet.kind, "compare" | "survey" | "offer" | "mark"));
+    let seen = cluster.read(stranger, &key);
+    assert_eq!(
+        answer_to(&mut cluster, stranger, &key, remove(seen, "pen")),
+        "saved"
+    );
+    cluster.crash(stranger);
+    cluster.run_for(seconds(3));
+    cluster.revert(owners[0], at_snapshot().0, Revert::ClockRunsOn);
+    cluster.mend_all();
+    let (first, second) = (owners[0], owners[1]);
+    cluster.hold(move |it| {
+        it.to == first && it.from == second && it.kind == "found"
+            || it.to == owners[2] && may_bring_rows(it) && it.from != first
+    });
+    let shown = read_strictly(&mut cluster, first, &key, 2);
+    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
+}
+
+/// The snapshot is too young for the pause to count as long.
+#[test]
+fn a_node_that_is_put_back_by_a_second_waits_for_a_fellow_owner_that_is_slow_or_has_restarted() {
+    let hindrances: [fn(&mut Cluster); 2] = [
+        |cluster| {
+            let link = SlowLink {
+                delay: millis(900),
+                ..SlowLink::default()
+            };
+            cluster.slow_links_of(&[B], link);
+        },
+        |cluster| cluster.restart(B),
+    ];
+    for hinder in hindrances {
+        let key = cart("k");
+        let mut cluster = at_snapshot(&key, 1);
+        cluster.isolate(&[C]);
+        let seen = cluster.read(B, &key);
+        assert_eq!(
+            answer_to(&mut cluster, B, &key, remove(seen, "pen")),
+            "saved"
+        );
+        cluster.crash(A);
+        hinder(&mut cluster);
+        cluster.run_for(seconds(1));
+        cluster.mend_all();
+        cluster.revert(A, at_snapshot(&key, 1), Revert::ClockRunsOn);
+        let shown = read_strictly(&mut cluster, A, &key, 2);
+        assert_ne!(shown, "1 pen", "a strict read showed a removed item");
+    }
+}
+
+/// The disk lists no other member, and those that have joined since are out of reach. They are among its seeds.
+#[test]
+fn a_disk_from_when_its_node_was_the_only_member_does_not_vote_alone() {
+    let key = cart("k");
+    let shape = Shape {
+        datacenters: 1,
+        nodes_per_dc: 1,
+        r: 1,
+        w: 1,
+        audit: false,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    cluster.save(
+        A,
+        &key,
+        Write {
+            w: 1,
+            ..add("pen", 1)
+        },
+    );
+    cluster.run_for(seconds(1));
+    let old_disk = cluster.snapshot(A);
+    let joiners = [0, 0].map(|dc| cluster.join(dc));
+    cluster.settle();
+    let seen = cluster.read(joiners[0], &key);
+    cluster.save(
+        joiners[0],
+        &key,
+        Write {
+            w: 1,
+            ..remove(seen, "pen")
+        },
+    );
+    cluster.settle();
+    cluster.isolate(&[A]);
+    cluster.roll_back(old_disk);
+    cluster.start(A);
+    cluster.run_for(seconds(10));
+    let shown = read_strictly(&mut cluster, A, &key, 1);
+    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
+}
+
 /// B is running and answers at once. It has the removal on its disk, and has forgotten what it had heard from A.
 #[test]
 fn a_reverted_node_is_found_out_by_a_witness_that_has_restarted() {
@@ -480,6 +613,7 @@ fn a_reverted_node_that_waits_for_a_slow_witness_gives_no_vote_and_saves_writes(
     assert_ne!(shown, "1 pen", "a strict read showed a removed item");
 }
 
+/// It cannot be told from a slow witness sooner than any round trip is given up on, which is after 8.8 s.
 #[test]
 fn a_member_that_dies_during_a_long_pause_delays_the_sleepers_reads_and_fails_none() {
     let key = cart("k");
@@ -490,7 +624,7 @@ fn a_member_that_dies_during_a_long_pause_delays_the_sleepers_reads_and_fails_no
     cluster.resume(A);
     let began = cluster.now();
     assert_eq!(read_strictly(&mut cluster, A, &key, 2), "1 pen");
-    assert!(cluster.now() - began < seconds(3));
+    assert!(cluster.now() - began < seconds(9));
 }
 
 /// Any other witness would mean another actor in the row, for good.

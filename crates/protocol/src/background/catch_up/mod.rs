@@ -411,6 +411,7 @@ impl CatchUp {
         Facts {
             own: local.partitions.of(partition),
             old_acknowledgements_expired: self.basis.old_acknowledgements_expired,
+            awaits_seeds: local.awaits_seeds,
             replicas: local.settings.layout.replicas(),
             other_owners: owners().count(),
             has_leavers: self.has_leavers,

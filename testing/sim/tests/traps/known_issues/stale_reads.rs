@@ -1,31 +1,9 @@
 //! A read misses a saved write, although a node that has the write, or knows better, is in reach. A refusal would do.
 
-use cartwheel_checker::Write;
 use cartwheel_sim::{Revert, SlowLink, add, cart, millis, remove, seconds};
 
-use super::{
-    A, B, C, answer_to, at_snapshot, cluster_of, on_every_owner, only_member, read_strictly,
-};
+use super::{A, B, C, answer_to, at_snapshot, cluster_of, read_strictly};
 use crate::neighbours;
-
-/// They are two of the three members that they know of, so they see just what they would if B had died.
-#[test]
-#[should_panic = "a strict read showed a removed item"]
-fn two_replaced_owners_that_are_most_of_their_cluster_give_no_stale_strict_read() {
-    let (key, mut cluster) = (cart("k"), cluster_of(1));
-    cluster.save(B, &key, on_every_owner("pen"));
-    let is_cut_off = |host| [A, C].contains(&host);
-    cluster.hold(move |packet| is_cut_off(packet.to) != is_cut_off(packet.from));
-    [A, C]
-        .into_iter()
-        .for_each(|host| _ = cluster.replace(host));
-    cluster.run_for(seconds(20));
-    let seen = cluster.read(B, &key);
-    let answer = answer_to(&mut cluster, B, &key, remove(seen, "pen"));
-    assert_eq!(answer, "saved");
-    let shown = read_strictly(&mut cluster, A, &key, 2);
-    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
-}
 
 /// Nothing is cut or down. A's peers have been silent for half a second, and their answers are on the way.
 #[test]
@@ -93,53 +71,36 @@ fn a_strict_read_at_once_finds_a_degraded_write_whose_coordinator_reaches_no_own
     let shown = read_strictly(&mut cluster, owners[0], &key, 2);
     assert_ne!(shown, "nothing", "the read missed a saved write");
 }
-
-/// The disk lists no other member, and those that have joined since are out of reach.
+/// B is unreachable at the snapshot. It comes back, saves a removal with A, and is slow when A is put back.
 #[test]
 #[should_panic = "a strict read showed a removed item"]
-fn a_disk_from_when_its_node_was_the_only_member_does_not_vote_alone() {
+fn a_reverted_node_waits_for_a_slow_witness_that_was_unreachable_at_the_snapshot() {
     let key = cart("k");
-    let mut cluster = only_member(&key);
-    let old_disk = cluster.snapshot(A);
-    let joiners = [0, 0].map(|dc| cluster.join(dc));
-    cluster.settle();
-    let seen = cluster.read(joiners[0], &key);
-    cluster.save(
-        joiners[0],
-        &key,
-        Write {
-            w: 1,
-            ..remove(seen, "pen")
-        },
-    );
-    cluster.settle();
-    cluster.isolate(&[A]);
-    cluster.roll_back(old_disk);
-    cluster.start(A);
-    cluster.run_for(seconds(10));
-    let shown = read_strictly(&mut cluster, A, &key, 1);
-    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
-}
-
-/// C is cut off while A and B save a removal. Then A is put back, with a clock that is right.
-#[test]
-#[should_panic = "a strict read showed a removed item"]
-fn a_reverted_node_waits_for_a_witness_that_takes_seconds() {
-    let key = cart("k");
-    let mut cluster = at_snapshot(&key, 1);
+    let at_snapshot = || {
+        let mut cluster = at_snapshot(&key, 1);
+        cluster.isolate(&[B]);
+        cluster.run_for(seconds(20));
+        assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
+        cluster
+    };
+    let mut cluster = at_snapshot();
+    cluster.mend_all();
     cluster.isolate(&[C]);
-    let seen = cluster.read(B, &key);
-    let answer = answer_to(&mut cluster, B, &key, remove(seen, "pen"));
-    assert_eq!(answer, "saved");
     cluster.run_for(seconds(3));
+    let seen = cluster.read(B, &key);
+    assert_eq!(
+        answer_to(&mut cluster, B, &key, remove(seen, "pen")),
+        "saved"
+    );
+    cluster.crash(A);
     let link = SlowLink {
-        delay: seconds(4),
+        delay: millis(900),
         ..SlowLink::default()
     };
     cluster.slow_links_of(&[B], link);
     cluster.run_for(seconds(1));
     cluster.mend_all();
-    cluster.revert(A, at_snapshot(&key, 1), Revert::ClockRunsOn);
+    cluster.revert(A, at_snapshot(), Revert::ClockRunsOn);
     let shown = read_strictly(&mut cluster, A, &key, 2);
     assert_ne!(shown, "1 pen", "a strict read showed a removed item");
 }

@@ -4,7 +4,8 @@ use cartwheel_checker::Write;
 use cartwheel_sim::{Revert, add, cart, remove, seconds};
 
 use super::{
-    A, B, C, add_once, answer_to, at_snapshot, cluster_of, fill, read_strictly, with_small_carts,
+    A, B, C, add_once, answer_to, at_snapshot, cluster_of, fill, on_every_owner, only_member,
+    read_strictly, with_small_carts,
 };
 use crate::neighbours;
 
@@ -83,4 +84,51 @@ fn a_machine_knows_that_it_was_put_back_with_no_witness_in_reach() {
     cluster.revert(A, at_snapshot(&key, 1), Revert::ClockGoesBack);
     let shown = read_strictly(&mut cluster, A, &key, 2);
     assert_ne!(shown, "1 pen", "the read came from the past");
+}
+
+/// They are two of the three members that they know of, so they see just what they would if B had died.
+#[test]
+#[should_panic = "a strict read showed a removed item"]
+fn two_replaced_owners_that_are_most_of_their_cluster_give_no_stale_strict_read() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(B, &key, on_every_owner("pen"));
+    let is_cut_off = |host| [A, C].contains(&host);
+    cluster.hold(move |packet| is_cut_off(packet.to) != is_cut_off(packet.from));
+    [A, C]
+        .into_iter()
+        .for_each(|host| _ = cluster.replace(host));
+    cluster.run_for(seconds(20));
+    let seen = cluster.read(B, &key);
+    let answer = answer_to(&mut cluster, B, &key, remove(seen, "pen"));
+    assert_eq!(answer, "saved");
+    let shown = read_strictly(&mut cluster, A, &key, 2);
+    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
+}
+
+/// The disk lists no other member, and the node is its only seed. So it sees just what it did when it was alone.
+#[test]
+#[should_panic = "a strict read showed a removed item"]
+fn a_node_knows_of_members_that_neither_its_disk_nor_its_seeds_name() {
+    let key = cart("k");
+    let mut cluster = only_member(&key);
+    let old_disk = cluster.snapshot(A);
+    let joiners = [0, 0].map(|dc| cluster.join(dc));
+    cluster.settle();
+    let seen = cluster.read(joiners[0], &key);
+    cluster.save(
+        joiners[0],
+        &key,
+        Write {
+            w: 1,
+            ..remove(seen, "pen")
+        },
+    );
+    cluster.settle();
+    cluster.isolate(&[A]);
+    cluster.roll_back(old_disk);
+    cluster.start(A);
+    cluster.make_its_own_seed(A);
+    cluster.run_for(seconds(10));
+    let shown = read_strictly(&mut cluster, A, &key, 1);
+    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
 }
