@@ -1,5 +1,4 @@
 """A cluster in which every node has a wall clock of its own, and a few shorthands for checks of expiry and merging."""
-import os
 import shutil
 import struct
 import subprocess
@@ -63,16 +62,11 @@ class ClockedNode(Node):
         with open(self.clock, "r+b") as file:
             file.write(struct.pack("=q", int(seconds * 1000)))
 
-    def start(self, *args, **named):
+    def environment(self):
         own = {"LD_PRELOAD": str(self.cluster.wall_step()), "WALL_STEP": str(self.clock)}
         if self.name in self.cluster.machines:
             own["CARTWHEEL_MACHINE"] = self.cluster.machines[self.name]
-        os.environ.update(own)
-        try:
-            super().start(*args, **named)
-        finally:
-            for name in own:
-                del os.environ[name]
+        return own
 
     def wipe(self):
         shutil.rmtree(self.disk)

@@ -45,7 +45,11 @@ class Node:
         self.disk = cluster.root / self.name
         self.process = None
 
-    def start(self, config="cluster.toml", http_ip=None):
+    def environment(self):
+        """Variables of this node's own. Threads start nodes at once, so they cannot go through those of this process."""
+        return {}
+
+    def start(self, config="cluster.toml", http_ip=None, variables=None):
         seeds = [arg for dc in (1, 2, 3) for arg in ("--seed", f"127.0.{dc}.1:7000")]
         links = [{"to": far, "delay_ms": ms / 2, "jitter_ms": 1, "loss": 0.001}
                  for pair, ms in self.cluster.links.items() for near, far in (pair, pair[::-1]) if near == self.dc]
@@ -55,7 +59,7 @@ class Node:
                 [BINARY, "node", "--cluster", self.cluster.root / config, "--name", self.name,
                  "--dc", self.dc, "--data-dir", self.disk, "--peer-addr", f"{self.ip}:7000",
                  "--http-addr", f"{http_ip or self.ip}:8000", "--redis-addr", f"{self.ip}:6379", *seeds, *shaping],
-                stdout=log, stderr=log)
+                stdout=log, stderr=log, env=os.environ | self.environment() | (variables or {}))
 
     def kill(self):
         self.process.kill()
