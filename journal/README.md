@@ -190,7 +190,9 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A link that has just become slow is taken for a cut](bug-slow-link-taken-for-a-cut.md) (open).
 - [A degraded write is answered before its mark has arrived](bug-answered-before-its-mark.md) (open): in a partial cut, reads miss it for a moment.
 - [A degraded read shows half of a request](bug-degraded-read-shows-half.md) (open): a later edit's context brings the removal without the add.
-- [`HINCRBY` answers nil with healthy owners in reach](bug-nil-with-owners-in-reach.md) (open).
+- [`HINCRBY` answers nil with healthy owners in reach](bug-nil-with-owners-in-reach.md) (fixed): it reads its line for as long as its 2 s allow.
+- [A `DEL` left what an owner that was catching up held](bug-removal-passes-over-an-owner.md) (fixed): the read before it now takes such copies in.
+- [A degraded read counts a retry twice just after a heal](bug-settled-twin-travels-alone.md) (open): a row whose record is settled travels without it.
 - [300 nodes with a hot cart stop answering](bug-collapse-at-300-nodes.md) (open): they carried the same load before the latest fixes.
 - [A line's details could make its cart unreadable](bug-unparsable-details.md) (fixed): they are now refused if a strict JSON parser would refuse them.
 

@@ -1,6 +1,6 @@
 # `HINCRBY` answers nil with healthy owners in reach
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: fixed.*
 
 ## How it showed
 
@@ -9,21 +9,30 @@ One in `crashes` (seed 320111) came just after an owner's pause, with another ow
 
 ## Cause
 
-Not traced. The times fit `coordinator/recount.rs`: an add that may not know its whole line waits 500 ms for a read, and then answers nil. Plain reads of those carts took 1 to 2.6 s just then.
-[The page on Redis commands](../docs/redis-commands.md) does not give this reason for a nil.
+The simulator shows two. The first fits the times above, though the records cannot prove which it was.
+
+- An add that may not know its whole line reads it (`coordinator/recount.rs`). It gave that read 500 ms, even with over a second of its 2 s left.
+- An add that W owners had confirmed was answered at once, even if none of them was fit to report. Two owners that had just restarted so outran the third, which knew the quantity.
 
 ## Fix
 
-None has been tried.
+The read may now take until the add is 1.6 s old. An add that has no report also reads its line, if an owner that is not down has yet to confirm it.
+
+A nil remains if that read takes longer, and no fix is possible. The only copy of an earlier add may be in reach and over 2 s away. A number would then be wrong,
+and a later answer breaks the promise of 2 s, after which stock clients send the add again and it counts twice.
 
 ## Tests
 
-None yet.
+- `an_add_waits_for_slow_fallbacks_rather_than_leave_its_quantity_unknown` and `an_add_that_two_restarted_owners_confirm_is_told_its_quantity_by_the_third` got nil before the fix.
+- `an_add_is_answered_in_time_and_with_no_quantity_if_fallbacks_are_too_slow_for_both` holds the limit.
 
 ## Cost
 
-None yet.
+Such an add is answered later: after up to 1.6 s in all. While the two nearest owners of a key catch up, each add to it makes a read, and waits for the third.
 
 ## Attempts that failed
 
 The simulator gave the right quantity with an owner cut off, with one dead and one paused, with two behind slow links, and with the holders of a mark cut off.
+It takes holders that are slow and known to be alive.
+
+Waiting until the age of 1.8 s made four seeds of the search answer after 2.06 to 2.11 s. In the one that was traced, the coordinator's clock had jumped, which stops a request's age for up to 300 ms.

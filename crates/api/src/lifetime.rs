@@ -117,6 +117,7 @@ mod tests {
             degraded: false,
             source: Default::default(),
             voters: Default::default(),
+            passed_over_an_owner: false,
             moment,
         };
         let is_confirmed =

@@ -350,6 +350,7 @@ mod tests {
             source: Source::FitCopy,
             read_at: None,
             voters: voters.into(),
+            passed_over_an_owner: false,
         }
     }
 

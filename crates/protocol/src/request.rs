@@ -66,6 +66,7 @@ pub struct Read {
     pub trusts_clocks: bool,
     /// Rather than refuse, answer from whatever copies can be reached, however old, or from none. Such an answer
     /// is good only for its context: a write that must not be refused can at least replace what those copies hold.
+    /// For the same reason a degraded answer takes in the copies of owners that are catching up.
     pub or_any_copy: bool,
     /// The tokens of writes that the answer must include, merged; empty for none.
     pub after: Row,
@@ -184,9 +185,11 @@ pub struct Found {
     pub read_at: Option<Timestamp>,
     /// In a degraded answer, the owners that had caught up and whose copies went into it.
     pub voters: SmallVec<[NodeId; 2]>,
+    /// The answer is degraded, and an owner in reach showed no copy. It may show one to a read that takes [any](Read::or_any_copy).
+    pub passed_over_an_owner: bool,
 }
 
-/// The best that went into a read's answer. Only one that takes [any copy](Read::or_any_copy) settles for less than the first.
+/// What a read's answer rests on. Only one that takes [any copy](Read::or_any_copy) settles for less than the first.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Source {
     #[default]

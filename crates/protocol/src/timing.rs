@@ -100,9 +100,9 @@ pub(crate) mod write {
     /// either it has been storing for the first of these, or its age is the second.
     pub const HOLD_FOR_OWNERS: Duration = millis(800);
     pub const HOLD_UNTIL_AGE: Duration = millis(1200);
-    /// An add that has to read its line for its answer waits this long for that, and until this age.
-    pub const RECOUNT_FOR: Duration = millis(500);
-    pub const RECOUNT_UNTIL_AGE: Duration = millis(1800);
+    /// An add that has to read its line for its answer waits for that until this age. That leaves room for the 300 ms
+    /// which a step of the clock can cost the coordinator, and which no request's age counts.
+    pub const RECOUNT_UNTIL_AGE: Duration = millis(1600);
     /// After the client has its answer, the remaining copies are pursued for this long at most.
     pub const LINGER: Duration = millis(1500);
 

@@ -618,6 +618,7 @@ mod tests {
             degraded: false,
             source: Source::FitCopy,
             voters: Default::default(),
+            passed_over_an_owner: false,
             moment,
         };
         let set = Step::SetString(SetString {

@@ -131,8 +131,8 @@ impl Execution<'_> {
         Ok(snapshot)
     }
 
-    /// The same for a removal, which makes do with an owner's disk that has not caught up. With less it fails, since
-    /// its client would take a checkout for done.
+    /// The same for a removal, which makes do with an owner's disk that has not caught up, and looks at one rather than
+    /// leave what it may hold. With less it fails, since its client would take a checkout for done.
     pub async fn read_before_removing(
         &self,
         read: Read,
@@ -140,6 +140,7 @@ impl Execution<'_> {
     ) -> Result<Snapshot, Failure> {
         match self.read_before_writing(read.clone(), bytes).await {
             Err(Failure::Refused(Refusal::Unavailable)) => {}
+            Ok(snapshot) if snapshot.found.passed_over_an_owner && !read.or_any_copy => {}
             outcome => return outcome,
         }
         let read = Read {

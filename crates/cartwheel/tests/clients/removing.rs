@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use cartwheel_harness::{Cluster, Spec};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::known_issues::in_the_west_alone;
 use crate::resp::Redis;
@@ -50,6 +50,65 @@ fn a_disk_that_has_not_caught_up_says_what_to_remove_and_shows_no_quantity() -> 
         let path = format!("%7Bk%7D{key}?strict=true&r=3");
         let cart = cluster.wait_for("a read", |it| it.client(NODE).cart(&path)?.json())?;
         assert_eq!(cart["items"], items);
+    }
+    Ok(())
+}
+
+/// The west's owner can answer and has missed an add. The east's has it, and cannot catch up. The coordinator reaches both.
+#[test]
+fn a_removal_takes_what_only_an_owner_that_is_catching_up_has() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        ..Spec::new(BINARY)
+    })?;
+    let owners = cluster.owners("carts/%7Bk%7D1")?;
+    let owner_in = |dc| owners.iter().find(|name| name.starts_with(dc)).unwrap();
+    let [east, central, west] = ["east", "central", "west"].map(owner_in);
+    let mut others = [
+        "east-1",
+        "east-2",
+        "central-1",
+        "central-2",
+        "west-1",
+        "west-2",
+    ]
+    .to_vec();
+    others.retain(|name| !owners.iter().any(|owner| owner == name));
+    cluster.kill_all(&others)?;
+    cluster.cut_one_way(&[west], &[east, central])?;
+    cluster.cut_one_way(&[east, central], &[west])?;
+    for key in 1..=3 {
+        let path = format!("%7Bk%7D{key}");
+        cluster.client(east).add(&path, "mug", 5)?.json()?;
+    }
+    cluster.kill_all(&[east, central])?;
+    let coordinator = others[0];
+    cluster.restart_all(&[east, coordinator])?;
+    cluster.wait_for("both owners to be in reach", |it| {
+        let status = it.client(coordinator).status()?;
+        let members = status["members"].as_array().into_iter().flatten();
+        let is_wanted = |name: &Value| name == east.as_str() || name == west.as_str();
+        ensure!(
+            members
+                .filter(|it| is_wanted(&it["name"]) && it["reachable"] == true)
+                .count()
+                == 2
+        );
+        ensure!(it.client(coordinator).cart("%7Bk%7D1")?.json()?["items"] == json!({}));
+        Ok(())
+    })?;
+
+    let mut redis = Redis::connect(cluster.node(coordinator).redis_addr)?;
+    for command in ["DEL {k}1", "HDEL {k}2 mug", "HSET {k}3 mug 2"] {
+        assert_has(redis.say(command)?, ":");
+    }
+    cluster.heal()?;
+    cluster.restart_all(&[central, others[1], others[2]])?;
+    cluster.settle()?;
+    for (key, items) in [(1, json!({})), (2, json!({})), (3, json!({"mug": 2}))] {
+        let path = format!("%7Bk%7D{key}?strict=true&r=3");
+        let cart = cluster.wait_for("a read", |it| it.client(NODE).cart(&path)?.json())?;
+        assert_eq!(cart["items"], items, "cart {key}");
     }
     Ok(())
 }

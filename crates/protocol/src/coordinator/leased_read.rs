@@ -46,6 +46,7 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
         degraded: false,
         source: crate::Source::FitCopy,
         voters: Default::default(),
+        passed_over_an_owner: false,
         moment: Moment::default(),
         read_at: local.agreement.bound(local.own_clock()),
     })

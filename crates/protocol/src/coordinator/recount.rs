@@ -1,23 +1,26 @@
 //! The quantity that an add is answered with, when the replicas that saved it may not know the whole line.
 //!
-//! That is so if one of them has a [mark](crate::marks) for a write that it lacks, or if the add went past owners that are
-//! only slow. The add is saved, and its answer waits for a read. If that is late the quantity is left unknown, because a client
-//! that times out sends the add again.
+//! That is so if one of them has a [mark](crate::marks) for a write that it lacks. It is also so if an owner that is only slow
+//! has yet to confirm, and the add is degraded or none of the others was fit to report. The add is saved, and its answer waits
+//! for a read. If that would make it late the quantity is left unknown, because a client that times out sends the add again.
 
 use std::sync::Arc;
 
+use cartwheel_causal::Row;
 use cartwheel_ring::Key;
 
 use super::expiring::own_ticket;
 use super::readers::{Asker, ReadConvoys, Readers};
 use crate::local::Local;
-use crate::timing::write::{RECOUNT_FOR, RECOUNT_UNTIL_AGE};
+use crate::timing::write::RECOUNT_UNTIL_AGE;
 use crate::{Map, Read, Reply, Saved, Ticket, Time};
 
 /// The adds of one convoy.
 pub(super) struct Recount {
     pub key: Key,
     pub adds: Vec<(Ticket, Saved)>,
+    /// What they added, and what replicas have reported.
+    pub known: Arc<Row>,
     /// When the first of their clients asked.
     pub since: Time,
 }
@@ -26,8 +29,8 @@ pub(super) struct Recount {
 pub(super) struct Recounts {
     /// Those that are to begin during the present event.
     pub arriving: Vec<Recount>,
-    /// By the tickets of their reads, each with the time at which it ends without one.
-    reading: Map<Ticket, (Recount, Time)>,
+    /// By the tickets of their reads.
+    reading: Map<Ticket, Recount>,
     adds: usize,
 }
 
@@ -41,9 +44,8 @@ impl Recounts {
         for recount in std::mem::take(&mut self.arriving) {
             local.counters.recounts += 1;
             let (ticket, read) = (own_ticket(local), Read::of(recount.key.clone()));
-            let until = (local.now + RECOUNT_FOR).min(recount.since + RECOUNT_UNTIL_AGE);
             self.adds += recount.adds.len();
-            self.reading.insert(ticket, (recount, until));
+            self.reading.insert(ticket, recount);
             Readers::join(local, convoys, Asker::Client(ticket), read);
         }
         if self.reading.is_empty() {
@@ -51,15 +53,17 @@ impl Recounts {
         }
         for (ticket, reply) in std::mem::take(&mut local.own_replies) {
             match self.reading.remove(&ticket) {
-                Some((recount, _)) => self.answer(local, recount, reply),
+                Some(recount) => self.answer(local, recount, reply),
                 None => local.own_replies.push((ticket, reply)),
             }
         }
     }
 
     pub fn tick(&mut self, local: &mut Local) {
-        let late = self.reading.extract_if(|_, (_, until)| *until <= local.now);
-        for (_, (recount, _)) in Vec::from_iter(late) {
+        let late = self
+            .reading
+            .extract_if(|_, it| it.since + RECOUNT_UNTIL_AGE <= local.now);
+        for (_, recount) in Vec::from_iter(late) {
             local.counters.recounts_given_up += 1;
             self.answer(local, recount, None);
         }
@@ -67,10 +71,8 @@ impl Recounts {
 
     fn answer(&mut self, local: &mut Local, recount: Recount, read: Option<Reply>) {
         self.adds -= recount.adds.len();
-        // They all have the same.
-        let reported = recount.adds.iter().find_map(|(_, add)| add.known.clone());
-        let known = match (read, reported) {
-            (Some(Reply::Found(found)), Some(known)) => Some(Arc::new(known.merge(&found.decoded))),
+        let known = match read {
+            Some(Reply::Found(found)) => Some(Arc::new(recount.known.merge(&found.decoded))),
             _ => None,
         };
         for (ticket, add) in recount.adds {

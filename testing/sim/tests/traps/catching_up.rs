@@ -397,3 +397,18 @@ fn regain_a_partition_on_an_old_disk(guide: Guide) {
     assert_eq!(cluster.shows(c, &key), "1 mug");
     cluster.finish();
 }
+
+/// The write that follows such a read would otherwise leave the mug for good.
+#[test]
+fn a_degraded_read_that_takes_any_copy_has_what_owners_that_are_catching_up_hold() {
+    let (key, (mut cluster, [a, b, c])) = (cart("k"), crate::three());
+    cluster
+        .hold(move |packet| crate::may_bring_rows(packet) && (packet.to == a || packet.from == a));
+    cluster.save(b, &key, add("mug", 1));
+    cluster.restart(b);
+    cluster.restart(c);
+    cluster.run_for(seconds(3));
+    assert_eq!(cluster.shows(a, &key), "nothing (degraded)");
+    cluster.read_any_copy();
+    assert_eq!(cluster.shows(a, &key), "1 mug (degraded)");
+}

@@ -1,7 +1,9 @@
 //! The quantity that an add reports, as `HINCRBY` does, is a read.
 
 use cartwheel_checker::Write;
-use cartwheel_sim::{add, cart, millis, remove, seconds};
+use cartwheel_protocol::Traffic;
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, SlowLink, add, cart, millis, remove, seconds};
 
 use crate::{nine, three};
 
@@ -89,5 +91,69 @@ fn an_add_waits_for_stalled_owners_rather_than_report_only_itself() {
     owners.iter().for_each(|owner| cluster.resume(*owner));
     cluster.wait(added);
     assert_eq!(cluster.operation(added).reported, Some(1001));
+    cluster.finish();
+}
+
+fn late_by(delay: u64) -> SlowLink {
+    SlowLink {
+        delay: millis(delay),
+        ..SlowLink::default()
+    }
+}
+
+/// Only two fallbacks have a mug. They are in reach, but what they send and get is late by so much. Also gives an owner.
+fn a_mug_on_slow_fallbacks(key: &Key, delay: u64) -> (Cluster, Host) {
+    let (mut cluster, [a, ..]) = nine(key);
+    let fallbacks = crate::neighbours(&cluster, a);
+    cluster.run_for(seconds(30));
+    cluster.isolate(&fallbacks);
+    cluster.run_for(seconds(10));
+    cluster.save(fallbacks[0], key, add("mug", 1));
+    cluster.hold(|packet| packet.traffic == Traffic::Background);
+    cluster.mend_all();
+    cluster.slow_links_of(&fallbacks, late_by(delay));
+    cluster.run_for(seconds(15));
+    (cluster, a)
+}
+
+#[test]
+fn an_add_waits_for_slow_fallbacks_rather_than_leave_its_quantity_unknown() {
+    let key = cart("k");
+    let (mut cluster, owner) = a_mug_on_slow_fallbacks(&key, 600);
+    let added = cluster.save(owner, &key, add("mug", 1));
+    assert_eq!(cluster.operation(added).reported, Some(2));
+    cluster.finish();
+}
+
+/// A client that times out sends the add again.
+#[test]
+fn an_add_is_answered_in_time_and_with_no_quantity_if_fallbacks_are_too_slow_for_both() {
+    let key = cart("k");
+    let (mut cluster, owner) = a_mug_on_slow_fallbacks(&key, 1200);
+    let began = cluster.now();
+    let added = cluster.save(owner, &key, add("mug", 1));
+    assert!(cluster.now() - began < seconds(2));
+    assert_eq!(cluster.operation(added).reported, None);
+    cluster.finish();
+}
+
+#[test]
+fn an_add_that_two_restarted_owners_confirm_is_told_its_quantity_by_the_third() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    let [coordinator, _] = crate::neighbours(&cluster, b);
+    cluster.save(
+        a,
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 40)
+        },
+    );
+    cluster.slow_links_of(&[a], late_by(100));
+    cluster.restart(b);
+    cluster.restart(c);
+    let added = cluster.save(coordinator, &key, add("mug", 1));
+    assert_eq!(cluster.operation(added).reported, Some(41));
     cluster.finish();
 }

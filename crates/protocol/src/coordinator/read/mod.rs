@@ -788,6 +788,19 @@ impl Reading {
         }
     }
 
+    /// An owner that is catching up may have the only copy in reach of a write that is to be replaced.
+    fn add_unfit_copies(&self, found: &mut Found) {
+        let showed_none = |it: &Asked| it.heard == Heard::InPart && it.copy.is_none();
+        found.passed_over_an_owner =
+            (self.asked.iter()).any(|it| showed_none(it) && self.owners.contains(&it.node));
+        for copy in &self.unfit {
+            if !found.decoded.covers(copy) {
+                found.show(found.decoded.merge(copy), found.moment.clone());
+                found.source = Source::OldDisk;
+            }
+        }
+    }
+
     fn finish(&mut self, local: &mut Local, repairs: &mut ReadRepairs, degraded: bool) -> Found {
         let mut merged = self.merged.take().unwrap_or_default();
         let news = self.known_dead.merge(&self.new_aliases());
@@ -843,6 +856,9 @@ impl Reading {
                 parcel,
                 behind.filter(|node| self.owners.contains(node)),
             );
+        }
+        if degraded && self.read.key.space() == Space::Cart {
+            self.add_unfit_copies(&mut found);
         }
 
         // Against the farthest of those asked at the start: it cannot have been quicker than that.

@@ -467,8 +467,10 @@ fn answer_writers(
 ) {
     let known = storing.take_known();
     let has_usual_w = convoy.route.w >= local.settings.w;
-    let is_in_doubt = storing.is_marked
-        || (has_usual_w && degraded && storing.fanout.has_passed_a_slow_owner(local));
+    let may_lack_units = (has_usual_w && degraded) || !storing.has_a_report;
+    let is_in_doubt = known.is_some()
+        && (storing.is_marked || (may_lack_units && storing.fanout.has_passed_a_slow_owner(local)));
+    let reported = known.as_ref().filter(|_| storing.has_a_report);
     let (mut twins, mut adds) = (SmallVec::new(), Vec::new());
     for mut writer in convoy.riders.drain(..) {
         writer.doubt_dead(&storing.not_dead);
@@ -477,16 +479,11 @@ fn answer_writers(
             .map(|request| records.aliases_of(request))
             .unwrap_or_default();
         if aliases.is_empty() {
-            let ticket = writer.ticket;
-            let saved = writer.saved(
-                known.as_ref(),
-                degraded,
-                has_usual_w,
-                storing.fanout.laggards(),
-            );
+            let (ticket, wants_report) = (writer.ticket, writer.report);
+            let saved = writer.saved(reported, degraded, has_usual_w, storing.fanout.laggards());
             local.counters.writes += 1;
             local.counters.degraded_writes += u64::from(saved.degraded);
-            if is_in_doubt && saved.known.is_some() {
+            if is_in_doubt && wants_report {
                 adds.push((ticket, saved));
             } else {
                 local.reply(ticket, Reply::Saved(saved));
@@ -497,9 +494,14 @@ fn answer_writers(
             twins.push(writer);
         }
     }
-    if !adds.is_empty() {
+    if let Some(known) = known.filter(|_| !adds.is_empty()) {
         let (key, since) = (convoy.route.key.clone(), convoy.since);
-        recounts.arriving.push(Recount { key, adds, since });
+        recounts.arriving.push(Recount {
+            key,
+            adds,
+            known,
+            since,
+        });
     }
     convoys.send_again(local.now, &convoy.route, convoy.since, twins);
 }

@@ -29,7 +29,7 @@ pub(super) struct Storing {
     /// What the replicas know of the fields to report, with the digest that spares them from saying the same.
     report: Option<(Row, ReportWanted)>,
     /// Without one, all that is known is the delta itself.
-    has_a_report: bool,
+    pub has_a_report: bool,
     /// A replica that has reported knows of a write that it lacks.
     pub is_marked: bool,
 }
@@ -124,8 +124,8 @@ impl Storing {
         self.fanout.mark(local, &self.parcel)
     }
 
+    /// The delta and the reports, if any were asked for.
     pub fn take_known(&mut self) -> Option<Arc<Row>> {
-        let (known, _) = self.report.take()?;
-        self.has_a_report.then(|| Arc::new(known))
+        self.report.take().map(|(known, _)| Arc::new(known))
     }
 }

@@ -49,6 +49,28 @@ fn a_strict_read_does_not_count_a_retry_twice_after_a_wipe() {
     assert_ne!(shown, "2 mug", "a retry counts twice");
 }
 
+/// B and C are a majority, so their record is settled, and repair brings A their row without it. A's own record is still on its way.
+#[test]
+#[should_panic = "the owner that was cut off counts both attempts"]
+fn a_degraded_read_just_after_a_heal_does_not_count_a_retry_twice() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.store_only_on_coordinator(A, &key, add_once("mug"));
+    cluster.save(C, &key, add_once("mug"));
+    cluster.run_for(seconds(9));
+    cluster.hold(|packet| {
+        matches!(packet.kind, "deliver" | "share") || (packet.from == A && packet.kind == "fetched")
+    });
+    cluster.mend_all();
+    cluster.run_for(seconds(25));
+    cluster.isolate(&[A]);
+    let shown = cluster.shows(A, &key);
+    assert!(shown.ends_with(" mug (degraded)"), "{shown}");
+    assert_eq!(
+        shown, "1 mug (degraded)",
+        "the owner that was cut off counts both attempts"
+    );
+}
+
 /// The first page shows the first attempt. The retry then takes dots of its own, which sort into a later page.
 #[test]
 #[should_panic = "one put is shown on two pages"]
