@@ -187,8 +187,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [An `EXPIRE` that answers 0 can still give a deadline](bug-expire-answers-zero.md): after a degraded read it now says `-UNCONFIRMED`.
 - [A read gives up on slow owners](bug-read-gives-up-on-slow-owners.md) (fixed).
 - [A read's second round never ends behind a narrow stream](bug-second-round-never-ends.md) (fixed).
-- [A link that has just become slow is taken for a cut](bug-slow-link-taken-for-a-cut.md) (open).
-- [A degraded write is answered before its mark has arrived](bug-answered-before-its-mark.md) (open): in a partial cut, reads miss it for a moment.
+- [A link that has just become slow is taken for a cut](bug-slow-link-taken-for-a-cut.md) (fixed, from when anything has crossed it).
+- [A degraded write was answered before its mark had arrived](bug-answered-before-its-mark.md) (fixed): its replicas relay the mark, and it waits for that.
 - [A degraded read shows half of a request](bug-degraded-read-shows-half.md) (open): a later edit's context brings the removal without the add.
 - [`HINCRBY` answers nil with healthy owners in reach](bug-nil-with-owners-in-reach.md) (fixed): it reads its line for as long as its 2 s allow.
 - [A `DEL` left what an owner that was catching up held](bug-removal-passes-over-an-owner.md) (fixed): the read before it now takes such copies in.

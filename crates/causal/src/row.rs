@@ -150,6 +150,22 @@ impl Row {
         covered && self.covers_aliases_of(other)
     }
 
+    /// What `other` must merge to cover this row: the dots that have gone further here. A row with aliases goes whole, since a
+    /// part of it could have one twin ended and not the other.
+    #[must_use]
+    pub fn beyond(&self, other: &Self) -> Self {
+        if !self.aliases.is_empty() {
+            return self.clone();
+        }
+        let mut runs = Vec::new();
+        overlay(&self.runs, &other.runs, |span, mine, theirs| {
+            let theirs = theirs.map(|state| other.stage(state));
+            let further = mine.filter(|state| Some(self.stage(*state)) > theirs);
+            runs.extend(further.map(|state| Run { span, state }));
+        });
+        Self::tidy(self.labels.clone(), runs)
+    }
+
     /// The spans that are live here and not in `other`.
     pub fn live_beyond(&self, other: &Self) -> Vec<Span> {
         let is_live = |row: &Self, state: Option<State>| {

@@ -222,6 +222,16 @@ proptest! {
         prop_assert!(row_of(&merge(&a, &b)).covers(&row_of(&b).nameless()));
     }
 
+    #[test]
+    fn a_row_lacks_only_what_another_has_beyond_it(a in row_with_aliases(), b in row_with_aliases(), c in naive(), d in naive()) {
+        let (c, d) = (row_of(&c), row_of(&d));
+        prop_assert!(c.beyond(&c).is_empty());
+        for (merged, row) in [(a.merge(&b), a), (c.merge(&d), c)] {
+            let lack = Row::decode(&merged.beyond(&row).encode()).unwrap();
+            prop_assert_eq!(row.merge(&lack), row.merge(&merged));
+        }
+    }
+
     /// Whether a twin that has ended is superseded or dead may depend on the order, until the two rows meet.
     #[test]
     fn rows_with_aliases_come_to_the_same_in_any_order(a in row_with_aliases(), b in row_with_aliases(), c in row_with_aliases()) {

@@ -720,6 +720,12 @@ impl Local {
             || !self.may_yet_answer(node)
     }
 
+    /// Whether a read waits for it before it settles for a degraded answer.
+    pub fn may_be_only_slow(&self, node: NodeId) -> bool {
+        self.may_yet_answer(node)
+            && (!self.is_down(node) || self.detector.may_be_queued(node, self.now))
+    }
+
     /// For sorting nodes, nearest first: this one, then its data center, then the others by their round trips.
     pub fn distance(&self, node: NodeId) -> u64 {
         if node == self.me {

@@ -101,6 +101,8 @@ impl Message {
             Body::Chain(ChainMessage::Ruled { .. }) => "ruled",
             Body::Marks(MarkMessage::Mark { .. }) => "mark",
             Body::Marks(MarkMessage::Marked { .. }) => "marked",
+            Body::Marks(MarkMessage::Relay { .. }) => "relay",
+            Body::Marks(MarkMessage::Relayed { .. }) => "relayed",
             Body::Marks(MarkMessage::Inquire { .. }) => "inquire",
             Body::Marks(MarkMessage::Holding { .. }) => "holding",
             Body::Request(ReplicaRequest::Read { .. }) => "read",
@@ -189,7 +191,11 @@ impl Body {
                 self,
                 Self::Response(_)
                     | Self::Gossip(GossipMessage::Pong(..))
-                    | Self::Marks(MarkMessage::Marked { .. } | MarkMessage::Holding { .. })
+                    | Self::Marks(
+                        MarkMessage::Marked { .. }
+                            | MarkMessage::Relayed { .. }
+                            | MarkMessage::Holding { .. }
+                    )
             ),
         }
     }

@@ -467,7 +467,14 @@ impl Node {
             }
             Body::Marks(MarkMessage::Marked {
                 write: Some(write), ..
-            }) => self.coordinator.marked(local, from.node, write),
+            }) => self.coordinator.marked(local, from.node, write, None),
+            Body::Marks(MarkMessage::Relayed {
+                coordinator,
+                write,
+                news,
+            }) if coordinator == local.me => {
+                self.coordinator.marked(local, from.node, write, Some(news));
+            }
             Body::Marks(message) => marks::receive(local, from.node, message),
             Body::Wake(message) => self.receive_wake_message(from.node, &message),
         }

@@ -190,7 +190,11 @@ pub(crate) mod write {
     ]));
     // Over the Redis protocol most writes begin with a read.
     const _: () = assert!(is_rising(&[
-        sum(&[super::read::DEGRADE_AFTER, HOLD_FOR_OWNERS]),
+        sum(&[
+            super::read::DEGRADE_AFTER,
+            HOLD_FOR_OWNERS,
+            super::marks::AWAIT_RELAY_FOR
+        ]),
         ANSWER_WITHIN
     ]));
 }
@@ -235,6 +239,9 @@ pub(crate) mod marks {
     pub const AWAIT_HOLDERS_UNTIL_AGE: Duration = millis(1700);
     /// It does not wait for an owner that has been silent for this long. So a command that has read first still ends in time.
     pub const LONGEST_SILENCE: Duration = millis(1600);
+    /// How long it waits for a node that relays its mark, and between the requests to do so.
+    pub const AWAIT_RELAY_FOR: Duration = AWAIT_OWNERS_FOR;
+    pub const RELAY_AGAIN_AFTER: Duration = millis(60);
     /// How long the news of a change of ring takes to reach every member that is in touch.
     pub const RING_NEWS: Duration = millis(800);
     /// Between the tries to bring an owner a mark that nobody else will.

@@ -95,5 +95,7 @@ impl Holders {
 }
 
 fn is_in_reach(local: &Local, node: NodeId) -> bool {
-    local.view.is_present(node) && local.is_reachable(node)
+    let may_be_back = local.may_yet_answer(node) && local.detector.has_spoken(node);
+    local.view.is_present(node)
+        && (local.is_reachable(node) || local.may_be_only_slow(node) || may_be_back)
 }

@@ -24,6 +24,7 @@ use self::write::Allocations;
 use self::writers::{WriteConvoys, Writer};
 use self::{inspect::Inspection, read::ReadRepairs, write::Replicas, write::Writing};
 use crate::local::{Local, ReplyTo};
+use crate::marks::RelayNews;
 use crate::message::{Grant, Id, ReplicaResponse};
 use crate::{Map, Read, Reply, Request, Ticket};
 
@@ -286,10 +287,10 @@ impl Coordinator {
         }
     }
 
-    /// A node has taken the mark of a degraded write.
-    pub fn marked(&mut self, local: &mut Local, from: NodeId, write: Id) {
+    /// A node has taken the mark of a degraded write, or has `news` of the owners to which it relays that.
+    pub fn marked(&mut self, local: &mut Local, from: NodeId, write: Id, news: Option<RelayNews>) {
         if let Some(writing) = self.writes.get_mut(&write) {
-            writing.marked(from);
+            writing.marked(from, news);
             self.advance_write(local, write);
             self.start_convoys(local);
         }

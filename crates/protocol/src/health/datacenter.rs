@@ -29,6 +29,7 @@ pub(super) struct Datacenter {
     /// The members that have been asked something since anything last came from there, and when the first was.
     ignored_by: SmallVec<[NodeId; WITNESSES]>,
     silent_since: Time,
+    pub last_heard: Time,
     is_down: bool,
 }
 
@@ -39,6 +40,7 @@ impl Datacenter {
             min_round_trip: None,
             ignored_by: SmallVec::new(),
             silent_since: Time::default(),
+            last_heard: Time::default(),
             is_down: false,
         }
     }

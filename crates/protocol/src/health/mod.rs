@@ -72,6 +72,7 @@ impl FailureDetector {
         if node == self.me {
             return;
         }
+        self.datacenters[dc].last_heard = now;
         if self.datacenters[dc].heard() {
             self.peers
                 .values_mut()
@@ -80,7 +81,10 @@ impl FailureDetector {
         }
         match self.peers.get_mut(&node) {
             Some(peer) if is_reply => peer.replied(now),
-            Some(peer) => peer.heard(now),
+            Some(peer) => {
+                peer.last_spoke = now;
+                peer.heard(now);
+            }
             None => {}
         }
     }
@@ -210,6 +214,22 @@ impl FailureDetector {
         self.peers.get(&node).is_none_or(|peer| {
             !is_unreachable(peer, &self.datacenters, now)
                 || !peer.has_outlasted(peer.last_round_trip.max(self.last_round_trip), now)
+        })
+    }
+
+    /// Whether there are signs that a silent peer is behind a queue, and not behind a cut.
+    pub fn may_be_queued(&self, node: NodeId, now: Time) -> bool {
+        self.peers.get(&node).is_some_and(|peer| {
+            let datacenter = &self.datacenters[peer.dc];
+            !datacenter.is_down() && peer.may_be_queued(datacenter, now)
+        })
+    }
+
+    /// Whether a silent peer has been heard from itself, so that its link may have come back.
+    pub fn has_spoken(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| {
+            let datacenter = &self.datacenters[peer.dc];
+            !datacenter.is_down() && peer.has_spoken(datacenter)
         })
     }
 

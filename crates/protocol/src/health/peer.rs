@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::datacenter::Datacenter;
 use super::disk::DiskHealth;
 use super::round_trips::{Estimate, Wait};
 use crate::Time;
@@ -23,8 +24,10 @@ pub(super) struct Peer {
     pub last_timed: Time,
     /// When the latest request was sent that it has answered in time.
     pub answered_in_time: Time,
-    /// When its own last request or ping came.
+    /// When its own last request or ping came, or its data center came back.
     last_heard: Time,
+    /// The former alone.
+    pub last_spoke: Time,
     /// Of the last ping that it answered, however long that took.
     pub last_round_trip: Duration,
     /// Its last reply took longer than the link explains, so it had waited in a queue.
@@ -69,6 +72,7 @@ impl Peer {
             last_timed: Time::default(),
             answered_in_time: Time::default(),
             last_heard: Time::default(),
+            last_spoke: Time::default(),
             last_round_trip: Duration::ZERO,
             is_lagging: false,
             troubled_since: None,
@@ -143,6 +147,22 @@ impl Peer {
             && now - since > allowed + self.estimates[Wait::Network as usize].timeout()
     }
 
+    /// Whether it may be behind a link that is full. Such a link goes on delivering something, and a cut one does not.
+    pub fn may_be_queued(&self, datacenter: &Datacenter, now: Time) -> bool {
+        self.silent_for(now) < GIVE_UP_UNANSWERED
+            && (self.is_lagging || self.is_since_silence(datacenter.last_heard, datacenter))
+    }
+
+    /// Whether it has sent a request or a ping since it stopped replying.
+    pub fn has_spoken(&self, datacenter: &Datacenter) -> bool {
+        self.is_since_silence(self.last_spoke, datacenter)
+    }
+
+    /// What was under way at a cut still arrives, so that does not count.
+    fn is_since_silence(&self, heard: Time, datacenter: &Datacenter) -> bool {
+        (self.silence).is_none_or(|it| heard > it.since + datacenter.distance() + SHORT_SILENCE)
+    }
+
     /// Whether it has ignored several requests for seconds. One lost ping is not a death.
     pub fn is_unreachable(&self, least_unanswered: u32, now: Time) -> bool {
         self.silence.is_some_and(|it| {
@@ -173,12 +193,13 @@ impl Peer {
     }
 
     /// The longer its trouble lasts, and the longer its pongs take, the less it is pinged. Otherwise the pings
-    /// themselves would keep a thin link full, or a starved node busy, for ever.
+    /// themselves would keep a thin link full, or a starved node busy, for ever. Any reply that was timed is as good as a pong.
     pub fn is_due_a_ping(&self, longest_pause: Duration, now: Time) -> bool {
         let troubled_for = self
             .troubled_since
             .map_or(Duration::ZERO, |since| now - since);
         let longest = longest_pause.max(self.last_round_trip / 2);
-        now - self.pinged >= (troubled_for / 6).clamp(SHORTEST_PING_PAUSE, longest)
+        now - self.pinged.max(self.last_timed)
+            >= (troubled_for / 6).clamp(SHORTEST_PING_PAUSE, longest)
     }
 }

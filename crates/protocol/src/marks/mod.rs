@@ -5,8 +5,8 @@
 //! its marks to each read, and one that lacks those dots asks the holders too (`coordinator/hints.rs`).
 //!
 //! - A mark travels ahead of all paced work. The write's coordinator takes it to the owners in its reach before it answers
-//!   (`coordinator/write/marking.rs`), and they pass it on to the others. So a data center that rejoins needs only the links
-//!   between mirrors. If no owner was in reach, the holders go on trying until one has it. Catching up brings marks too,
+//!   (`coordinator/write/marking.rs`), by way of its replicas if they have a wider reach. The owners pass it on to the others.
+//!   So a data center that rejoins needs only the links between mirrors. If no owner was in reach, the holders go on trying until one has it. Catching up brings marks too,
 //!   and holders remind the owners slowly, in case all that knew have been lost.
 //! - A holder is one until a handoff that began after the write has reached W owners. A spare copy, made beside W owners,
 //!   marks nothing, or one dead node would keep its keys marked for good.
@@ -59,6 +59,19 @@ pub(crate) enum MarkMessage {
         write: Option<Id>,
         subjects: Vec<Subject>,
     },
+    /// A mark for owners that the write's `coordinator` cannot reach. A receiver that is not one of them sends it on.
+    Relay {
+        coordinator: NodeId,
+        write: Id,
+        mark: Mark,
+        to: Nodes,
+    },
+    /// The reply, which goes back the same way.
+    Relayed {
+        coordinator: NodeId,
+        write: Id,
+        news: RelayNews,
+    },
     /// "In which of my partitions are you still a holder?"
     Inquire { sent: Time },
     Holding {
@@ -68,6 +81,14 @@ pub(crate) enum MarkMessage {
         /// The asker has confirmed every mark that this node has for it.
         has_told_all: bool,
     },
+}
+
+/// What has come of a [`MarkMessage::Relay`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum RelayNews {
+    /// The owners to which the relay has sent the mark. The others are down for it too.
+    Trying(Nodes),
+    Taken(NodeId),
 }
 
 /// What a node that is no owner can say of the hints that it has shown a read.
@@ -261,6 +282,42 @@ pub(crate) fn receive(local: &mut Local, from: NodeId, message: MarkMessage) {
             local.send(from, Traffic::Request, marked);
         }
         MarkMessage::Marked { sent, subjects, .. } => confirmed(local, from, sent, &subjects),
+        MarkMessage::Relay {
+            coordinator,
+            write,
+            mark,
+            mut to,
+        } => {
+            let news = if to.contains(&local.me) {
+                take(local, mark).inspect(|subject| pass_on(local, *subject));
+                RelayNews::Taken(local.me)
+            } else {
+                let layout = &local.settings.layout;
+                to.truncate(layout.datacenters.len() * layout.replicas_per_dc);
+                to.retain(|it| local.view.is_present(*it) && !local.is_down(*it));
+                for &owner in &to {
+                    let relay = MarkMessage::Relay {
+                        coordinator,
+                        write,
+                        mark: mark.clone(),
+                        to: Nodes::from_iter([owner]),
+                    };
+                    local.ask(owner, Traffic::Request, relay);
+                }
+                RelayNews::Trying(to)
+            };
+            let relayed = MarkMessage::Relayed {
+                coordinator,
+                write,
+                news,
+            };
+            local.send(from, Traffic::Request, relayed);
+        }
+        MarkMessage::Relayed { coordinator, .. } => {
+            if coordinator != local.me && local.view.is_present(coordinator) {
+                local.send(coordinator, Traffic::Request, message);
+            }
+        }
         MarkMessage::Inquire { sent } => {
             // An owner may have the only other copy of what a disk has lost, and a mark makes reads ask every owner.
             let is_sure = local.store.is_open() && local.now - local.run_began >= SUSPICION;

@@ -51,10 +51,11 @@ pub(super) fn share(
     }
     let partition = local.partition_of(&parcel.key);
     let twins = local.keep_records(partition, &parcel.records)?;
-    if !row.is_empty() {
+    let votes = local.partitions.of(partition).readiness == Readiness::Quorum;
+    // The row leaves out what this node has shown. One that no longer votes may have lost that, and would keep half of a request.
+    if votes && !row.is_empty() {
         local.keep(parcel, &row)?;
     }
-    let votes = local.partitions.of(partition).readiness == Readiness::Quorum;
     let shared = Shared {
         owners: votes.then(|| local.view.ring().owners(partition).digest()),
         aliases: Row::merge_all(&mut Vec::from_iter(twins.into_iter().map(|it| it.aliases))),

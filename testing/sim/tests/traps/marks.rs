@@ -3,7 +3,7 @@
 use cartwheel_checker::{Read, Request, Write};
 use cartwheel_protocol::{List, Place, Reads, Traffic};
 use cartwheel_ring::{Key, Member, Members, NodeId, Partition, Ring, Space};
-use cartwheel_sim::{Cluster, Host, Shape, SlowLink, add, cart, millis, seconds};
+use cartwheel_sim::{Bottleneck, Cluster, Host, Shape, SlowLink, add, cart, millis, seconds};
 
 use crate::{beside, cart_bound_for, may_bring_rows, neighbours, nine, three};
 
@@ -536,4 +536,76 @@ fn marks_are_sent_to_an_owner_that_catches_up_and_not_back_to_the_voters() {
     let is_needless = cluster.held().iter().any(|it| it.kind == "compared");
     assert!(!is_needless, "a voter was sent marks");
     cluster.finish();
+}
+
+/// The coordinator is an owner, and is cut off from the other two alone. Its fallback is in touch with every node.
+#[test]
+fn a_strict_read_finds_a_degraded_write_from_an_owner_that_is_cut_off_from_the_other_owners() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    cluster.run_for(seconds(30));
+    cluster.cut(&[c], &[a, b]);
+    cluster.cut(&[a, b], &[c]);
+    cluster.run_for(seconds(10));
+    let answer = answer_to(&mut cluster, c, &key, add("mug", 1));
+    assert_eq!(answer, "saved (degraded)");
+    let shown = read_strictly(&mut cluster, a, &key, 2);
+    assert_ne!(shown, "nothing", "the read missed a saved write");
+}
+
+/// The coordinator is cut off from all the owners, and from no other node.
+#[test]
+fn a_strict_read_at_once_finds_a_degraded_write_whose_coordinator_reaches_no_owner() {
+    let key = cart("k");
+    let (mut cluster, owners) = nine(&key);
+    let coordinator = neighbours(&cluster, owners[2])[0];
+    cluster.run_for(seconds(30));
+    cluster.cut(&[coordinator], &owners);
+    cluster.cut(&owners, &[coordinator]);
+    cluster.run_for(seconds(10));
+    let answer = answer_to(&mut cluster, coordinator, &key, add("mug", 1));
+    assert_eq!(answer, "saved (degraded)");
+    let shown = read_strictly(&mut cluster, owners[0], &key, 2);
+    assert_ne!(shown, "nothing", "the read missed a saved write");
+}
+
+/// The news of a write takes no longer for the phase at which its cut happens to end.
+#[test]
+fn an_owner_that_is_heard_from_again_is_in_reach_before_it_has_replied() {
+    for phase in (0..1200).step_by(100) {
+        let key = cart("k");
+        let (mut cluster, [a, _, c]) = nine(&key);
+        let side = data_center_of(&cluster, c);
+        save_in_a_cut(&mut cluster, &side, &key);
+        side[..2].iter().for_each(|host| cluster.crash(*host));
+        cluster.run_for(millis(phase));
+        heal(&mut cluster);
+        assert_eq!(read_strictly(&mut cluster, a, &key, 2), "1 mug", "{phase}");
+    }
+}
+
+/// One owner's links are so full that its peers seem to be down. But something keeps coming, which no cut would let through.
+#[test]
+fn a_read_waits_for_owners_behind_a_link_that_is_narrow_and_full() {
+    let key = cart("k");
+    let (mut cluster, [a, b, _]) = three();
+    cluster.run_for(seconds(10));
+    let link = SlowLink {
+        bottleneck: Some(Bottleneck {
+            bytes_per_second: 2000,
+            queue: seconds(3),
+        }),
+        ..SlowLink::default()
+    };
+    cluster.slow_links_of(&[a], link);
+    for number in 0..60 {
+        cluster.begin(b, &cart(&number.to_string()), add("pen", 1));
+    }
+    cluster.run_for(millis(50));
+    assert_eq!(answer_to(&mut cluster, b, &key, add("mug", 1)), "saved");
+    for _ in 0..20 {
+        cluster.submit(a, &cart("other"), Request::Read(strictly(2)));
+    }
+    cluster.run_for(millis(500));
+    assert_eq!(cluster.shows(a, &key), "1 mug");
 }

@@ -1,5 +1,8 @@
 //! Dots do not travel ahead of their idempotency records, and a read shows nothing that rests on too few disks.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use cartwheel_checker::{Change, Read, Request, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{
@@ -465,4 +468,72 @@ fn an_owner_catches_up_on_a_very_hot_cart_with_keyed_writes() {
         has_caught_up,
         "the owner does not catch up while the cart is hot"
     );
+}
+
+/// On a hot cart nearly every read meets a request that is still on its way, and whole rows would swamp the owners.
+#[test]
+fn a_read_shares_only_what_the_owners_that_it_heard_lack() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    for number in 0..20 {
+        cluster.save(A, &key, on_every_owner(&format!("{number:040}")));
+    }
+    cluster.save(A, &key, on_every_owner("mug"));
+    let seen = cluster.read(A, &key);
+    let mut swap = remove(seen, "mug");
+    swap.changes.push(Change::Add("pen".into(), 1));
+    cluster.hold(|packet| packet.from == A && may_bring_rows(packet));
+    cluster.save(A, &key, on_one_node(swap));
+    let shares = Rc::new(RefCell::new(Vec::new()));
+    let sizes = shares.clone();
+    cluster.hold(move |packet| {
+        if packet.kind == "share" {
+            sizes.borrow_mut().push(packet.bytes.len());
+        }
+        packet.from == A && may_bring_rows(packet)
+    });
+    let seen = cluster.read(A, &key);
+    assert!(cluster.says(seen).ends_with("1 pen"));
+    let shares = shares.take();
+    assert!(
+        matches!(shares[..], [..200]),
+        "{shares:?} bytes were shared"
+    );
+    cluster.finish();
+}
+
+/// One request swaps a mug and a cup for a hat. B shows another removal of the mug, from memory, so it is sent only the rest.
+/// It restarts before that arrives, and A then loses its disk.
+#[test]
+fn an_owner_that_restarts_in_the_middle_of_a_read_is_not_left_with_half_of_a_request() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(A, &key, on_every_owner("mug"));
+    cluster.save(A, &key, on_every_owner("cup"));
+    let seen = cluster.read(A, &key);
+    let mut swap = on_one_node(remove(seen, "mug"));
+    swap.changes.extend(remove(seen, "cup").changes);
+    swap.changes.push(Change::Add("hat".into(), 1));
+    cluster.hold(|packet| may_bring_rows(packet) || packet.kind == "share");
+    cluster.save(A, &key, swap);
+    cluster.slow_disk(B, millis(300));
+    cluster.begin(B, &cart("other"), on_one_node(add("ink", 1)));
+    cluster.run_for(millis(20));
+    cluster.begin(B, &key, on_one_node(remove(seen, "mug")));
+    cluster.run_for(millis(80));
+    let is_share = |packet: &cartwheel_sim::Packet| packet.kind == "share" && packet.to == B;
+    cluster.submit(A, &key, Request::Read(strict(2)));
+    assert!(cluster.run_until(millis(150), |cluster| cluster.held().iter().any(is_share)));
+    let share = cluster.take_held().into_iter().find(is_share).unwrap();
+    cluster.crash(B);
+    cluster.mend_disk(B);
+    cluster.start(B);
+    cluster.run_for(millis(100));
+    cluster.deliver(share);
+    cluster.run_for(seconds(1));
+    cluster.wipe(A);
+    cluster.take_held();
+    cluster.release();
+    cluster.heal();
+    cluster.run_for(seconds(30));
+    let cart = read_strictly(&mut cluster, C, &key, 3);
+    assert_ne!(cart, "1 hat, 1 mug", "half of a request was applied");
 }

@@ -25,7 +25,7 @@ use super::hints::{self, Heard, Holders};
 use crate::backoff::Backoff;
 use crate::budget::Purpose;
 use crate::expiry::{self, Clearance, Evidence, Findings, Witness, Witnesses};
-use crate::health::{Health, Wait};
+use crate::health::Wait;
 use crate::local::{Local, ReplyTo};
 use crate::marks::{self, Mark};
 use crate::membership::{Backing, probe, watch};
@@ -437,6 +437,8 @@ impl Reading {
             .asked
             .iter()
             .any(|it| it.heard == Heard::NotYet && local.may_yet_answer(it.node));
+        let is_in_doubt = |it: &Asked| it.heard == Heard::NotYet && local.may_be_only_slow(it.node);
+        tally.may_be_only_slow = self.asked.iter().any(is_in_doubt);
         match quorum::verdict(&tally) {
             Verdict::Wait => {}
             Verdict::Answer => return self.conclude(local, repairs),
@@ -619,7 +621,7 @@ impl Reading {
                 return;
             };
             let is_hedge = expected + late >= wanted;
-            if (quorum::can_degrade(tally) && local.health(owner) == Health::Down)
+            if (quorum::can_degrade(tally) && !local.may_be_only_slow(owner))
                 || (is_hedge && !local.pay_for_retry(owner))
             {
                 return;

@@ -54,6 +54,8 @@ pub(crate) struct Tally {
     pub age_at_question: Duration,
     /// A replica has never replied, and has not been given up on.
     pub may_get_reply: bool,
+    /// If it is down, there are signs that it is only behind a queue.
+    pub may_be_only_slow: bool,
 }
 
 /// What to tell the client.
@@ -135,9 +137,10 @@ pub(crate) fn verdict(tally: &Tally) -> Verdict {
             Verdict::Answer
         };
     }
-    let is_as_good_as_it_gets =
-        !tally.expects_reply && (tally.has_tokens || tally.age >= TOKEN_PATIENCE);
-    let patience = if tally.expects_first_reply {
+    let awaits_the_silent = tally.may_be_only_slow && !tally.takes_any_copy;
+    let is_as_good_as_it_gets = !(tally.expects_reply || awaits_the_silent)
+        && (tally.has_tokens || tally.age >= TOKEN_PATIENCE);
+    let patience = if tally.expects_first_reply || awaits_the_silent {
         tally.age_at_question + SLOW_REPLY_PATIENCE
     } else {
         DEGRADE_AFTER

@@ -4,13 +4,16 @@
 //!   replica knows of. So the record goes to the owners, who keep it and send back its aliases. That also puts it on enough
 //!   nodes before the reader can remove its dots.
 //! - **The row**, if fewer than W replicas have shown some dead dots, and fewer than W some others. They may be the halves of
-//!   one request, and the reader's next write will repeat only the dead ones.
+//!   one request, and the reader's next write will repeat only the dead ones. On a hot cart nearly every read finds that. So a
+//!   voter that has shown its row gets only what that lacks, and the other owners get the whole row only if those are late.
 //!
 //! No read waits for a disk, so an owner replies once it has these in memory. Any write that it confirms later is behind them.
 //!
 //! A page brings only a few records. A replica that has more is first read again, for those whose dots a majority lacks.
 //! A read that cannot finish all this is degraded. One that is degraded already gives its records to the replicas that have
 //! answered it, since one of those may have a twin's.
+
+use std::time::Duration;
 
 use cartwheel_causal::Row;
 use cartwheel_ring::{NodeId, Space};
@@ -26,12 +29,12 @@ use crate::membership::probe;
 use crate::message::{ReplicaRequest, Shared, Size};
 use crate::readiness::Readiness;
 use crate::store::{Page, Parcel};
-use crate::timing::BUDGET_PAUSE;
 use crate::timing::read::{
     ASK_AGAIN_AFTER, LONGEST_RESEND_PAUSE, READINESS_PATIENCE, RECHECK, SHARING_PATIENCE,
     SLOW_REPLY_PATIENCE, STOCK_PATIENCE,
 };
 use crate::timing::write::MICROS_PER_BYTE;
+use crate::timing::{ACKNOWLEDGEMENT_LIFE, BUDGET_PAUSE};
 use crate::{Found, Refusal, Time, Traffic};
 
 /// One request, to several nodes, of which some number must do as it asks.
@@ -47,6 +50,8 @@ pub(super) struct Round {
 
 struct Awaited {
     node: NodeId,
+    /// What it is sent in place of the round's request, and the size of that.
+    shorter: Option<(ReplicaRequest, usize)>,
     tries: u32,
     due: Time,
     /// It has replied, and cannot do it just now.
@@ -240,13 +245,17 @@ impl Reading {
         let (id, bytes) = (self.id, parcel.bytes());
         let others = self.owners.iter().filter(|it| !holders.contains(it));
         local.counters.reads_shared += 1;
-        Some(Round::new(
+        let mut round = Round::new(
             local,
             ReplicaRequest::Share { id, parcel },
             bytes,
             others.copied(),
             wanted.saturating_sub(holders.len()).max(1),
-        ))
+        );
+        if is_in_part {
+            round.shorten(local, &merged, voters());
+        }
+        Some(round)
     }
 
     fn shown(&self) -> SmallVec<[Shown<'_>; 3]> {
@@ -330,6 +339,7 @@ impl Round {
     ) -> Self {
         let awaited = nodes.map(|node| Awaited {
             node,
+            shorter: None,
             tries: 0,
             due: local.now,
             is_unable: false,
@@ -340,6 +350,40 @@ impl Round {
             began: local.now,
             awaited: awaited.collect(),
             needed,
+        }
+    }
+
+    /// Leaves out of a `Share` what each of the `voters` has shown. If they are enough, the other owners are only a hedge.
+    fn shorten<'a>(
+        &mut self,
+        local: &Local,
+        merged: &Row,
+        voters: impl Iterator<Item = &'a Shown<'a>>,
+    ) {
+        let ReplicaRequest::Share { id, parcel } = &self.request else {
+            return;
+        };
+        let (mut shortened, mut patience) = (0, Duration::ZERO);
+        for shown in voters {
+            let Some(it) = self.awaited.iter_mut().find(|it| it.node == shown.node) else {
+                continue;
+            };
+            let parcel = Parcel {
+                records: parcel.records.clone(),
+                ..Parcel::bare(
+                    parcel.key.clone(),
+                    merged.beyond(&shown.row).encode().into(),
+                )
+            };
+            let (id, bytes) = (*id, parcel.bytes());
+            it.shorter = Some((ReplicaRequest::Share { id, parcel }, bytes));
+            shortened += 1;
+            patience = patience.max(local.detector.timeout(it.node, Wait::Network));
+        }
+        if shortened >= self.needed {
+            for it in self.awaited.iter_mut().filter(|it| it.shorter.is_none()) {
+                (it.tries, it.due) = (1, local.now + patience);
+            }
         }
     }
 
@@ -359,14 +403,21 @@ impl Round {
     }
 
     fn send_due(&mut self, local: &mut Local, reading: &Reading) {
-        let (now, size) = (local.now, Size::of(self.bytes));
+        let now = local.now;
         for it in self.awaited.iter_mut().filter(|it| now >= it.due) {
+            // By then an owner could have restarted, lost what it showed from memory, and come to vote again.
+            let (request, bytes) = match &it.shorter {
+                Some((request, bytes)) if now - reading.began < ACKNOWLEDGEMENT_LIFE => {
+                    (request, *bytes)
+                }
+                _ => (&self.request, self.bytes),
+            };
+            let size = Size::of(bytes);
             it.due = now + BUDGET_PAUSE;
             if local.is_down(it.node) {
                 probe(local, it.node);
             } else if it.tries == 0 || local.pay_for_resend(it.node, reading.id, Purpose::Retry) {
-                let to_send =
-                    std::time::Duration::from_micros((self.bytes * MICROS_PER_BYTE) as u64);
+                let to_send = Duration::from_micros((bytes * MICROS_PER_BYTE) as u64);
                 let pauses = Backoff {
                     first: 2 * local.detector.timeout(it.node, Wait::Network) + to_send,
                     doublings: if size == Size::Large { 16 } else { 6 },
@@ -382,7 +433,7 @@ impl Round {
                     _ => size.traffic(),
                 };
                 it.tries += 1;
-                local.ask(it.node, traffic, self.request.clone());
+                local.ask(it.node, traffic, request.clone());
             }
         }
     }

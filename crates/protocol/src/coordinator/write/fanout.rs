@@ -19,7 +19,7 @@ use crate::backoff::Backoff;
 use crate::budget::Purpose;
 use crate::health::{Wait, WriteDelay};
 use crate::local::Local;
-use crate::marks::{self, Mark};
+use crate::marks::{self, Mark, RelayNews};
 use crate::membership::{probe, watch};
 use crate::message::{Acknowledgement, Decline, Fallback, Id, ReplicaRequest, Size, Stamp};
 use crate::store::Parcel;
@@ -359,6 +359,10 @@ impl Fanout {
                 self.order.write,
                 mark,
                 to_tell,
+                self.targets
+                    .iter()
+                    .filter(|it| it.holding().is_some())
+                    .map(|it| it.node),
                 is_ring_in_doubt,
             ))
         });
@@ -367,9 +371,9 @@ impl Fanout {
         marking.advance(local, self.order.arrived, do_enough_know)
     }
 
-    pub fn marked(&mut self, from: NodeId) {
+    pub fn marked(&mut self, from: NodeId, news: Option<RelayNews>) {
         if let Some(marking) = &mut self.marking {
-            marking.marked(from);
+            marking.marked(from, news);
         }
     }
 

@@ -5,7 +5,8 @@
 //!
 //! A link that has just become slow looks like one that is cut, and other nodes may read the owners at its far end promptly.
 //! So until enough owners for any read quorum have the mark or the delta, the write waits for all that may be in reach, for as
-//! long as its promised time allows.
+//! long as its promised time allows. And the nodes that have stored it may reach owners that the coordinator cannot, so it has them
+//! **relay** the mark, and waits for those owners too.
 
 use cartwheel_ring::NodeId;
 use smallvec::SmallVec;
@@ -13,9 +14,11 @@ use smallvec::SmallVec;
 use crate::budget::Purpose;
 use crate::health::Wait;
 use crate::local::Local;
-use crate::marks::{Mark, MarkMessage};
+use crate::marks::{Mark, MarkMessage, Nodes, RelayNews};
 use crate::message::Id;
-use crate::timing::marks::{AWAIT_HOLDERS_UNTIL_AGE, AWAIT_OWNERS_FOR, LONGEST_SILENCE};
+use crate::timing::marks::{
+    AWAIT_HOLDERS_UNTIL_AGE, AWAIT_OWNERS_FOR, AWAIT_RELAY_FOR, LONGEST_SILENCE, RELAY_AGAIN_AFTER,
+};
 use crate::timing::write::HOLD_UNTIL_AGE;
 use crate::{Time, Traffic};
 
@@ -26,6 +29,17 @@ struct Untold {
     due: Option<Time>,
 }
 
+/// Another node that has stored the write.
+struct Relay {
+    node: NodeId,
+    /// The owners that are down for it too.
+    out_of_reach: Nodes,
+    /// Those that it was last asked to tell.
+    asked_to_tell: Nodes,
+    first_asked: Option<Time>,
+    due: Time,
+}
+
 pub(super) struct Marking {
     write: Id,
     mark: Mark,
@@ -34,7 +48,8 @@ pub(super) struct Marking {
     /// Whether the owners that are told are to tell the others.
     is_passed_on: bool,
     /// A node that has confirmed the mark.
-    relay: Option<NodeId>,
+    first_told: Option<NodeId>,
+    relays: SmallVec<[Relay; 2]>,
     /// The holders are being told that no owner has.
     is_left_to_holders: bool,
     /// A holder believes in other owners. It is given the time to tell them.
@@ -48,8 +63,16 @@ impl Marking {
         write: Id,
         mark: Mark,
         to_tell: impl Iterator<Item = NodeId>,
+        replicas: impl Iterator<Item = NodeId>,
         is_ring_in_doubt: bool,
     ) -> Self {
+        let relays = replicas.filter(|it| *it != local.me).map(|node| Relay {
+            node,
+            out_of_reach: Nodes::new(),
+            asked_to_tell: Nodes::new(),
+            first_asked: None,
+            due: local.now,
+        });
         let untold = SmallVec::from_iter(to_tell.map(|node| Untold { node, due: None }));
         let is_told = |owner: &NodeId| {
             !local.is_down(*owner) && untold.iter().any(|it: &Untold| it.node == *owner)
@@ -61,7 +84,8 @@ impl Marking {
             began: local.now,
             is_passed_on: is_ring_in_doubt || !owners.iter().all(is_told),
             untold,
-            relay: None,
+            first_told: None,
+            relays: relays.collect(),
             is_left_to_holders: false,
             is_ring_in_doubt,
         }
@@ -71,9 +95,50 @@ impl Marking {
         self.untold.iter().any(|untold| untold.node == node)
     }
 
-    pub fn marked(&mut self, from: NodeId) {
-        self.untold.retain(|untold| untold.node != from);
-        self.relay.get_or_insert(from);
+    pub fn marked(&mut self, from: NodeId, news: Option<RelayNews>) {
+        match news {
+            None => {
+                self.untold.retain(|untold| untold.node != from);
+                self.first_told.get_or_insert(from);
+            }
+            Some(RelayNews::Taken(owner)) => self.untold.retain(|untold| untold.node != owner),
+            Some(RelayNews::Trying(owners)) => {
+                for relay in self.relays.iter_mut().filter(|it| it.node == from) {
+                    let given_up =
+                        (relay.asked_to_tell.drain(..)).filter(|it| !owners.contains(it));
+                    relay.out_of_reach.extend(given_up);
+                }
+            }
+        }
+    }
+
+    /// Has the relays tell the owners that are down for this node. Says whether any of them may yet.
+    fn relay(&mut self, local: &mut Local) -> bool {
+        let mut is_awaited = false;
+        for relay in &mut self.relays {
+            let is_owed = |it: &NodeId| local.is_down(*it) && !relay.out_of_reach.contains(it);
+            let to = Nodes::from_iter(self.untold.iter().map(|it| it.node).filter(is_owed));
+            if to.is_empty() || local.is_down(relay.node) {
+                continue;
+            }
+            let is_first = relay.first_asked.is_none();
+            if local.now - *relay.first_asked.get_or_insert(local.now) >= AWAIT_RELAY_FOR {
+                continue;
+            }
+            is_awaited = true;
+            if local.now >= relay.due && (is_first || local.pay(relay.node, Purpose::Write)) {
+                relay.due = local.now + RELAY_AGAIN_AFTER;
+                relay.asked_to_tell.clone_from(&to);
+                let message = MarkMessage::Relay {
+                    coordinator: local.me,
+                    write: self.write,
+                    mark: self.mark.clone(),
+                    to,
+                };
+                local.ask(relay.node, Traffic::Request, message);
+            }
+        }
+        is_awaited
     }
 
     /// Sends what is due, and says whether the write may be answered. `arrived` is when its first client asked.
@@ -85,10 +150,11 @@ impl Marking {
     ) -> bool {
         let (write, now) = (self.write, local.now);
         let is_early = now - self.began < AWAIT_OWNERS_FOR;
+        let holders = self.mark.holders.clone();
         let is_awaited = |local: &Local, it: &Untold| {
-            !local.is_down(it.node) && (is_early || self.mark.holders.contains(&it.node))
+            !local.is_down(it.node) && (is_early || holders.contains(&it.node))
         };
-        if self.relay.is_none()
+        if self.first_told.is_none()
             && !self.is_left_to_holders
             && !self.untold.iter().any(|it| is_awaited(local, it))
         {
@@ -113,6 +179,7 @@ impl Marking {
             }
             *due = Some(now + local.detector.timeout(*node, Wait::Network));
         }
+        let awaits_relay = !do_enough_owners_know && self.relay(local);
         if is_early && self.is_ring_in_doubt {
             return false;
         }
@@ -124,12 +191,13 @@ impl Marking {
                 && local.detector.silence(it.node, now) < LONGEST_SILENCE
         };
         let is_done = is_out_of_time
-            || !(self.untold.iter()).any(|it| is_awaited(local, it) || may_be_read_soon(it));
-        if let Some(relay) = self
-            .relay
+            || !(awaits_relay
+                || (self.untold.iter()).any(|it| is_awaited(local, it) || may_be_read_soon(it)));
+        if let Some(told) = self
+            .first_told
             .filter(|_| is_done && !self.is_passed_on && !self.untold.is_empty())
         {
-            // Once only: the write may have to wait for other things, and this node may be the relay.
+            // Once only: the write may have to wait for other things, and this node may be the one that was told.
             self.is_passed_on = true;
             let message = MarkMessage::Mark {
                 sent: now,
@@ -137,7 +205,7 @@ impl Marking {
                 is_passed_on: true,
                 marks: vec![self.mark.clone()],
             };
-            local.send(relay, Traffic::Request, message);
+            local.send(told, Traffic::Request, message);
         }
         is_done
     }

@@ -36,6 +36,7 @@ use super::size_check::{self, Doubted, SizeChecks};
 use super::writers::{self, Destination, WriteConvoys, Writer};
 use super::{Progress, Unwanted};
 use crate::local::Local;
+use crate::marks::RelayNews;
 use crate::message::{Grant, Id, ReplicaRequest, ReplicaResponse, Size, Stamp};
 use crate::timing::write::{LINGER, RECHECK};
 use crate::{Refusal, Reply, Time, Traffic};
@@ -259,9 +260,9 @@ impl Writing {
         }
     }
 
-    pub fn marked(&mut self, from: NodeId) {
+    pub fn marked(&mut self, from: NodeId, news: Option<RelayNews>) {
         if let Stage::Storing(storing) = &mut self.stage {
-            storing.fanout.marked(from);
+            storing.fanout.marked(from, news);
         }
     }
 
@@ -311,7 +312,13 @@ impl Writing {
                 self.wake = storing.fanout.wake;
                 if self.answered.is_none() {
                     let degraded = match storing.fanout.verdict(local, &tally) {
-                        Verdict::Wait => return Progress::UnderWay,
+                        Verdict::Wait => {
+                            // It will be degraded, so its mark need not wait for whatever else it does.
+                            if tally.saved_on >= tally.w && tally.owners_in_prospect < tally.w {
+                                storing.mark(local);
+                            }
+                            return Progress::UnderWay;
+                        }
                         Verdict::Saved => false,
                         Verdict::Degraded if storing.mark(local) => true,
                         Verdict::Degraded => {

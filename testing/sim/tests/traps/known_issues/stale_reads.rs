@@ -39,38 +39,6 @@ fn a_strict_read_finds_a_degraded_write_from_behind_a_link_that_has_just_become_
     assert_ne!(shown, "nothing", "the read missed a saved write");
 }
 
-/// The coordinator is an owner, and is cut off from the other two alone. Its fallback is in touch with every node.
-#[test]
-#[should_panic = "the read missed a saved write"]
-fn a_strict_read_finds_a_degraded_write_from_an_owner_that_is_cut_off_from_the_other_owners() {
-    let (key, mut cluster) = (cart("k"), cluster_of(3));
-    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
-    cluster.run_for(seconds(30));
-    cluster.cut(&[c], &[a, b]);
-    cluster.cut(&[a, b], &[c]);
-    cluster.run_for(seconds(10));
-    let answer = answer_to(&mut cluster, c, &key, add("mug", 1));
-    assert_eq!(answer, "saved (degraded)");
-    let shown = read_strictly(&mut cluster, a, &key, 2);
-    assert_ne!(shown, "nothing", "the read missed a saved write");
-}
-
-/// The coordinator is cut off from all the owners, and from no other node.
-#[test]
-#[should_panic = "the read missed a saved write"]
-fn a_strict_read_at_once_finds_a_degraded_write_whose_coordinator_reaches_no_owner() {
-    let (key, mut cluster) = (cart("k"), cluster_of(3));
-    let owners = cluster.owners(&key);
-    let coordinator = neighbours(&cluster, owners[2])[0];
-    cluster.run_for(seconds(30));
-    cluster.cut(&[coordinator], &owners);
-    cluster.cut(&owners, &[coordinator]);
-    cluster.run_for(seconds(10));
-    let answer = answer_to(&mut cluster, coordinator, &key, add("mug", 1));
-    assert_eq!(answer, "saved (degraded)");
-    let shown = read_strictly(&mut cluster, owners[0], &key, 2);
-    assert_ne!(shown, "nothing", "the read missed a saved write");
-}
 /// B is unreachable at the snapshot. It comes back, saves a removal with A, and is slow when A is put back.
 #[test]
 #[should_panic = "a strict read showed a removed item"]
