@@ -132,12 +132,12 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [An emptied cart or a plain `SET` took another write's deadline](bug-deadline-of-another-write.md) (fixed): a deadline counts only while something that was seen under it is left.
 - [A deadline from before a delete took later adds](bug-deadline-from-before-a-delete.md) (fixed): a write that empties a cart now says when.
 - [One machine's wrong clock expired carts](bug-one-machines-clock.md) (fixed): clocks and notes count by machine.
-- [Concurrent decrements count as one](bug-concurrent-decrements.md) (fixed, but for a very old checkout of a line that keeps being lowered, and a late renewal of one that was lowered across its deadline).
+- [Concurrent decrements count as one](bug-concurrent-decrements.md) (fixed, but for a decrement that has missed ten rises of its line, which no bounded line can place exactly).
 - [An abandoned command removed a later add](bug-abandoned-command.md) (fixed): a node now looks at the connection between a request's read and its write.
 - [A close behind a full socket is not seen](bug-close-behind-a-full-socket.md): after a stall, a connection now reads ahead to find it.
 - [A handoff left fewer than W copies](bug-handoff-below-w.md) (fixed): stand-ins keep rows while the owners are too few.
 - [The cluster was "Settled" while a saved write had one copy](bug-settled-with-one-copy.md) (fixed): owners now compare after a disk is lost, and after any start.
-- [A memory snapshot can lose a saved write](bug-revert-loses-a-write.md) (fixed, unless the node's witness is put back too).
+- [A memory snapshot can lose a saved write](bug-revert-loses-a-write.md) (fixed, unless the node's witness is put back too and the two writes look alike, which no bounded row can mend).
 - [A replaced node started again with a retired secret](bug-retired-secret.md) (fixed): each run of a node begins with the secrets that were read last.
 - [An export left out saved carts, and said that all matched](bug-export-omits-carts.md) (fixed): it now waits until no member can hold a write that reads would miss.
 - [An import brought back carts that had been checked out](bug-import-revives-carts.md) (fixed): its own degraded writes surfaced after its deletes.

@@ -1,6 +1,6 @@
 # Concurrent decrements count as one
 
-*2027-01-05. Status: fixed, but for the two cases under "What is left".*
+*2027-01-05. Status: fixed, but for the very old decrements under "What is left".*
 
 ## How it showed
 
@@ -27,9 +27,17 @@ Removing a unit from a matching never leaves more units free, so no removal rais
 An account is a list of entries, each with some tickets and what they saw. A lowering supersedes the accounts that it read and repeats them in its own, so
 only concurrent lowerings have one each. Three rules keep the list short:
 
-1. Tickets that use up all that they saw are superseded, together with those units. No other ticket could have gained from them.
+1. Tickets that use up all that they saw are superseded, together with those units. No other ticket could have gained from them. If they saw an assignment, they become one entry instead.
 2. An older entry joins the new one if the new tickets can take every unit that the older did not see. That changes no answer, whatever is removed later.
-3. Beyond eight entries, the oldest are joined anyway.
+3. Beyond ten entries, the oldest are joined anyway, and the entry is marked as **joined**.
+
+Rule 3 forgets which tickets saw which units. At first a removal of the oldest units then moved their tickets on to later adds, which were lost: add 10, lower by 9, rise eight times, and a checkout
+of the first ten took nine mugs too many. Now each unit that a joined entry has lost **excuses** one of its tickets (`causal/src/excuses.rs`). The line shows what it would if the lowerings had
+taken those very units. Tickets that ended with the units, or are left with none, use up excuses first, so that the removal raises nothing. Readers count the excuses anew each time, so
+concurrent lowerings have nothing to agree on. A `set` and an expiry excuse tickets as a removal does.
+
+A read shows expired units as superseded, and tells a lowering which they are (`Moment::lowering`). The lowering keeps the entries that name them, and joins those with no others. Before, it dropped them,
+and a late renewal brought the units back without what had been taken from them.
 
 Units, tickets, accounts and what is owed each get a lane of their own, so each is one or two runs for each issuer.
 
@@ -46,10 +54,13 @@ So this is by design. `concurrent_lowerings_that_overdraw_a_line_stop_at_zero` s
 - `crates/causal/tests/lowering_model.rs` holds rows to a model in which each ticket remembers all that it saw. It tries every history of five writes with every
   choice of what each saw, and random ones of up to fifteen. 400,000 of those agreed. In 600,000 more, writes saw others without their past, and no removal raised a
   quantity. That search found one that did at first: a removal ended a ticket whose account had been folded into one that it had not seen.
+- The same file holds lines that rise up to sixty times, with old removals and sets and on two sides of a cut, between two bounds: the model, and the model with every ticket on a removed unit that it saw.
+  That failed before there were excuses, as did `a_checkout_from_before_many_lowerings_leaves_all_that_was_added_since` and `a_removal_or_set_of_any_age_takes_none_of_the_later_adds`.
+- `a_late_renewal_brings_back_a_lowering_that_saw_expired_and_later_units` was expected to fail, and now passes, and a story does the same to nine nodes. `an_expiry_takes_no_later_add_from_a_line_that_keeps_rising` has expiry and rule 3 together.
 - The history checker now adds up due lowerings, follows what they leave of an assigned number, and catches a toy store in which they count as one.
   It allows two new things, neither of which can be told from a concurrent history. A removal whose read lacked an add may leave a lowering to take from that add.
   And a lowering that is retried with an idempotency key, which no client's API can send, may take twice before the final copies, and for good if another lowering, a removal or a set may have read them apart.
-- Eleven planted bugs each have a story that catches them.
+- Fourteen planted bugs each have a story that catches them.
 
 ## Cost
 
@@ -58,29 +69,39 @@ So this is by design. `concurrent_lowerings_that_overdraw_a_line_stop_at_zero` s
   It has five runs for each issuer and one more, where it had four. Each concurrent lowering adds an
   account of 30 to 200 bytes until the next one folds them. Accounts do not count toward the size of a cart.
 - Reading such a line decodes its accounts and matches them. With a thousand different accounts that is quadratic at worst.
+- A removal that has missed ten rises can leave more than the model does, by as many units as it removes. The lowerings beside it have then taken those, and not later ones.
+- Accounts have a shorter format, which pays for the mark and two more entries. Old accounts are still read, but their joined entries have no mark.
 - Rows have three new kinds of label, which older builds cannot read, and a request for dots says what they are for.
 
 ## What is left
 
-Rule 3 forgets something. After it, a ticket may take a unit that only a later lowering saw. Nothing shows until a removal or another lowering, whose read is
-older than eight rises of the line, takes the old units away. `a_checkout_from_before_many_lowerings_leaves_all_that_was_added_since` is expected to fail.
+A lowering that was made beside more than ten rises is not always exact, and **no line of bounded size can make it so**. Three promises conflict with the bound: concurrent lowerings add up, a
+lowering takes only units that it saw, and no removal raises a quantity.
 
-No line of bounded size can be exact here. Let one side of a cut raise and lower a line many times, while the other takes off all that it read at some
-earlier moment. What must be left depends on the lowest that the line has been since that moment. Any moment may be the one, and a line that drifts upward has
-as many different answers as it has units.
+Let a line rise *n* times on one side of a cut. Rise *i* adds two units, and has a lowering by one, which comes either before the next add or after it. That makes 2^*n* histories. Take two that first differ
+at rise *i*. The other side has read the line just after add *i*, and lowers it by all that it read, which is the same write in both. If lowering *i* came before the next add, it saw only units that the other side takes too,
+so the first two promises leave one unit more than if it came after. So no two of the histories may leave the same row, and some row has *n* bits.
 
-A late renewal can undo a lowering that saw both expired units and later ones, if the line has been lowered again meanwhile. The second lowering is shown the expired
-units as superseded, and leaves them out of its account. A fix would have to tell it which are only hidden, and keep the entries that name those.
-`a_late_renewal_brings_back_a_lowering_that_saw_expired_and_later_units` is expected to fail.
+Cartwheel lets such a lowering count in full, as Redis would: `lowerings_that_overdrew_a_line_long_ago_stop_at_zero` is expected to fail. Now let the other side check out all that it has seen. That must leave every
+later add in the history where the tickets had no other units, so it must give the overdraft back. The row cannot tell that history from the other, so there too the checkout raises the quantity:
+`an_old_checkout_that_saw_an_old_lowering_raises_no_quantity` is expected to fail. The choice is between that and a checkout that loses adds.
+
+Two more cases err the same way. A very old removal of the larger of two concurrent sets can raise the quantity by their difference, if entries were joined both before and after the second.
+The model finds that in one history of some thousands. And units that the other side's lowerings used up look like those that a `set` replaced. So if that side has also set the line, they excuse tickets.
 
 ## Attempts that failed
 
-These two were worked out by hand, and not built.
+These three were worked out by hand, and not built.
 
+- **Settle the oldest entries**, by superseding their tickets with the oldest units, on the word of a quorum. A lowering on the small side of the cut then finds its units gone, and is lost, which is the first bug again.
+  Settling on the newest units is exact, but leaves two runs in the row for each rise.
 - **One entry, which every lowering widens to all that it saw.** Add 10, lower by 9, add 5, lower by 1, and then check out with a read of the first 10. That leaves
-  nothing, where 4 of the 5 must stay. It is now a planted bug, and it is what rule 3 does to the oldest entries only.
+  nothing, where 4 of the 5 must stay. It is now a planted bug.
 - **End the lowest units as before, and move a ticket on only when two have taken the same.** A removal that buries one of the two accounts lets the other ticket
   fall back on a dead unit, and the quantity rises.
+
+The model refuted four versions of the excuses. Excusing exact entries too made a lowering take more than its amount. Counting only the joined entry's own ended tickets let a removal raise the quantity. So did forgetting the number of
+an assignment that had ended. And joining entries that had missed a concurrent `set` changed what the line showed.
 
 ## Independent attack
 
@@ -90,7 +111,7 @@ It found five faults. Each is fixed, with a test that failed before.
   units have all ended. `lowerings_that_lose_to_a_removal_leave_no_name_on_any_owner`.
 - **Expiry could hide a lowering and not its units**, if the owners' notes had only the lowering. Four mugs became five. `a_lowering_does_not_expire_without_the_units_that_it_saw`.
 - **Expiry could hide the units and not their lowering.** The next cart's first lowering then dropped it, and a late renewal brought the units back whole. A lowering is now hidden
-  exactly when all that it saw is. `a_late_renewal_brings_back_a_line_with_its_lowerings`. One case is [left](#what-is-left).
+  exactly when all that it saw is. `a_late_renewal_brings_back_a_line_with_its_lowerings`.
 - **A retried merge of a guest's cart could bring a mug too many**, once the line had been below zero. One attempt paid what was owed with units and took the debt back, and a later one
   could not bring it again. What is owed is now always brought. `a_merge_that_is_retried_after_lowerings_brings_what_the_guest_has_left` tries 33,614 histories.
 - **Two equal sets with one timestamp showed as lowered though the lowering saw only one**, so that a removal raised the quantity. `a_lowering_takes_nothing_from_an_equal_set_that_it_did_not_see`.

@@ -1,6 +1,6 @@
 # A memory snapshot can lose a saved write
 
-*2027-01-05. Status: fixed, unless the node's witness is put back too.*
+*2027-01-05. Status: fixed, unless the node's witness is put back too and the two writes look alike.*
 
 ## How it showed
 
@@ -29,21 +29,37 @@ too, so a late reply from the lost past passed for an answer. Nothing can part t
 A node also finds out in three more ways. A witness's "no" proves a revert. Each message has a fresh tag, so a peer remembers that a number has come
 twice with different tags, even if it cannot say so for a while. And a peer that has restarted says whether it has since heard another life of the node.
 
-**What is left.** If the witness is put back as well, to before the steps that the node has forgotten, it confirms them again. Only a peer that has
-heard from either since then stops the write. A node's witness shares its machine when no other answers, and the only member of a cluster is its own. More
-witnesses would only raise the number of machines that it takes.
+If the witness is put back as well, to before the steps that the node has forgotten, it confirms them again. A node's witness shares its machine when no other answers, and the only member of a cluster is its own.
+Dots are then issued twice, and a last defence makes that harmless where it can. **A store that is given two different writes under one dot keeps both** (`causal/src/collisions.rs`). The one that a merge would drop gets
+dots that are hashed from its own and its field, so all replicas agree on them. A handoff compares only dots, so a node that knows of its revert, or has been its own witness, hands over whole rows.
+
+## Why no fix is complete
+
+Three promises conflict: no saved write is lost or counted twice, an add is saved whenever W nodes are reachable, and a row does not grow with the number of writes.
+
+Let W nodes be cut off together, or take a cluster of one. They save *k* adds of one mug, drawing fresh randomness *r*(1) to *r*(*k*) for them, and their row *S* then reaches another node. Now put them all back, clocks
+included, to just before some add *p*, and cut them off again. They must save another add of a mug. Their state and their input are as before, so the row *T* that they make differs from the first run's only by its fresh *r*′(*p*).
+
+The merge of *S* and *T* must show *k* + 1 mugs. But the first run's own row after add *p* may also turn up late, and its merge with *S* must show *k*. So for every *p*, given the draws before it, *S* must tell *r*(*p*) from a
+fresh draw. If it does so with any fixed advantage, it holds a fixed amount of information about *r*(*p*), given the earlier ones. The draws are independent, so these amounts add up, and *S* has Ω(*k*) bits. It does not help to
+delete the mugs first: the merge must then show one mug or none. Nor may *S* ever forget, since a snapshot can be of any age.
+
+So the choice is a row that grows with every write for good, or a bound on what may be put back. More witnesses only raise the number of machines that it takes. The proof needs the two writes to be the same bytes, or one of them
+to be dead, which are the cases that are left. It does not cover two puts of an object, whose values are not in the row. A hypervisor's sign of a revert would escape it, but not every one gives such a sign.
 
 ## Tests
 
 - `chains/model.rs` tries all 2.1 million states of a node and its witness, with three writes, two reverts and a restart. It fails if nonces repeat.
 - `unseen_reverts.rs` has the eight stories that showed the bug, and one for each of the other decisions. Each has a planted bug.
 - Seeds from 500,000,000,000 revert machines at any moment, in mid-request and beside every other fault.
-- `a_node_that_is_reverted_together_with_its_witness_ends_no_saved_write` is expected to fail.
+- `a_node_that_is_reverted_together_with_its_witness_ends_no_saved_write` and `a_node_that_is_reverted_to_when_it_was_the_only_member_ends_no_saved_write` were expected to fail, and now pass. Each has a planted bug.
+- The same two stories with a second mug in place of another item, `…_counts_an_add_that_is_like_a_saved_one`, are expected to fail.
 
 ## Cost
 
 - A write that makes dots waits for a round trip to the witness, or up to two if a step is under way. Where another node issues them, that happens at both
   nodes. It is under a millisecond within a data center. **With one machine in each data center it crosses a link**: 12 to 20 ms more on regional links, at `w=1` too.
+- Each merge in a store compares the labels of the dots that both rows have. A process that was reverted or was the only member hands over rows whose dots the owners have already.
 - Two messages for each step, and two bytes in every message.
 - When a witness falls silent, the writes under way lose 25 to 150 ms, and leave a gap in their rows. When it restarts, its askers take new actors, as they
   would at their own restart.
@@ -56,13 +72,15 @@ witnesses would only raise the number of machines that it takes.
 - One chain that moves to another witness after any confirmed step was not built. Two runs from a snapshot taken during that step would both have it confirmed, and could
   then choose different witnesses.
 - Storing another node's dots while the step is under way was not built either. If the step then fails, the write can neither be answered nor be made again.
+- A replica could refuse a first store of dots that it already has, so that the coordinator numbers the write again. That was not built. The reverted nodes can be a quorum by themselves, and have stored the write and answered by then.
+  And repair may bring a replica a write before its store does, so the write would count twice.
+- A new actor for each write of a cluster of one, with the old ones folded while it is still alone, was not built either. A folded row is *S* of the proof.
 - Turning to whichever chain was prompt nearly doubled a hot cart's actors at the end of an overload, when new requests overtook the replies to old ones.
 
 ## Independent attack
 
 - The four decisions, the bounds of the tables and the handling of hostile steps and times were read, and no fault was found.
-- A node that is put back to when it was the only member is its own witness again, and a write that it then confirms is lost. It has nobody to ask, so the only cure that we know is a new actor for every write
-  in a cluster of one, whose rows would then grow without end. `a_node_that_is_reverted_to_when_it_was_the_only_member_ends_no_saved_write` is expected to fail.
+- A node that is put back to when it was the only member is its own witness again, and a write that it then confirms is lost. [The proof](#why-no-fix-is-complete) covers that too.
 - A node that is cut off alone adds ten bytes to a cart with each write. `a_cart_does_not_grow_with_the_writes_of_a_node_that_has_no_witness` is expected to fail.
 - `a_strict_read_does_not_count_attempts_that_race_twice` had been moved to one new timing. It now tries every lead from 0 to 16 ms.
 

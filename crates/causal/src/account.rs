@@ -1,13 +1,17 @@
 //! An account: which tickets may take which of a line's units (`lowering.rs`).
 //!
 //! ```text
-//! account = lane-count lane-step* entry*
-//! entry   = dots dots                        the tickets, and what they saw
-//! dots    = count (lane-index start end)*
+//! account = 0 lane-count lane-step* entry*
+//! entry   = [0 number dots] dots dots        if it is joined, what was assigned; the tickets; and what they saw
+//! dots    = count span*
+//! span    = (lane-index << 1 | has-start) [start] end
 //! ```
 //!
 //! An entry mostly has the same lanes as the one before, and counters close to its. So a counter is a zigzag step from
-//! the last span in that lane: from its end, but from its start for the start of what was seen.
+//! the last span in that lane: from its end, but from its start for the start of what was seen. A start that takes no
+//! step is left out.
+//!
+//! Earlier builds wrote no 0 in front, and a plain index and a start in every span. Their accounts are still read.
 
 use serde::Serialize;
 
@@ -21,30 +25,53 @@ use crate::{Lane, Span};
 pub(crate) struct Entry {
     pub tickets: Dots,
     pub seen: Dots,
+    pub joined: Option<Joined>,
 }
 
+/// What an entry has if some of its tickets saw less than it says (`excuses.rs`).
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+pub(crate) struct Joined {
+    /// The largest number among the assignments. A row forgets it when they end.
+    pub number: u64,
+    /// The assignments among what was seen.
+    pub assignments: Dots,
+}
+
+impl Entry {
+    /// In the order in which they are encoded, each with whether it is of what was seen.
+    fn parts(&self) -> impl Iterator<Item = (&Dots, bool)> {
+        let assignments = self.joined.iter().map(|it| (&it.assignments, true));
+        assignments.chain([(&self.tickets, false), (&self.seen, true)])
+    }
+}
+
+/// Every entry must have tickets.
 pub(crate) fn encode(entries: &[Entry]) -> Vec<u8> {
-    let spans = (entries.iter()).flat_map(|it| it.tickets.spans().chain(it.seen.spans()));
+    let spans = (entries.iter().flat_map(Entry::parts)).flat_map(|(dots, _)| dots.spans());
     let mut lanes = Vec::from_iter(spans.map(|span| span.lane.0));
     lanes.sort_unstable();
     lanes.dedup();
-    let mut out = Vec::new();
+    let mut out = vec![0];
     put(&mut out, lanes.len() as u64);
     for (last, lane) in [0].iter().chain(&lanes).zip(&lanes) {
         put(&mut out, lane - last);
     }
     let mut last = vec![(0, 0); lanes.len()];
     for entry in entries {
-        for (dots, is_seen) in [(&entry.tickets, false), (&entry.seen, true)] {
+        if let Some(joined) = &entry.joined {
+            put(&mut out, 0);
+            put(&mut out, joined.number);
+        }
+        for (dots, is_seen) in entry.parts() {
             put(&mut out, dots.spans().len() as u64);
             for span in dots.spans() {
                 let index = lanes.partition_point(|lane| *lane < span.lane.0);
                 let (start, end) = std::mem::replace(&mut last[index], (span.start, span.end));
-                put(&mut out, index as u64);
-                put(
-                    &mut out,
-                    zigzag(if is_seen { start } else { end }, span.start),
-                );
+                let step = zigzag(if is_seen { start } else { end }, span.start);
+                put(&mut out, (index as u64) << 1 | u64::from(step != 0));
+                if step != 0 {
+                    put(&mut out, step);
+                }
                 put(&mut out, zigzag(end, span.end));
             }
         }
@@ -53,6 +80,7 @@ pub(crate) fn encode(entries: &[Entry]) -> Vec<u8> {
 }
 
 pub(crate) fn decode(mut bytes: &[u8]) -> Result<Vec<Entry>, Malformed> {
+    let is_compact = take_zero(&mut bytes);
     let mut last = Vec::<Span>::new();
     for _ in 0..take(&mut bytes)? {
         let before = last.last().map_or(0, |span| span.lane.0);
@@ -60,11 +88,14 @@ pub(crate) fn decode(mut bytes: &[u8]) -> Result<Vec<Entry>, Malformed> {
         let (start, end) = (0, 0);
         last.push(Span { lane, start, end });
     }
-    let mut take_dots = |bytes: &mut &[u8], is_seen: bool| {
+    let mut take_dots = |bytes: &mut &[u8], is_seen: bool| -> Result<Dots, Malformed> {
         let take_span = |bytes: &mut &[u8], last: &mut [Span]| {
-            let index = usize::try_from(take(bytes)?).or(Err(Malformed))?;
+            let head = take(bytes)?;
+            let index = usize::try_from(head >> u8::from(is_compact)).or(Err(Malformed))?;
             let span = last.get_mut(index).ok_or(Malformed)?;
-            span.start = unzigzag(if is_seen { span.start } else { span.end }, take(bytes)?);
+            let has_start = !is_compact || head & 1 == 1;
+            let step = if has_start { take(bytes)? } else { 0 };
+            span.start = unzigzag(if is_seen { span.start } else { span.end }, step);
             span.end = unzigzag(span.end, take(bytes)?);
             Some(*span).filter(|it| it.is_valid()).ok_or(Malformed)
         };
@@ -74,13 +105,24 @@ pub(crate) fn decode(mut bytes: &[u8]) -> Result<Vec<Entry>, Malformed> {
     };
     let mut entries = Vec::new();
     while !bytes.is_empty() {
-        let tickets: Result<Dots, Malformed> = take_dots(&mut bytes, false);
+        let joined = match take_zero(&mut bytes) {
+            true => Some(Joined {
+                number: take(&mut bytes)?,
+                assignments: take_dots(&mut bytes, true)?,
+            }),
+            false => None,
+        };
         entries.push(Entry {
-            tickets: tickets?,
+            joined,
+            tickets: take_dots(&mut bytes, false)?,
             seen: take_dots(&mut bytes, true)?,
         });
     }
     Ok(entries)
+}
+
+fn take_zero(bytes: &mut &[u8]) -> bool {
+    bytes.first() == Some(&0) && bytes.split_off_first().is_some()
 }
 
 #[cfg(test)]
@@ -105,9 +147,19 @@ mod tests {
     /// Any dots in any role, and accounts that name any dots or are noise.
     fn part() -> impl Strategy<Value = Row> {
         let dots = || vec(span(), 0..3).prop_map(Dots::from_iter);
-        let entry = (dots(), dots()).prop_map(|(tickets, seen)| Entry { tickets, seen });
+        let joined = (prop_oneof![0..4u64, any::<u64>()], dots());
+        let joined = joined.prop_map(|(number, assignments)| Joined {
+            number,
+            assignments,
+        });
+        let entry = (dots(), dots(), prop::option::of(joined));
+        let entry = entry.prop_map(|(tickets, seen, joined)| Entry {
+            tickets,
+            seen,
+            joined,
+        });
         let account = prop_oneof![
-            4 => vec(entry, 0..12).prop_map(|entries| encode(&entries)),
+            4 => vec(entry, 0..16).prop_map(|entries| encode(&entries)),
             1 => vec(prop_oneof![0..4u8, any::<u8>()], 0..24),
         ];
         (0..10, span(), span(), account).prop_map(|(role, span, other, account)| {
@@ -130,6 +182,25 @@ mod tests {
                 _ => Row::live_as(b"mug", Kind::Account, &account, one(span)),
             }
         })
+    }
+
+    #[test]
+    fn an_account_of_an_earlier_build_is_read() {
+        let dots = |lane, start, end| {
+            Dots::from_iter([Span {
+                lane: Lane(lane),
+                start,
+                end,
+            }])
+        };
+        let entries = vec![Entry {
+            tickets: dots(7, 0, 2),
+            seen: dots(5, 0, 10),
+            joined: None,
+        }];
+        let old = [2, 5, 2, 1, 1, 0, 4, 1, 0, 0, 20];
+        assert_eq!(decode(&old).as_ref(), Ok(&entries));
+        assert_eq!(decode(&encode(&entries)), Ok(entries));
     }
 
     proptest! {

@@ -5,17 +5,16 @@ use std::ops::Range;
 
 use serde::Serialize;
 
-use crate::account::{self, Entry};
+use crate::account::{self, Entry, Joined};
 use crate::dots::Dots;
-use crate::labels::Kind;
-use crate::matching::{Demand, Matching};
+use crate::excuses::Fates;
+use crate::labels::{Kind, Label};
+use crate::matching::{Demand, Matching, assigned_units};
 use crate::row::{Run, Stage, State};
-use crate::{Lane, Row, Span, whole_number};
+use crate::{Row, Span, whole_number};
 
-/// An account has at most this many entries, unless they saw different assignments. See [`Books::join_oldest`].
-pub(crate) const MOST_ENTRIES: usize = 8;
-/// Where the units of an assigned number are counted. No actor has this lane.
-const ASSIGNED: Lane = Lane(u64::MAX);
+/// An account has at most this many entries that saw the line's assignments and only live dots. See [`Books::join_oldest`].
+const MOST_ENTRIES: usize = 10;
 
 /// The live dots of one field. Of twins only the first is here, whichever of them the row has.
 pub(crate) struct Books<'a> {
@@ -24,6 +23,8 @@ pub(crate) struct Books<'a> {
     /// The dots of assignments, each with the units that it stands for.
     assignments: Vec<(Dots, u64)>,
     tickets: Dots,
+    /// Those of them that take no added unit, whichever assignment is counted (`excuses.rs`).
+    excused: Dots,
     accounts: Dots,
     /// What the accounts say, as they say it.
     entries: Vec<Entry>,
@@ -72,36 +73,86 @@ impl<'a> Books<'a> {
                 Kind::Owed | Kind::Superseded => {}
             }
         }
-        for Entry { tickets, seen } in &mut entries {
+        for Entry {
+            tickets,
+            seen,
+            joined,
+        } in &mut entries
+        {
             *tickets = row.first_twins(std::mem::take(tickets));
             *seen = row.first_twins(std::mem::take(seen));
+            if let Some(Joined { assignments, .. }) = joined {
+                *assignments = row.with_twins(assignments);
+            }
         }
-        Self {
+        let mut books = Self {
             row,
             units: row.first_twins(units.into_iter().collect()),
             assignments,
             tickets: row.first_twins(tickets.into_iter().collect()),
+            excused: Dots::default(),
             accounts: accounts.into_iter().collect(),
             entries,
+        };
+        books.excused = books.excused_beside(&books.assigned());
+        books
+    }
+
+    fn fates(&self) -> Fates<'_> {
+        let ended = self.row.dots_from(Stage::Superseded);
+        // Lowerings supersede units too, but only with the tickets that took them. That excuses no other ticket.
+        let gone = match self.has_unseen_assignment() {
+            true => ended.clone(),
+            false => self.row.dots_from(Stage::Dead),
+        };
+        Fates {
+            ended,
+            gone,
+            tickets: &self.tickets,
+            units: &self.units,
+            assignments: &self.assignments,
         }
+    }
+
+    /// Whether the line has been set since some joined entry's lowerings, or beside them.
+    fn has_unseen_assignment(&self) -> bool {
+        let mut joined = self.entries.iter().filter(|it| it.joined.is_some());
+        let missed = |it: &Entry, dots: &Dots| !dots.without(&it.seen).is_empty();
+        joined.any(|it| self.assignments.iter().any(|(dots, _)| missed(it, dots)))
+    }
+
+    /// The tickets that are excused, if this assignment is counted.
+    fn excused_beside(&self, counted: &Dots) -> Dots {
+        if self.entries.iter().all(|it| it.joined.is_none()) {
+            return Dots::default();
+        }
+        let fates = self.fates();
+        let entries = tidy(&fates.ended, self.entries.iter().cloned());
+        fates.excuses(&entries, counted).tickets
     }
 
     /// The added units that tickets take, and how much more they would take from each of these assignments. Concurrent
     /// assignments never add up, so a ticket takes from every one that it saw.
     pub fn taken(&self, assignments: impl Iterator<Item = Span>) -> (Dots, Vec<u64>) {
         let live = self.live();
-        let entries = tidy(self.entries.iter().map(|entry| Entry {
-            tickets: entry.tickets.and(&self.tickets),
-            seen: entry.seen.and(&live),
-        }));
-        let units = self.matching(&entries, &[], 0).taken;
+        let entries = tidy(
+            &Dots::default(),
+            self.entries.iter().map(|entry| Entry {
+                tickets: entry.tickets.and(&self.tickets),
+                seen: entry.seen.and(&live),
+                joined: None,
+            }),
+        );
+        let units = self.matching(&entries, &self.excused, &[], 0).taken;
         let mut known = BTreeMap::new();
         let mut rest_of = |dots: &Dots| {
-            let witnesses = witnesses(&entries, dots);
-            *known.entry(witnesses).or_insert_with_key(|witnesses| {
-                let all = self.matching(&entries, witnesses, u64::MAX).taken;
-                all.count().saturating_sub(units.count())
-            })
+            let case = (witnesses(&entries, dots), self.excused_beside(dots));
+            *known
+                .entry(case)
+                .or_insert_with_key(|(witnesses, excused)| {
+                    let all = self.matching(&entries, excused, witnesses, u64::MAX).taken;
+                    all.count().saturating_sub(units.count())
+                })
         };
         // Equal sets with neighbouring dots share a span, which stands for the one that has lost least.
         let rest = |span| {
@@ -112,20 +163,29 @@ impl<'a> Books<'a> {
         (units, rest)
     }
 
+    fn assigned(&self) -> Dots {
+        let dots = self.assignments.iter().flat_map(|(dots, _)| dots.spans());
+        dots.collect()
+    }
+
     /// The units and assignments.
     fn live(&self) -> Dots {
-        let assigned = self.assignments.iter().flat_map(|(dots, _)| dots.spans());
-        assigned.chain(self.units.spans()).collect()
+        self.assigned().or(&self.units)
     }
 
     /// The entries that are marked in `witnesses` may also take from an assignment of `number`.
-    fn matching(&self, entries: &[Entry], witnesses: &[bool], number: u64) -> Matching {
-        let (lane, start, end) = (ASSIGNED, 0, number);
-        let assigned = Dots::from_iter([Span { lane, start, end }]);
+    fn matching(
+        &self,
+        entries: &[Entry],
+        excused: &Dots,
+        witnesses: &[bool],
+        number: u64,
+    ) -> Matching {
+        let (assigned, tickets) = (assigned_units(0..number), self.tickets.without(excused));
         let demand = |(place, entry): (usize, &Entry)| {
             let units = entry.seen.and(&self.units);
             Demand {
-                tickets: entry.tickets.and(&self.tickets).count(),
+                tickets: entry.tickets.and(&tickets).count(),
                 units: match witnesses.get(place) {
                     Some(true) => units.or(&assigned),
                     _ => units,
@@ -135,48 +195,78 @@ impl<'a> Books<'a> {
         Matching::of(entries.iter().enumerate().map(demand).collect())
     }
 
-    /// The account of a lowering that has read this row, and takes `count` tickets.
-    pub fn folding(&self, count: u64) -> Folding {
-        let (ended, live) = (self.row.dots_from(Stage::Superseded), self.live());
-        let mut entries = tidy(self.entries.iter().map(|entry| Entry {
-            tickets: entry.tickets.without(&ended),
-            seen: entry.seen.without(&ended),
-        }));
+    /// The account of a lowering that has read this row, and takes `count` tickets. The row shows the `hidden` dots as
+    /// superseded, but they may come back.
+    pub fn folding(&self, count: u64, hidden: &Dots) -> Folding {
+        let (fates, live) = (self.fates(), self.live());
+        let ended = fates.ended.without(hidden);
+        // Readers count the excuses anew. If lowerings ended the excused tickets, concurrent ones could choose others.
+        let (entries, spent) = (
+            tidy(&fates.ended, self.entries.iter().cloned()),
+            ended.without(&fates.gone),
+        );
+        let involved = fates.excuses(&entries, &self.assigned()).involved;
+        let mut entries = tidy(
+            &fates.ended,
+            entries.into_iter().enumerate().map(|(place, entry)| {
+                let forgotten = if involved.contains(&place) {
+                    &spent
+                } else {
+                    &ended
+                };
+                Entry {
+                    tickets: entry.tickets.without(forgotten),
+                    seen: entry.seen.without(forgotten),
+                    ..entry
+                }
+            }),
+        );
 
-        // An entry may name units that have not reached this row, and then nobody here can tell that it has used them up.
+        // An entry may name units that are hidden or have not reached this row, and then nobody here can tell that it has used them up.
         let is_whole = |entry: &Entry| entry.seen.without(&live).is_empty();
         let whole = Vec::from_iter(entries.extract_if(.., |entry| is_whole(entry)));
-        let (spent, rest) = self.part_exhausted(whole);
-        let used_up = Dots::from_iter(spent.iter().flat_map(|entry| entry.seen.spans()));
-        let mut entries = tidy(entries.into_iter().chain(rest).map(|entry| Entry {
-            seen: entry.seen.without(&used_up),
-            ..entry
-        }));
+        let (spent, mut rest) = self.part_exhausted(whole);
+        let mut used_up = Dots::from_iter(spent.iter().flat_map(|entry| entry.seen.spans()));
+        if used_up.meets(&self.assigned()) {
+            // An assignment stays, since it tells a joined entry elsewhere that the line was set.
+            rest.push(Entry {
+                tickets: spent.iter().flat_map(|it| it.tickets.spans()).collect(),
+                seen: std::mem::take(&mut used_up),
+                joined: None,
+            });
+        }
+        let mut entries = tidy(
+            &fates.ended,
+            entries.into_iter().chain(rest).map(|entry| Entry {
+                seen: entry.seen.without(&used_up),
+                ..entry
+            }),
+        );
 
         let mut own = Entry {
             tickets: Dots::default(),
             seen: live.without(&used_up),
+            joined: None,
         };
         for place in (0..entries.len()).rev() {
             // If its tickets can take all that the entry did not see, the entry's gain nothing by joining them.
             let news = own.seen.without(&entries[place].seen);
             let tickets = count.saturating_add(own.tickets.and(&self.tickets).count());
             if is_whole(&entries[place])
+                && entries[place].joined.is_none()
                 && news.count() <= tickets
                 && news.without(&self.units).is_empty()
             {
                 own.tickets = own.tickets.or(&entries.remove(place).tickets);
             }
         }
-        if entries.len() >= MOST_ENTRIES {
-            entries = self.join_oldest(entries);
-        }
+        entries = self.join_oldest(entries, &own.seen, &fates);
         entries.push(own);
 
         let listed =
             |entries: &[Entry]| Dots::from_iter(entries.iter().flat_map(|it| it.tickets.spans()));
         let dropped = listed(&self.entries).without(&listed(&entries));
-        let superseded = dropped.without(&ended).or(&used_up);
+        let superseded = dropped.without(&fates.ended).or(&used_up);
         // Every twin is named, for a replica that has only another one, and not yet the alias.
         for entry in &mut entries {
             entry.seen = self.row.with_twins(&entry.seen);
@@ -198,7 +288,9 @@ impl<'a> Books<'a> {
             }
             let mut stays = vec![true; exhausted.len()];
             for (witnesses, number) in cases {
-                let in_this_case = self.matching(&exhausted, &witnesses, number).exhausted();
+                let in_this_case = self
+                    .matching(&exhausted, &self.excused, &witnesses, number)
+                    .exhausted();
                 (stays.iter_mut().zip(in_this_case)).for_each(|(stays, it)| *stays &= it);
             }
             if !stays.contains(&false) {
@@ -209,31 +301,46 @@ impl<'a> Books<'a> {
         }
     }
 
-    /// Makes room for one more entry, by letting the tickets of the oldest take what any of them saw.
+    /// Makes room for one more entry, which has seen `live`, by letting the tickets of the oldest take what any of them saw.
     ///
     /// This is the only step that forgets something. It changes nothing that this row shows, since entries that have
-    /// tickets to spare are joined only with each other.
-    fn join_oldest(&self, entries: Vec<Entry>) -> Vec<Entry> {
-        let mut surplus = entries.len() + 1 - MOST_ENTRIES;
-        let assigned = self.live().without(&self.units);
+    /// tickets to spare are joined only with each other. Those that missed an assignment, or name dots that are not live, stay
+    /// as they are. No later lowering adds to them.
+    fn join_oldest(&self, entries: Vec<Entry>, live: &Dots, fates: &Fates) -> Vec<Entry> {
+        let assignments = self.assigned().and(live);
+        let is_current = |entry: &Entry| {
+            entry.seen.without(live).is_empty() && assignments.without(&entry.seen).is_empty()
+        };
+        let current = entries.iter().filter(|entry| is_current(entry)).count();
+        let mut surplus = (current + 1).saturating_sub(MOST_ENTRIES);
+        if surplus == 0 {
+            return entries;
+        }
+        let joined = Joined {
+            number: fates.number_in(&assignments),
+            assignments: assignments.clone(),
+        };
         let (exhausted, others) = self.part_exhausted(entries);
-        let mut joined = Vec::<Entry>::new();
-        for alike in [exhausted, tidy(others)] {
-            let mut oldest = BTreeMap::new();
+        let mut kept = Vec::<Entry>::new();
+        for alike in [exhausted, tidy(&fates.ended, others)] {
+            let mut oldest = None;
             for entry in alike {
-                let place = *oldest
-                    .entry(entry.seen.and(&assigned))
-                    .or_insert(joined.len());
-                match joined.get_mut(place).filter(|_| surplus > 0) {
-                    Some(Entry { tickets, seen }) => {
-                        (*tickets, *seen) = (tickets.or(&entry.tickets), seen.or(&entry.seen));
+                let place = is_current(&entry).then(|| *oldest.get_or_insert(kept.len()));
+                match place
+                    .and_then(|it| kept.get_mut(it))
+                    .filter(|_| surplus > 0)
+                {
+                    Some(first) => {
+                        first.tickets = first.tickets.or(&entry.tickets);
+                        first.seen = first.seen.or(&entry.seen);
+                        first.joined = Some(joined.clone());
                         surplus -= 1;
                     }
-                    None => joined.push(entry),
+                    None => kept.push(entry),
                 }
             }
         }
-        joined
+        kept
     }
 }
 
@@ -257,19 +364,30 @@ fn seen_alike(entries: &[Entry], dots: Dots) -> Vec<Dots> {
     parts
 }
 
-/// Puts the entries that saw least first, and joins those that saw the same. Concurrent accounts list the same earlier
+/// Puts the entries first that saw least of what has not `ended`, and joins those that saw the same. Concurrent accounts list the same earlier
 /// tickets, and each is left only in the first entry that has it.
-fn tidy(entries: impl IntoIterator<Item = Entry>) -> Vec<Entry> {
-    let mut by_sight = BTreeMap::<_, Vec<Span>>::new();
-    for Entry { tickets, seen } in entries {
-        let same = by_sight.entry((seen.count(), seen)).or_default();
-        same.extend(tickets.spans());
+fn tidy(ended: &Dots, entries: impl IntoIterator<Item = Entry>) -> Vec<Entry> {
+    let mut by_sight = BTreeMap::<_, (Vec<Span>, Option<Joined>)>::new();
+    for Entry {
+        tickets,
+        seen,
+        joined,
+    } in entries
+    {
+        let count = seen.without(ended).count();
+        let same = by_sight.entry((count, seen)).or_default();
+        same.0.extend(tickets.spans());
+        same.1 = same.1.take().max(joined);
     }
     let mut listed = Dots::default();
-    let entry = |((_, seen), tickets)| {
+    let entry = |((_, seen), (tickets, joined))| {
         let tickets = Dots::from_iter(tickets).without(&listed);
         listed = listed.or(&tickets);
-        (!tickets.is_empty()).then_some(Entry { tickets, seen })
+        (!tickets.is_empty()).then_some(Entry {
+            tickets,
+            seen,
+            joined,
+        })
     };
     by_sight.into_iter().filter_map(entry).collect()
 }
@@ -282,7 +400,7 @@ impl Row {
     }
 
     /// The dots that have come at least as far as `stage`.
-    fn dots_from(&self, stage: Stage) -> Dots {
+    pub(crate) fn dots_from(&self, stage: Stage) -> Dots {
         let runs = self.runs.iter().filter(|it| self.stage(it.state) >= stage);
         runs.map(|run| run.span).collect()
     }
@@ -338,6 +456,16 @@ impl Row {
             }
         }
         Self::killing(self.with_twins(&idle.into_iter().collect()).spans())
+    }
+
+    /// The [excused](crate::excuses) tickets of every line, as dead.
+    #[must_use]
+    pub fn excused_tickets(&self) -> Self {
+        let has_joined = |label: &Label| label.entries().iter().any(|it| it.joined.is_some());
+        let fields = BTreeSet::from_iter(self.labels.iter().filter(has_joined).map(|it| it.field));
+        let excused = fields.into_iter().map(|field| self.books(field).excused);
+        let excused = excused.fold(Dots::default(), |all, it| all.or(&it));
+        Self::killing(self.with_twins(&excused).spans())
     }
 
     /// This row, with all dead in each field where nothing is live but [idle lowerings](Self::idle_lowerings). They lost

@@ -24,7 +24,7 @@ use crate::row::{DEAD, Run};
 use crate::{Actor, Assignment, Row, STRING_FIELD, Span, Timestamp};
 
 /// The reserved field whose values are the claims.
-const CLAIMS: &[u8] = &[0xFD];
+pub(crate) const CLAIMS: &[u8] = &[0xFD];
 /// One of these is stored in front of a claim, which is thus never a whole number.
 const PROPOSED_TAG: u8 = b'p';
 const ACCEPTED_TAG: u8 = b'a';

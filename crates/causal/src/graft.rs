@@ -15,6 +15,8 @@ use crate::labels::{Kind, Label, Labels};
 use crate::row::{Run, Stage};
 use crate::{Actor, Dot, Row, Span, whole_number};
 
+const GRAFT: &str = "cartwheel graft";
+
 impl Row {
     /// The delta that adds all that is live in this row to another cart. `source` is this row's key.
     #[must_use]
@@ -109,7 +111,7 @@ fn units_in(label: Label) -> Option<u64> {
 /// The dots that stand for some of the source's in another cart. They depend on nothing else in the source.
 fn images(source: &[u8], label: Label, span: Span) -> Vec<Span> {
     let Some(quantity) = units_in(label) else {
-        let actor = derived_actor(source, span.lane.actor().lane(0).0, None);
+        let actor = derived_actor(GRAFT, source, span.lane.actor().lane(0).0, None);
         return vec![Span {
             lane: actor.lane(span.lane.number()),
             ..span
@@ -121,7 +123,7 @@ fn images(source: &[u8], label: Label, span: Span) -> Vec<Span> {
             counter / u64::from(Actor::LANES),
             counter % u64::from(Actor::LANES),
         );
-        let lane = derived_actor(source, lane.0, Some(block)).lane(number as u16);
+        let lane = derived_actor(GRAFT, source, lane.0, Some(block)).lane(number as u16);
         Span {
             lane,
             start: 0,
@@ -131,9 +133,9 @@ fn images(source: &[u8], label: Label, span: Span) -> Vec<Span> {
     span.dots().map(units_of).collect()
 }
 
-/// The actor for a graft's dots, hashed from the source. It is as unlikely to equal a node's actor as two random actors are.
-fn derived_actor(source: &[u8], lane: u64, block: Option<u64>) -> Actor {
-    let mut hasher = blake3::Hasher::new_derive_key("cartwheel graft");
+/// An actor that is hashed from the source of its dots. It is as unlikely to equal a node's actor as two random actors are.
+pub(crate) fn derived_actor(purpose: &str, source: &[u8], lane: u64, block: Option<u64>) -> Actor {
+    let mut hasher = blake3::Hasher::new_derive_key(purpose);
     hasher
         .update(&lane.to_le_bytes())
         .update(&block.unwrap_or(u64::MAX).to_le_bytes())

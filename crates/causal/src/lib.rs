@@ -16,10 +16,10 @@
 //! hint and token. Nothing here knows about nodes, clocks or disks.
 //!
 //! - `row`, `labels`: the merge, and what live dots stand for.
-//! - `aliases`: the dots of two attempts at one write, which count once.
+//! - `aliases`: the dots of two attempts at one write, which count once. `collisions`: two writes with the same dots, which both count.
 //! - `line`: what a reader is shown. `pages`: the same, for objects. `context`: what a writer has seen.
 //! - `change`: from a client's changes to a delta. `lanes`: which dots a delta should get.
-//! - `lowering`: the change that takes an amount off a line. `account`, `books`, `matching`: which units it takes.
+//! - `lowering`: the change that takes an amount off a line. `account`, `books`, `matching`, `excuses`: which units it takes.
 //! - `graft`: the change that adds another cart's lines. `claim`: the steps of a merge that moves them.
 //! - `key_type`: whether a key is a hash, a string or nothing.
 //! - `size`: what a cart counts for against its limit.
@@ -30,10 +30,12 @@ mod aliases;
 mod books;
 mod change;
 mod claim;
+mod collisions;
 mod context;
 mod dot;
 mod dots;
 mod encoding;
+mod excuses;
 mod graft;
 mod key_type;
 mod labels;

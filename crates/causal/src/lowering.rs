@@ -7,7 +7,8 @@
 //!
 //! A lowering supersedes the accounts that it read, and repeats what they say in its own (`books.rs`). Three things keep
 //! that short. Tickets and units that have used each other up are superseded. Entries are joined where that changes no
-//! answer, as it does not when a line comes back down. And beyond eight entries, the oldest are joined anyway.
+//! answer, as it does not when a line comes back down. And beyond ten entries, the oldest are joined anyway, and
+//! marked, so that a removal from that long ago moves no ticket on to a later add (`excuses.rs`).
 //!
 //! What a lowering knowingly takes below zero is **owed**: dots that each count as minus one, as added units count as one.
 //!
@@ -15,6 +16,7 @@
 //! saved (`context.rs`).
 
 use crate::change::Effect;
+use crate::row::Stage;
 use crate::{Assignment, Change, Line, Plan, Row, Timestamp, Value};
 
 /// Why a line cannot be lowered.
@@ -40,6 +42,18 @@ impl Row {
     /// the same request. Units that those add are taken first, since nobody else can have seen them.
     pub fn lowering(
         &self,
+        earlier: &Plan,
+        field: &[u8],
+        amount: u32,
+    ) -> Result<Lowering, CannotLower> {
+        self.lowering_beside(&Self::default(), earlier, field, amount)
+    }
+
+    /// The same for a row that shows the dots in `hidden` as superseded, though they have only expired. A late renewal may
+    /// bring those back, and must then find them with all that was taken from them.
+    pub fn lowering_beside(
+        &self,
+        hidden: &Self,
         earlier: &Plan,
         field: &[u8],
         amount: u32,
@@ -78,11 +92,17 @@ impl Row {
         }
         let tickets = left.clamp(0, rest.into()) as u32;
         let all_tickets = u64::from(effect.tickets) + u64::from(tickets);
+        let folding = || {
+            let hidden = hidden
+                .dots_from(Stage::Live)
+                .without(&self.dots_from(Stage::Dead));
+            Box::new(self.books(field).folding(all_tickets, &hidden))
+        };
         let change = Change::Lower {
             field: field.into(),
             quantity: amount,
             owed: rest - tickets,
-            folding: (tickets > 0).then(|| Box::new(self.books(field).folding(all_tickets))),
+            folding: (tickets > 0).then(folding),
         };
         Ok(Lowering { change, result })
     }

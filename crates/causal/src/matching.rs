@@ -4,8 +4,16 @@
 //! units that it saw. That is all the work unless a group runs short, and another must then give way to it.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use crate::dots::Dots;
+use crate::{Lane, Span};
+
+/// Some of the units that an assigned number stands for. No actor has their lane.
+pub(crate) fn assigned_units(Range { start, end }: Range<u64>) -> Dots {
+    let lane = Lane(u64::MAX);
+    Dots::from_iter([Span { lane, start, end }])
+}
 
 /// Some tickets, any of which may take any of `units`.
 pub(crate) struct Demand {
@@ -16,7 +24,7 @@ pub(crate) struct Demand {
 pub(crate) struct Matching {
     demands: Vec<Demand>,
     /// The units that each demand takes.
-    held: Vec<Dots>,
+    pub held: Vec<Dots>,
     /// The units that any takes.
     pub taken: Dots,
 }
@@ -41,7 +49,22 @@ impl Matching {
         matching
     }
 
-    fn lack(&self, place: usize) -> u64 {
+    /// The same, but no demand is short of a unit that a later one could give up.
+    pub fn in_order(demands: Vec<Demand>) -> Self {
+        let mut may_give_way = Vec::from_iter(0..demands.len());
+        let mut matching = Self {
+            held: vec![Dots::default(); demands.len()],
+            taken: Dots::default(),
+            demands,
+        };
+        for place in 0..matching.demands.len() {
+            while matching.lack(place) > 0 && matching.make_room(place, &mut may_give_way) {}
+        }
+        matching
+    }
+
+    /// How many tickets of a demand have no unit.
+    pub fn lack(&self, place: usize) -> u64 {
         self.demands[place].tickets - self.held[place].count()
     }
 

@@ -7,24 +7,44 @@ use cartwheel_causal::{Change, Plan, Row};
 
 use self::cart::{Cart, add};
 
-/// The checkout saw ten mugs, of which nine were taken off. Nobody who took one of those had seen the later forty.
-#[test]
-#[should_panic = "a lowering takes units that it did not see"]
-fn a_checkout_from_before_many_lowerings_leaves_all_that_was_added_since() {
+/// Ten mugs, of which `taken` are taken off, and then thirty times five more and one off. Returns the first ten too.
+fn ten_mugs_and_many_rises(taken: u32) -> (Cart, Row) {
     let mut cart = Cart::default();
-    let lower = |cart: &mut Cart, by| {
-        let lowering = cart.row.lowering(&Plan::default(), b"mug", by);
-        cart.write(1, &cart.row.clone(), &[lowering.unwrap().change]);
-    };
     let ten_mugs = cart.write(1, &Row::default(), &[add("mug", 10)]);
-    lower(&mut cart, 9);
-    for _ in 0..8 {
-        cart.write(1, &Row::default(), &[add("mug", 5)]);
-        lower(&mut cart, 1);
+    for (added, by) in [(0, taken)].into_iter().chain([(5, 1); 30]) {
+        cart.write(1, &Row::default(), &[add("mug", added)]);
+        let seen = cart.row.clone();
+        lower(&mut cart, 1, &seen, by);
     }
-    cart.write(2, &ten_mugs, &[Change::Clear]);
+    (cart, ten_mugs)
+}
+
+fn lower(cart: &mut Cart, actor: u64, seen: &Row, by: u32) -> Row {
+    let lowering = seen.lowering(&Plan::default(), b"mug", by);
+    cart.write(actor, seen, &[lowering.unwrap().change])
+}
+
+/// Two lowerings take nine each of ten mugs. They should stop at zero, and add up as they do in Redis.
+#[test]
+#[should_panic = "an overdraft comes off later adds"]
+fn lowerings_that_overdrew_a_line_long_ago_stop_at_zero() {
+    let (mut cart, ten_mugs) = ten_mugs_and_many_rises(9);
+    lower(&mut cart, 2, &ten_mugs, 9);
     let left = cart.row.quantity(b"mug");
-    assert_eq!(left, 32, "a lowering takes units that it did not see");
+    assert_eq!(left, 120, "an overdraft comes off later adds");
+}
+
+#[test]
+#[should_panic = "a removal raises a quantity"]
+fn an_old_checkout_that_saw_an_old_lowering_raises_no_quantity() {
+    let (mut cart, ten_mugs) = ten_mugs_and_many_rises(1);
+    let one_mug = ten_mugs.merge(&lower(&mut cart, 2, &ten_mugs, 9));
+    let before = cart.row.quantity(b"mug");
+    cart.write(2, &one_mug, &[Change::Clear]);
+    assert!(
+        cart.row.quantity(b"mug") <= before,
+        "a removal raises a quantity"
+    );
 }
 
 #[test]

@@ -142,6 +142,90 @@ fn two_sides_of_a_long_split_lose_no_lowering() {
     assert_eq!(cart.row.quantity(b"mug"), 205);
 }
 
+impl Cart {
+    fn lower(&mut self, by: u32) {
+        self.send(1, &self.row.clone(), &[LowerMugs(by)]);
+    }
+
+    /// Adds five mugs and takes one off, so many times.
+    fn rise(&mut self, times: u64) {
+        for _ in 0..times {
+            self.write(1, &Row::default(), &[add("mug", 5)]);
+            self.lower(1);
+        }
+    }
+}
+
+/// The checkout saw ten mugs, of which nine were taken off. Nobody who took one of those had seen the later forty.
+#[test]
+fn a_checkout_from_before_many_lowerings_leaves_all_that_was_added_since() {
+    let (mut cart, ten_mugs) = Cart::after(&[add("mug", 10)]);
+    cart.lower(9);
+    cart.rise(8);
+    cart.write(2, &ten_mugs, &[Change::Clear]);
+    let left = cart.row.quantity(b"mug");
+    assert_eq!(left, 32, "a lowering takes units that it did not see");
+}
+
+/// Once entries are joined, the tenth mug counts as taken by one of the later lowerings, all of which saw it.
+#[test]
+fn a_removal_or_set_of_any_age_takes_none_of_the_later_adds() {
+    for start in [add("mug", 10), set("mug", 10)] {
+        for (late, assigned) in [(Change::Clear, 0), (remove("mug"), 0), (set("mug", 2), 2)] {
+            for rises in [9, 10, 11, 30, 200] {
+                let (mut cart, ten_mugs) = Cart::after(std::slice::from_ref(&start));
+                cart.lower(9);
+                cart.rise(rises);
+                cart.write(2, &ten_mugs, std::slice::from_ref(&late));
+                let left = assigned + 4 * rises + u64::from(rises > 9);
+                assert_eq!(cart.row.quantity(b"mug"), left, "{start:?} {late:?}");
+                cart.rise(30);
+                assert_eq!(cart.row.quantity(b"mug"), left + 120);
+                assert!(cart.row.encode().len() < MOST_BYTES);
+            }
+        }
+    }
+}
+
+/// The other side replaces the ten mugs, and then uses up what it has set.
+#[test]
+fn an_old_set_that_has_been_lowered_to_nothing_takes_none_of_the_later_adds() {
+    let (mut cart, mut side) = Cart::after(&[add("mug", 10)]);
+    cart.lower(9);
+    cart.rise(30);
+    for step in [
+        Do(set("mug", 2)),
+        LowerMugs(2),
+        Do(add("mug", 1)),
+        LowerMugs(1),
+    ] {
+        side = side.merge(&cart.send(2, &side, &[step]));
+    }
+    assert_eq!(cart.row.quantity(b"mug"), 121);
+}
+
+/// Each of the thirty could take one of the mugs that came later, so the other side's ten all count.
+#[test]
+fn a_side_that_lowers_a_line_to_nothing_undoes_no_lowering_of_a_side_that_keeps_rising() {
+    let (mut cart, mut side) = Cart::after(&[add("mug", 10)]);
+    cart.rise(30);
+    for step in [LowerMugs(10), Do(add("mug", 1)), LowerMugs(1)] {
+        side = side.merge(&cart.send(2, &side, &[step]));
+    }
+    assert_eq!(cart.row.quantity(b"mug"), 120);
+}
+
+#[test]
+fn an_old_checkout_beside_an_old_lowering_raises_no_quantity() {
+    let (mut cart, ten_mugs) = Cart::after(&[add("mug", 10)]);
+    cart.rise(30);
+    cart.send(2, &ten_mugs, &[LowerMugs(9)]);
+    cart.write(2, &ten_mugs, &[Change::Clear]);
+    assert_eq!(cart.row.quantity(b"mug"), 121);
+    cart.lower(1);
+    assert_eq!(cart.row.quantity(b"mug"), 120);
+}
+
 #[test]
 fn a_removal_that_saw_a_lowering_and_not_its_units_leaves_it_standing() {
     let (mut cart, added) = Cart::after(&[add("mug", 3)]);

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cartwheel_causal::{Change, Plan, Row, Value};
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 
 use self::cart::{Cart, add, remove, set};
 
@@ -61,6 +62,12 @@ fn place<U: Ord + Copy>(
     })
 }
 
+fn unplaced<U: Ord + Copy>(wants: &[Vec<U>]) -> i64 {
+    let mut holders = BTreeMap::new();
+    (0..wants.len()).for_each(|it| _ = place(it, wants, &mut holders, &mut BTreeSet::new()));
+    (wants.len() - holders.len()) as i64
+}
+
 impl History {
     fn all(&self) -> Writes {
         (0..self.writes.len()).collect()
@@ -112,11 +119,7 @@ impl History {
 
     /// What the line should show after all the writes.
     fn expected(&self) -> i64 {
-        let replacing = self
-            .writes
-            .iter()
-            .filter(|it| matches!(it.action, Set(_) | Remove));
-        let gone = Writes::from_iter(replacing.flat_map(|it| it.saw.iter().copied()));
+        let gone = self.gone(&self.all());
         let live = || (self.writes.iter().enumerate()).filter(|(it, _)| !gone.contains(it));
         let with = |assignment: Option<usize>| {
             let units_of = |(place, write): (usize, &Write)| {
@@ -135,16 +138,89 @@ impl History {
                     wants.extend(vec![Vec::from_iter(seen); (by - write.owed) as usize]);
                 }
             }
-            let mut holders = BTreeMap::new();
-            (0..wants.len())
-                .for_each(|it| _ = place(it, &wants, &mut holders, &mut BTreeSet::new()));
-            (units.len() - holders.len()) as i64
+            units.len() as i64 - wants.len() as i64 + unplaced(&wants)
         };
         let sets = live().filter(|(_, it)| matches!(it.action, Set(_)));
         let largest = sets
             .map(|(it, _)| with(Some(it)))
             .fold(with(None), i64::max);
         largest - live().map(|(_, it)| i64::from(it.owed)).sum::<i64>()
+    }
+
+    /// For each ticket that was ever taken, the units that its lowering was shown.
+    fn sights(&self) -> Vec<(usize, Vec<(usize, u32)>)> {
+        let mut sights = Vec::new();
+        for (place, write) in self.writes.iter().enumerate() {
+            let Lower(by) = write.action else { continue };
+            let units_of = |it: &usize| match self.writes[*it].action {
+                Add(count) | Set(count) => Vec::from_iter((0..count).map(|unit| (*it, unit))),
+                Lower(_) | Remove => Vec::new(),
+            };
+            let gone = self.gone(&write.saw);
+            let units = Vec::from_iter(write.saw.difference(&gone).flat_map(units_of));
+            sights.extend(vec![(place, units); (by - write.owed) as usize]);
+        }
+        sights
+    }
+
+    /// The writes that the sets and removals among `writes` have ended.
+    fn gone(&self, writes: &Writes) -> Writes {
+        let writes = writes.iter().map(|it| &self.writes[*it]);
+        let replacing = writes.filter(|it| matches!(it.action, Set(_) | Remove));
+        replacing.flat_map(|it| it.saw.iter().copied()).collect()
+    }
+
+    /// How far the line may be overdrawn without showing it: by the tickets that find no unit, but no more than were taken
+    /// beside a long run of other lowerings.
+    fn overdrawn_long_ago(&self) -> i64 {
+        let (sights, gone) = (self.sights(), self.gone(&self.all()));
+        let lowerings = Writes::from_iter(sights.iter().map(|it| it.0));
+        let sees = |one: usize, other: usize| self.writes[one].saw.contains(&other);
+        let is_old = |one: usize| {
+            let beside = lowerings
+                .iter()
+                .filter(|it| !sees(one, **it) && !sees(**it, one));
+            beside.count() > 8
+        };
+        let old = sights.iter().filter(|it| is_old(it.0)).count() as i64;
+        let is_added = |it: usize| !gone.contains(&it) && matches!(self.writes[it].action, Add(_));
+        let live = sights.into_iter().filter(|it| !gone.contains(&it.0));
+        let wants = live.map(|(_, units)| units.into_iter().filter(|it| is_added(it.0)).collect());
+        old.min(unplaced(&Vec::from_iter(wants)))
+    }
+
+    /// How many live tickets could have taken a unit that no longer counts.
+    fn beside_removals(&self) -> i64 {
+        let gone = self.gone(&self.all());
+        let sets = self.all().into_iter().filter(|it| !gone.contains(it));
+        let sets = Writes::from_iter(sets.filter(|it| matches!(self.writes[*it].action, Set(_))));
+        let is_void = |it: usize| gone.contains(&it) || (sets.len() > 1 && sets.contains(&it));
+        let live = self.sights().into_iter().filter(|it| !gone.contains(&it.0));
+        let wants = live.map(|(_, units)| units.into_iter().filter(|it| is_void(it.0)).collect());
+        let wants: Vec<Vec<_>> = wants.collect();
+        let units = BTreeSet::from_iter(wants.iter().flatten());
+        (wants.iter().filter(|it| !it.is_empty()).count()).min(units.len()) as i64
+    }
+
+    /// Once entries have been joined, a line may leave a ticket with a unit that was removed. It must not show less for that.
+    fn check_joined(&self, is_cut: bool) {
+        let shown = number(&self.cart.row).unwrap_or(0);
+        let (expected, actions) = (self.expected(), self.writes.iter().map(|it| it.action));
+        let story = || format!("{:?}", Vec::from_iter(actions.clone().enumerate()));
+        assert!(
+            shown >= expected || shown >= expected - self.overdrawn_long_ago(),
+            "an add is lost: {shown} for {expected} after {}",
+            story()
+        );
+        // Units that the other side's lowerings have used up cannot be told from those that its `set` has replaced.
+        let is_in_doubt = is_cut && actions.clone().any(|it| matches!(it, Set(_)));
+        assert!(
+            shown <= expected || is_in_doubt || shown <= expected + self.beside_removals(),
+            "a lowering is lost: {shown} for {expected} after {}",
+            story()
+        );
+        let row = &self.cart.row;
+        assert_eq!(row.graft(b"guest").quantity(b"mug"), row.quantity(b"mug"));
     }
 
     fn check(&self) {
@@ -196,6 +272,100 @@ fn actions() -> impl Strategy<Value = Vec<(Action, u32)>> {
     let old = (0..16u32).prop_map(|count| (1 << count) - 1);
     let view = prop_oneof![any::<u32>(), sparse, old, Just(u32::MAX)];
     prop::collection::vec((action, view), 1..16)
+}
+
+/// A part of a long history.
+#[derive(Debug, Clone, Copy)]
+enum Turn {
+    /// On one side of a cut, an add and then a lowering.
+    Rise {
+        side: bool,
+        add: u32,
+        lower: u32,
+    },
+    /// A write that has read only the first few of what its side knows.
+    Late {
+        side: bool,
+        action: Action,
+        read: usize,
+    },
+    Heal,
+}
+
+/// Lines that drift upward, so that their entries are joined.
+fn turns(is_cut: bool) -> impl Strategy<Value = Vec<Turn>> {
+    let side = move || prop::bool::weighted(if is_cut { 0.3 } else { 0.0 });
+    let amounts = prop_oneof![9 => (3..5u32, 1..3u32), 1 => (1..9u32, 1..9u32)];
+    // The other side tends to fall.
+    let rise = (side(), amounts, 0..3u32).prop_map(|(side, (add, lower), more)| {
+        let lower = lower + if side { 2 * more } else { 0 };
+        Turn::Rise { side, add, lower }
+    });
+    let action = prop_oneof![
+        3 => Just(Remove),
+        2 => (0..20u32).prop_map(Set),
+        if is_cut { 3 } else { 0 } => (1..9u32).prop_map(Lower),
+    ];
+    let late = (side(), action, 0..24usize);
+    let late = late.prop_map(|(side, action, read)| Turn::Late { side, action, read });
+    prop::collection::vec(
+        prop_oneof![24 => rise, 2 => late, 1 => Just(Turn::Heal)],
+        20..60,
+    )
+}
+
+fn with_a_seed() -> ProptestConfig {
+    let mut config = ProptestConfig::default();
+    if config.rng_seed == RngSeed::Random {
+        config.rng_seed = RngSeed::Fixed(0);
+    }
+    config
+}
+
+/// `check` is called with each write, and the quantity before it.
+fn play(turns: Vec<Turn>, check: impl Fn(&History, Action, u64)) {
+    let (mut history, mut known) = (History::default(), [Writes::new(), Writes::new()]);
+    for turn in turns {
+        let (side, writes) = match turn {
+            Turn::Rise { side, add, lower } => {
+                (side, vec![(Add(add), 0), (Lower(lower), usize::MAX)])
+            }
+            Turn::Late { side, action, read } => (side, vec![(action, read)]),
+            Turn::Heal => {
+                known = [history.all(), history.all()];
+                continue;
+            }
+        };
+        for (action, read) in writes {
+            let known = &mut known[usize::from(side)];
+            let before = history.cart.row.quantity(b"mug");
+            history.push(action, known.iter().copied().take(read).collect());
+            known.insert(history.writes.len() - 1);
+            check(&history, action, before);
+        }
+    }
+}
+
+proptest! {
+    // `PROPTEST_RNG_SEED` tries other histories.
+    #![proptest_config(with_a_seed())]
+
+    #[test]
+    fn an_old_removal_or_set_takes_no_later_add_from_a_line_that_keeps_rising(turns in turns(false)) {
+        play(turns, |history, action, before| {
+            history.check_joined(false);
+            let owed: u64 = history.writes.iter().map(|it| u64::from(it.owed)).sum();
+            let after = history.cart.row.quantity(b"mug");
+            // Removing the larger of two concurrent sets can, as `docs/known-defects.md` says.
+            let sets = history.writes.iter().filter(|it| matches!(it.action, Set(_))).count();
+            assert!(action != Remove || sets > 1 || after <= before + owed, "a removal raises a quantity");
+        });
+    }
+
+    #[test]
+    fn a_line_that_keeps_rising_on_both_sides_of_a_cut_loses_no_add(turns in turns(true)) {
+        play(turns, |history, _, _| history.check_joined(true));
+    }
 }
 
 proptest! {

@@ -114,6 +114,8 @@ counters! {
     grants_unwitnessed,
     /// Actors drawn for one allocation alone, because no witness was in reach in time
     single_use_actors,
+    /// Merges that found two writes under the same dots, and kept both. Some machines have been put back to memory snapshots
+    dot_collisions,
     /// Retries that took over the dots of an earlier attempt
     retries_recognised,
     /// Times that this node changed a row so that attempts with different dots count once, however many it found together

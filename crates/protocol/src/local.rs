@@ -91,6 +91,9 @@ pub(crate) struct Local {
     pub contacts: Contacts,
     /// A check that has let the gate open. This node's copies answer no read until it is over.
     pub late_check: Option<WakeCheck>,
+    /// This process has been reverted, or has issued dots as its own witness. So a row elsewhere that has the same dots as
+    /// one of its own may have other writes.
+    pub may_have_reused_dots: bool,
     /// When the node last heard of a removal or a replacement, or may have.
     fenced_at: Time,
     pub view: View,
@@ -162,6 +165,7 @@ impl Local {
             name,
             contacts: Contacts::new(&mut rng),
             late_check: None,
+            may_have_reused_dots: false,
             fenced_at: now,
             view: View::new(layout),
             panel: Panel::default(),
@@ -493,6 +497,7 @@ impl Local {
         let merged = self
             .store
             .merge(parcel, row, || self.wall_clock.at(self.real_now))?;
+        self.counters.dot_collisions += u64::from(merged.had_collision);
         let partition = self.partition_of(&parcel.key);
         self.partitions.note_rows(partition);
         if self.partitions.of(partition).is_owner {

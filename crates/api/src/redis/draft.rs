@@ -467,7 +467,7 @@ impl<'a> Draft<'a> {
     }
 
     fn lower(&mut self, field: &Field, by: u32, reply: &mut Reply) {
-        match self.read.lowering(&self.plan, field, by) {
+        match self.moment.lowering(self.read, &self.plan, field, by) {
             Ok(Lowering { result, .. }) if by == 0 && self.value(field).is_some() => {
                 _ = reply.integer(result)
             }

@@ -24,7 +24,7 @@ use std::ops::{ControlFlow, Range};
 use bytes::Bytes;
 use cartwheel_causal::Outlines;
 use cartwheel_disk::Urgency;
-use cartwheel_ring::{Key, Layout, NodeId, Owners, Partition};
+use cartwheel_ring::{Key, NodeId, Owners, Partition};
 use smallvec::SmallVec;
 
 use super::pending_request::PendingRequest;
@@ -268,7 +268,7 @@ impl Handoff {
                     covers,
                 },
             ) => {
-                let stretches = self.lacks(&local.settings.layout, rows, &lacking, keys, covers);
+                let stretches = self.lacks(local, rows, &lacking, keys, covers);
                 if !stretches.is_empty() {
                     self.recipients[index].stage = Stage::Loading(stretches, None);
                 }
@@ -478,7 +478,7 @@ impl Handoff {
     /// Where the rows are that an owner must be given, of those that it was offered.
     fn lacks(
         &mut self,
-        layout: &Layout,
+        local: &Local,
         offered: Vec<usize>,
         lacking: &[u16],
         keys: Digest,
@@ -493,13 +493,16 @@ impl Handoff {
             }
             .push(row);
         }
-        if keys == Digest::of_keys(layout, covered.iter().map(|row| &self.chunk[*row].key)) {
+        let offered_keys = covered.iter().map(|row| &self.chunk[*row].key);
+        let are_same_keys = keys == Digest::of_keys(&local.settings.layout, offered_keys);
+        if are_same_keys && !local.may_have_reused_dots {
             covered
                 .into_iter()
                 .zip(covers)
                 .for_each(|(row, cover)| self.chunk[row].cover = cover);
         } else {
-            // It took another key's row for one of these. Dots are counted for each key, so that proves nothing.
+            // It took another key's row for one of these. Dots are counted for each key, so that proves nothing. Nor do
+            // dots that may have been issued twice.
             wanted = offered;
         }
         let mut stretches: Vec<_> = wanted

@@ -397,7 +397,7 @@ fn rank(local: &Local, member: NodeId) -> Rank {
 }
 
 /// Ends the chains whose witnesses have gone. The only member of a cluster is its own witness: nothing that it forgets
-/// is anywhere else, unless members have joined since the snapshot. That is an open bug.
+/// is anywhere else, unless members have joined since the snapshot. Then only `causal/collisions.rs` can help.
 fn follow_members(local: &mut Local) {
     let is_alone = local.view.founded && local.view.present() == [local.me];
     let is_gone = |local: &Local, own: &Own| match own.witness == local.me {

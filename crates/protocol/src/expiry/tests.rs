@@ -160,9 +160,9 @@ fn add_mugs(copy: &Row, now: u64, quantity: u32) -> Row {
 
 /// Takes one mug off what was read at `read_at`.
 fn lower(copy: &Row, read_at: u64, now: u64) -> Row {
-    let read = Timeline::at(copy, Timestamp(read_at), &|_| Row::default()).shown();
-    let lowering = read.lowering(&Plan::default(), b"mug", 1).unwrap();
-    write(copy, now, |_| vec![lowering.change])
+    let read = Timeline::at(copy, Timestamp(read_at), &|_| Row::default());
+    let lowering = (read.moment(None)).lowering(&read.shown(), &Plan::default(), b"mug", 1);
+    write(copy, now, |_| vec![lowering.unwrap().change])
 }
 
 fn mugs(row: &Row, now: u64, noted: &Row) -> u64 {
@@ -177,6 +177,38 @@ fn a_late_renewal_brings_back_a_line_with_its_lowerings() {
     let next = lower(&add_mugs(&lower(&five, 9, 11), 12, 3), 13, 13);
     assert_eq!(mugs(&next, 14, &five), 2);
     assert_eq!(mugs(&next.merge(&expire(&five, 3, 20)), 14, &five), 6);
+}
+
+/// Three lowerings saw five mugs that expire and one that does not.
+#[test]
+fn a_late_renewal_brings_back_a_lowering_that_saw_expired_and_later_units() {
+    let five = expire(&add_mugs(&Row::default(), 1, 5), 2, 10);
+    let mut row = add_mugs(&five, 11, 1);
+    for now in [12, 13, 14] {
+        row = lower(&row, 9, now);
+    }
+    let next = lower(&add_mugs(&row, 15, 3), 16, 16);
+    let renewed = next.merge(&expire(&five, 3, 20));
+    assert_eq!(mugs(&renewed, 17, &five), 5, "a saved lowering is lost");
+}
+
+/// The lowerings are made on a side that has not seen the deadline, so some that saw only the first ten are joined with later ones.
+#[test]
+fn an_expiry_takes_no_later_add_from_a_line_that_keeps_rising() {
+    let ten = add_mugs(&Row::default(), 1, 10);
+    let (mut row, expiring) = (ten.clone(), expire(&ten, 2, 20));
+    for now in 3..12 {
+        row = lower(&row, now, now);
+    }
+    let rise = |row, now: u64| lower(&add_mugs(&row, 2 * now, 5), 2 * now + 1, 2 * now + 1);
+    let row = (20..50).fold(row, rise).merge(&expiring);
+    assert_eq!(mugs(&row, 100, &ten), 121);
+    let row = (50..80).fold(row, rise);
+    assert_eq!(mugs(&row, 200, &ten), 241);
+    assert_eq!(
+        mugs(&row.merge(&expire(&expiring, 12, 300)), 200, &ten),
+        241
+    );
 }
 
 #[test]
@@ -405,19 +437,5 @@ mod known_issues {
         let row = both.merge(&mug.seen());
         let shown = Timeline::at(&row, Timestamp(11), &|_| row.seen()).shown();
         assert!(!shown.has_line(b"pen"), "the pen has outlived its cart");
-    }
-
-    /// Three lowerings saw five mugs that expire and one that does not.
-    #[test]
-    #[should_panic = "a saved lowering is lost"]
-    fn a_late_renewal_brings_back_a_lowering_that_saw_expired_and_later_units() {
-        let five = expire(&add_mugs(&Row::default(), 1, 5), 2, 10);
-        let mut row = add_mugs(&five, 11, 1);
-        for now in [12, 13, 14] {
-            row = lower(&row, 9, now);
-        }
-        let next = lower(&add_mugs(&row, 15, 3), 16, 16);
-        let renewed = next.merge(&expire(&five, 3, 20));
-        assert_eq!(mugs(&renewed, 17, &five), 5, "a saved lowering is lost");
     }
 }

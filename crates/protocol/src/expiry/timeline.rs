@@ -111,13 +111,14 @@ impl<'a> Timeline<'a> {
     }
 
     /// A lowering is hidden when all that it saw is, whenever it was made. Without it, units that are left would show a
-    /// larger quantity. And if it stayed, the next lowering would drop it, though a renewal may yet bring its units back.
+    /// larger quantity. The tickets that a removal of the hidden units would excuse are hidden too.
     fn hide(&mut self, dots: &Row) {
         let lowerings = self.row.bookkeeping();
         self.hidden = self.hidden.merge(&dots.without(&lowerings));
         if !lowerings.is_empty() {
-            let idle = self.row.merge(&self.hidden).idle_lowerings();
-            self.hidden = self.hidden.merge(&idle);
+            let left = self.row.merge(&self.hidden);
+            self.hidden =
+                (self.hidden.merge(&left.idle_lowerings())).merge(&left.excused_tickets());
         }
     }
 
@@ -286,6 +287,10 @@ impl<'a> Timeline<'a> {
             is_overtaken: (self.running()).is_some_and(|it| self.left_by_emptying(it).is_some()),
             shown: self.in_shown_lines(),
             hidden: self.hidden.clone(),
+            concealed: match self.hidden.is_empty() {
+                true => Row::default(),
+                false => self.hidden.without(&self.row.ended()),
+            },
             hidden_bytes: common(self.row, &self.hidden).cart_bytes(),
         }
     }

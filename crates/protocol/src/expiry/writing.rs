@@ -1,6 +1,8 @@
 //! What a client's write adds to a cart's [records](super::records).
 
-use cartwheel_causal::{Allocation, Change, Context, Plan, Row, STRING_FIELD, Timestamp};
+use cartwheel_causal::{
+    Allocation, CannotLower, Change, Context, Lowering, Plan, Row, STRING_FIELD, Timestamp,
+};
 
 use super::records::{
     DATING, DEADLINE, FIELDS, IDLE, LAPSE, Lifetime, PAST, Pin, Record, SIGHTING, Sighting,
@@ -21,6 +23,8 @@ pub struct Moment {
     pub(super) shown: Row,
     /// Those that have certainly expired.
     pub(super) hidden: Row,
+    /// The dots that the read hid, and that have not ended.
+    pub(super) concealed: Row,
     /// When the cart was last known to be emptied.
     pub(super) emptied: Timestamp,
     /// The deadline that the read showed was given before that.
@@ -40,6 +44,17 @@ impl Moment {
     /// The dots that have certainly expired. Unless the read was degraded, it hid no others.
     pub fn hidden(&self) -> &Row {
         &self.hidden
+    }
+
+    /// Lowers a line of `shown`, the row that the read showed. A late renewal then finds the expired units as they were.
+    pub fn lowering(
+        &self,
+        shown: &Row,
+        earlier: &Plan,
+        field: &[u8],
+        amount: u32,
+    ) -> Result<Lowering, CannotLower> {
+        shown.lowering_beside(&self.concealed, earlier, field, amount)
     }
 
     /// The change that gives the cart this deadline, in place of those that the read saw. If the read showed no lines

@@ -96,6 +96,8 @@ struct Hashed {
 pub(crate) struct Merged {
     pub row: Arc<Row>,
     pub changed: bool,
+    /// The two rows had different writes under the same dots, and one of those now has others.
+    pub had_collision: bool,
 }
 
 impl Store {
@@ -241,11 +243,17 @@ impl Store {
         let key = &parcel.key;
         let before = self.encoded_row(key)?;
         let old = self.decode(key, &before)?;
-        let row = Arc::new(old.merge(incoming).burying_idle_lowerings());
+        let (mut row, displaced) = (old.merge(incoming), old.displaced_by_merge(incoming));
+        let had_collision = !displaced.is_empty() && !row.covers(&displaced);
+        if had_collision {
+            row = row.merge(&displaced);
+        }
+        let row = Arc::new(row.burying_idle_lowerings());
         if row == old {
             return Ok(Merged {
                 row,
                 changed: false,
+                had_collision,
             });
         }
         // Repair may bring news of deaths without the name, which this copy must keep for what is still live.
@@ -260,7 +268,11 @@ impl Store {
         let encoded = Bytes::from(row.encode());
         self.decoded.put(key, &encoded, &row);
         self.replace(key, &before, &row, encoded);
-        Ok(Merged { row, changed: true })
+        Ok(Merged {
+            row,
+            changed: true,
+            had_collision,
+        })
     }
 
     /// Drops a row, if it still has this digest. Returns the row that was dropped.

@@ -291,7 +291,9 @@ impl Cluster {
                     key.clone(),
                     edit(
                         &write.changes,
-                        write.context.and_then(|id| call(id).row.as_deref()),
+                        write
+                            .context
+                            .and_then(|id| call(id).row.as_deref().zip(Some(&call(id).moment))),
                         (write.context.zip(self.deadline_of(request)))
                             .map(|(read, deadline)| call(read).moment.assigning(deadline)),
                     ),
@@ -394,7 +396,11 @@ impl Cluster {
 }
 
 /// `read` is the row behind the write's context, if that is a read's.
-fn edit(changes: &[Change], read: Option<&Row>, deadline: Option<causal::Change>) -> Edit {
+fn edit(
+    changes: &[Change],
+    read: Option<(&Row, &Moment)>,
+    deadline: Option<causal::Change>,
+) -> Edit {
     let item = |name: &String| Field::from_slice(name.as_bytes());
     let mut cart = Vec::new();
     for change in changes {
@@ -413,8 +419,9 @@ fn edit(changes: &[Change], read: Option<&Row>, deadline: Option<causal::Change>
                 value: value_of(value),
             },
             Change::Lower(name, by) => {
-                let read = read.expect("a lowering has a read's context");
-                let lowering = read.lowering(&Plan::of(cart.clone()), name.as_bytes(), *by as u32);
+                let (read, moment) = read.expect("a lowering has a read's context");
+                let lowering =
+                    moment.lowering(read, &Plan::of(cart.clone()), name.as_bytes(), *by as u32);
                 lowering.expect("shoppers lower only numbers").change
             }
             Change::Set(name, 0) | Change::Remove(name) => {

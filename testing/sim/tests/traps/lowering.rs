@@ -1,7 +1,7 @@
 //! Taking one off always counts, hides no saved add, and brings back nothing that was checked out.
 
 use cartwheel_causal::{Lane, Row, Span};
-use cartwheel_checker::Write;
+use cartwheel_checker::{OperationId, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, add, cart, lower, remove, seconds, set};
 
@@ -65,6 +65,31 @@ fn a_lowering_takes_nothing_from_an_add_that_only_a_later_one_saw() {
     cluster.save(b, &key, remove(checkout, "mug"));
     cluster.finish();
     assert_eq!(cluster.shows(a, &key), "4 mug");
+}
+
+/// Ten mugs less nine, and then twenty times five more and one off. Gives the read of the first ten.
+fn rise_after_ten_mugs(cluster: &mut Cluster, via: Host, key: &Key) -> OperationId {
+    cluster.save(via, key, add("mug", 10));
+    let ten_mugs = cluster.read(via, key);
+    cluster.save(via, key, lower(ten_mugs, "mug", 9));
+    for _ in 0..20 {
+        cluster.save(via, key, add("mug", 5));
+        let read = cluster.read(via, key);
+        cluster.save(via, key, lower(read, "mug", 1));
+    }
+    ten_mugs
+}
+
+#[test]
+fn a_very_old_checkout_takes_no_later_add() {
+    let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
+    let checkout = rise_after_ten_mugs(&mut cluster, a, &key);
+    cluster.save(b, &key, remove(checkout, "mug"));
+    assert_eq!(cluster.shows(a, &key), "81 mug");
+    let read = cluster.read(a, &key);
+    cluster.save(a, &key, lower(read, "mug", 1));
+    cluster.finish();
+    assert_eq!(cluster.shows(a, &key), "80 mug");
 }
 
 #[test]

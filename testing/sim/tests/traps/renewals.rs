@@ -3,7 +3,7 @@
 use cartwheel_checker::{Change, OperationId, Write};
 use cartwheel_protocol::falls_due;
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, expire, millis, remove, seconds};
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, expire, lower, millis, remove, seconds};
 
 use crate::expiry::{has_mug, mug_for};
 use crate::{neighbours, nine, three};
@@ -60,6 +60,34 @@ fn renewals_on_the_small_side_of_a_cut_bring_back_what_the_large_side_has_hidden
     heal(&mut cluster);
     assert_eq!(cluster.shows(large, &key), "1 mug");
     cluster.finish();
+}
+
+/// A degraded read shows the five mugs after their deadline, beside a sixth. The next lowering is shown them as gone.
+#[test]
+fn a_late_renewal_undoes_no_lowering_that_saw_both_sides_of_the_deadline() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    cluster.save(a, &key, add("mug", 4));
+    mug_for(seconds(10), &mut cluster, a, &key);
+    cluster.run_for(seconds(1));
+    let [d, e] = neighbours(&cluster, c);
+    cluster.isolate(&[c, d, e]);
+    renew(&mut cluster, c, &key, 3600);
+    let [f, g] = neighbours(&cluster, a);
+    let second_cut = cluster.isolate(&[a, f, g]);
+    cluster.run_for(seconds(12));
+    cluster.save(a, &key, add("mug", 1));
+    let read = cluster.read(a, &key);
+    assert_eq!(cluster.says(read), "6 mug (degraded)");
+    cluster.save(a, &key, lower(read, "mug", 3));
+    second_cut.into_iter().for_each(|cut| cluster.mend(cut));
+    cluster.run_for(seconds(15));
+    cluster.save(a, &key, add("mug", 3));
+    let read = cluster.read(a, &key);
+    assert_eq!(cluster.says(read), "3 mug");
+    cluster.save(a, &key, lower(read, "mug", 1));
+    heal(&mut cluster);
+    assert_eq!(cluster.shows(a, &key), "5 mug");
 }
 
 #[test]

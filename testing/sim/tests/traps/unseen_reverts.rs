@@ -6,7 +6,7 @@ use cartwheel_sim::{
     Cluster, Host, Packet, Revert, Shape, SlowLink, add, cart, millis, remove, seconds,
 };
 
-use crate::{may_bring_rows, neighbours};
+use crate::{cart_bound_for, may_bring_rows, neighbours};
 
 const A: Host = 0;
 const B: Host = 1;
@@ -407,6 +407,69 @@ fn a_node_that_is_reverted_together_with_its_witness_takes_new_actors_if_it_sees
     let owner = cluster.owners(&key)[0];
     let tv = answer_to(&mut cluster, owner, &key, add("tv", 1));
     assert_nothing_is_lost(&mut cluster, &key, &tv);
+}
+
+/// B is A's witness. C still has the mug, but has restarted, and so has forgotten what it heard from A. A merge would keep the
+/// item whose name is later.
+#[test]
+fn a_node_that_is_reverted_together_with_its_witness_ends_no_saved_write() {
+    for (item, all) in [("tv", "1 mug, 1 pen, 1 tv"), ("hat", "1 hat, 1 mug, 1 pen")] {
+        let key = cart("k");
+        let mut cluster = at_snapshot(&key, 1);
+        cluster.save(A, &key, on_every_owner("mug"));
+        cluster.run_for(seconds(1));
+        cluster.crash(C);
+        cluster.run_for(seconds(1));
+        for host in [A, B] {
+            cluster.revert(host, at_snapshot(&key, 1), Revert::ClockGoesBack);
+        }
+        cluster.start(C);
+        answer_to(&mut cluster, A, &key, add(item, 1));
+        assert_eq!(in_the_end(&mut cluster, &key), all, "a saved write is lost");
+        assert!(cluster.counters().get("dot_collisions") > 0);
+    }
+}
+
+fn add_alone(item: &str) -> Write {
+    Write {
+        w: 1,
+        ..add(item, 1)
+    }
+}
+
+/// As [`at_snapshot`], in a cluster of one.
+fn only_member(key: &Key) -> Cluster {
+    let shape = Shape {
+        datacenters: 1,
+        nodes_per_dc: 1,
+        r: 1,
+        w: 1,
+        audit: false,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    cluster.save(A, key, add_alone("pen"));
+    cluster.run_for(seconds(1));
+    assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
+    cluster
+}
+
+/// A was its own witness when the snapshot was taken. The cart has since moved to a member that A no longer knows of.
+#[test]
+fn a_node_that_is_reverted_to_when_it_was_the_only_member_ends_no_saved_write() {
+    let key = cart_bound_for(&only_member(&cart("k")), &["a2"]);
+    let mut cluster = only_member(&key);
+    cluster.save(A, &key, add_alone("mug"));
+    let joiner = cluster.join(0);
+    cluster.settle();
+    cluster.revert(A, only_member(&key), Revert::ClockGoesBack);
+    cluster.isolate(&[A]);
+    cluster.save(A, &key, add_alone("tv"));
+    cluster.mend_all();
+    cluster.run_for(seconds(60));
+    cluster.settle();
+    let cart = cluster.shows(joiner, &key);
+    assert_eq!(cart, "1 mug, 1 pen, 1 tv", "a saved write is lost");
 }
 
 fn read_strictly(cluster: &mut Cluster, host: Host, key: &Key, r: u8) -> String {
