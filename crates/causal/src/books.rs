@@ -458,7 +458,7 @@ impl Row {
         Self::killing(self.with_twins(&idle.into_iter().collect()).spans())
     }
 
-    /// The [excused](crate::excuses) tickets of every line, as dead.
+    /// The excused tickets of every line (`excuses.rs`), as dead.
     #[must_use]
     pub fn excused_tickets(&self) -> Self {
         let has_joined = |label: &Label| label.entries().iter().any(|it| it.joined.is_some());
