@@ -14,7 +14,8 @@ For 65 minutes after a start, a node does not count towards the majority that ma
 
 ## Fix
 
-None has been made yet.
+None has been made yet. A node that has restarted would have to prove that its disk has every record that it ever confirmed, and only the coordinators of those writes know which they are.
+Comparing records with the other owners at each start would only move the same replay to every restart. [Numbering a disk's runs](records-in-a-leave.md#what-we-did-not-cure) would cover clean stops.
 
 ## Tests
 
