@@ -17,18 +17,33 @@ No answer was wrong, and the audit found the 100,000 carts right. The hot cart's
 
 ## Cause
 
-Not traced. There is four times the traffic before any fault, so the faults do not begin it. Suspects are a read's second round on a hot cart (`coordinator/read/sharing.rs`), the records that travel with rows, and marks.
+There were three, and each fed the next.
+
+1. **On a hot cart 95% of reads sent their whole row** to the owners in their second round (`coordinator/read/sharing.rs`). That doubled the steady traffic, and left the machine no time to spare.
+2. **Under overload each coordinator stored its writes on whichever fallback looked prompt**, so dozens became holders. Every read then asked them all, and each sent a row full of gaps.
+3. **Overload [grew the row](bug-overload-grows-a-hot-cart.md)**, to over 20 KB.
 
 ## Fix
 
-One attempt was undone. On a hot cart 95% of reads send their whole row in a second round. `f17aa50` to `7ac6316` sent only what each voter lacks, which took 30 nodes from 66 MB/s to 39, where `9648f46` had 35.
-A release build of 300 nodes then held through the kills and the cut, but still collapsed in the rejoin. Those commits also changed marks, records and fallbacks' witnesses, and one of the changes
-made `slow_disks_everywhere_start_no_storm` fail. We have not traced which.
+1. A voter that has shown its row is sent only what that lacks. The other owners get the whole row only if those are late. A voter that has restarted may have lost what it showed, so it keeps no such part until
+   it votes again, and a read that is 2 s old sends the whole.
+2. A hot key's write takes the first fallbacks of its data center that are in reach, and no more than N. It takes them when an owner is out of reach, or when it is 1 s old.
+
+A reply that was timed now also counts as a pong, which saves a sixth of the pings when disks are slow.
 
 ## Tests
 
-None yet.
+- `a_read_shares_only_what_the_owners_that_it_heard_lack`
+- `an_owner_that_restarts_in_the_middle_of_a_read_is_not_left_with_half_of_a_request`
+- `overload_leaves_a_hot_cart_on_few_fallbacks`: 12 of 60 nodes get a copy, where all did. With every processor starved instead it is 18, where it was 35.
+
+With the first fix, 30 real nodes exchange 36 MB/s for a hot cart, where they had 66, and `9648f46` had 35.
 
 ## Cost
 
-None yet.
+A hot cart's writes take a second when two of its owners are slow or have just fallen silent. If its first fallbacks are slow as well, they wait up to 8.8 s before they look further.
+
+## Attempts that failed
+
+The first fix was undone once, because `slow_disks_everywhere_start_no_storm` failed with it. That storm's links are full in its first seconds, and its read p99 ranged from 83 to 103 ms with the seed, against a limit of 100.
+With fewer pings it is 80 to 83.

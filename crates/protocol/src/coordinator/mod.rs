@@ -140,7 +140,7 @@ impl Coordinator {
         self.size_checks.decide(local, &mut self.write_convoys);
         self.expiries.start_writes(local, &mut self.write_convoys);
         while let Some(convoy) = self.write_convoys.next_to_leave() {
-            let writing = Box::new(Writing::new(local, convoy));
+            let writing = Box::new(Writing::new(local, &self.allocations, convoy));
             self.start_write(local, writing);
         }
         if !local.own_replies.is_empty() || !self.replicas.recounts.arriving.is_empty() {
@@ -281,7 +281,14 @@ impl Coordinator {
         {
             self.allocations.close(id);
             writing.cancel_allocations(local, &mut self.allocations);
-            writing.take_grants(local, &mut self.size_checks, issuer, grants, &dead);
+            writing.take_grants(
+                local,
+                &mut self.size_checks,
+                &self.allocations,
+                issuer,
+                grants,
+                &dead,
+            );
             self.advance_write(local, write);
             self.start_convoys(local);
         }

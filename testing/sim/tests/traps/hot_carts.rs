@@ -1,5 +1,7 @@
 //! A busy cart's row stays small.
 
+use std::collections::BTreeSet;
+
 use cartwheel_causal::Row;
 use cartwheel_checker::{Change, Write};
 use cartwheel_protocol::Traffic;
@@ -317,6 +319,31 @@ fn an_issuer_grants_a_window_of_dots_and_holds_back_further_requests() {
     }
     hot.cluster.run_for(millis(5));
     assert!((64..70).contains(&(hot.cluster.counters().get("allocations") - granted)));
+}
+
+/// Each read of a cart asks every fallback that holds one of its degraded writes, and each of those sends a row.
+#[test]
+fn overload_leaves_a_hot_cart_on_few_fallbacks() {
+    let mut hot = HotCart::in_cluster_of(20);
+    hot.write_for(1000);
+    for host in hot.cluster.hosts() {
+        let link = SlowLink {
+            delay: millis(300),
+            ..SlowLink::default()
+        };
+        hot.cluster.slow_links_of(&[host], link);
+    }
+    let mut replicas = BTreeSet::new();
+    for _ in 0..20 {
+        hot.write_for(200);
+        let has_a_copy = |host: &Host| !hot.cluster.row_on_disk(*host, &hot.key).is_empty();
+        replicas.extend(hot.cluster.hosts().filter(has_a_copy));
+    }
+    assert!(
+        replicas.len() <= 12,
+        "an owner and three fallbacks in each data center: {}",
+        replicas.len()
+    );
 }
 
 /// One cart of ten lines takes 500 writes a second through 60 nodes, whose processors cannot keep up for a while.

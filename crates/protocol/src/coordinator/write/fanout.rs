@@ -23,6 +23,7 @@ use crate::marks::{self, Mark, RelayNews};
 use crate::membership::{probe, watch};
 use crate::message::{Acknowledgement, Decline, Fallback, Id, ReplicaRequest, Size, Stamp};
 use crate::store::Parcel;
+use crate::timing::health::GIVE_UP_UNANSWERED;
 use crate::timing::marks::RING_NEWS;
 use crate::timing::write::{
     ANSWER_WITHIN, HOLD_FOR_OWNERS, HOLD_UNTIL_AGE, LONGEST_RESEND_PAUSE, MICROS_PER_BYTE, RECHECK,
@@ -112,6 +113,7 @@ pub(super) struct Order {
     pub arrived: Time,
     /// Whether a client is to be told the quantity that its add comes to.
     pub wants_report: bool,
+    pub is_hot: bool,
 }
 
 pub(super) struct Fanout {
@@ -716,7 +718,11 @@ impl Fanout {
     /// Says whether it added any.
     fn add_fallbacks(&mut self, local: &mut Local, replicas: &mut Replicas, tally: &Tally) -> bool {
         let before = self.targets.len();
-        match sloppy_quorum::search(tally) {
+        let search = match self.order.is_hot && self.add_for_hot_key(local, tally) {
+            true => Search::None,
+            false => sloppy_quorum::search(tally),
+        };
+        match search {
             Search::None => {}
             Search::Spare { count } => {
                 self.spare_waves += 1;
@@ -756,6 +762,38 @@ impl Fanout {
         self.targets.len() > before
     }
 
+    /// Every read of a key must ask all its holders. So a hot key's coordinators do not each look for whichever fallback is prompt just now,
+    /// which under overload would make holders of hundreds. They all take the first that are in reach. Says whether those may do.
+    fn add_for_hot_key(&mut self, local: &Local, tally: &Tally) -> bool {
+        // If nobody answers this node in time, the trouble may be its own, or everyone's.
+        let is_passed = |node| {
+            local.is_out_of_reach(node)
+                && (local.is_cut_off(node)
+                    || !local.may_yet_answer(node)
+                    || local.detector.has_prompt_peers(1, local.now))
+        };
+        let may_store = |target: &&Target| match target.state {
+            State::Acknowledged { .. } => true,
+            State::Awaited => !is_passed(target.node),
+            State::Declined(_) => false,
+        };
+        let (owners, fallbacks) = self.targets.split_at(self.owners.len());
+        let [owners, fallbacks] = [owners, fallbacks].map(|it| it.iter().filter(may_store).count());
+        let count = sloppy_quorum::fallbacks_for_hot_key(tally, owners).saturating_sub(fallbacks);
+        let (partition, ring) = (self.order.partition, local.view.ring());
+        let is_usable =
+            |node| self.target(node).is_none() && !is_passed(node) && is_staying(local, node);
+        let nearby = ring.fallbacks(local.dc, partition, &self.owners, is_usable);
+        let chosen = SmallVec::<[NodeId; 4]>::from_iter(nearby.take(count));
+        let is_enough = chosen.len() == count;
+        self.add(
+            local.now,
+            count,
+            chosen.into_iter().map(|it| (it, Duration::ZERO)),
+        );
+        is_enough && tally.storing_for < GIVE_UP_UNANSWERED
+    }
+
     /// How many of `count` fallbacks the budget will pay for, out of the account of a node that they are to stand in for.
     fn pay_for_hedges(&self, local: &mut Local, count: usize) -> usize {
         let late = self
@@ -775,13 +813,6 @@ impl Fanout {
         let mut dcs: SmallVec<[usize; 4]> = (0..local.settings.layout.datacenters.len()).collect();
         dcs.sort_by_key(|dc| (*dc != local.dc, local.detector.distance(*dc)));
         let partition = self.order.partition;
-        let is_staying = |node: NodeId| {
-            local
-                .view
-                .members()
-                .get(node)
-                .is_some_and(|member| member.phase == Phase::Active)
-        };
         // Only after a wave has failed: in a data center that is cut off, every write needs a first one.
         let myself = (is_needed && self.needed_waves > 1).then_some(local.me);
         let is_likely = |node: &NodeId| {
@@ -807,8 +838,9 @@ impl Fanout {
         let is_new = |node: &NodeId| self.target(*node).is_none() && is_likely(node);
         let (holders, is_new) = (&holders, &is_new);
         let fallbacks = |staying: bool| {
-            let is_usable =
-                move |node| is_new(&node) && Some(node) != myself && is_staying(node) == staying;
+            let is_usable = move |node| {
+                is_new(&node) && Some(node) != myself && is_staying(local, node) == staying
+            };
             dcs.iter().flat_map(move |dc| {
                 local
                     .view
@@ -1067,4 +1099,8 @@ impl Fanout {
         }
         target.postponed.max(target.last_tried + pause)
     }
+}
+
+fn is_staying(local: &Local, node: NodeId) -> bool {
+    (local.view.members().get(node)).is_some_and(|member| member.phase == Phase::Active)
 }

@@ -119,11 +119,15 @@ pub(super) struct Writing {
 }
 
 impl Writing {
-    pub fn new(local: &mut Local, convoy: Convoy<Destination, Writer>) -> Self {
+    pub fn new(
+        local: &mut Local,
+        allocations: &Allocations,
+        convoy: Convoy<Destination, Writer>,
+    ) -> Self {
         let id = local.new_id();
         let stage = match convoy.riders.iter().any(Writer::needs_dots) {
             true => Stage::Allocating(Allocating::new(convoy.since, &convoy.riders[0].size_check)),
-            false => store(local, id, &convoy, None),
+            false => store(local, id, &convoy, None, allocations),
         };
         let records = RecordTally::default();
         Self {
@@ -175,6 +179,7 @@ impl Writing {
         &mut self,
         local: &mut Local,
         size_checks: &mut SizeChecks,
+        allocations: &Allocations,
         issuer: NodeId,
         grants: Vec<Grant>,
         issuers_dead: &Row,
@@ -209,7 +214,7 @@ impl Writing {
             size_checks.add(batch);
         }
         if !self.convoy.riders.is_empty() {
-            self.stage = store(local, self.id, &self.convoy, Some(issuer));
+            self.stage = store(local, self.id, &self.convoy, Some(issuer), allocations);
         }
     }
 
@@ -439,6 +444,7 @@ fn store(
         ..
     }: &Convoy<Destination, Writer>,
     issuer: Option<NodeId>,
+    allocations: &Allocations,
 ) -> Stage {
     let report = writers::fields_to_report(riders);
     let mut storing = Storing::new(
@@ -448,6 +454,7 @@ fn store(
         writers::pack(local, &route.key, riders),
         route.w,
         report,
+        allocations.is_hot(&route.key),
     );
     if let Some(stored_on) = riders
         .first()

@@ -48,6 +48,7 @@ impl Storing {
         }: Packed,
         w: usize,
         reported: SmallVec<[Field; 1]>,
+        is_hot: bool,
     ) -> Self {
         let (key, partition) = (&parcel.key, local.partition_of(&parcel.key));
         let mut has_a_report = false;
@@ -74,6 +75,7 @@ impl Storing {
                 bytes,
                 arrived,
                 wants_report: report.is_some(),
+                is_hot,
             },
         );
         Self {

@@ -152,6 +152,16 @@ pub(super) fn search(tally: &Tally) -> Search {
     }
 }
 
+/// How many fallbacks a hot key's write takes, if so many of its owners have stored it or are in reach.
+pub(super) fn fallbacks_for_hot_key(tally: &Tally, owners: usize) -> usize {
+    let is_overdue = tally.saved_on < tally.w
+        && tally.age >= STORING.hurry_at_age
+        && tally.storing_for >= STORING.short_deadline;
+    tally
+        .copies
+        .saturating_sub(if is_overdue { 0 } else { owners })
+}
+
 /// What to tell the client.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Verdict {
