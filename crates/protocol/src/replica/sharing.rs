@@ -3,6 +3,7 @@
 use cartwheel_causal::Row;
 use cartwheel_ring::Key;
 
+use crate::Traffic;
 use crate::local::{Local, ReplyTo};
 use crate::message::{Id, ReplicaResponse, Shared, Size};
 use crate::readiness::Readiness;
@@ -27,6 +28,8 @@ pub(super) fn reread(
     let bytes = page.as_ref().map_or(0, Page::bytes) + records.map(|it| it.bytes()).sum::<usize>();
     let traffic = match Size::of(bytes) {
         Size::Small => from.traffic,
+        // Copies would pile up in a slow stream, ahead of every other reply.
+        Size::Medium if from.traffic == Traffic::Hedge => Traffic::Hedge,
         size => size.traffic(),
     };
     local.send(from.node, traffic, ReplicaResponse::Reread { id, page });
