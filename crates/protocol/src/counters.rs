@@ -42,6 +42,8 @@ counters! {
     writes_marked,
     /// Fallbacks that reads asked, because a mark named them
     holders_asked,
+    /// Reads that were degraded or refused because marks named too many fallbacks to ask
+    reads_with_too_many_holders,
     /// Reads made to tell adds their quantities, because the replicas that saved them may have lacked a write
     recounts,
     /// Those of them that were late, so that the quantities were left unknown

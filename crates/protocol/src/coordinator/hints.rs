@@ -52,11 +52,10 @@ pub(super) struct Holders(SmallVec<[NodeId; 2]>);
 
 impl Holders {
     pub fn extend(&mut self, local: &Local, named: impl IntoIterator<Item = NodeId>) {
-        for holder in named {
-            if !self.0.contains(&holder) && local.view.members().get(holder).is_some() {
-                self.0.push(holder);
-            }
-        }
+        let is_known = |it: &NodeId| local.view.members().get(*it).is_some();
+        self.0.extend(named.into_iter().filter(is_known));
+        self.0.sort_unstable();
+        self.0.dedup();
     }
 
     pub fn is_empty(&self) -> bool {

@@ -609,3 +609,31 @@ fn a_read_waits_for_owners_behind_a_link_that_is_narrow_and_full() {
     cluster.run_for(millis(500));
     assert_eq!(cluster.shows(a, &key), "1 mug");
 }
+
+/// Twenty pairs of nodes are each cut off from the rest, and each pair saves a line.
+#[test]
+fn a_read_is_degraded_rather_than_ask_dozens_of_holders() {
+    let shape = Shape {
+        nodes_per_dc: 15,
+        partitions: 64,
+        ..Shape::default()
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    let strangers = cluster.strangers(&key);
+    for pair in strangers.chunks(2).take(20) {
+        cluster.isolate(pair);
+    }
+    for pair in strangers.chunks(2).take(20) {
+        cluster.save(pair[0], &key, add("mug", 1));
+    }
+    cluster.hold(may_bring_rows);
+    cluster.mend_all();
+    cluster.run_for(seconds(5));
+    let owner = cluster.owners(&key)[0];
+    let shown = cluster.shows(owner, &key);
+    let asked = cluster.counters().get("holders_asked");
+    assert!(asked <= 16, "{asked} holders were asked");
+    assert!(shown.ends_with("(degraded)"), "{shown}");
+    cluster.finish();
+    assert_eq!(cluster.shows(owner, &key), "20 mug");
+}

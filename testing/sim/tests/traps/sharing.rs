@@ -537,3 +537,30 @@ fn an_owner_that_restarts_in_the_middle_of_a_read_is_not_left_with_half_of_a_req
     let cart = read_strictly(&mut cluster, C, &key, 3);
     assert_ne!(cart, "1 hat, 1 mug", "half of a request was applied");
 }
+
+/// C has more unsettled records than a page brings, so it is read again. Its streams are very slow.
+#[test]
+fn copies_of_a_page_that_is_read_again_do_not_pile_up_in_a_slow_stream() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.isolate(&[C]);
+    for write in adds(100) {
+        cluster.save(C, &key, on_one_node(write));
+    }
+    cluster.hold(|packet| may_bring_rows(packet) || packet.kind == "deliver");
+    let link = SlowLink {
+        stream_bytes_per_second: Some(100),
+        ..SlowLink::default()
+    };
+    cluster.slow_link(&[C], &[A], link);
+    cluster.mend_all();
+    cluster.run_for(seconds(5));
+    for _ in 0..2 {
+        let began = cluster.now();
+        let read = cluster.submit(A, &key, Request::Read(strict(3)));
+        cluster.run_until(seconds(1000), |it| it.outcome(read).is_some());
+        let took = cluster.now() - began;
+        println!("{took:?}");
+        assert!(took < seconds(300), "a read took {took:?}");
+        assert_eq!(cluster.says(read), "100 mug");
+    }
+}

@@ -43,6 +43,9 @@ const PREVIOUS_OWNERS_ASKED: usize = 4;
 /// And for a clock.
 const CLOCKS_SOUGHT: usize = 16;
 
+/// A read that would have to ask more holders asks none, and is degraded. Otherwise an overload, which scatters hints, would multiply itself.
+const MAX_HOLDERS_ASKED: usize = 16;
+
 /// A replica that the read has been put to.
 struct Asked {
     node: NodeId,
@@ -100,6 +103,7 @@ pub(super) struct Reading {
     /// The most other owners that one voter has spoken for.
     leased_votes: usize,
     marks: SmallVec<[Mark; 0]>,
+    has_too_many_holders: bool,
     /// An owner must answer this round, and no earlier one will do.
     round: u16,
     /// The latest round that an owner has been asked for at once. Further tries are paced, as for any question.
@@ -144,6 +148,7 @@ impl Reading {
             has_vouched_vote: false,
             leased_votes: 0,
             marks,
+            has_too_many_holders: false,
             round: 0,
             round_begun: 0,
             round_began: now,
@@ -535,7 +540,12 @@ impl Reading {
             return;
         }
         let is_unasked = |node: &NodeId| self.asked.iter().all(|asked| asked.node != *node);
-        let unasked: SmallVec<[_; 2]> = holders.in_reach(local).filter(is_unasked).collect();
+        let mut unasked: SmallVec<[_; 2]> = holders.in_reach(local).filter(is_unasked).collect();
+        if self.asked.len() + unasked.len() > self.owners.len() + MAX_HOLDERS_ASKED {
+            local.counters.reads_with_too_many_holders += u64::from(!self.has_too_many_holders);
+            self.has_too_many_holders = true;
+            unasked.clear();
+        }
         for holder in unasked {
             local.counters.holders_asked += 1;
             watch(local, &[holder]);

@@ -1,0 +1,23 @@
+# A read asked any number of holders
+
+*2027-01-05. Status: fixed.*
+
+## How it showed
+
+When 600 simulated nodes founded a cluster under load, packets reached 48 times steady within 4 s, mostly reads and marks.
+
+## Cause
+
+A read asked every fallback that a [mark](bug-reads-miss-degraded-writes.md) named. While the ring changes from moment to moment, or under overload, those can be hundreds. Each read then added to the load that had scattered the hints.
+
+## Fix
+
+A read that would have to ask more than sixteen asks none. It is degraded, or refused if it is strict. `cartwheel_reads_with_too_many_holders_total` counts those.
+
+## Tests
+
+`a_read_is_degraded_rather_than_ask_dozens_of_holders`
+
+## Cost
+
+Until enough of those hints are delivered, such a read can lack writes that are in reach, and says so. Redis reads of the key fail meanwhile.
