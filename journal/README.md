@@ -158,7 +158,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [One token can slow the others, and a readable credential is accepted](bug-one-token-stalls-others.md): fixed, but for floods of handshakes.
 - [A flood of `/metrics` slowed every other token](bug-metrics-flood.md) (fixed): requests that wait together share one page.
 - [A salvage kept deleted objects for good](bug-values-without-rows.md) (fixed): values whose rows were lost are now deleted.
-- [Expired carts can outstay `--erase-within`](bug-sweep-outlasts-erasure.md) (open).
+- [Expired carts outstayed `--erase-within`](bug-sweep-outlasts-erasure.md) (fixed): a sweep that is late leaves its pace behind.
 
 ### Wrong answers
 
@@ -183,7 +183,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [An add to text can be saved and never show](bug-add-to-text-in-a-cut.md) (open).
 - [`HINCRBY` can give a wrong answer](bug-hincrby-answers-wrongly.md): it is now refused on text, answered in turn, and nil when the quantity is not known.
 - [Expired sessions came back, and overwritten strings showed again](bug-sessions-came-back.md) (fixed): a Redis write now carries the time of two clocks.
-- [A line can outlive its cart's deadline](bug-line-outlives-its-cart.md) (open).
+- [A line can outlive its cart's deadline](bug-line-outlives-its-cart.md): fixed, but for writes that cannot read the deadline, and deadlines from before an upgrade.
 - [An `EXPIRE` that answers 0 can still give a deadline](bug-expire-answers-zero.md): after a degraded read it now says `-UNCONFIRMED`.
 - [A read gives up on slow owners](bug-read-gives-up-on-slow-owners.md) (fixed).
 - [A read's second round never ends behind a narrow stream](bug-second-round-never-ends.md) (fixed).

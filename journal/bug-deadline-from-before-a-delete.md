@@ -38,12 +38,12 @@ A deadline that reached no second clock has no time to compare, nor has a `DEL` 
 
 - **With no fault, a key could lose its deadline.** `SET … EX` raced with a `DEL` and outlived it. `TTL` showed the deadline, but `SET … KEEPTTL` then dropped it, in 13 keys of 50 on nine real nodes, and now in 0 of 51.
   A write whose read shows such a deadline now counts as seen before the delete: `a_write_that_is_shown_a_deadline_which_raced_with_a_delete_comes_under_it` failed before that.
-  An add that makes no read still ends such a deadline, as it must for the fix to work. The data is kept. `an_add_that_makes_no_read_keeps_a_deadline_which_raced_with_a_delete` is expected to fail.
+  An add that made no read still ended such a deadline, until [its coordinator read for it](bug-line-outlives-its-cart.md).
 - About 6,900 random sequences of deletes, writes, deadlines and transactions, through nine nodes with clocks up to 0, 12 and 300 ms out, all had the deadline and the end that a model of Redis gave.
 - By reading: a merge sends the guest's dead dots only back to the guest, and `weight`, `gaps` and pages take the new run as they take any other.
 - The time takes 7 bytes by its encoding. A cleared cart was measured at 28 without it, and an expired one at 33, so they come to 35 and 40.
 - **With no fault, a removal with an old context can end a deadline.** The context has one line, others are added, and that line is removed. The cart was never empty, but counts as emptied when it was read.
-  The later lines are kept. `removing_the_only_line_of_an_old_context_leaves_the_deadline_over_later_lines` is expected to fail. Leaving out the time when the context has a deadline would let an unseen renewal take later adds again, which is worse.
+  The later lines are kept. That has [since been fixed](bug-line-outlives-its-cart.md) by a read. Leaving out the time when the context has a deadline would let an unseen renewal take later adds again, which is worse.
 - **A fix for that lost data, and was undone.** It kept every line that a sighting with no time covers under the deadline. But an updated context still names a deadline that its own removal has ended,
   so with no fault a client that emptied its cart, filled it and removed a line lost the rest at the old deadline. So did an edit across a cut from a clear, whose records look just like those of the case above.
   `an_edit_with_an_updated_context_brings_no_deadline_back_to_an_emptied_cart` and `an_edit_that_could_not_see_a_clear_puts_no_later_add_under_the_old_deadline` fail with that fix.

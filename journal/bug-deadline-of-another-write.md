@@ -40,4 +40,4 @@ Reading the cart after every removal narrows the race, and does nothing across a
 The model of Redis showed that **a guest's next cart took the deadline of the one that had been merged**, with no fault. The merge spared every superseded dot of a cart that had a sighting, and those made the deadline count again
 once the same item was added. It now spares only the hidden dots. See `a_guests_next_cart_does_not_take_the_deadline_of_the_one_that_was_merged`.
 
-A string that was replaced through HTTP lost its deadline, since that write left no sighting. It now leaves one. See `a_string_that_is_replaced_through_http_keeps_its_deadline`. Two more regressions are [open](bug-line-outlives-its-cart.md).
+A string that was replaced through HTTP lost its deadline, since that write left no sighting. It now leaves one. See `a_string_that_is_replaced_through_http_keeps_its_deadline`. Two more regressions have [a page of their own](bug-line-outlives-its-cart.md).

@@ -1,22 +1,26 @@
-# Expired carts can outstay `--erase-within`
+# Expired carts outstayed `--erase-within`
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: fixed.*
 
 ## How it showed
 
-A node sweeps about 1,000 keys a second, unless `--pace-floor` is raised. If more than that fall due for good and are not read, they pile up, and their
-erasure waits. No metric shows that backlog.
+A node swept about 1,000 keys a second, unless `--pace-floor` was raised. If more than that fell due for good and were not read, they piled up, and their
+erasure waited.
 
 ## Cause
 
-The sweep takes only the pacer's spare credit, and knows nothing of `--erase-within` (`protocol/src/background/sweep.rs`).
+The sweep took only the pacer's spare credit, and knew nothing of `--erase-within`.
 
 ## Fix
 
-None has been made yet.
+Once the cart that a sweep has come to has been due for a sixteenth of `--erase-within`, the sweep asks the pacer for nothing, and takes eight steps at each tick.
+It is then bounded only by the 512 carts that it may have under way. It runs up no debt, so repair keeps its own pace.
 
 ## Tests
 
-This is expected to fail:
+`carts_that_fall_due_together_are_swept_in_time_to_be_erased`.
 
-- `carts_that_fall_due_together_are_swept_in_time_to_be_erased`
+## Cost
+
+A backlog that is over 90 minutes old, by default, now slows requests, and passes `--pace-ceiling`. So does the one that a long outage of an owner leaves. How much has not been measured.
+A sweep costs about what the write that made the key did, so a node that spends over half of its time on making such keys has to slow that down to keep up.

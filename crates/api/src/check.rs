@@ -126,6 +126,7 @@ impl Checker {
         let context = context.map(verify).transpose().map_err(Wrong::Context)?;
         let idempotency_key = idempotency_key.map(Bytes::copy_from_slice);
         Ok(Write {
+            has_old_context: context.is_some(),
             context,
             w,
             idempotency_key,

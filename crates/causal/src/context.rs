@@ -102,6 +102,15 @@ impl Context {
         }
     }
 
+    /// The context of a client who has not seen these dots.
+    #[must_use]
+    pub fn without(&self, dots: &Row) -> Self {
+        Self {
+            row: self.row.without(dots),
+            ..*self
+        }
+    }
+
     pub fn run_count(&self) -> usize {
         self.row.run_count()
     }

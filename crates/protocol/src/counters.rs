@@ -68,6 +68,10 @@ counters! {
     expiry_checks,
     /// Carts that this node read only because they had fallen due
     carts_swept,
+    /// Reads that this node made for a write that made none, to tell how it stands to its cart's deadline
+    looks,
+    /// Writes that went without such a read, because it was late, reached no owner, or found too many under way
+    looks_given_up,
     /// Reads that sent nothing of their own, because they went with another of the same key
     shared_reads,
     /// Reads that found more than their client had set memory aside for, and were made again

@@ -123,6 +123,8 @@ pub(crate) struct Local {
     pub unanswered: Map<Ticket, Refusal>,
     /// How the node's own requests have ended during the present event. One that was abandoned has no reply.
     pub own_replies: Vec<(Ticket, Option<Reply>)>,
+    /// As [`ForExpiry::deadline_held`].
+    deadline_held: Timestamp,
     /// Messages to handle before the present event ends: its own to itself, and those that have waited.
     pub loopback: VecDeque<(ReplyTo, Body)>,
     /// Replies that may leave once the batch with that number is synced.
@@ -185,6 +187,7 @@ impl Local {
             outputs: VecDeque::new(),
             unanswered: Map::default(),
             own_replies: Vec::new(),
+            deadline_held: Timestamp(0),
             loopback: VecDeque::new(),
             unsynced: UnsyncedReplies::default(),
             resuming: VecDeque::new(),
@@ -455,6 +458,7 @@ impl Local {
 
     /// Takes in a member's clock, and how far it has got with handing over.
     pub fn hear_for_expiry(&mut self, from: NodeId, asked: Option<Asked>, news: &ForExpiry) {
+        self.deadline_held = self.deadline_held.max(news.deadline_held);
         let (Some(own), Some(theirs)) = (self.machine_of(self.me), self.machine_of(from)) else {
             return;
         };
@@ -464,6 +468,26 @@ impl Local {
         if let Some(handover) = news.handover.filter(|_| self.view.is_present(from)) {
             self.horizon.heard(from, asked, handover, self.now);
         }
+    }
+
+    /// What this node's pongs tell of.
+    pub fn news_for_expiry(&mut self) -> ForExpiry {
+        if self.store.earliest_due().is_some() {
+            self.deadline_held = self.agreement.time;
+        }
+        ForExpiry {
+            clock: self.own_clock(),
+            handover: self.handover(),
+            deadline_held: self.deadline_held,
+        }
+    }
+
+    /// Whether any cart may have a deadline. A cluster that gives none makes no [looks](crate::expiry::Look).
+    pub fn are_deadlines_in_use(&self) -> bool {
+        const REMEMBERED_MILLIS: u64 = 600_000;
+        let Timestamp(held) = self.deadline_held;
+        self.store.earliest_due().is_some()
+            || (held > 0 && self.agreement.time.0.saturating_sub(held) < REMEMBERED_MILLIS)
     }
 
     /// What a sweep may destroy of a key with these owners.

@@ -276,6 +276,8 @@ pub(crate) struct ForExpiry {
     pub clock: Timestamp,
     /// `None` from a node that cannot read its disk.
     pub handover: Option<Handover>,
+    /// The last time at which some node is known to have held a cart with a deadline, or 0.
+    pub deadline_held: Timestamp,
 }
 
 /// To a replica, on behalf of a client.
@@ -412,7 +414,7 @@ pub(crate) enum Grant {
     Dots(Allocation),
     /// Its idempotency key has been used for a different request.
     KeyReused,
-    /// It could take the issuer's copy past the limit, or adds to text there, and the issuer has no record of it.
+    /// It could take the issuer's copy past the limit, or adds to text there, or would end its deadline, and the issuer has no record of it.
     MayBeFull(Fullness),
 }
 

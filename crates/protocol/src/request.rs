@@ -99,6 +99,8 @@ pub struct Write {
     pub key: Key,
     pub edit: Edit,
     pub context: Option<Context>,
+    /// The client has kept its context, so the cart may have changed or expired since. The node's own reads give fresh ones.
+    pub has_old_context: bool,
     /// The cluster's W if absent.
     pub w: Option<usize>,
     pub idempotency_key: Option<Bytes>,
@@ -116,6 +118,7 @@ impl Write {
             key,
             edit,
             context: None,
+            has_old_context: false,
             w: None,
             idempotency_key: None,
             report: false,

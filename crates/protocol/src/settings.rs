@@ -46,6 +46,8 @@ pub struct Settings {
     /// whose outages are short, may lower it.
     pub long_memory: Duration,
     pub pacing: Pacing,
+    /// How soon what has expired is to be in no file. The sweep leaves its pace behind to keep to that.
+    pub erase_within: Duration,
 }
 
 impl Settings {
@@ -83,6 +85,7 @@ impl Settings {
             repair_interval: Duration::from_secs(10),
             long_memory: LONG_MEMORY,
             pacing: Pacing::default(),
+            erase_within: Duration::from_secs(24 * 3600),
         }
     }
 }

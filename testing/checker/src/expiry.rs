@@ -291,8 +291,8 @@ impl<'h> Cart<'h> {
     }
 
     /// Whether a write may have turned up between two views that moved or dropped a deadline. Its own read cannot have
-    /// been one that had to show the expiry. It is not asked whether the write came in time, so this also passes the
-    /// known defect in which a clear with an old context brings a line back.
+    /// been one that had to show the expiry. Nor can it be a removal that was sent after the first view and [saw the cart
+    /// anew](Self::has_looked).
     fn may_be_undone(&self, expired: &View, later: &View) -> bool {
         self.writes.iter().any(|write| {
             let knew = |context: View| {
@@ -302,7 +302,24 @@ impl<'h> Cart<'h> {
                 && changes_of(write).iter().any(may_end_deadline)
                 && !self.must_reflect(expired, write)
                 && !self.context_of(write).and_then(view_of).is_some_and(knew)
+                && !(write.start >= expired.end && self.has_looked(write))
         })
+    }
+
+    /// Whether the read that a coordinator makes for a removal must have had a majority. Its answer does not say so. But it was
+    /// saved on a quorum before that read could be given up, and no fault was under way or just over.
+    fn has_looked(&self, write: &Operation) -> bool {
+        // It is given 700 ms, by a clock that may run fast.
+        const LOOKS_FOR: Time = 650_000_000;
+        let is_near = |fault: &Fault| {
+            !matches!(fault.kind, FaultKind::WrongClock(_))
+                && fault.start <= write.end
+                && fault.end.saturating_add(self.history.setup.recovery) >= write.start
+        };
+        lifetime_of(write).is_none()
+            && matches!(write.outcome, Outcome::Saved { degraded: false })
+            && write.end - write.start < LOOKS_FOR
+            && !self.history.faults.iter().any(is_near)
     }
 
     /// A removal passes on what its context knew to be gone, unless a majority knew that already. It also ends what an

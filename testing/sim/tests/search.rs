@@ -1,8 +1,8 @@
 //! Random search, as CI runs it.
 
 use cartwheel_sim::search::{
-    FIRST_EXPIRY_SEED, FIRST_FULL_CART_SEED, FIRST_LARGE_SEED, FIRST_RENEWAL_SEED,
-    FIRST_REVERT_SEED, run, search,
+    FIRST_EXPIRY_SEED, FIRST_FULL_CART_SEED, FIRST_LARGE_SEED, FIRST_OLD_CONTEXT_SEED,
+    FIRST_RENEWAL_SEED, FIRST_REVERT_SEED, run, search,
 };
 
 #[test]
@@ -112,6 +112,18 @@ fn renewals_that_are_saved_across_cuts_hold() {
     );
     let failures: Vec<String> = report.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn removals_with_old_contexts_bring_no_expired_line_back() {
+    let report = search(
+        FIRST_OLD_CONTEXT_SEED..FIRST_OLD_CONTEXT_SEED + 200,
+        cartwheel_sim::cores(),
+        |_| false,
+    );
+    let failures: Vec<String> = report.failures.iter().map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(report.runs_reaching("looks") >= 50, "{report}");
 }
 
 #[test]

@@ -162,6 +162,8 @@ pub struct Draft<'a> {
     was_emptied: bool,
     /// A command has deleted the key, or removed its last line.
     was_deleted: bool,
+    /// `KEEPTTL` has replaced a string, which may have a deadline that the read could not see.
+    inheriting: Option<Change>,
     /// A deadline that was given while the key seemed not to exist.
     unseen_renewal: Option<Deadline>,
     /// Where `EXPIRE` has answered 0 and given one, among the replies.
@@ -195,6 +197,7 @@ impl<'a> Draft<'a> {
             deadline,
             was_emptied: false,
             was_deleted: false,
+            inheriting: None,
             unseen_renewal: None,
             unseen_expires: Vec::new(),
             is_degraded: found.degraded,
@@ -231,6 +234,7 @@ impl<'a> Draft<'a> {
         let existed = self.exists();
         self.apply(step, reply)?;
         if !self.exists() {
+            self.inheriting = None;
             self.was_deleted |= existed || matches!(step, Step::Delete);
             self.was_emptied |= self.deadline.take().is_some();
         } else if std::mem::take(&mut self.was_emptied) && self.deadline.is_none() {
@@ -260,6 +264,10 @@ impl<'a> Draft<'a> {
                 true => self.moment.sighting_before(deadline),
                 false => self.moment.sighting(),
             });
+        } else if let Some(inheriting) = self.inheriting.take()
+            && self.deadline.is_none()
+        {
+            self.record(inheriting);
         }
         if let Some(emptying) = self.moment.emptying().filter(|_| self.was_deleted) {
             self.record(emptying);
@@ -369,9 +377,13 @@ impl<'a> Draft<'a> {
                 self.replaced_versions += others + usize::from(self.read.has_lines());
             }
             self.needs_the_key |= set.only_if_exists == Some(true);
-            match set.deadline {
-                NewDeadline::Unchanged if self.deadline.is_some() => self.clear_all_but_deadline(),
-                _ => self.clear(),
+            let keeps = matches!(set.deadline, NewDeadline::Unchanged);
+            if keeps && self.deadline.is_none() && self.changes.is_empty() {
+                self.inheriting = self.moment.inheriting(self.read);
+            }
+            match keeps && (self.deadline.is_some() || self.inheriting.is_some()) {
+                true => self.clear_all_but_deadline(),
+                false => self.clear(),
             }
             self.assign(&fields::STRING.into(), &set.stored);
             match set.deadline {
@@ -498,6 +510,7 @@ impl<'a> Draft<'a> {
     fn clear(&mut self) {
         self.show_no_fields();
         (self.deadline, self.was_emptied, self.unseen_renewal) = (None, false, None);
+        self.inheriting = None;
         self.unseen_expires.clear();
         self.record(Change::Clear);
     }
@@ -590,13 +603,10 @@ mod tests {
         moment
     }
 
-    /// The last change of a `SET … KEEPTTL` whose read lasted from just before the key's deadline until just after.
-    fn record_of_a_set_at_the_deadline(only_if_exists: Option<bool>) -> Option<Change> {
-        let moment = moment_between(990, 1010);
-        let stored = fields::stored_string(b"ada");
+    fn found_string(moment: Moment, deadline: Option<u64>) -> Found {
         let string = Change::Set {
             field: fields::STRING.into(),
-            value: stored.clone(),
+            value: fields::stored_string(b"ada"),
         };
         let dot = |start| Span {
             lane: Lane(1),
@@ -607,9 +617,9 @@ mod tests {
             spans: [0, 1].map(dot).into_iter().collect(),
             timestamp: Timestamp(1),
         };
-        let row = Plan::of([string, moment.assigning(Deadline::At(Timestamp(1000)))])
-            .delta(None, &allocation);
-        let found = Found {
+        let deadline = deadline.map(|time| moment.assigning(Deadline::At(Timestamp(time))));
+        let row = Plan::of([string].into_iter().chain(deadline)).delta(None, &allocation);
+        Found {
             read_at: None,
             row: row.encode().into(),
             decoded: Arc::new(row),
@@ -620,18 +630,50 @@ mod tests {
             voters: Default::default(),
             passed_over_an_owner: false,
             moment,
-        };
-        let set = Step::SetString(SetString {
-            stored,
-            only_if_exists,
-            shows_old_value: false,
-            deadline: NewDeadline::Unchanged,
-        });
-        let mut draft = Draft::new(&found, 1000);
+        }
+    }
+
+    fn changes_of_sets(
+        found: &Found,
+        only_if_exists: Option<bool>,
+        deadlines: &[NewDeadline],
+    ) -> Vec<Change> {
+        let mut draft = Draft::new(found, 1000);
         let mut reply = Reply::new(Protocol::Resp2);
-        assert!(draft.take(&set, &mut reply).is_ok());
+        for &deadline in deadlines {
+            let set = Step::SetString(SetString {
+                stored: fields::stored_string(b"ada"),
+                only_if_exists,
+                shows_old_value: false,
+                deadline,
+            });
+            assert!(draft.take(&set, &mut reply).is_ok());
+        }
         draft.finish(&mut reply);
-        draft.changes.pop()
+        draft.changes
+    }
+
+    /// The last change of a `SET … KEEPTTL` whose read lasted from just before the key's deadline until just after.
+    fn record_of_a_set_at_the_deadline(only_if_exists: Option<bool>) -> Option<Change> {
+        let found = found_string(moment_between(990, 1010), Some(1000));
+        changes_of_sets(&found, only_if_exists, &[NewDeadline::Unchanged]).pop()
+    }
+
+    #[test]
+    fn only_keepttl_takes_a_deadline_that_its_read_could_not_see() {
+        let inherits = |deadlines: &[NewDeadline]| {
+            let found = found_string(moment_between(5, 5), None);
+            let inheriting = found.moment.inheriting(&found.decoded).unwrap();
+            let changes = changes_of_sets(&found, None, deadlines);
+            assert_ne!(
+                changes.contains(&inheriting),
+                changes.contains(&Change::Clear)
+            );
+            changes.contains(&inheriting)
+        };
+        let (keep, plain) = (NewDeadline::Unchanged, NewDeadline::None);
+        assert!(inherits(&[keep]) && inherits(&[keep, keep]));
+        assert!(!inherits(&[plain]) && !inherits(&[keep, plain]) && !inherits(&[plain, keep]));
     }
 
     #[test]

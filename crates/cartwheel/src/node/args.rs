@@ -157,6 +157,7 @@ impl Args {
                 link_cap_bytes_per_second: background.link_cap,
                 ..Pacing::default()
             },
+            erase_within: self.storage().erase_within,
             ..Settings::new(me, cluster.layout())
         }
     }

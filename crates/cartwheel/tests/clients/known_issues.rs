@@ -146,36 +146,3 @@ fn a_redis_clients_own_resend_of_hincrby_counts_once() {
         Ok(())
     });
 }
-
-/// The sweep keeps to its pace, which is set low here so that few carts are enough. A busy machine only slows it further.
-#[test]
-#[should_panic = "expired carts have outstayed --erase-within"]
-fn carts_that_fall_due_together_are_swept_in_time_to_be_erased() {
-    run(|| {
-        let mut cluster = one_node(&["--erase-within=8", "--pace-ceiling=100000"])?;
-        let mut redis = redis(&cluster)?;
-        for batch in 0..20 {
-            let commands = (0..100).flat_map(|number| {
-                [
-                    format!("HINCRBY {batch}.{number} mug 1"),
-                    format!("EXPIRE {batch}.{number} 1"),
-                ]
-            });
-            let replies = redis.pipeline(&Vec::from_iter(commands))?;
-            ensure!(replies.iter().all(|reply| reply.to_string() == ":1"));
-        }
-        std::thread::sleep(std::time::Duration::from_secs(1 + 8));
-        let swept = cluster.wait_for("the sweep to begin", |cluster| {
-            let swept = cluster
-                .client(NODE)
-                .metric("cartwheel_carts_swept_total", &[])?;
-            ensure!(swept > 0.0);
-            Ok(swept)
-        })?;
-        assert!(
-            swept >= 2000.0,
-            "expired carts have outstayed --erase-within: {swept} of 2,000 were swept"
-        );
-        Ok(())
-    });
-}

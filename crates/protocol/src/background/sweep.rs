@@ -4,6 +4,8 @@
 //! [horizon](crate::expiry). The read does the rest. So
 //! that a cart is read once and not N times, it is left to one of its owners. The others take it on when that owner is
 //! down, or when a sweep of theirs passed it a while ago and it is still there.
+//!
+//! A sweep takes only the pacer's spare credit, until carts have waited so long that they might not be erased in time.
 
 use std::time::Duration;
 
@@ -15,14 +17,16 @@ use crate::Time;
 use crate::expiry::Asked;
 use crate::local::Local;
 use crate::membership::ping;
-use crate::message::ForExpiry;
 use crate::pacing::pacer::cost;
 use crate::readiness::Readiness;
 use crate::store::{Due, DueCursor, Hold, StoreUnavailable, read_all};
 use crate::time::millis;
 
-/// The most entries that one tick looks at.
+/// The most entries that one step looks at. A tick has one step, or this many if the sweep is late.
 const ENTRIES_PER_STEP: usize = 32;
+const STEPS_WHEN_LATE: usize = 8;
+/// A cart may wait for the pacer for this part of [`erase_within`](crate::Settings::erase_within). The disk needs most of the rest.
+const SHARE_OF_ERASURE: u32 = 16;
 /// How long a cart is left to another owner.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Carts that cannot expire yet are met by every sweep. So a sweep is followed by a rest of this many times its length,
@@ -83,12 +87,8 @@ impl Sweeper {
     /// cluster. So members that are in the way are pinged in turn, one at each beat, which no member gets more of than it sends.
     pub fn beat(&mut self, local: &mut Local) {
         let (sent, agreed) = (local.now, local.agreement.time);
-        let (clock, handover) = (local.own_clock(), local.handover());
-        local.hear_for_expiry(
-            local.me,
-            Some(Asked { sent, agreed }),
-            &ForExpiry { clock, handover },
-        );
+        let news = local.news_for_expiry();
+        local.hear_for_expiry(local.me, Some(Asked { sent, agreed }), &news);
         let Some(earliest) = earliest_due(local, self.sweep.as_ref()) else {
             return;
         };
@@ -146,19 +146,40 @@ impl Sweeper {
             };
             self.sweep = local.store.take_earliest_due().map(begin);
         }
-        let Some(sweep) = self
-            .sweep
-            .as_mut()
-            .filter(|_| room >= ENTRIES_PER_STEP && local.pacer.has_spare_credit())
-        else {
-            return Vec::new();
-        };
-        // A step that was cold is run again at a later tick.
-        let Ok(Step { keys, is_last }) = local.attempt(&mut self.hold, |local| {
-            sweep.step(local, self.horizon, self.overdue)
-        }) else {
-            return Vec::new();
-        };
+        let mut keys = Vec::new();
+        for _ in 0..STEPS_WHEN_LATE {
+            let is_late = self.sweep.as_ref().is_some_and(|it| it.is_late(local));
+            if room - keys.len() < ENTRIES_PER_STEP || !(is_late || local.pacer.has_spare_credit())
+            {
+                break;
+            }
+            let Some(more) = self.step(local, is_late) else {
+                break;
+            };
+            keys.extend(more);
+            if !is_late {
+                break;
+            }
+        }
+        keys
+    }
+
+    /// `None` if the sweep has ended, or if the step was cold and is to be run again at a later tick.
+    fn step(&mut self, local: &mut Local, is_late: bool) -> Option<Vec<Key>> {
+        let sweep = self.sweep.as_mut()?;
+        let Step {
+            keys,
+            cost,
+            is_last,
+        } = local
+            .attempt(&mut self.hold, |local| {
+                sweep.step(local, self.horizon, self.overdue)
+            })
+            .ok()?;
+        // A late sweep's debts would stop repair.
+        if !is_late {
+            local.pacer.spend(cost);
+        }
         if is_last {
             self.rests_until =
                 local.now + (REST_FACTOR * (local.now - sweep.began)).clamp(LEAST_REST, PATIENCE);
@@ -168,7 +189,7 @@ impl Sweeper {
             });
             self.sweep = None;
         }
-        keys
+        Some(keys)
     }
 }
 
@@ -180,10 +201,20 @@ fn earliest_due(local: &Local, sweep: Option<&Sweep>) -> Option<Timestamp> {
 /// What one step of a sweep has found.
 struct Step {
     keys: Vec<Key>,
+    cost: i64,
     is_last: bool,
 }
 
 impl Sweep {
+    /// Whether the carts that it has come to have waited for as long as they may. Those that are due at 0 have no time to go by.
+    fn is_late(&self, local: &Local) -> bool {
+        let waited = match self.reached {
+            Timestamp(0) => local.now - self.began,
+            Timestamp(due) => millis(local.agreement.time.0.saturating_sub(due)),
+        };
+        waited > local.settings.erase_within / SHARE_OF_ERASURE
+    }
+
     fn step(
         &mut self,
         local: &mut Local,
@@ -206,9 +237,7 @@ impl Sweep {
         let keys = read_all(chosen.iter().map(|due| local.store.key_of_due(due)))?;
         let keys: Vec<Key> = keys.into_iter().flatten().collect();
 
-        local
-            .pacer
-            .spend(entries.len() as i64 * cost::SCANNED + keys.len() as i64 * cost::SWEPT);
+        let cost = entries.len() as i64 * cost::SCANNED + keys.len() as i64 * cost::SWEPT;
         entries
             .first()
             .into_iter()
@@ -216,7 +245,11 @@ impl Sweep {
         if let Some(last) = last {
             (self.next, self.reached) = (DueCursor::after(&local.settings.layout, last), last.time);
         }
-        Ok(Step { keys, is_last })
+        Ok(Step {
+            keys,
+            cost,
+            is_last,
+        })
     }
 }
 

@@ -102,6 +102,18 @@ impl<Route, Rider> Default for Convoys<Route, Rider> {
 
 impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
     pub fn join(&mut self, now: Time, route: Route, rider: Rider, weight: usize) {
+        self.join_since(now, now, route, rider, weight);
+    }
+
+    /// The same for a rider that has been waiting `since` then.
+    pub fn join_since(
+        &mut self,
+        now: Time,
+        since: Time,
+        route: Route,
+        rider: Rider,
+        weight: usize,
+    ) {
         if self
             .gathering
             .get(&route)
@@ -114,16 +126,18 @@ impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
             .get(&route)
             .is_none_or(|traffic| traffic.is_clear(now));
         if is_clear && !self.gathering.contains_key(&route) {
-            return self.send_alone(now, route, rider);
+            let convoy = Convoy::of_one(route, rider, now);
+            return self.send(Convoy { since, ..convoy });
         }
         let blank = || Gathering {
             riders: SmallVec::new(),
             weight: 0,
-            since: now,
+            since,
         };
         let gathering = self.gathering.entry(route.clone()).or_insert_with(blank);
         gathering.riders.push(rider);
         gathering.weight += weight;
+        gathering.since = gathering.since.min(since);
         self.passengers += 1;
         if is_clear {
             self.release(now, &route);

@@ -6,6 +6,7 @@ mod hints;
 mod inspect;
 mod leased_read;
 mod list;
+mod looking;
 mod read;
 mod readers;
 mod recount;
@@ -77,7 +78,10 @@ impl Coordinator {
             Request::Read(read) => {
                 Readers::join(local, &mut self.read_convoys, Asker::Client(ticket), read)
             }
-            Request::Write(write) => Writer::start(local, &mut self.write_convoys, ticket, write),
+            Request::Write(write) => {
+                let waiting = Writer::start(local, &mut self.write_convoys, ticket, write);
+                self.replicas.looks.arriving.extend(waiting);
+            }
             Request::Inspect {
                 key,
                 page,
@@ -119,6 +123,7 @@ impl Coordinator {
     /// Whatever happens may send some on their way.
     fn start_convoys(&mut self, local: &mut Local) {
         (self.replicas.recounts).advance(local, &mut self.read_convoys);
+        (self.replicas.looks).advance(local, &mut self.read_convoys, &mut self.write_convoys);
         self.expiries
             .take_replies(local, &mut self.read_convoys, &mut self.size_checks);
         self.size_checks
@@ -137,13 +142,16 @@ impl Coordinator {
                 self.reads.insert(id, readers);
             }
         }
-        self.size_checks.decide(local, &mut self.write_convoys);
+        (self.size_checks).decide(local, &mut self.write_convoys, &mut self.replicas.looks);
         self.expiries.start_writes(local, &mut self.write_convoys);
         while let Some(convoy) = self.write_convoys.next_to_leave() {
             let writing = Box::new(Writing::new(local, &self.allocations, convoy));
             self.start_write(local, writing);
         }
-        if !local.own_replies.is_empty() || !self.replicas.recounts.arriving.is_empty() {
+        if !local.own_replies.is_empty()
+            || !self.replicas.recounts.arriving.is_empty()
+            || self.replicas.looks.has_arrivals()
+        {
             self.start_convoys(local);
         }
     }
@@ -372,6 +380,7 @@ impl Coordinator {
             local.now < listing.wake || listing.advance(local) == Progress::UnderWay
         });
         size_checks.tick(local, write_convoys);
+        replicas.looks.tick(local, write_convoys);
         allocations.tick(local);
         repairs.send_due(local);
         read_convoys.tick(local.now);
@@ -411,6 +420,7 @@ impl Coordinator {
             + self.listings.len()
             + self.size_checks.waiting_writers()
             + self.replicas.recounts.waiting_writers()
+            + self.replicas.looks.waiting_writers()
             + self.expiries.waiting_readers()
             + passengers
     }

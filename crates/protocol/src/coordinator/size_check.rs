@@ -22,6 +22,7 @@
 //! So is one that grows a cart whose expired lines, which may wait a whole outage to be destroyed, are over it by themselves.
 //!
 //! A write that [needs numbers](crate::Write::needs_numbers) takes the first step too, if the issuer finds text. It is refused only if a read that is not degraded agrees.
+//! So does one that would end a deadline which a delete has overtaken. If the read agrees, it goes on to a [look](super::looking).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -30,6 +31,7 @@ use cartwheel_causal::{Allocation, Context, Lane, Line, Need, Plan, Row, Span, w
 use cartwheel_ring::NodeId;
 use smallvec::SmallVec;
 
+use super::looking::{Looks, Waiting};
 use super::readers::{Asker, ReadConvoys, Readers};
 use super::writers::{Destination, WriteConvoys, Writer};
 use crate::local::Local;
@@ -126,9 +128,9 @@ impl SizeChecks {
     }
 
     /// Takes the next step for each batch whose read has ended.
-    pub fn decide(&mut self, local: &mut Local, writes: &mut WriteConvoys) {
+    pub fn decide(&mut self, local: &mut Local, writes: &mut WriteConvoys, looks: &mut Looks) {
         for (id, cart) in std::mem::take(&mut self.ended) {
-            self.decide_one(local, writes, id, cart.as_ref());
+            self.decide_one(local, writes, looks, id, cart.as_ref());
         }
     }
 
@@ -136,6 +138,7 @@ impl SizeChecks {
         &mut self,
         local: &mut Local,
         writes: &mut WriteConvoys,
+        looks: &mut Looks,
         id: Id,
         cart: Option<&Found>,
     ) {
@@ -147,6 +150,7 @@ impl SizeChecks {
             return batch.pass_undecided(local, writes);
         };
 
+        let is_overtaken = cart.moment.overtaken_at.is_some();
         let ceiling = local.settings.ceiling();
         let hides_too_much = cart.moment.hidden_bytes > ceiling;
         let is_degraded = cart.degraded;
@@ -178,7 +182,14 @@ impl SizeChecks {
             if !is_piling_up && !overflows(cart, &writer.plan, writer.context.as_ref(), limit) {
                 local.counters.size_checks_undecided += u64::from(is_degraded);
                 writer.size_check = SizeCheck::Passed { up_to };
-                fitting.push(writer);
+                match is_overtaken {
+                    true => looks.arriving.push(Waiting {
+                        destination: batch.destination.clone(),
+                        writer,
+                        since: batch.since,
+                    }),
+                    false => fitting.push(writer),
+                }
             } else if writer.request.is_some() {
                 match is_piling_up
                     || overflows(cart, &writer.plan, writer.context.as_ref(), ceiling)

@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cartwheel_causal::{Allocation, Change, Context, Dot, Field, Need, Plan, Row};
-use cartwheel_ring::{Domain, Key, NodeId};
+use cartwheel_causal::{Allocation, Change, Context, Dot, Field, Need, Plan, Row, Timestamp};
+use cartwheel_ring::{Domain, Key, NodeId, Space};
 use smallvec::SmallVec;
 
 use super::convoy::Convoys;
+use super::expiring::own_ticket;
+use super::looking::Waiting;
 use super::size_check::SizeCheck;
+use crate::expiry::{Escort, Look};
 use crate::idempotency::{IdempotencyId, IdempotencyRecord, KeyedRequest};
 use crate::local::Local;
 use crate::message::Wanted;
@@ -52,6 +55,10 @@ pub(super) struct Writer {
     was_degraded: bool,
     /// The nodes that acknowledged that round.
     pub stored_on: Option<Arc<[NodeId]>>,
+    /// The records that a look has called for. They become a writer of the same batch when that leaves.
+    pub escort: Option<Box<Writer>>,
+    /// The writer whose escort this is.
+    pub escorts: Option<Ticket>,
 }
 
 /// What a batch of writers sends to the replicas.
@@ -65,7 +72,13 @@ pub(super) struct Packed {
 }
 
 impl Writer {
-    pub fn start(local: &Local, convoys: &mut WriteConvoys, ticket: Ticket, write: Write) {
+    /// Gives the write back if it is to wait for a look.
+    pub fn start(
+        local: &Local,
+        convoys: &mut WriteConvoys,
+        ticket: Ticket,
+        write: Write,
+    ) -> Option<Waiting> {
         let request = keyed_request(local, &write);
         let Write {
             key,
@@ -75,6 +88,7 @@ impl Writer {
             report,
             needs_numbers,
             timestamp,
+            has_old_context,
             ..
         } = write;
         let (mut plan, value) = match edit {
@@ -94,6 +108,33 @@ impl Writer {
         if let Some(context) = &context {
             expiry::prepare(&mut plan, context);
         }
+        let needs_a_look = has_old_context
+            && key.space() == Space::Cart
+            && (context.as_ref().is_some_and(expiry::has_records) || local.are_deadlines_in_use())
+            && expiry::is_worth_a_look(&plan);
+        // A sweep counts on every saved renewal being on the cluster's W nodes.
+        let w = match plan.assigned(DEADLINE) {
+            Some(_) => w.max(Some(local.settings.w)),
+            None => w,
+        };
+        let mut writer = Self::new(ticket, plan, context, timestamp);
+        // A write with no new dots is the same delta at every attempt, so it needs no record.
+        writer.request = request.filter(|_| writer.needs_dots());
+        (writer.report, writer.needs_numbers, writer.value) = (report, needs_numbers, value);
+        let (w, since) = (w.unwrap_or(local.settings.w), local.now);
+        let waiting = Waiting {
+            destination: Destination { key, w },
+            writer,
+            since,
+        };
+        if needs_a_look {
+            return Some(waiting);
+        }
+        waiting.go_on(local, convoys);
+        None
+    }
+
+    fn new(ticket: Ticket, plan: Plan, context: Option<Context>, timestamp: Timestamp) -> Self {
         let needs: SmallVec<[Need; 1]> = plan.needs().collect();
         // The read that checks a cart's size may itself have to save an expiry first.
         let size_check = match needs
@@ -103,20 +144,14 @@ impl Writer {
             true => SizeCheck::Passed { up_to: u64::MAX },
             false => SizeCheck::NotBegun,
         };
-        // A sweep counts on every saved renewal being on the cluster's W nodes.
-        let w = match plan.assigned(DEADLINE) {
-            Some(_) => w.max(Some(local.settings.w)),
-            None => w,
-        };
         let mut writer = Self {
             ticket,
-            report,
-            needs_numbers,
-            // A write with no new dots is the same delta at every attempt, so it needs no record.
-            request: request.filter(|_| !needs.is_empty()),
+            report: false,
+            needs_numbers: false,
+            request: None,
             size_check,
             plan,
-            value,
+            value: None,
             context,
             needs,
             allocation: Allocation {
@@ -127,31 +162,48 @@ impl Writer {
             issuers_dead: None,
             was_degraded: false,
             stored_on: None,
+            escort: None,
+            escorts: None,
         };
-        if !writer.needs_dots() {
-            writer.delta = expiry::delta(&writer.plan, writer.context.as_ref(), &writer.allocation);
-        }
-        writer.join(
-            local,
-            convoys,
-            Destination {
-                key,
-                w: w.unwrap_or(local.settings.w),
-            },
-        );
+        writer.make_delta_without_dots();
+        writer
     }
 
-    fn join(self, local: &Local, convoys: &mut WriteConvoys, destination: Destination) {
-        let weight = self.weight();
-        convoys.join(local.now, destination, self, weight);
+    pub fn of_escort(local: &mut Local, Escort { changes, context }: Escort) -> Self {
+        let (ticket, plan) = (own_ticket(local), Plan::of(changes));
+        Self::new(ticket, plan, Some(context), Timestamp::default())
+    }
+
+    fn make_delta_without_dots(&mut self) {
+        if !self.needs_dots() {
+            self.delta = expiry::delta(&self.plan, self.context.as_ref(), &self.allocation);
+        }
+    }
+
+    /// Goes by what a look has found. It must not have its dots yet.
+    pub fn correct(&mut self, local: &mut Local, look: &Look) {
+        let escort = look.correct(&mut self.plan, self.context.as_mut());
+        self.escort = escort.map(|escort| {
+            Box::new(Self {
+                escorts: Some(self.ticket),
+                ..Self::of_escort(local, escort)
+            })
+        });
+        self.make_delta_without_dots();
+    }
+
+    /// The dots of the lines that it makes, once it has them.
+    pub fn made(&self) -> Row {
+        expiry::made_by(&self.delta)
     }
 
     /// Roughly the bytes that it adds to a batch's messages. Contexts mostly repeat each other.
-    fn weight(&self) -> usize {
+    pub fn weight(&self) -> usize {
         WRITE_OVERHEAD_BYTES
             + self.plan.bytes()
             + self.value.as_ref().map_or(0, Bytes::len)
             + self.context.as_ref().map_or(0, Context::run_count)
+            + self.escort.as_deref().map_or(0, Self::weight)
     }
 
     pub fn needs_dots(&self) -> bool {

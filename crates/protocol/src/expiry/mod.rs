@@ -9,6 +9,7 @@
 //!
 //! - `records`: deadlines, and all else that expiry writes down, are assignments to reserved fields. So they replicate
 //!   like any other write. `writing`: what a client's write adds to them.
+//! - `look`: what a read adds to a write that made none of its own. `coordinator/looking.rs` makes that read.
 //! - `timeline`: which lines those records hide at a given time, and how a read then shows the cart.
 //! - `clocks`: no clock is believed alone. A read can collect the clocks of the nodes that answer it.
 //! - `note`: each owner keeps a note of what its copy held when the deadline passed.
@@ -21,6 +22,7 @@
 
 mod clocks;
 mod horizon;
+mod look;
 #[cfg(test)]
 mod model;
 mod note;
@@ -37,11 +39,13 @@ pub use self::clocks::Clocks;
 pub(crate) use self::clocks::{Agreement, Machine, WallClock, clocks_needed};
 pub use self::horizon::RENEWAL_GRACE;
 pub(crate) use self::horizon::{Asked, Clearance, Handover, Horizon};
+pub(crate) use self::look::{Escort, Look, cover, has_records, is_worth_a_look};
 pub use self::note::Evidence;
 pub(crate) use self::note::{Note, StoredNote, Witness, Witnesses, note_after_merge};
 pub use self::records::{DEADLINE, Deadline, is_expiry_field, may_have_expired};
 pub(crate) use self::records::{REPORTED_FIELDS, is_involved, shown_expiries};
+pub(crate) use self::timeline::is_overtaken;
 pub use self::timeline::{falls_due, unexpired};
 pub(crate) use self::verdict::{Ending, Findings, Verdict, judge, wants_another_witness};
 pub use self::writing::Moment;
-pub(crate) use self::writing::{complete, delta, prepare};
+pub(crate) use self::writing::{complete, delta, made_by, prepare};

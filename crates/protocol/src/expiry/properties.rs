@@ -49,7 +49,8 @@ impl Copy {
         let spans = plan.needs().map(|need| {
             let start = self.dots;
             self.dots += u64::from(need.dots);
-            let (lane, end) = (Lane(self.lane), self.dots);
+            // The first lane is kept for the time of an emptying.
+            let (lane, end) = (Lane(1 + self.lane), self.dots);
             Span { lane, start, end }
         });
         let allocation = Allocation {
@@ -186,6 +187,10 @@ impl Copy {
                 let lines = shown.lines().filter(|line| !is_expiry_field(line.field));
                 let removals = lines.map(|line| remove(line.field));
                 removals.chain([assign(STRING_FIELD)]).collect()
+            }
+            "KEEPTTL" if let Some(inheriting) = moment.inheriting(&shown) => {
+                model.fields = [(STRING_FIELD.into(), now as i64)].into();
+                vec![assign(STRING_FIELD), inheriting]
             }
             "SET" | "SETEX" | "KEEPTTL" => {
                 model.fields = [(STRING_FIELD.into(), now as i64)].into();

@@ -98,20 +98,32 @@ pub(crate) fn shown_expiries(row: &Row) -> Option<Row> {
 /// No actor has this lane. Its dead dots count the milliseconds up to when the cart was last known to be emptied. So
 /// merging two copies keeps the later time, and a deleted key needs nothing live to say it.
 const EMPTIED: Lane = Lane(0);
+/// Writers who know of an expiry count from here. Their time must not hide that the cart was also emptied before its deadline.
+const AFTER_EXPIRY: u64 = Span::LIMIT / 2;
 
 /// The row that says that the cart was emptied at `time` or later.
-pub(super) fn emptied_at(Timestamp(time): Timestamp) -> Row {
+pub(super) fn emptied_at(Timestamp(time): Timestamp, knows_of_expiry: bool) -> Row {
+    let start = if knows_of_expiry { AFTER_EXPIRY } else { 0 };
     let span = Span {
         lane: EMPTIED,
-        start: 0,
-        end: time,
+        start,
+        end: start + time.min(AFTER_EXPIRY - 1),
     };
     Row::killing(Some(span).filter(|span| span.is_valid()))
 }
 
-pub(super) fn last_emptied(row: &Row) -> Timestamp {
-    let span = row.first_span().filter(|span| span.lane == EMPTIED);
-    Timestamp(span.map_or(0, |span| span.end))
+/// The last time of each kind, the earlier first. One that is not known is 0.
+pub(super) fn emptyings(row: &Row) -> [Timestamp; 2] {
+    if row.first_span().is_none_or(|span| span.lane != EMPTIED) {
+        return [Timestamp(0); 2];
+    }
+    let mut times = [0, AFTER_EXPIRY].map(|start| {
+        let (lane, end) = (EMPTIED, start + AFTER_EXPIRY);
+        let to_come = Row::killing([Span { lane, start, end }]).without(row);
+        Timestamp(to_come.first_span().map_or(0, |span| span.start - start))
+    });
+    times.sort_unstable();
+    times
 }
 
 /// One kind of record.
@@ -216,17 +228,44 @@ impl Record for Lifetime {
     }
 }
 
-/// "The cart had a deadline, and these dots." It carries a deadline over a write that may remove all that it covered.
+/// "The cart had these dots." It carries a deadline over a write that may remove all that it covered, and dates that write.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Sighting {
     /// This time had truly not passed when the write began, if it consulted two clocks.
     pub by: Option<Timestamp>,
     pub covered: Row,
+    pub under: Under,
+}
+
+/// The deadlines that a [`Sighting`] puts its dots under.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Under {
+    /// Its writer was shown one.
+    #[default]
+    Any,
+    /// Its writer was shown none, and replaced a string whose deadline it was to keep. These are the dots of that string,
+    /// and of those that it had replaced in the same way.
+    ThoseOf(Row),
+    /// Its writer was shown one, although it knew that the cart had been emptied at this time, after that was given.
+    AnyDespite(Timestamp),
+    /// It only says when they were added, as the owners' notes do.
+    None,
 }
 
 impl Record for Sighting {
     const FIELD: &[u8] = SIGHTING;
-    const TAG: u8 = b's';
+    const TAG: u8 = b'S';
+
+    fn decode(value: &[u8]) -> Option<Self> {
+        match value.split_first()? {
+            (&Self::TAG, value) => postcard::from_bytes(value).ok(),
+            (b's', value) => {
+                let ((by, covered), under) = (postcard::from_bytes(value).ok()?, Under::Any);
+                Some(Self { by, covered, under })
+            }
+            _ => None,
+        }
+    }
 }
 
 /// "The cart was not empty when these deadlines passed." A write that may end hidden lines says so.

@@ -7,7 +7,7 @@ use cartwheel_causal::{
     Value,
 };
 
-use super::records::{DEADLINE, FIELDS, Record};
+use super::records::{DEADLINE, FIELDS, Record, Sighting, Under};
 use super::timeline::Timeline;
 use super::{Clocks, Deadline, Moment, complete, delta, falls_due, prepare};
 
@@ -58,6 +58,17 @@ fn set_keeping_deadline(copy: &Row, now: u64, value: &'static str) -> Row {
     })
 }
 
+/// The same if the read shows no deadline.
+fn set_keeping_any_deadline(copy: &Row, now: u64, value: &'static str) -> Row {
+    let shown = Timeline::at(copy, Timestamp(now), &|_| Row::default()).shown();
+    write(copy, now, |moment| {
+        vec![
+            assign(STRING_FIELD, value),
+            moment.inheriting(&shown).unwrap(),
+        ]
+    })
+}
+
 /// What `GET` shows at `now`, if the owners' notes have `noted`.
 fn get(row: &Row, now: u64, noted: &Row) -> Option<String> {
     let shown = Timeline::at(row, Timestamp(now), &|_| noted.seen()).shown();
@@ -104,6 +115,56 @@ fn a_change_keeps_the_deadline_of_a_renewal_beside_it() {
     let both = renewed.merge(&set_keeping_deadline(&session, 3, "admin"));
     assert_eq!(get(&both, 19, &both).as_deref(), Some("admin"));
     assert_eq!(get(&both, 21, &Row::default()), None);
+}
+
+#[test]
+fn a_change_keeps_a_first_deadline_that_was_given_at_the_same_time() {
+    let session = set(&Row::default(), 1, "ada", None);
+    let once = set_keeping_any_deadline(&session, 3, "admin");
+    for changed in [set_keeping_any_deadline(&once, 4, "admin"), once] {
+        let both = expire(&session, 2, 10).merge(&changed);
+        assert_eq!(get(&both, 10, &both).as_deref(), Some("admin"));
+        let shown = get(&both, 11, &Row::default());
+        assert_eq!(shown, None, "the session has outlived its deadline");
+    }
+}
+
+#[test]
+fn a_change_takes_no_deadline_that_had_passed_or_that_a_plain_set_had_dropped() {
+    let session = set(&Row::default(), 1, "ada", None);
+    let (brief, plain) = (expire(&session, 2, 10), set(&session, 3, "kept", None));
+    for changed in [
+        set_keeping_any_deadline(&session, 11, "admin"),
+        set_keeping_any_deadline(&plain, 4, "admin"),
+        set_keeping_any_deadline(&session, 4, "admin").merge(&plain),
+    ] {
+        assert_eq!(
+            get(&brief.merge(&changed), 12, &brief).as_deref(),
+            Some("admin")
+        );
+    }
+    let both = set_keeping_any_deadline(&session, 4, "admin").merge(&plain);
+    write(&both, 5, |moment| {
+        assert_eq!(moment.inheriting(&both), None);
+        Vec::new()
+    });
+}
+
+#[test]
+fn a_change_waits_for_its_deadline_only_until_that_must_have_come() {
+    let row = set_keeping_any_deadline(&set(&Row::default(), 1, "ada", None), 3, "admin");
+    assert_eq!(falls_due(&row), [Timestamp(3)]);
+    let destruction = |time| Timeline::as_of(&row, time, &|_| Row::default()).destruction(time);
+    assert_eq!(destruction(Timestamp(3)), None);
+    let left = row.merge(&destruction(Timestamp(4)).unwrap());
+    assert_eq!((left.live_spans().count(), falls_due(&left)), (1, vec![]));
+}
+
+#[test]
+fn a_sighting_in_the_form_of_earlier_versions_still_holds() {
+    let old = postcard::to_extend(&(Some(Timestamp(5)), Row::default()), vec![b's']).unwrap();
+    let Sighting { by, under, .. } = Sighting::decode(&old).unwrap();
+    assert_eq!((by, under), (Some(Timestamp(5)), Under::Any));
 }
 
 #[test]
@@ -248,12 +309,34 @@ fn a_write_that_is_shown_a_deadline_which_raced_with_a_delete_comes_under_it() {
 }
 
 #[test]
+fn a_write_under_a_deadline_which_raced_with_a_delete_is_not_taken_by_one_that_had_passed() {
+    let nothing = Row::default();
+    let given = set(&nothing, 2, "ada", Some(20));
+    let late = set_keeping_deadline(&given.merge(&delete(&nothing, 5)), 11, "admin");
+    let both = late.merge(&expire(&given, 4, 10));
+    assert_eq!(get(&both, 12, &nothing).as_deref(), Some("admin"));
+}
+
+#[test]
 fn a_delete_from_before_or_after_a_spell_spares_none_of_its_lines() {
     let nothing = Row::default();
     let far = add_line(&expire(&add_line(&nothing, 2, "mug"), 3, 10), 4, "pen");
     for deleted in [1, 11] {
         assert_eq!(items(&far.merge(&delete(&nothing, deleted)), 12), [""; 0]);
     }
+}
+
+/// The side that has the deadline hears of the pen and not of the delete, and empties its next cart.
+#[test]
+fn emptying_the_next_cart_does_not_hide_that_the_last_was_emptied_in_time() {
+    let nothing = Row::default();
+    let pen = add_line(&nothing, 4, "pen");
+    let far = expire(&add_line(&nothing, 1, "mug"), 2, 10).merge(&pen);
+    let next = write(&add_line(&far, 11, "hat"), 12, |moment| {
+        let field = b"hat"[..].into();
+        vec![Change::Remove { field }, moment.emptying().unwrap()]
+    });
+    assert_eq!(items(&next.merge(&delete(&nothing, 3)), 13), ["pen"]);
 }
 
 /// Gives the cart 10 ms, from a moment that a sweep has yet to fix.
@@ -400,32 +483,12 @@ mod known_issues {
 
     #[test]
     #[should_panic = "the session has outlived its deadline"]
-    fn a_change_keeps_a_first_deadline_that_was_given_at_the_same_time() {
+    fn a_change_keeps_the_deadline_of_a_set_that_it_could_not_see() {
         let session = set(&Row::default(), 1, "ada", None);
-        let brief = write(&session, 2, |moment| {
-            vec![moment.assigning(Deadline::At(Timestamp(10)))]
-        });
-        // A `SET … KEEPTTL` that sees no deadline makes the write of a plain `SET`.
-        let both = brief.merge(&set(&session, 3, "admin", None));
+        let changed = set_keeping_any_deadline(&session, 3, "admin");
+        let both = changed.merge(&set(&session, 2, "bob", Some(10)));
         let shown = get(&both, 11, &both);
         assert_eq!(shown, None, "the session has outlived its deadline");
-    }
-
-    #[test]
-    #[should_panic = "the add has ended the deadline"]
-    fn an_add_that_makes_no_read_keeps_a_deadline_which_raced_with_a_delete() {
-        let nothing = Row::default();
-        let deadline =
-            |row: &Row| Deadline::of(&Timeline::at(row, Timestamp(5), &|_| Row::default()).shown());
-        let both = expire(&add_line(&nothing, 1, "mug"), 2, 10).merge(&delete(&nothing, 3));
-        assert_eq!(deadline(&both), Some(Deadline::At(Timestamp(10))));
-        // It comes after both, and has no context.
-        let row = both.merge(&add_line(&nothing, 4, "pen"));
-        assert_eq!(
-            (deadline(&row), items(&row, 11)),
-            (deadline(&both), vec![]),
-            "the add has ended the deadline"
-        );
     }
 
     #[test]

@@ -16,8 +16,8 @@
 use cartwheel_causal::{Assignment, Row, STRING_FIELD, Span, Timestamp, is_item};
 
 use super::records::{
-    DEADLINE, DESTROYED, Dating, FIELDS, IDLE, Lapse, Lifetime, PAST, Pin, Record, Sighting,
-    is_expiry_field, is_involved, last_emptied,
+    DEADLINE, DESTROYED, Dating, FIELDS, IDLE, Lapse, Lifetime, PAST, Pin, Record, Sighting, Under,
+    emptyings, is_expiry_field, is_involved,
 };
 use super::{Clocks, Deadline, Moment};
 
@@ -33,6 +33,7 @@ pub(super) struct Timeline<'a> {
     sightings: Vec<(Span, Sighting)>,
     pins: Vec<(Span, Pin)>,
     lapses: Vec<(Span, Lapse)>,
+    emptyings: [Timestamp; 2],
     /// The dots that the spells which are over have taken.
     hidden: Row,
 }
@@ -61,11 +62,20 @@ pub fn falls_due(copy: &Row) -> Vec<Timestamp> {
     let timeline = Timeline::at(copy, Timestamp(0), &|_| Row::default());
     let mut times = Vec::from_iter(timeline.spells.iter().filter_map(Spell::falls_due));
     if timeline.spells.is_empty() && !timeline.spent_records(&Row::default()).is_empty() {
-        times.push(Timestamp(0));
+        let heirs = timeline.heirs().filter_map(|(_, heir)| heir.by);
+        times.push(heirs.max().unwrap_or_default());
     }
     times.sort_unstable();
     times.dedup();
     times
+}
+
+/// Whether an add to a stored copy would end its deadline unless a [look](super::look) put it under it, going by one clock.
+pub(crate) fn is_overtaken(copy: &Row, clock: impl FnOnce() -> Timestamp) -> bool {
+    is_involved(copy) && emptyings(copy) != [Timestamp(0); 2] && {
+        let timeline = Timeline::at(copy, clock(), &|_| Row::default());
+        timeline.running_overtaken_at().is_some()
+    }
 }
 
 /// A stored copy, less what it shows to have expired without any clock's help.
@@ -91,6 +101,7 @@ impl<'a> Timeline<'a> {
             sightings: Sighting::all_in(row).collect(),
             pins: Pin::all_in(row).collect(),
             lapses: Lapse::all_in(row).collect(),
+            emptyings: emptyings(row),
             hidden: Row::default(),
         };
         for place in 0..timeline.spells.len() {
@@ -137,8 +148,29 @@ impl<'a> Timeline<'a> {
     }
 
     fn seen_under(&self, spell: &Spell) -> Row {
-        let sighted = self.sightings.iter().map(|(_, it)| it.covered.clone());
+        let sighted = self.sightings_under(spell).map(|it| it.covered.clone());
         union(sighted.chain([spell.covered()]))
+    }
+
+    fn sightings_under(&self, spell: &Spell) -> impl Iterator<Item = &Sighting> {
+        let all = || self.sightings.iter().map(|(_, sighting)| sighting);
+        let holds = |sighting: &Sighting, with_heirs: bool| match &sighting.under {
+            Under::Any | Under::AnyDespite(_) => true,
+            Under::ThoseOf(strings) => with_heirs && !common(strings, &spell.covered()).is_empty(),
+            Under::None => false,
+        };
+        // Any other string may be that of a plain `SET`, which came between and dropped the deadline.
+        let with_heirs = self.heirs().next().is_some() && {
+            let sighted = (all().filter(|it| holds(it, true))).map(|it| it.covered.clone());
+            let seen = union(sighted.chain([spell.covered(), self.hidden.clone()]));
+            (self.row.assignments(STRING_FIELD)).all(|(dots, _)| meets(&seen, dots))
+        };
+        all().filter(move |sighting| holds(sighting, with_heirs))
+    }
+
+    /// The sightings of strings that are to keep a deadline which their writers could not see.
+    fn heirs(&self) -> impl Iterator<Item = &(Span, Sighting)> {
+        (self.sightings.iter()).filter(|(_, it)| matches!(it.under, Under::ThoseOf(_)))
     }
 
     /// The dots, live or superseded, of the fields that have something to show. Hidden dots are left out.
@@ -153,18 +185,32 @@ impl<'a> Timeline<'a> {
         lines.seen().without(&lines.dead())
     }
 
-    /// If the cart was emptied during a spell, by a writer who could not see it, this is all that the spell may take: what
-    /// was seen under it before then.
+    /// When the cart was emptied during a spell, by a writer who could not see it.
+    fn overtaken_at(&self, spell: &Spell) -> Option<Timestamp> {
+        self.emptyings.into_iter().find(|emptied| {
+            let is_earlier = |it: &Lifetime| it.given.is_some_and(|given| given < *emptied);
+            let lifetimes = || spell.lifetimes.iter().map(|(_, lifetime)| lifetime);
+            Deadline::At(*emptied) <= spell.until
+                && lifetimes().any(is_earlier)
+                && lifetimes().all(|it| is_earlier(it) || it.covered.is_empty())
+        })
+    }
+
+    fn running_overtaken_at(&self) -> Option<Timestamp> {
+        self.overtaken_at(self.running()?)
+    }
+
+    /// If a spell was overtaken, this is all that it may take: what was seen under it before then, or in time
+    /// by a writer who knew of the emptying and was shown the deadline all the same.
     fn left_by_emptying(&self, spell: &Spell) -> Option<Row> {
-        let emptied = last_emptied(self.row);
-        let is_earlier = |time: Option<Timestamp>| time.is_some_and(|time| time < emptied);
-        let lifetimes = || spell.lifetimes.iter().map(|(_, lifetime)| lifetime);
-        let is_overtaken = Deadline::At(emptied) <= spell.until
-            && lifetimes().any(|it| is_earlier(it.given))
-            && lifetimes().all(|it| is_earlier(it.given) || it.covered.is_empty());
-        let sightings = self.sightings.iter().filter(|(_, it)| is_earlier(it.by));
-        let seen = (sightings.map(|(_, it)| &it.covered)).chain(lifetimes().map(|it| &it.hidden));
-        is_overtaken.then(|| union(seen.cloned().chain([spell.covered()])))
+        let emptied = self.overtaken_at(spell)?;
+        let is_left = |it: &&Sighting| {
+            let knew = matches!(it.under, Under::AnyDespite(known) if known >= emptied);
+            (it.by).is_some_and(|by| by < emptied || (knew && Deadline::At(by) <= spell.until))
+        };
+        let sighted = (self.sightings_under(spell).filter(is_left)).map(|it| &it.covered);
+        let seen = sighted.chain(spell.lifetimes.iter().map(|(_, it)| &it.hidden));
+        Some(union(seen.cloned().chain([spell.covered()])))
     }
 
     /// The dots that are known to have come before the end of a spell, and to be under it.
@@ -173,8 +219,11 @@ impl<'a> Timeline<'a> {
         if let Some(left) = self.left_by_emptying(spell) {
             return left.without(&records);
         }
-        let sightings = self.sightings.iter().map(|(_, sighting)| sighting);
-        let sighted = sightings.filter(|it| it.by.is_some_and(|by| by <= end));
+        let is_in_time = |it: &&Sighting| it.by.is_some_and(|by| by <= end);
+        let sighted = self.sightings_under(spell).filter(is_in_time);
+        let dated = (self.sightings.iter().map(|(_, sighting)| sighting))
+            .filter(|it| it.under == Under::None && is_in_time(it));
+        let noted = union(dated.map(|it| it.covered.clone())).merge(&noted);
         let lapses = self.lapses.iter().filter(|(_, lapse)| lapse.time <= end);
         let known = (spell.lifetimes.iter().map(|(_, it)| &it.hidden))
             .chain(sighted.map(|sighting| &sighting.covered))
@@ -283,8 +332,8 @@ impl<'a> Timeline<'a> {
             clocks,
             since: self.spells.last().filter(lasts).map(|spell| spell.since),
             lapsed: self.last_end(),
-            emptied: last_emptied(self.row),
-            is_overtaken: (self.running()).is_some_and(|it| self.left_by_emptying(it).is_some()),
+            emptied: self.emptyings[1],
+            overtaken_at: self.running_overtaken_at(),
             shown: self.in_shown_lines(),
             hidden: self.hidden.clone(),
             concealed: match self.hidden.is_empty() {
@@ -311,6 +360,9 @@ impl<'a> Timeline<'a> {
             // What was superseded still has the name of its field, and so has a lowering that outlived its units.
             dead = dead.merge(&self.row.ended()).merge(&self.row.bookkeeping());
         }
+        // The deadline that one of these is to keep may still be on its way.
+        let waiting = (self.heirs()).filter(|(_, heir)| heir.by.is_some_and(|by| by >= horizon));
+        let dead = dead.without(&Row::killing(waiting.map(|(dots, _)| *dots)));
         let dead = dead.merge(&self.row.dead()).without(&over);
         let delta = dead.merge(&over.superseded_in(DESTROYED));
         (!self.row.covers(&delta)).then_some(delta)
@@ -398,7 +450,7 @@ fn spells_of(row: &Row) -> Vec<Spell> {
     spells
 }
 
-fn union(sets: impl Iterator<Item = Row>) -> Row {
+pub(super) fn union(sets: impl Iterator<Item = Row>) -> Row {
     Row::merge_all(&mut Vec::from_iter(sets.map(|set| set.dead())))
 }
 
@@ -406,6 +458,6 @@ fn common(a: &Row, b: &Row) -> Row {
     a.without(&a.without(b))
 }
 
-fn meets(set: &Row, dots: Span) -> bool {
+pub(super) fn meets(set: &Row, dots: Span) -> bool {
     !common(&Row::killing([dots]), set).is_empty()
 }

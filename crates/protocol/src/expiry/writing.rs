@@ -5,9 +5,10 @@ use cartwheel_causal::{
 };
 
 use super::records::{
-    DATING, DEADLINE, FIELDS, IDLE, LAPSE, Lifetime, PAST, Pin, Record, SIGHTING, Sighting,
+    DATING, DEADLINE, FIELDS, IDLE, LAPSE, Lifetime, PAST, Pin, Record, SIGHTING, Sighting, Under,
     emptied_at, is_expiry_field,
 };
+use super::timeline::meets;
 use super::{Clocks, Deadline};
 
 /// When a read was made, and what it knew of the cart's past. A write with that read's context goes by it.
@@ -27,8 +28,8 @@ pub struct Moment {
     pub(super) concealed: Row,
     /// When the cart was last known to be emptied.
     pub(super) emptied: Timestamp,
-    /// The deadline that the read showed was given before that.
-    pub(super) is_overtaken: bool,
+    /// When it was emptied, if the deadline that the read showed was given before that.
+    pub(crate) overtaken_at: Option<Timestamp>,
     /// The room that expired lines take until they are destroyed.
     pub(crate) hidden_bytes: usize,
 }
@@ -79,45 +80,62 @@ impl Moment {
     /// The change that goes with emptying the cart, so that no deadline that is out of sight takes what is added later.
     /// It must come after any clear. There is none without two clocks.
     pub fn emptying(&self) -> Option<Change> {
-        Some(Change::Graft(emptied_at(self.clocks?.earliest).into()))
+        let emptied = emptied_at(self.clocks?.earliest, self.lapsed.is_some());
+        Some(Change::Graft(emptied.into()))
     }
 
     /// The change that puts a write under the deadline that the read showed, wherever that write is saved.
     pub fn sighting(&self) -> Change {
-        sighting_by(self.time_of_sighting())
+        let time = self.clocks.map(|clocks| clocks.latest);
+        self.sighting_by(time).assigning()
     }
 
     /// The same for a write that would have been refused after that deadline, and so must not outlive it.
     pub fn sighting_before(&self, deadline: Deadline) -> Change {
-        let time = self.time_of_sighting();
-        sighting_by(time.into_iter().chain(deadline.time()).min())
+        let time = self.clocks.map(|clocks| clocks.latest);
+        let time = time.into_iter().chain(deadline.time()).min();
+        self.sighting_by(time).assigning()
     }
 
-    /// An overtaken deadline takes only what was seen before the emptying. A writer who knows of both, and is shown
-    /// the deadline all the same, counts as that early.
-    fn time_of_sighting(&self) -> Option<Timestamp> {
-        match self.is_overtaken {
-            true => Some(Timestamp(self.emptied.0.saturating_sub(1))),
-            false => self.clocks.map(|clocks| clocks.latest),
+    /// The change that gives a new string any deadline that turns up for the one in `shown`, which it replaces. There is
+    /// none without two clocks, or if there are several strings, of which one may have dropped that deadline.
+    pub fn inheriting(&self, shown: &Row) -> Option<Change> {
+        let mut strings = shown.assignments(STRING_FIELD);
+        let (string, _) = strings.next().filter(|_| strings.next().is_none())?;
+        let mut line = Row::killing([string]);
+        for (_, Sighting { covered, under, .. }) in Sighting::all_in(shown) {
+            if let (Under::ThoseOf(earlier), true) = (under, meets(&covered, string)) {
+                line = line.merge(&earlier.dead());
+            }
+        }
+        let sighting = Sighting {
+            by: Some(self.clocks?.latest),
+            covered: Row::default(),
+            under: Under::ThoseOf(line),
+        };
+        Some(sighting.assigning())
+    }
+
+    pub(super) fn sighting_by(&self, by: Option<Timestamp>) -> Sighting {
+        Sighting {
+            by,
+            covered: Row::default(),
+            under: self.overtaken_at.map_or(Under::Any, Under::AnyDespite),
         }
     }
-}
-
-fn sighting_by(by: Option<Timestamp>) -> Change {
-    let covered = Row::default();
-    Sighting { by, covered }.assigning()
 }
 
 /// Adds the records that a write needs, before it asks for dots.
 pub(crate) fn prepare(plan: &mut Plan, context: &Context) {
     // As [`Moment::emptying`]. One clock is enough here, since a time that is too late only keeps lines.
     if let Some(time) = context.read_at.filter(|_| empties(plan, context)) {
-        plan.push(Change::Graft(emptied_at(time).into()));
+        let emptied = emptied_at(time, context.has_field(PAST));
+        plan.push(Change::Graft(emptied.into()));
     }
     if !context.last_field().is_some_and(is_expiry_field) {
         return;
     }
-    let removes = plan.removed_fields().any(|field| !is_expiry_field(field));
+    let removes = removes_a_line(plan);
     if plan.assigned(DEADLINE).is_some() {
         for field in [DATING, IDLE, LAPSE] {
             plan.push(Change::Remove {
@@ -134,14 +152,29 @@ pub(crate) fn prepare(plan: &mut Plan, context: &Context) {
     // A value that supersedes a hidden line may leave nothing of what the deadline saw, as a removal may.
     let assigns = (plan.fields()).any(|it| !is_expiry_field(it) && plan.assigned(it).is_some());
     if (assigns || removes || plan.clears()) && context.has_field(PAST) {
-        let others = context.without_fields([PAST]).dots();
-        let deadlines = context.dots().without(&others).seen();
+        let deadlines = dots_in(context, [PAST]);
         plan.push(Pin { deadlines }.assigning());
     }
 }
 
+pub(super) fn removes_a_line(plan: &Plan) -> bool {
+    plan.removed_fields().any(|field| !is_expiry_field(field))
+}
+
+/// The dots that a context has in some fields, all as dead.
+pub(super) fn dots_in<'a>(context: &Context, fields: impl IntoIterator<Item = &'a [u8]>) -> Row {
+    let others = context.without_fields(fields).dots();
+    context.dots().without(&others).seen()
+}
+
+/// The dots of the lines that a write makes, all as dead.
+pub(crate) fn made_by(delta: &Row) -> Row {
+    let records = Row::killing(delta.only_fields(FIELDS.into_iter()).live_spans());
+    Row::killing(delta.live_spans()).without(&records)
+}
+
 /// Whether the write removes every line that its writer saw.
-fn empties(plan: &Plan, context: &Context) -> bool {
+pub(super) fn empties(plan: &Plan, context: &Context) -> bool {
     let removed = || plan.removed_fields().map(|field| &field[..]);
     let is_last = || {
         context
@@ -149,7 +182,7 @@ fn empties(plan: &Plan, context: &Context) -> bool {
             .last_field()
             .is_none()
     };
-    plan.clears() || (removed().any(|field| !is_expiry_field(field)) && is_last())
+    plan.clears() || (removes_a_line(plan) && is_last())
 }
 
 /// Whether the cart keeps its deadline and a line, as far as the writer knows.
@@ -169,8 +202,7 @@ pub(crate) fn complete(plan: &mut Plan, context: Option<&Context>, allocation: &
         return;
     }
     let written = plan.delta(context, allocation);
-    let records = Row::killing(written.only_fields(FIELDS.into_iter()).live_spans());
-    let made = Row::killing(written.live_spans()).without(&records);
+    let made = made_by(&written);
     let left_of = |seen: Row| seen.without(&written).merge(&made);
     if let Some(lifetime) = lifetime {
         let covered = left_of(lifetime.covered.clone());
@@ -184,7 +216,7 @@ pub(crate) fn complete(plan: &mut Plan, context: Option<&Context>, allocation: &
     }
     if let Some(sighting) = sighting {
         let seen = context.map(|context| context.without_fields(FIELDS).dots().seen());
-        let covered = left_of(seen.unwrap_or_default());
+        let covered = left_of(seen.unwrap_or_default()).merge(&sighting.covered);
         plan.push(
             Sighting {
                 covered,

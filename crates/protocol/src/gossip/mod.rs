@@ -29,7 +29,7 @@ use crate::expiry::Asked;
 use crate::local::{Local, ReplyTo};
 use crate::membership::reconciliation::{self, reconcile, redraw_interval};
 use crate::membership::{MAX_UNREACHABLE_NAMED, check_on, greeting, ping, probe, random_members};
-use crate::message::{Body, ForExpiry, GossipMessage, Greeting, WakeMessage};
+use crate::message::{Body, GossipMessage, Greeting, WakeMessage};
 use crate::time::millis;
 use crate::timing::identity::CALL_ON_ABSENTEES;
 use crate::timing::inquest::LONG_SILENCE;
@@ -282,8 +282,7 @@ impl Gossip {
                     agreed: theirs.agreed,
                     ..greeting(local, theirs.sent, theirs.seed)
                 };
-                let (clock, handover) = (local.own_clock(), local.handover());
-                let pong = GossipMessage::Pong(mine, ForExpiry { clock, handover });
+                let pong = GossipMessage::Pong(mine, local.news_for_expiry());
                 if theirs.sender.phase.is_gone() {
                     // It will exit on the strength of this, and this node may be the only one that knows.
                     local.reply_when_durable(

@@ -13,6 +13,7 @@ use super::promised::Promise;
 use crate::Map;
 
 use crate::chains::{self, Choice, Held};
+use crate::expiry::{self, is_expiry_field};
 use crate::idempotency::IdempotencyRecord;
 use crate::issuer::{Issued, Issuer, Requester};
 use crate::local::{Local, ReplyTo};
@@ -84,6 +85,9 @@ pub(super) fn allocate(
             let growth = if key.space() == Space::Cart && !is_blind {
                 let (promised, limit) = (promises.bytes(key, &row), local.settings.max_cart_bytes);
                 hold_back_adds_to_text(&row, writes, &mut sources);
+                if expiry::is_overtaken(&row, || local.own_clock()) {
+                    hold_back_unsighted(&row, writes, &mut sources);
+                }
                 hold_back_surplus(
                     &row,
                     writes,
@@ -293,6 +297,22 @@ fn hold_back_adds_to_text(cart: &Row, writes: &[Wanted], sources: &mut [Source])
                 stored: *stored,
                 promised: 0,
             });
+        }
+    }
+}
+
+/// Withholds new dots from each unchecked write that says nothing of the cart's deadline.
+fn hold_back_unsighted(cart: &Row, writes: &[Wanted], sources: &mut [Source]) {
+    let fullness = Fullness {
+        stored: saturate(cart.cart_bytes()),
+        promised: 0,
+    };
+    for (write, source) in writes.iter().zip(sources) {
+        if matches!(source, Source::New)
+            && write.checked_up_to.is_none()
+            && !write.needs.iter().any(|it| is_expiry_field(&it.field))
+        {
+            *source = Source::MayBeFull(fullness);
         }
     }
 }

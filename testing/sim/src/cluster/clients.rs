@@ -282,6 +282,7 @@ impl Cluster {
                     ),
                     None => None,
                 },
+                has_old_context: write.context.is_some(),
                 w: Some(write.w.into()),
                 // As `HINCRBY` asks.
                 report: matches!(write.changes[..], [Change::Add(..)]),

@@ -32,6 +32,8 @@ enum Purpose {
     AnyWrite,
     /// Through the same node.
     Renewal(Host),
+    /// After a while.
+    Removal,
 }
 
 impl World {
@@ -100,6 +102,73 @@ impl World {
                 let (at, key) = (self.any_time_in(length), key.clone());
                 self.after(at, move |world| world.shop_with_deadlines(key));
             }
+        }
+    }
+
+    /// Each cart gets a line, a deadline and more lines, and is then read again and again while removals come with old contexts.
+    pub(super) fn plan_old_contexts(&mut self, length: Duration) {
+        for number in 0..self.rng.usize(4..=10) {
+            let key = cart(&format!("{{{number}}}kept"));
+            let begins = self.any_time_in(length / 2);
+            let plan = |world: &mut Self, from, within, step: fn(&mut Self, Key)| {
+                let (at, key) = (begins + from + world.any_time_in(within), key.clone());
+                world.after(at, move |world| step(world, key));
+            };
+            plan(self, millis(0), millis(1), |world, key| {
+                if let Some(host) = world.any_coordinator(&key) {
+                    world.read_for(host, key, Purpose::Renewal(host));
+                }
+            });
+            for _ in 0..self.rng.usize(1..4) {
+                plan(self, millis(100), seconds(2), Self::add_with_no_read);
+            }
+            for _ in 0..self.rng.usize(1..3) {
+                plan(self, millis(100), seconds(1), |world, key| {
+                    if let Some(host) = world.any_coordinator(&key) {
+                        world.read_for(host, key, Purpose::Removal);
+                    }
+                });
+            }
+            for _ in 0..self.rng.usize(4..12) {
+                plan(self, seconds(1), seconds(7), |world, key| {
+                    if let Some(host) = world.any_coordinator(&key) {
+                        world.read_for(host, key, Purpose::Nothing);
+                    }
+                });
+            }
+            for _ in 0..self.rng.usize(..3) {
+                plan(self, seconds(1), seconds(7), Self::shop_with_deadlines);
+            }
+        }
+    }
+
+    fn read_for(&mut self, host: Host, key: Key, purpose: Purpose) {
+        let read = Read {
+            r: self.cluster.shape().r as u8,
+            ..Read::default()
+        };
+        let id = match purpose {
+            Purpose::Renewal(_) => self.cluster.submit_timed_read(host, &key, read),
+            _ => self.cluster.submit(host, &key, Request::Read(read)),
+        };
+        self.expiring.calls.insert(id, Call { key, purpose });
+    }
+
+    fn add_with_no_read(&mut self, key: Key) {
+        let change = self.new_item();
+        self.write_anywhere(key, None, change);
+    }
+
+    fn write_anywhere(&mut self, key: Key, context: Option<OperationId>, change: Change) {
+        if let Some(host) = self.any_coordinator(&key) {
+            let write = Write {
+                w: self.cluster.shape().w as u8,
+                context,
+                changes: vec![change],
+                ..Write::default()
+            };
+            let (id, purpose) = (self.cluster.begin(host, &key, write), Purpose::Nothing);
+            self.expiring.calls.insert(id, Call { key, purpose });
         }
     }
 
@@ -174,6 +243,17 @@ impl World {
         };
         if let Purpose::Renewal(host) = purpose {
             self.renew(host, key, id, contents.is_empty());
+            return true;
+        }
+        if purpose == Purpose::Removal {
+            let change = match contents.is_empty() || self.rng.bool() {
+                true => Change::Clear,
+                false => Change::Remove(pick(&mut self.rng, &contents).0),
+            };
+            let delay = self.any_time_in(seconds(6));
+            if self.cluster.now() + delay < self.end {
+                self.after(delay, move |it| it.write_anywhere(key, Some(id), change));
+            }
             return true;
         }
         let lifetime =

@@ -47,6 +47,9 @@ pub const FIRST_EXPIRY_SEED: u64 = 3_000_000_000_000;
 /// are often for good, so that the final copies show whether they held.
 pub const FIRST_RENEWAL_SEED: u64 = 4_000_000_000_000;
 
+/// Seeds from here on also remove lines with contexts that were read seconds before, so that deadlines are given and pass meanwhile.
+pub const FIRST_OLD_CONTEXT_SEED: u64 = 4_500_000_000_000;
+
 /// What one seed reached.
 pub struct Run {
     pub faults: Tally,
@@ -227,6 +230,9 @@ impl World {
         }
         if seed >= FIRST_RENEWAL_SEED {
             world.plan_renewals(length);
+        }
+        if seed >= FIRST_OLD_CONTEXT_SEED {
+            world.plan_old_contexts(length);
         }
         world
     }

@@ -24,21 +24,21 @@ fn add_pen_and_renew(cluster: &mut Cluster, via: Host, key: &Key, lifetime: u64)
     cluster.save(via, key, write);
 }
 
-fn clear(read: OperationId) -> Write {
+pub fn clear(read: OperationId) -> Write {
     Write {
         changes: vec![Change::Clear],
         ..remove(read, "")
     }
 }
 
-fn heal(cluster: &mut Cluster) {
+pub fn heal(cluster: &mut Cluster) {
     cluster.heal();
     cluster.settle();
     cluster.run_for(seconds(30));
 }
 
 /// Nine nodes, with a mug that has ten seconds to live, and the third data center cut off. Gives an owner on each side.
-fn mug_and_a_cut(key: &Key) -> (Cluster, Host, Host) {
+pub fn mug_and_a_cut(key: &Key) -> (Cluster, Host, Host) {
     let (mut cluster, [a, _, c]) = nine(key);
     mug_for(seconds(10), &mut cluster, a, key);
     cluster.run_for(millis(100));

@@ -31,6 +31,7 @@ use self::search::Search;
 use self::send_window::{SendWindows, Stream};
 use self::sloppy_quorum::Verdict;
 use super::convoy::Convoy;
+use super::looking::Looks;
 use super::recount::{Recount, Recounts};
 use super::size_check::{self, Doubted, SizeChecks};
 use super::writers::{self, Destination, WriteConvoys, Writer};
@@ -39,7 +40,7 @@ use crate::local::Local;
 use crate::marks::RelayNews;
 use crate::message::{Grant, Id, ReplicaRequest, ReplicaResponse, Size, Stamp};
 use crate::timing::write::{LINGER, RECHECK};
-use crate::{Refusal, Reply, Time, Traffic};
+use crate::{Refusal, Reply, Time, Traffic, expiry};
 
 /// What all of a coordinator's writes know of the replicas together.
 #[derive(Default)]
@@ -47,6 +48,7 @@ pub(super) struct Replicas {
     search: Search,
     windows: SendWindows,
     pub recounts: Recounts,
+    pub looks: Looks,
 }
 
 impl Replicas {
@@ -122,9 +124,11 @@ impl Writing {
     pub fn new(
         local: &mut Local,
         allocations: &Allocations,
-        convoy: Convoy<Destination, Writer>,
+        mut convoy: Convoy<Destination, Writer>,
     ) -> Self {
         let id = local.new_id();
+        let escorts = Vec::from_iter(convoy.riders.iter_mut().filter_map(|it| it.escort.take()));
+        convoy.riders.extend(escorts.into_iter().map(|it| *it));
         let stage = match convoy.riders.iter().any(Writer::needs_dots) {
             true => Stage::Allocating(Allocating::new(convoy.since, &convoy.riders[0].size_check)),
             false => store(local, id, &convoy, None, allocations),
@@ -190,6 +194,11 @@ impl Writing {
         for mut writer in std::mem::take(&mut self.convoy.riders) {
             match writer.needs_dots().then(|| grants.next()).flatten() {
                 Some(Grant::Dots(allocation)) => {
+                    let riders = &self.convoy.riders;
+                    let with = |ticket| riders.iter().find(|it| it.ticket == ticket);
+                    if let Some(escorted) = writer.escorts.and_then(with) {
+                        expiry::cover(&mut writer.plan, &escorted.made());
+                    }
                     writer.take_dots(allocation, issuers_dead.clone());
                     self.convoy.riders.push(writer);
                 }
@@ -341,6 +350,9 @@ impl Writing {
                     };
                     convoys.arrived(local.now, &self.convoy);
                     local.counters.shared_writes += self.convoy.riders.len() as u64 - 1;
+                    if degraded || self.convoy.route.w < local.settings.w {
+                        replicas.looks.date(local, &self.convoy);
+                    }
                     answer_writers(
                         local,
                         &mut replicas.recounts,
@@ -392,7 +404,8 @@ impl Writing {
         replicas: &mut Replicas,
         unwanted: Unwanted,
     ) -> Progress {
-        let is_wanted = |writer: &Writer| !unwanted.includes(Some(writer.ticket));
+        // An escort is wanted for as long as its writer is.
+        let is_wanted = |it: &Writer| !unwanted.includes(it.escorts.or(Some(it.ticket)));
         if self.answered.is_some()
             || !self.convoy.is_stalled(local.now)
             || self.convoy.riders.iter().any(is_wanted)

@@ -29,7 +29,7 @@ fn shape(nodes_per_dc: usize) -> Shape {
     }
 }
 
-fn cluster_of(nodes_per_dc: usize) -> Cluster {
+pub fn cluster_of(nodes_per_dc: usize) -> Cluster {
     Cluster::settled(shape(nodes_per_dc), 0)
 }
 

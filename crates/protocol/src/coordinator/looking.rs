@@ -1,0 +1,152 @@
+//! The reads that a coordinator makes for writes which made none, so that [expiry](crate::expiry) can go by them.
+//!
+//! - A removal whose client brought a context waits for a look, if any cart has a deadline. So does an add that would otherwise
+//!   end one. If the look fails or is late the write goes on as it is.
+//! - A write that too few owners have to vouch for is dated by a look once it has been answered.
+
+use std::time::Duration;
+
+use cartwheel_causal::Row;
+use cartwheel_ring::{Key, Space};
+
+use super::convoy::Convoy;
+use super::expiring::own_ticket;
+use super::readers::{Asker, ReadConvoys, Readers};
+use super::writers::{Destination, WriteConvoys, Writer};
+use crate::expiry::{Evidence, Look};
+use crate::local::Local;
+use crate::timing::write::CHECK_SIZE_UNTIL_AGE;
+use crate::{DEADLINE, Found, Map, Read, Reply, Source, Ticket, Time};
+
+/// The most writes that may be waiting for their dates. Any more get none, and their lines may outlive their carts.
+const MAX_DATINGS: usize = 512;
+
+/// A write that is to be looked for before it goes on.
+pub(super) struct Waiting {
+    pub destination: Destination,
+    pub writer: Writer,
+    /// When its client asked.
+    pub since: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Looks {
+    /// Those that are to begin during the present event.
+    pub arriving: Vec<Waiting>,
+    /// The same for writes that have been saved, with the dots that they made.
+    to_date: Vec<(Key, Row)>,
+    /// By the tickets of their reads, each with when that began, on the clock that counts pauses.
+    waiting: Map<Ticket, (Waiting, Time)>,
+    dating: Map<Ticket, (Key, Row)>,
+}
+
+impl Looks {
+    pub fn waiting_writers(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub fn has_arrivals(&self) -> bool {
+        !self.arriving.is_empty() || !self.to_date.is_empty()
+    }
+
+    /// Has the lines dated that a convoy has saved on too few owners for two notes to have them.
+    pub fn date(&mut self, local: &Local, convoy: &Convoy<Destination, Writer>) {
+        if convoy.route.key.space() == Space::Cart && local.are_deadlines_in_use() {
+            let undated = (convoy.riders.iter()).filter(|it| it.plan.assigned(DEADLINE).is_none());
+            let made = Row::merge_all(&mut Vec::from_iter(undated.map(Writer::made)));
+            if !made.is_empty() {
+                self.to_date.push((convoy.route.key.clone(), made));
+            }
+        }
+    }
+
+    /// Begins the reads, and takes the replies to earlier ones.
+    pub fn advance(
+        &mut self,
+        local: &mut Local,
+        reads: &mut ReadConvoys,
+        writes: &mut WriteConvoys,
+    ) {
+        for waiting in std::mem::take(&mut self.arriving) {
+            let ticket = begin(local, reads, &waiting.destination.key);
+            self.waiting.insert(ticket, (waiting, local.real_now));
+        }
+        for (key, made) in std::mem::take(&mut self.to_date) {
+            if self.dating.len() < MAX_DATINGS {
+                self.dating.insert(begin(local, reads, &key), (key, made));
+            } else {
+                local.counters.looks_given_up += 1;
+            }
+        }
+        if self.waiting.is_empty() && self.dating.is_empty() {
+            return;
+        }
+        for (ticket, reply) in std::mem::take(&mut local.own_replies) {
+            let found = match &reply {
+                Some(Reply::Found(found)) => Some(found),
+                _ => None,
+            };
+            if let Some((mut waiting, began)) = self.waiting.remove(&ticket) {
+                match found.filter(|found| found.source == Source::FitCopy) {
+                    Some(found) => {
+                        let look = look_at(found, local.real_now - began);
+                        waiting.writer.correct(local, &look);
+                    }
+                    None => local.counters.looks_given_up += 1,
+                }
+                waiting.go_on(local, writes);
+            } else if let Some((key, made)) = self.dating.remove(&ticket) {
+                let look = found.map(|found| look_at(found, Duration::ZERO));
+                if let Some(escort) = look.and_then(|look| look.dating(&made)) {
+                    let (w, since) = (local.settings.w, local.now);
+                    let waiting = Waiting {
+                        destination: Destination { key, w },
+                        writer: Writer::of_escort(local, escort),
+                        since,
+                    };
+                    waiting.go_on(local, writes);
+                }
+            } else {
+                local.own_replies.push((ticket, reply));
+            }
+        }
+    }
+
+    /// A look gets as long as a check of a cart's size, which leaves the write the time that it needs.
+    pub fn tick(&mut self, local: &mut Local, writes: &mut WriteConvoys) {
+        let is_late = |it: &Waiting| local.now >= it.since + CHECK_SIZE_UNTIL_AGE;
+        let late = Vec::from_iter(self.waiting.extract_if(|_, (it, _)| is_late(it)));
+        for (_, (waiting, _)) in late {
+            local.counters.looks_given_up += 1;
+            waiting.go_on(local, writes);
+        }
+    }
+}
+
+impl Waiting {
+    pub fn go_on(self, local: &Local, writes: &mut WriteConvoys) {
+        let weight = self.writer.weight();
+        writes.join_since(local.now, self.since, self.destination, self.writer, weight);
+    }
+}
+
+fn begin(local: &mut Local, reads: &mut ReadConvoys, key: &Key) -> Ticket {
+    local.counters.looks += 1;
+    let read = Read {
+        or_any_copy: true,
+        evidence: Evidence::Clocks,
+        ..Read::of(key.clone())
+    };
+    let ticket = own_ticket(local);
+    Readers::join(local, reads, Asker::Client(ticket), read);
+    ticket
+}
+
+fn look_at(found: &Found, took: Duration) -> Look<'_> {
+    Look {
+        shown: &found.decoded,
+        moment: &found.moment,
+        is_degraded: found.degraded,
+        took,
+    }
+}

@@ -1,0 +1,231 @@
+//! A write that makes no read of its own neither outlives its cart's deadline nor ends it, and takes nothing under a wrong one.
+
+use cartwheel_checker::{Change, Write};
+use cartwheel_protocol::{Deadline, unexpired};
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, add, cart, expire, millis, remove, seconds};
+
+use crate::expiry::mug_for;
+use crate::known_issues::cluster_of;
+use crate::renewals::{clear, heal, mug_and_a_cut};
+use crate::{neighbours, nine};
+
+const DAY: i64 = 86_400_000;
+
+#[test]
+fn an_add_that_only_one_owner_has_in_time_expires_with_its_cart() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let [a, _, c] = cluster.owners(&key).try_into().unwrap();
+    mug_for(seconds(10), &mut cluster, a, &key);
+    cluster.run_for(millis(100));
+    let [d, e] = neighbours(&cluster, c);
+    cluster.isolate(&[c, d, e]);
+    cluster.save(c, &key, add("pen", 1));
+    cluster.run_for(seconds(15));
+    cluster.heal();
+    cluster.settle();
+    cluster.run_for(seconds(30));
+    assert_eq!(
+        cluster.shows(a, &key),
+        "nothing",
+        "the pen has outlived its cart"
+    );
+}
+
+#[test]
+fn a_clear_with_a_context_from_before_the_deadline_brings_no_line_back() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    mug_for(seconds(1), &mut cluster, 0, &key);
+    let read = cluster.read(0, &key);
+    cluster.save(0, &key, add("pen", 1));
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.shows(0, &key), "nothing");
+    let changes = vec![Change::Clear];
+    cluster.save(
+        0,
+        &key,
+        Write {
+            changes,
+            ..remove(read, "")
+        },
+    );
+    assert_eq!(cluster.shows(0, &key), "nothing", "the pen is back");
+}
+
+/// Nothing fails, and the cart is never empty. The mug was the only line when the first context was read.
+#[test]
+fn removing_the_only_line_of_an_old_context_leaves_the_deadline_over_later_lines() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let a = cluster.owners(&key)[0];
+    cluster.run_for(seconds(2));
+    mug_for(seconds(20), &mut cluster, a, &key);
+    cluster.run_for(seconds(2));
+    let old = cluster.read(a, &key);
+    cluster.save(a, &key, add("pen", 1));
+    cluster.save(a, &key, add("hat", 1));
+    let new = cluster.read(a, &key);
+    cluster.save(a, &key, remove(new, "hat"));
+    cluster.save(a, &key, remove(old, "mug"));
+    cluster.run_for(seconds(30));
+    let shown = cluster.shows(a, &key);
+    assert_eq!(shown, "nothing", "the cart has lost its deadline");
+}
+
+/// The context knows of no deadline, and the node that it is sent to has never held one.
+#[test]
+fn a_removal_with_a_context_from_before_the_deadline_was_given_brings_no_line_back() {
+    for removal in [clear, |read| remove(read, "mug")] {
+        let key = cart("k");
+        let (mut cluster, [a, ..]) = nine(&key);
+        let [other, _] = neighbours(&cluster, a);
+        cluster.save(a, &key, add("mug", 1));
+        let old = cluster.read(a, &key);
+        let read = cluster.read_time(a, &key);
+        cluster.save(a, &key, expire(read, Some(seconds(1))));
+        cluster.save(a, &key, add("pen", 1));
+        cluster.run_for(seconds(1));
+        assert_eq!(cluster.shows(a, &key), "nothing");
+        cluster.save(other, &key, removal(old));
+        cluster.save(a, &key, add("hat", 1));
+        assert_eq!(cluster.shows(a, &key), "1 hat");
+        cluster.run_for(seconds(30));
+        assert_eq!(cluster.shows(a, &key), "1 hat");
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_removal_that_knows_of_no_deadline_leaves_it_over_the_other_lines() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    cluster.save(a, &key, add("mug", 1));
+    let old = cluster.read(a, &key);
+    let read = cluster.read_time(a, &key);
+    cluster.save(a, &key, expire(read, Some(seconds(5))));
+    cluster.save(a, &key, add("pen", 1));
+    cluster.save(a, &key, remove(old, "mug"));
+    assert_eq!(cluster.shows(a, &key), "1 pen");
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.shows(a, &key), "nothing");
+    cluster.finish();
+}
+
+/// The first attempt finds a deadline, and the second an expiry.
+#[test]
+fn a_retry_counts_once_though_its_look_finds_something_else() {
+    let key = cart("k");
+    let (mut cluster, [a, b, _]) = nine(&key);
+    cluster.save(a, &key, add("mug", 1));
+    let old = cluster.read(a, &key);
+    let write = Write {
+        changes: vec![Change::Remove("mug".into()), Change::Add("hat".into(), 1)],
+        idempotency_key: Some(1),
+        ..remove(old, "")
+    };
+    cluster.save(a, &key, add("pen", 1));
+    let read = cluster.read_time(a, &key);
+    cluster.save(a, &key, expire(read, Some(seconds(2))));
+    for (via, shown) in [(a, "1 hat, 1 pen"), (b, "nothing")] {
+        cluster.save(via, &key, write.clone());
+        assert_eq!(cluster.shows(a, &key), shown);
+        cluster.run_for(seconds(2));
+    }
+}
+
+#[test]
+fn a_removal_is_saved_in_time_though_its_look_is_not_answered() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    mug_for(seconds(60), &mut cluster, a, &key);
+    let read = cluster.read(a, &key);
+    cluster.hold(|packet| packet.kind == "read");
+    let removal = cluster.begin(a, &key, remove(read, "mug"));
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.says(removal), "saved");
+    cluster.release();
+    cluster.finish();
+}
+
+#[test]
+fn an_add_on_the_small_side_after_the_deadline_stays_though_one_clock_is_slow() {
+    for slow in 0..3 {
+        let key = cart("k");
+        let (mut cluster, large, small) = mug_and_a_cut(&key);
+        let [d, e] = neighbours(&cluster, small);
+        cluster.set_wall_clock([small, d, e][slow], -DAY);
+        cluster.save(small, &key, add("hat", 1));
+        cluster.run_for(seconds(10));
+        cluster.save(small, &key, add("pen", 1));
+        heal(&mut cluster);
+        assert!(cluster.shows(large, &key).contains("1 pen"));
+        cluster.finish();
+    }
+}
+
+/// The renewal's lines are gone, so it does not count, and the date of the pen must not make it count.
+#[test]
+fn a_dated_add_brings_no_deadline_back_to_a_cart_that_was_emptied_out_of_sight() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    cluster.save(a, &key, add("mug", 1));
+    let old = cluster.read(a, &key);
+    cluster.run_for(seconds(1));
+    let read = cluster.read_time(a, &key);
+    cluster.save(a, &key, expire(read, Some(seconds(20))));
+    cluster.run_for(millis(100));
+    let [d, e] = neighbours(&cluster, c);
+    cluster.isolate(&[c, d, e]);
+    cluster.save(a, &key, clear(old));
+    cluster.save(c, &key, add("pen", 1));
+    cluster.run_for(seconds(25));
+    heal(&mut cluster);
+    assert_eq!(cluster.shows(a, &key), "1 pen");
+    cluster.finish();
+}
+
+#[test]
+fn the_dates_of_many_adds_take_one_record() {
+    let key = cart("k");
+    let (mut cluster, large, small) = mug_and_a_cut(&key);
+    cluster.run_for(seconds(3));
+    for _ in 0..30 {
+        cluster.save(small, &key, add("pen", 1));
+        cluster.run_for(millis(100));
+    }
+    assert!(cluster.stored(small, &key).encode().len() < 400);
+    cluster.run_for(seconds(10));
+    heal(&mut cluster);
+    assert_eq!(cluster.shows(large, &key), "nothing");
+    cluster.finish();
+}
+
+/// A mug whose deadline is twenty seconds away, and a clear that came after that was given and could not see it.
+fn mug_that_outlived_a_clear(key: &Key) -> (Cluster, Host) {
+    let (mut cluster, [a, _, c]) = nine(key);
+    let [d, e] = neighbours(&cluster, c);
+    cluster.isolate(&[c, d, e]);
+    mug_for(seconds(20), &mut cluster, c, key);
+    cluster.run_for(seconds(1));
+    let read = cluster.read(a, key);
+    cluster.save(a, key, clear(read));
+    cluster.heal();
+    cluster.settle();
+    (cluster, a)
+}
+
+#[test]
+fn an_add_that_makes_no_read_keeps_a_deadline_which_raced_with_a_delete() {
+    let key = cart("k");
+    let (mut cluster, a) = mug_that_outlived_a_clear(&key);
+    let deadline = |cluster: &Cluster| Deadline::of(&unexpired(&cluster.stored(a, &key)));
+    let before = deadline(&cluster);
+    assert!(before.is_some());
+    for item in ["pen", "hat"] {
+        cluster.save(a, &key, add(item, 1));
+        assert_eq!(deadline(&cluster), before, "the add has ended the deadline");
+    }
+    cluster.run_for(seconds(20));
+    cluster.save(a, &key, add("cup", 1));
+    assert_eq!(cluster.shows(a, &key), "1 cup");
+    cluster.finish();
+}
