@@ -173,12 +173,13 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A lone node shows carts as empty while their rows read wrong](bug-lone-node-shows-lost-rows-as-empty.md) (fixed): it refuses reads until the rows are back, or are given up.
 - [Merging a guest's cart revived, doubled and dropped lines](bug-merge-of-a-guests-cart.md) (fixed): a merge now reads every owner, and claims the lines first.
 - [A merge can miss a removal, or be refused for good](bug-merge-misses-or-blocks.md): attempts now agree on a winner. A removal that is out of reach is still missed.
-- [A retry counted twice, or brought a removed item back](bug-retry-counts-twice.md) (fixed in part): dots no longer travel ahead of their records. Two cases with a lost disk are left.
+- [A retry counted twice, or brought a removed item back](bug-retry-counts-twice.md) (fixed in part): dots no longer travel ahead of their records, and an owner catches up on records. Two narrow cases with lost disks are left.
 - [One dot stands for a whole record](bug-one-dot-stands-for-a-record.md) (fixed): after an edit of one of a retried request's lines, a strict read could count the others twice.
 - [A failing Redis read made clients repeat the adds beside it](bug-tryagain-repeats-adds.md) (fixed): it gets `-TRYAGAIN` only where a resend is harmless, and fails before the client times out.
-- [A request was seen in part](bug-request-seen-in-part.md) (fixed in part): a quorum read first writes back a request that too few replicas have.
+- [A request was seen in part](bug-request-seen-in-part.md) (fixed, but for a copy that is very far behind): an edit repeats removals only in the lines that it replaces.
 - [A full cart refused wrongly](bug-full-cart-refuses-wrongly.md) (fixed): a degraded read holds a cart only to four times the limit.
-- [A retried put shows on two pages](bug-twins-on-two-pages.md) (open): a cursor names only the twins that were known.
+- [A retried put showed on two pages](bug-twins-on-two-pages.md) (fixed): a cursor carries the dots that its pages showed.
+- [A cluster was not Settled while retries kept racing](bug-racing-retries-never-settle.md) (fixed): a record that every owner has is not delivered, twins or not.
 - [Marks doubled what a move sends](bug-marks-in-every-sync.md) (fixed): only a sync that needs marks now gets them.
 - [An add to text can be saved and never show](bug-add-to-text-in-a-cut.md) (open).
 - [`HINCRBY` can give a wrong answer](bug-hincrby-answers-wrongly.md): it is now refused on text, answered in turn, and nil when the quantity is not known.
@@ -189,7 +190,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A read's second round never ends behind a narrow stream](bug-second-round-never-ends.md) (fixed).
 - [A link that has just become slow is taken for a cut](bug-slow-link-taken-for-a-cut.md) (fixed, from when anything has crossed it).
 - [A degraded write was answered before its mark had arrived](bug-answered-before-its-mark.md) (fixed): its replicas relay the mark, and it waits for that.
-- [A degraded read shows half of a request](bug-degraded-read-shows-half.md) (open): a later edit's context brings the removal without the add.
+- [A degraded read showed half of a request](bug-degraded-read-shows-half.md) (fixed): a later edit's context brought the removal without the add.
 - [`HINCRBY` answers nil with healthy owners in reach](bug-nil-with-owners-in-reach.md) (fixed): it reads its line for as long as its 2 s allow.
 - [A `DEL` left what an owner that was catching up held](bug-removal-passes-over-an-owner.md) (fixed): the read before it now takes such copies in.
 - [A degraded read counts a retry twice just after a heal](bug-settled-twin-travels-alone.md) (open): a row whose record is settled travels without it.

@@ -77,7 +77,7 @@ replace a version that it never saw.
 
 ## What is left
 
-*This has [since been fixed](bug-request-seen-in-part.md) for quorum reads, in another way.*
+*This has [since been fixed](bug-request-seen-in-part.md), in another way.*
 
 A request with several changes, such as "remove the mug, add a pen", can still have its removal spread by another client
 ahead of its add. That was so in version 0.1 too. Filing the removed dots under the *other* field would hide the problem

@@ -1,6 +1,6 @@
 # An add to text can be saved and never show
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: open. No fix keeps every promise.*
 
 ## How it showed
 
@@ -13,7 +13,14 @@ just like one whose text was removed across the cut.
 
 ## Fix
 
-None has been made. To refuse would turn away a good add in the second case, with W nodes in reach, which `an_add_is_not_refused_for_text_that_has_been_removed_out_of_sight` forbids.
+None is possible while [B3](../docs/promise-list.md) holds: a write is refused only when fewer than W nodes are reachable. Take two runs in which a field holds "blue" on every owner, and a cut then leaves W nodes and one owner
+on the small side. In the first, a client on the large side removes the field, and is answered. In the second nobody does. Then a client on the small side sends `HINCRBY`.
+
+The small side has received the same messages in both runs, so it gives the same answer. In the first the add is a good one, and B3 says that it is saved (`an_add_is_not_refused_for_text_that_has_been_removed_out_of_sight`).
+So it is saved in the second too. To wait for the heal would be a refusal by another name.
+
+After the heal, the second run's field has a saved text and a saved add. A Redis read gives one value for a field. The number would hide text that nobody removed, an error would hide both, and anything made of
+the two is a value that nobody wrote. So one of them cannot show, and the text is what Redis would have kept. What can be done is done: the add is answered with nil and not with a sum, and HTTP lists its units.
 
 ## Tests
 

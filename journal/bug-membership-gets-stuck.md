@@ -1,6 +1,6 @@
 # Membership got stuck
 
-*2027-01-05. Status: fixed, except that [the member list never shrinks](../docs/known-defects.md#the-member-list-never-shrinks), and [racing retries keep a cluster from being Settled](../docs/known-defects.md#a-cluster-is-not-settled-while-retries-keep-racing).*
+*2027-01-05. Status: fixed, except that [the member list never shrinks](../docs/known-defects.md#the-member-list-never-shrinks).*
 
 ## How it showed
 
@@ -31,7 +31,7 @@ a member whose record was gone. A list of bounded size needs credentials that ex
 - `a_hello_that_is_shown_to_the_wrong_member_does_not_cut_off_the_right_one`, and the others in `transport/tests/links/hellos.rs`
 - `a_node_can_join_after_half_a_year_of_churn` and `three_years_of_churn_keep_no_joiner_out_and_let_no_removed_member_in`
 
-These are expected to fail: `a_node_can_join_after_nine_years_of_churn` and `a_healthy_cluster_is_settled_although_retries_keep_racing`.
+`a_node_can_join_after_nine_years_of_churn` is expected to fail.
 
 ## Cost
 
@@ -52,5 +52,4 @@ These are expected to fail: `a_node_can_join_after_nine_years_of_churn` and `a_h
 Two attempts that meet leave records to deliver, and a node that has those is not settled (`is_behind` in `background/record_delivery.rs`). Records also wait in one queue, so one
 whose coordinator's verdict was lost holds up the rest for 3 s. The real run failed again, and its unsettled nodes had up to 105 records in that queue, and no hints.
 
-It is not fixed. Leaving recent records out would weaken "Settled", which the checker takes to mean that all earlier attempts have met. A shorter queue would not do either, since the simulator's
-cluster fails with no loss. Each node would have to say *up to when* it is settled, and whoever waits would compare that with when it began. That was not built.
+That has [since been fixed](bug-racing-retries-never-settle.md).

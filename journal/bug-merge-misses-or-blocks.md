@@ -23,6 +23,11 @@ A claim in the old format is never outbid. Nor is one that has taken the place o
 
 **The removal.** Reads now [find degraded writes](bug-reads-miss-degraded-writes.md) on fallbacks in reach, and so does a merge. In the test none is in reach, and no owner has been told of the write, so it fails as before.
 
+No merge can be exact there unless merges stop whenever two machines are down. Take two runs in which W members that own no copy are silent. In one they are dead. In the other they are cut off, and the guest removes
+the mug through them, which [B3](../docs/promise-list.md) says must be saved. The merge's side has received the same messages in both, so it either moves the mug in both, or refuses in both. To refuse, it would have to hear from all members but
+W - 1 at every login, and two dead machines of 600 would stop all merges. That is [the first thing that no store can do](../docs/known-defects.md#what-no-store-can-do). A removal that followed its graft after the heal would come
+too late for a shopper who has checked out.
+
 ## Tests
 
 - `merges_for_two_shoppers_that_both_stopped_can_be_finished`
@@ -37,11 +42,13 @@ A merge that has lines to move makes one more write and one more read of the gue
 
 ## Attempts that failed
 
-Both were on paper.
+All were on paper.
 
 - A merge could ask every node that may be a fallback. Any node may be one, and of 600 one is always down, so no merge would succeed.
 - A retry could give way for good, by ending the graft's dots in its own shopper's cart and withdrawing that cart's claims. But an attempt that was only paused would
   then save a graft that brings nothing, and clear the guest's cart. The lines would be lost.
+- A late removal could follow its graft, since the graft's dots are worked out from the guest's. But the merge has by then made the guest's dots dead, so the removal changes nothing that anyone could see. If the merge
+  only superseded them, the `DEL` that shops send after a login would look like that removal, and take the shopper's lines. The guest's row would also have to keep the shopper's name, for something to act on.
 
 ## Independent attack
 

@@ -1,33 +1,51 @@
 # A request was seen in part
 
-*2027-01-05. Status: fixed in part.*
+*2027-01-05. Status: fixed, but for a copy that is very far behind.*
 
 ## How it showed
 
 "Remove the mug, add a pen" had so far reached one replica. Another client read that replica and edited the cart, which spread the removal ahead of
-the add. If that disk was then lost, the request stayed half done.
+the add. If that disk was then lost, the request stayed half done. [A degraded read showed half of a request](bug-degraded-read-shows-half.md) for the same reason.
 
 ## Cause
 
-An edit repeats every removal in its context, and none of the adds (`causal/src/context.rs`). It must: otherwise a removal that is never saved would bring back what the edit replaced.
-
-A context gets such removals from a read. An updated context also gets them from the write's issuer, whose dead dots it takes in so that it has no gaps.
+An edit repeated every dead dot in its context, and none of the adds. It has to repeat those in the lines that it replaces: otherwise a removal that is never saved would bring back the older
+versions of what the edit removed. But a dead dot has no field, so the edit could not tell them from the rest.
 
 ## Fix
 
-- A read of a cart writes its merged row back to the owners before it answers, if fewer than W replicas have shown some of its dead dots, and fewer than W some of its others (`coordinator/read/sharing.rs`).
-  Adds alone, or removals alone, cannot be torn, and cost nothing. If the write-back fails, the read is degraded.
-- A write tells its replicas which dead dots its issuer knows of. The updated context takes only those that are dead on every replica that has confirmed it.
+The replica can tell, since it knows the field of any dot that it has live. So an edit now sends its context's dead dots as a **burial**: "these are dead if they are in the fields that I
+replace" (`causal/src/burials.rs`). A row that has seen such a dot decides at once. One that has not, such as a fallback's, keeps the burial until the dot comes, and passes it on like any other part of a row. Contexts
+carry burials too, so the rule holds through any chain of edits. An add or a lowering replaces nothing and buries nothing. A clear replaces everything, and repeats every dead dot as before.
 
-**What is left.** A read that one node answers has nobody to compare with: a degraded one, one at `r=1`, and one under a lease. Objects are not written back, since a put's context covers the version that it saw.
+An earlier fix helped only quorum reads, and is still in place:
+
+- A read of a cart writes its merged row back to the owners before it answers, if too few of them have shown both halves of what may be a request (`coordinator/read/sharing.rs`).
+- An updated context takes only those of its issuer's dead dots that are dead on every replica that has confirmed the write.
+
+**What is left.** A stored row keeps at most 256 spans and fields in burials. Beyond that it takes their dots for dead, as every row used to. That takes a copy which lacks hundreds of a cart's runs of dead dots, such as a
+fallback for a very busy cart. Dropping the burials instead would bring removed items back, and keeping them all would let a fallback's row grow with every edit.
 
 ## Tests
 
-- `a_request_with_two_changes_is_not_seen_in_part`
-- `an_updated_context_does_not_spread_half_of_a_request_that_only_its_issuer_has`
+- `an_edit_after_a_degraded_read_does_not_spread_half_of_a_request` and `a_fallback_does_not_spread_half_of_a_request`
+- `a_removal_ends_the_older_versions_of_its_line_where_they_turn_up_later` shows why burials are needed at all.
+- `a_copy_lacks_just_what_its_own_writes_have_replaced` compares random histories with a plain model, for any subset of their writes. It was written after the code.
+- `a_request_with_two_changes_is_not_seen_in_part` and `an_updated_context_does_not_spread_half_of_a_request_that_only_its_issuer_has`, which either fix now passes alone
+- `a_copy_that_is_very_far_behind_spreads_no_removal_of_another_line` is expected to fail.
 
-`an_edit_after_a_degraded_read_does_not_spread_half_of_a_request` is expected to fail.
+The history checker no longer allows a removal to reach a replica in a write to another line.
 
 ## Cost
 
-A read that races both a removal and an add takes a second round trip, and sends the row. In the simulated storm of 60 nodes that is about one read in fifteen. A store and its reply are a byte or two longer.
+- Rows, tokens and contexts have an optional new part. Old ones stay readable.
+- An edit no longer brings a lagging replica the removals of other lines, so that waits for repair, as the adds always did.
+- An edit's delta has four more bytes for each field that it replaces. Until the dots come, a lagging copy keeps those bytes, which are a hash of the field's name, even if the cart is deleted.
+- The write-back costs a read that races both a removal and an add a second round trip.
+
+## Attempts that failed
+
+Both were on paper.
+
+- **Repeat no dead dots.** A removed item's older version would come back, if the write that had replaced it was never saved.
+- **Let the replica decide, and keep nothing.** A fallback has seen none of the dots. If it ends them it spreads the half, and if it forgets them the older versions come back.

@@ -25,13 +25,15 @@ A record is **unsettled** on a node until that node knows it to be on a majority
 
 "Unsettled" ends at a majority, and not when the record leaves the log. Otherwise an owner that is down would fill the list, and degrade the reads of healthy carts.
 
+**After a lost disk.** A record that was safe on two owners of three was on one, once the other had been wiped or rolled back and had caught up on rows alone. A retry on the other two then met no twin.
+Now an owner keeps such a record **dormant**, filed under the owner that lacks it (`store/dormant.rs`). So does a voter that first gets a record by delivery. When any other node catches up on the partition, the
+dormant records are delivered to every owner, and the log is sent to that node again. It does not vote until it has them. Nothing has to tell an old disk from a restart, and the owner that was away is sent nothing more at its rejoin.
+
 **What is left.** Both cases need a lost disk.
 
-- A wiped owner catches up on rows and not on records, so two majorities may share no owner that remembers. The retry's record still goes to every owner, and reads count both until it has.
+- A record that was on every owner is on a majority after one loss, so it is not fetched. After a second loss it is on one owner. The retry's record still goes to every owner, and reads count both until it has.
   A cure would fetch hours of records at every start, since an old disk looks like any other.
 - A context carries no records. A removal that builds on a degraded read can therefore end dots on nodes that never get their record.
-
-A read in several pages can [show twins on different pages](bug-twins-on-two-pages.md).
 
 ## Tests
 
@@ -40,6 +42,8 @@ A read in several pages can [show twins on different pages](bug-twins-on-two-pag
 - `a_retry_does_not_bring_back_a_removed_item_when_the_disk_with_the_first_record_is_lost`
 - `a_strict_read_does_not_count_a_retry_twice_on_new_owners`
 - `a_strict_read_does_not_count_attempts_that_race_twice`
+
+`traps/lost_records.rs` has those of lost disks, such as `a_strict_read_does_not_count_a_retry_twice_after_a_wipe`. The history checker now excuses a second copy only after two losses.
 
 `idempotency/read_model.rs` finds no wrong read in 3.6 million states, and finds one if any of five rules is dropped. It was written after the code. The history checker now allows no second copy in a
 read that is not degraded. What is left has two tests that are expected to fail, which [the known defects](../docs/known-defects.md#a-retry-can-count-twice-after-a-disk-is-lost) name.
@@ -50,6 +54,8 @@ On real nodes, none of 22,528 strict reads counted a retry twice while three mir
 
 A read that races a keyed write takes a second round trip, and a third on a cart with over 16 such writes in flight. A new owner votes later, by the time that its predecessor's records take:
 up to half an hour for a busy node, by arithmetic. A partition with two or three new owners has only degraded reads meanwhile. A node reads its log of undelivered records when it starts.
+
+While an owner is away, the others write each keyed write's record twice, and keep both copies as long. If one of them restarts within those hours, it votes only once those records have been delivered.
 
 ## Attempts that failed
 

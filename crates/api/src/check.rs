@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 pub use cartwheel_causal::whole_number as integer;
-use cartwheel_causal::{BadSignature, Change, Dot, Field, PageCursor, Row};
+use cartwheel_causal::{BadSignature, Change, Dot, Field, PageCursor, Row, Span};
 use cartwheel_protocol::{Edit, Write};
 use cartwheel_ring::{Key, WrongKeyLength};
 use cartwheel_runtime::ContextKeys;
@@ -206,9 +206,22 @@ fn at_least(least: u32, quantity: Option<i64>) -> Result<u32, Wrong> {
         .ok_or(Wrong::Quantity { least })
 }
 
-/// Where a page starts. Any dots will do, so it needs no signature.
+/// Where a page starts. Any dots will do, so it needs no signature. After `from` come the first and last dots of each
+/// earlier span, and then the twins, which are the only ones not before `from`.
 pub fn encode_page(cursor: &PageCursor) -> String {
-    let dots = std::iter::once(&cursor.from).chain(&cursor.shown_twins);
+    let ends = |span: &Span| {
+        let counter = span.end - 1;
+        [
+            span.first(),
+            Dot {
+                counter,
+                ..span.first()
+            },
+        ]
+    };
+    let dots = std::iter::once(cursor.from)
+        .chain(cursor.earlier.iter().flat_map(ends))
+        .chain(cursor.shown_twins.iter().copied());
     dots.map(|dot| format!("{:0DOT_DIGITS$x}", u128::from_be_bytes(dot.to_bytes())))
         .collect()
 }
@@ -222,11 +235,34 @@ pub fn decode_page(text: &[u8]) -> Result<PageCursor, Wrong> {
             .map(|number| Dot::from_bytes(number.to_be_bytes()))
             .ok_or(Wrong::Page)
     };
-    match text.as_chunks() {
-        ([from, twins @ ..], []) if twins.len() <= PageCursor::MAX_TWINS => Ok(PageCursor {
-            from: dot(from)?,
-            shown_twins: twins.iter().map(dot).collect::<Result<_, _>>()?,
-        }),
+    let span = |[first, last]: &[Dot; 2]| {
+        let span = Span {
+            lane: first.lane,
+            start: first.counter,
+            end: last.counter.saturating_add(1),
+        };
+        (span.is_valid() && last.lane == first.lane)
+            .then_some(span)
+            .ok_or(Wrong::Page)
+    };
+    let ([from, rest @ ..], []) = text.as_chunks() else {
+        return Err(Wrong::Page);
+    };
+    let (from, rest) = (
+        dot(from)?,
+        rest.iter().map(dot).collect::<Result<Vec<_>, _>>()?,
+    );
+    let (earlier, twins): (Vec<_>, Vec<_>) = rest.into_iter().partition(|dot| *dot < from);
+    match earlier.as_chunks() {
+        (spans, [])
+            if spans.len() <= PageCursor::MAX_SPANS && twins.len() <= PageCursor::MAX_TWINS =>
+        {
+            Ok(PageCursor {
+                from,
+                shown_twins: twins,
+                earlier: spans.iter().map(span).collect::<Result<_, _>>()?,
+            })
+        }
         _ => Err(Wrong::Page),
     }
 }

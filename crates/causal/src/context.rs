@@ -3,18 +3,19 @@
 //! A context is a row without its values: it knows which dots are dead, and in which field each other one
 //! is. Its dots can never get back into a row as live, where they would have no value.
 //!
-//! A write repeats every dot that its context knows to be dead. So a replica that missed an earlier removal learns of
-//! it, and the older versions of what the write replaces cannot come back.
+//! A write repeats the ended dots of its context in the fields that it replaces, so that the older versions of what it
+//! replaces cannot come back. It repeats no others. Suppose that one client's "remove the mug, add a pen", or its `set` of the
+//! mugs, has reached a single replica, where a second client reads it and then edits the hats. If that edit repeated the end of
+//! the old mugs, other replicas would get half of the first request, and for good if that was never saved.
 //!
-//! A write repeats superseded dots only in the fields that it replaces. Suppose that one client's `set` of the mugs has
-//! reached a single replica, where a second client reads it and then edits the pens. If that edit repeated the old mugs
-//! as superseded, other replicas would lose the old value without getting the new one. The mugs would vanish, and for
-//! good if the `set` was never saved. A lowering replaces no field, so it repeats no superseded dots at all.
+//! A superseded dot knows its field. A dead one does not, so it is repeated as a burial (`burials.rs`). A clear replaces every
+//! field, and an add or a lowering replaces none.
 
 use std::borrow::Cow;
 
 use smallvec::SmallVec;
 
+use crate::burials::Burials;
 use crate::labels::{Label, Labels};
 use crate::row::{DEAD, Run, State};
 use crate::{Malformed, Row, Timestamp};
@@ -34,7 +35,9 @@ pub struct Context {
 impl Context {
     /// The context of a client who has read `row`.
     pub fn of(row: &Row) -> Self {
-        Self::of_all(row.for_context().as_ref().unwrap_or(row))
+        let mut context = Self::of_all(row.for_context().as_ref().unwrap_or(row));
+        context.row = context.row.with_burials(row.burials.clone());
+        context
     }
 
     fn of_all(row: &Row) -> Self {
@@ -97,7 +100,10 @@ impl Context {
         states.sort_unstable();
         let is_kept = |run: &Run| states.binary_search(&run.state).is_err();
         Self {
-            row: self.row.rewrite(|run| Some(run).filter(is_kept)),
+            row: Row {
+                burials: self.row.burials.clone(),
+                ..self.row.rewrite(|run| Some(run).filter(is_kept))
+            },
             ..*self
         }
     }
@@ -124,16 +130,27 @@ impl Context {
         Row::decode(bytes).map(|row| Self { row, read_at: None })
     }
 
+    /// The row that ends whichever of the dots that were seen dead are in these fields.
+    pub fn burying<'a>(&self, fields: impl Iterator<Item = &'a [u8]> + Clone) -> Row {
+        let dead = self.row.runs.iter().filter(|run| run.state == DEAD);
+        let own = Burials::new(fields.clone(), || dead.map(|run| run.span).collect());
+        Row {
+            burials: own.merge(&self.row.burials.only_in(fields)),
+            ..Row::default()
+        }
+    }
+
     /// The row that ends the dots which a write replaces. `fates` are in the order of their fields, and `clears`
     /// says whether all other fields are removed.
     pub(crate) fn ending<'a>(
         &self,
-        fates: impl Iterator<Item = (&'a [u8], Fate)>,
+        fates: impl Iterator<Item = (&'a [u8], Fate)> + Clone,
         clears: bool,
     ) -> Row {
         let mut new_states =
             SmallVec::<[_; 16]>::from_elem(clears.then_some(DEAD), self.row.labels.len());
         let mut labels = SmallVec::<[Label; 1]>::new();
+        let replaced = fates.clone().map(|(field, _)| field);
         for (field, fate) in fates {
             let Some(state) = self.row.labels.state_of(Label::units(&short_name(field))) else {
                 continue;
@@ -150,7 +167,7 @@ impl Context {
             new_states
                 .get(run.state as usize)
                 .copied()
-                .unwrap_or(Some(DEAD))
+                .unwrap_or(clears.then_some(DEAD))
         };
         let runs = self.row.runs.iter().filter_map(|run| {
             Some(Run {
@@ -158,7 +175,12 @@ impl Context {
                 ..*run
             })
         });
-        Row::tidy(Labels::of_sorted(labels.iter().copied()), runs.collect())
+        let burials = if clears {
+            self.row.burials.clone()
+        } else {
+            self.burying(replaced).burials
+        };
+        Row::tidy(Labels::of_sorted(labels.iter().copied()), runs.collect()).with_burials(burials)
     }
 }
 

@@ -1,7 +1,8 @@
 //! A row as bytes: the same on disk, between nodes, and inside contexts and tokens.
 //!
 //! ```text
-//! row   = (label-count << 1 | has-aliases) label* [aliases] run*        the empty row is no bytes at all
+//! row   = (label-count << 1 | has-notes) label* [notes] run*            the empty row is no bytes at all
+//! notes = aliases | 0 burials (aliases | 0)
 //! run   = head [lane-step] [gap] units
 //! head  = state << 2 | has-lane-step << 1 | has-gap                     state: 0 is dead, else 1 + label
 //! ```
@@ -13,6 +14,7 @@ use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::aliases::Aliases;
+use crate::burials::Burials;
 use crate::labels::Labels;
 use crate::row::{DEAD, Run, State};
 use crate::{Lane, Row, Span};
@@ -37,12 +39,10 @@ impl Row {
         let mut out = Vec::with_capacity(self.labels.encoded().len() + 4 * self.runs.len() + 32);
         put(
             &mut out,
-            (self.labels.len() as u64) << 1 | u64::from(!self.aliases.is_empty()),
+            (self.labels.len() as u64) << 1 | u64::from(self.has_notes()),
         );
         out.extend_from_slice(self.labels.encoded());
-        if !self.aliases.is_empty() {
-            self.aliases.encode(&mut out);
-        }
+        self.encode_notes(&mut out);
         let mut last = NOWHERE;
         for &Run { span, state } in &self.runs {
             let lane_step = span.lane.0 - last.lane.0;
@@ -72,11 +72,7 @@ impl Row {
         }
         let head = take(&mut bytes)?;
         let labels = Labels::decode(head >> 1, &mut bytes)?;
-        let aliases = if head & 1 == 1 {
-            Aliases::decode(&mut bytes)?
-        } else {
-            Aliases::default()
-        };
+        let (aliases, burials) = take_notes(head & 1 == 1, &mut bytes)?;
         let mut in_use = smallvec::SmallVec::<[bool; 64]>::from_elem(false, labels.len());
         let mut runs: Vec<Run> = Vec::with_capacity(bytes.len() / 2);
         while !bytes.is_empty() {
@@ -95,12 +91,48 @@ impl Row {
             labels,
             runs,
             aliases,
+            burials,
         };
-        if row.is_empty() || in_use.contains(&false) || row.has_unburied_aliases() {
+        if row.is_empty() || in_use.contains(&false) || row.has_outdated_notes() {
             return Err(Malformed);
         }
         Ok(row)
     }
+
+    pub(crate) fn has_notes(&self) -> bool {
+        !self.aliases.is_empty() || !self.burials.is_empty()
+    }
+
+    pub(crate) fn encode_notes(&self, out: &mut Vec<u8>) {
+        if !self.burials.is_empty() {
+            out.push(0);
+            self.burials.encode(out);
+        }
+        if self.has_notes() {
+            self.aliases.encode(out);
+        }
+    }
+
+    /// Whether it has an alias or a burial that a merge would have acted on.
+    pub(crate) fn has_outdated_notes(&self) -> bool {
+        self.has_unburied_aliases() || self.has_burials_of_seen_dots()
+    }
+}
+
+pub(crate) fn take_notes(
+    has_notes: bool,
+    bytes: &mut &[u8],
+) -> Result<(Aliases, Burials), Malformed> {
+    let take_zero =
+        |bytes: &mut &[u8]| bytes.first() == Some(&0) && bytes.split_off_first().is_some();
+    let (mut aliases, mut burials) = Default::default();
+    if has_notes && take_zero(bytes) {
+        burials = Burials::decode(bytes)?;
+    }
+    if has_notes && !take_zero(bytes) {
+        aliases = Aliases::decode(bytes)?;
+    }
+    Ok((aliases, burials))
 }
 
 #[inline(always)]

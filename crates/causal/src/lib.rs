@@ -17,6 +17,7 @@
 //!
 //! - `row`, `labels`: the merge, and what live dots stand for.
 //! - `aliases`: the dots of two attempts at one write, which count once. `collisions`: two writes with the same dots, which both count.
+//! - `burials`: the older versions of what a write replaces, which a copy has yet to see.
 //! - `line`: what a reader is shown. `pages`: the same, for objects. `context`: what a writer has seen.
 //! - `change`: from a client's changes to a delta. `lanes`: which dots a delta should get.
 //! - `lowering`: the change that takes an amount off a line. `account`, `books`, `matching`, `excuses`: which units it takes.
@@ -28,6 +29,7 @@
 mod account;
 mod aliases;
 mod books;
+mod burials;
 mod change;
 mod claim;
 mod collisions;

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! outlines = lane-count lane-step* outline*
-//! outline  = (run-count << 1 | has-aliases) [aliases] run*
+//! outline  = (run-count << 1 | has-notes) [notes] run*
 //! run      = head [gap] units
 //! head     = step << 3 | stage << 1 | has-gap          step: how far down the list its lane is from the last run's
 //! ```
@@ -13,8 +13,7 @@
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::aliases::Aliases;
-use crate::encoding::{put, take};
+use crate::encoding::{put, take, take_notes};
 use crate::row::{Run, Stage};
 use crate::{Lane, Malformed, Row, Span};
 
@@ -44,11 +43,9 @@ impl Outlines {
         for row in &self.0 {
             put(
                 &mut out,
-                (row.runs.len() as u64) << 1 | u64::from(!row.aliases.is_empty()),
+                (row.runs.len() as u64) << 1 | u64::from(row.has_notes()),
             );
-            if !row.aliases.is_empty() {
-                row.aliases.encode(&mut out);
-            }
+            row.encode_notes(&mut out);
             let (mut place, mut end) = (0, 0);
             for &Run { span, state } in &row.runs {
                 let step = lanes[place..].partition_point(|lane| *lane < span.lane.0);
@@ -93,11 +90,7 @@ impl Outlines {
 fn take_outline(bytes: &mut &[u8], mut lanes: &[Lane]) -> Result<Row, Malformed> {
     let (mut runs, mut end) = (Vec::new(), 0);
     let counts = take(bytes)?;
-    let aliases = if counts & 1 == 1 {
-        Aliases::decode(bytes)?
-    } else {
-        Aliases::default()
-    };
+    let (aliases, burials) = take_notes(counts & 1 == 1, bytes)?;
     for _ in 0..counts >> 1 {
         let head = take(bytes)?;
         let step = usize::try_from(head >> 3).map_err(|_| Malformed)?;
@@ -124,9 +117,10 @@ fn take_outline(bytes: &mut &[u8], mut lanes: &[Lane]) -> Result<Row, Malformed>
     }
     let row = Row {
         aliases,
+        burials,
         ..Row::of_stages(runs.into_iter())
     };
-    if row.has_unburied_aliases() {
+    if row.has_outdated_notes() {
         Err(Malformed)
     } else {
         Ok(row)

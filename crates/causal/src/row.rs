@@ -16,6 +16,7 @@ use std::fmt;
 use smallvec::SmallVec;
 
 use crate::aliases::Aliases;
+use crate::burials::Burials;
 use crate::labels::{Kind, Label, Labels, Renumbering};
 use crate::{Actor, Assignment, Dot, Span};
 
@@ -45,6 +46,7 @@ pub struct Row {
     pub(crate) labels: Labels,
     pub(crate) runs: Vec<Run>,
     pub(crate) aliases: Aliases,
+    pub(crate) burials: Burials,
 }
 
 impl Row {
@@ -86,13 +88,13 @@ impl Row {
         Self {
             labels,
             runs: vec![run],
-            aliases: Aliases::default(),
+            ..Self::default()
         }
     }
 
     /// Whether the row has seen no dot. A deleted key's row is not empty, because it keeps its dead dots.
     pub fn is_empty(&self) -> bool {
-        self.runs.is_empty() && self.aliases.is_empty()
+        self.runs.is_empty() && self.aliases.is_empty() && self.burials.is_empty()
     }
 
     /// A row with the further state of every dot in either row. The order of merges, and repeating one, make no difference.
@@ -116,15 +118,12 @@ impl Row {
                 .max(b.map(|b| renumber(&theirs, b)));
             runs.extend(state.map(|state| Run { span, state }));
         });
-        let merged = Self::tidy(labels, runs);
-        if self.aliases.is_empty() && other.aliases.is_empty() {
-            return merged;
+        let mut merged = Self::tidy(labels, runs);
+        if !self.aliases.is_empty() || !other.aliases.is_empty() {
+            merged.aliases = self.aliases.merge(&other.aliases);
+            merged = merged.bury_aliases();
         }
-        Self {
-            aliases: self.aliases.merge(&other.aliases),
-            ..merged
-        }
-        .bury_aliases()
+        merged.with_burials(self.burials.merge(&other.burials))
     }
 
     /// Merges all of `rows`, and leaves them empty. It merges by halves, because merging one at a time would copy the
@@ -147,7 +146,7 @@ impl Row {
             covered &=
                 mine.map(|state| self.stage(state)) >= theirs.map(|state| other.stage(state));
         });
-        covered && self.covers_aliases_of(other)
+        covered && self.covers_aliases_of(other) && self.covers_burials_of(other)
     }
 
     /// What `other` must merge to cover this row: the dots that have gone further here. A row with aliases goes whole, since a
@@ -300,7 +299,7 @@ impl Row {
         Self::tidy(self.labels.clone(), runs)
     }
 
-    /// The part of this row that concerns some fields: their dots, every dead dot, and the aliases.
+    /// The part of this row that concerns some fields: their dots, every dead dot, the aliases and the burials.
     #[must_use]
     pub fn only_fields<'a>(&self, fields: impl Iterator<Item = &'a [u8]>) -> Self {
         let mut kept: SmallVec<[State; 8]> = fields
@@ -318,11 +317,12 @@ impl Row {
         let labels = Labels::of_sorted(kept.iter().filter_map(|state| self.labels.get(*state)));
         Self {
             aliases: self.aliases.clone(),
+            burials: self.burials.clone(),
             ..Self::tidy(labels, self.runs.iter().filter_map(renumber).collect())
         }
     }
 
-    /// The same dots and aliases with no labels, which is all that [`Row::covers`] looks at.
+    /// The same dots, aliases and burials with no labels, which is all that [`Row::covers`] looks at.
     #[must_use]
     pub fn nameless(&self) -> Self {
         let dots = Self::of_stages(
@@ -332,6 +332,7 @@ impl Row {
         );
         Self {
             aliases: self.aliases.clone(),
+            burials: self.burials.clone(),
             ..dots
         }
     }
@@ -363,7 +364,7 @@ impl Row {
         }
     }
 
-    /// How far this row has come: it rises with every merge that changes the row. Of two copies
+    /// How far this row has come: it rises with every merge that changes more than its burials. Of two copies
     /// that differ, the one with the lower weight certainly lacks something.
     pub fn weight(&self) -> u64 {
         let weigh = |run: &Run| run.span.units() * self.stage(run.state) as u64;
@@ -403,7 +404,7 @@ impl Row {
         &self.runs[start..end]
     }
 
-    /// A row with some of these runs, or parts of them, and no aliases.
+    /// A row with some of these runs, or parts of them, and no aliases or burials.
     pub(crate) fn rewrite(&self, edit: impl FnMut(Run) -> Option<Run>) -> Self {
         let runs: Vec<_> = self.runs.iter().copied().filter_map(edit).collect();
         if runs.is_empty() {
@@ -440,7 +441,7 @@ impl Row {
         Self {
             labels,
             runs,
-            aliases: Aliases::default(),
+            ..Self::default()
         }
     }
 
@@ -456,7 +457,7 @@ impl Row {
         Self {
             labels,
             runs,
-            aliases: Aliases::default(),
+            ..Self::default()
         }
     }
 }
@@ -502,13 +503,20 @@ impl fmt::Debug for Row {
         if !self.aliases.is_empty() {
             lanes.entry(&self.aliases);
         }
+        if !self.burials.is_empty() {
+            lanes.entry(&self.burials);
+        }
         lanes.finish()
     }
 }
 
 /// Walks two lists of runs together, visiting each stretch of dots over which neither changes state.
 /// `None` is unseen. Stretches that neither has seen are skipped.
-fn overlay(a: &[Run], b: &[Run], mut visit: impl FnMut(Span, Option<State>, Option<State>)) {
+pub(crate) fn overlay(
+    a: &[Run],
+    b: &[Run],
+    mut visit: impl FnMut(Span, Option<State>, Option<State>),
+) {
     let (mut a, mut b) = (a.iter().copied(), b.iter().copied());
     let (mut left, mut right) = (a.next(), b.next());
     while let (Some(x), Some(y)) = (&mut left, &mut right) {

@@ -132,6 +132,10 @@ counters! {
     records_delivered,
     /// Idempotency records that came with a row, because they were not yet known to be on a majority of the owners
     records_carried,
+    /// Idempotency records set aside, because they are safe although an owner lacks them
+    records_dormant,
+    /// Writes whose dormant records were delivered after all, because another owner was catching up
+    records_woken,
     /// Idempotency records given up on, because an owner was away for longer than they are kept
     records_expired,
     /// Deltas kept for partitions that this node does not own

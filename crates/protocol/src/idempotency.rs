@@ -2,7 +2,7 @@
 //!
 //! Attempts cannot agree on their dots beforehand: each must be saved by whatever nodes it reaches, and
 //! those may have none in common. So they find each other afterwards. An attempt is stored together with an
-//! [`IdempotencyRecord`] of the dots that it took, and six rules do the rest:
+//! [`IdempotencyRecord`] of the dots that it took, and seven rules do the rest:
 //!
 //! 1. An issuer that has a record of the request gives a retry the same dots, so it is the same delta. That
 //!    is the usual case, and costs the row nothing. (`replica/allocate.rs`)
@@ -19,6 +19,8 @@
 //!    voting owners, and has their aliases. Until then it goes wherever the row goes (`store/unsettled.rs`, `Local::keep`), and
 //!    a read that meets it takes it to a majority before it answers. (`coordinator/read/sharing.rs`)
 //! 6. A new owner does not vote until its predecessor has delivered all its records. (`background/catch_up`)
+//! 7. Nor does any owner that is catching up vote until the others have sent it the records that some owner may lack, since it
+//!    may have lost its own copies. (`store/dormant.rs`, `background/record_delivery.rs`)
 //!
 //! Records are no part of a row or of a Merkle tree. A hot cart would grow with every write, and replicas
 //! would revive each other's records as they expired.

@@ -325,6 +325,8 @@ pub(crate) enum ReplicaRequest {
     RecordsVerdict {
         write: Id,
         are_safe: bool,
+        /// An owner that has not confirmed them.
+        absentee: Option<NodeId>,
     },
     Store(StoreRequest),
     /// "Which disk have you now?", to a node that acknowledged a delta some time ago. It is also to revoke the leases of these holders.
@@ -625,6 +627,8 @@ pub(crate) enum RepairMessage {
         groups: Vec<Print>,
         /// Only a node that is about to answer reads needs them, and they can outweigh the rest many times.
         wants_marks: bool,
+        /// The asker's run, if it is catching up, and so may have lost idempotency records before that run.
+        wants_records: Option<Id>,
     },
     /// The state of every partition, as runs, and the roots of each group that differs.
     Compared {
@@ -640,7 +644,7 @@ pub(crate) enum RepairMessage {
         previous_owners: Vec<(Partition, PreviousOwners)>,
         roots: Vec<(u16, Vec<Print>)>,
         marks: Vec<Mark>,
-        /// Sorted. The partitions that the sender has given up, and whose idempotency records the asker has yet to get.
+        /// Sorted. The partitions in which the asker has yet to get idempotency records that it needs in order to vote.
         owes_records: Vec<Partition>,
     },
     Describe {

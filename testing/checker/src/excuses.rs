@@ -81,6 +81,11 @@ impl<'h> Excuses<'h> {
             .find(|&at| at >= start)
     }
 
+    pub fn second_loss_from(&self, start: Time) -> Option<Time> {
+        let times = self.losses.iter().map(|loss| loss.at);
+        times.filter(|&at| at >= start).nth(1)
+    }
+
     /// The latest time at which a write that reads first may make its read. A node makes no such write once it can
     /// see that the client has hung up, whatever held up the read.
     pub fn may_read_until(&self, operation: &Operation) -> Time {

@@ -1,6 +1,6 @@
 //! When a retry's copy of a write must have become one with an earlier attempt's.
 //!
-//! A read that is not degraded never shows a second copy, unless a disk has been lost meanwhile, or a copy may have been
+//! A read that is not degraded never shows a second copy, unless two disks have been lost meanwhile, or a copy may have been
 //! removed before its record could be found. Any other may show one until
 //! the attempts have met on one replica. No client sees that happen, but three things prove that it has:
 //!
@@ -26,7 +26,6 @@ const LONGEST_TROUBLE: Time = 3600 * SECOND;
 pub(crate) fn retries(
     attempts: &[&Operation],
     early_edits: &[&Operation],
-    is_paged: bool,
     history: &History,
     excuses: &Excuses,
 ) -> Vec<Retry> {
@@ -38,7 +37,6 @@ pub(crate) fn retries(
                 earlier,
                 retry,
                 early_edits,
-                is_paged,
                 history,
                 excuses,
             }
@@ -79,8 +77,6 @@ struct Pair<'a> {
     earlier: &'a Operation,
     retry: &'a Operation,
     early_edits: &'a [&'a Operation],
-    /// The key has been read in pages. An early page cannot know of a twin that only a later one meets.
-    is_paged: bool,
     history: &'a History,
     excuses: &'a Excuses<'a>,
 }
@@ -134,11 +130,10 @@ impl Pair<'_> {
         merges
     }
 
-    /// Such a read takes the records of all that it shows to a majority of the owners. An owner that loses its disk may have
-    /// been the one that two majorities share.
+    /// Such a read takes the records of all that it shows to a majority of the owners. An owner that loses its disk gets
+    /// back those that some other lacks, but the owners that lose theirs one after another may be a majority.
     fn met_in_any_fresh_read(&self, may_never_meet: Option<Time>) -> Save {
-        let lost = self.excuses.first_loss_from(self.earlier.start);
-        let lost = self.is_paged.then_some(self.earlier.start).or(lost);
+        let lost = self.excuses.second_loss_from(self.earlier.start);
         Save {
             at: self.retry.start + 1,
             strength: self.history.setup.n,

@@ -198,8 +198,6 @@ impl<'h> Story<'h> {
         };
         operations.sort_by_key(|operation| (operation.start, operation.id));
         let early_edits = early_edits(&operations, history);
-        let is_paged =
-            (operations.iter()).any(|it| matches!(it.outcome, Outcome::Shown { more: true, .. }));
         let mut links = Links::default();
         for operation in operations {
             if story
@@ -216,7 +214,7 @@ impl<'h> Story<'h> {
             }
         }
         for (write, attempts) in story.writes.iter_mut().zip(&links.attempts) {
-            write.retries = retries(attempts, &early_edits, is_paged, history, excuses);
+            write.retries = retries(attempts, &early_edits, history, excuses);
             for attempt in attempts {
                 let saves = saves(attempt, write.start, history, excuses);
                 verdict.coverage.excused_writes +=

@@ -130,6 +130,7 @@ impl Background {
                 lens,
                 ref groups,
                 wants_marks,
+                wants_records,
             } => serve::compare(
                 local,
                 from,
@@ -138,7 +139,8 @@ impl Background {
                 lens,
                 groups,
                 wants_marks,
-                &self.records,
+                wants_records,
+                &mut self.records,
             ),
             RepairMessage::Describe {
                 id,

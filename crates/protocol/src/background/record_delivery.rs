@@ -7,10 +7,13 @@
 //!
 //! An entry is settled sooner, once a majority has confirmed it as voters, and the aliases that they found are in this node's rows.
 //!
+//! An owner that is catching up may have lost what it had confirmed. So it is **reminded**: it is sent the log again, with the
+//! dormant entries woken (`store/dormant.rs`), and is told not to vote until it has all that was there before its run.
+//!
 //! A large chunk is sent only after the owner has accepted an empty one, so an owner that is busy or not ready yet does
 //! not have the same records sent to it again and again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use bytes::Bytes;
@@ -24,6 +27,7 @@ use crate::local::Local;
 use crate::message::{Id, Meeting, RepairMessage, Verdict};
 use crate::pacing::pacer::cost;
 use crate::store::{Digest, Hold, Sequence, StoreUnavailable, read_all};
+use crate::timing::ACKNOWLEDGEMENT_LIFE;
 use crate::timing::background::BUSY;
 use crate::timing::retries::DELIVERY_BACKOFF;
 use crate::{Map, Time};
@@ -64,6 +68,17 @@ struct Bequest {
     next: Bytes,
 }
 
+/// One run of an owner that has been catching up, and how much of the log its earlier runs may have had.
+struct Reminder {
+    run: Id,
+    /// When it first asked, and where the log ended then.
+    began: Time,
+    logged: Sequence,
+    /// Where the entries end whose writes may have counted on an earlier run, and as of when. Those can come a little later.
+    until: Sequence,
+    updated: Time,
+}
+
 /// The background work of seeing records to their owners.
 pub(super) struct RecordDelivery {
     deliveries: Deliveries,
@@ -92,6 +107,11 @@ struct Deliveries {
     /// The owners that turned a chunk down or are stalled on one, and when to try them again.
     backoffs: Map<NodeId, Time>,
     bequest: Option<Bequest>,
+    reminders: Map<NodeId, Reminder>,
+    /// The routes whose owner is waiting for dormant entries from before some place.
+    to_wake: BTreeMap<Route, Sequence>,
+    /// For each partition, the place after the last entry that was woken.
+    woken: Map<Partition, Sequence>,
     last_considered: Option<Partition>,
     considerations_left: usize,
     /// The routes whose last chunk has been confirmed, and that go on before any other begins.
@@ -148,6 +168,19 @@ impl RecordDelivery {
         self.deliveries.shipments.is_empty()
             && self.deliveries.receipts.is_empty()
             && self.deliveries.bequest.is_none()
+            && self.deliveries.to_wake.is_empty()
+    }
+
+    /// Sees to it that an owner which is catching up gets the records that it may have lost. Returns those of the partitions
+    /// in which it has yet to.
+    pub fn remind(
+        &mut self,
+        local: &Local,
+        owner: NodeId,
+        run: Id,
+        partitions: &[Partition],
+    ) -> BTreeSet<Partition> {
+        self.deliveries.remind(local, owner, run, partitions)
     }
 
     /// Whether this node has given a partition up, and `owner` takes its place and has yet to get some of its records.
@@ -181,6 +214,7 @@ impl RecordDelivery {
         };
         let is_fallback = |partition| !local.partitions.of(partition).is_owner;
         given_up(local).next().is_some()
+            || !self.deliveries.to_wake.is_empty()
             || local.store.has_unsafe_records()
             || local.store.awaiting().any(is_fallback)
             || local.store.overdue().iter().any(is_any_owed)
@@ -232,7 +266,88 @@ impl Deliveries {
             self.last_considered = Some(partition);
             self.considerations_left -= 1;
         }
+        self.wake_dormant(local)?;
         self.bequeath(local)
+    }
+
+    fn remind(
+        &mut self,
+        local: &Local,
+        owner: NodeId,
+        run: Id,
+        partitions: &[Partition],
+    ) -> BTreeSet<Partition> {
+        self.follow_ring(local);
+        if !local.view.is_present(owner) {
+            return BTreeSet::new();
+        }
+        let (now, end_of_log) = (local.now, local.store.end_of_log());
+        match self.reminders.get_mut(&owner).filter(|it| it.run == run) {
+            Some(it) if it.updated - it.began < ACKNOWLEDGEMENT_LIFE => {
+                (it.until, it.updated) = (end_of_log, now)
+            }
+            Some(_) => {}
+            None => {
+                let reminder = Reminder {
+                    run,
+                    began: now,
+                    logged: end_of_log,
+                    until: end_of_log,
+                    updated: now,
+                };
+                self.reminders.insert(owner, reminder);
+                self.delivered.retain(|route, _| route.owner != owner);
+                self.shipments.retain(|route, _| route.owner != owner);
+                self.receipts.retain(|route, _| route.owner != owner);
+            }
+        }
+        let Reminder { logged, until, .. } = self.reminders[&owner];
+        let end = |partition| {
+            self.woken
+                .get(&partition)
+                .map_or(logged, |it| logged.max(*it))
+        };
+        let awaiting = local
+            .store
+            .awaiting_before(|partition| end(partition).max(until));
+        let mut owed = BTreeSet::new();
+        for &partition in partitions {
+            let (route, owners) = (
+                Route { partition, owner },
+                local.view.ring().owners(partition),
+            );
+            if !owners.contains(&owner) || !owners.contains(&local.me) {
+                continue;
+            }
+            let is_dormant = local.store.shelf_for(partition, owner, until).is_some();
+            let lacked = self.cursor(route)..end(partition);
+            if is_dormant
+                || awaiting.contains(&partition)
+                || local.store.may_have_overdue(partition, lacked)
+            {
+                owed.insert(partition);
+            }
+            self.to_wake.extend(is_dormant.then_some((route, until)));
+        }
+        owed
+    }
+
+    fn wake_dormant(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
+        while let Some((&Route { partition, owner }, &until)) = self.to_wake.first_key_value()
+            && local.store.has_room()
+            && local.pacer.has_credit()
+        {
+            let Some(shelf) = local.store.shelf_for(partition, owner, until) else {
+                self.to_wake.pop_first();
+                continue;
+            };
+            let count = local.store.wake(shelf, local.now)?;
+            local.store.mark_progress();
+            local.pacer.spend(cost::SCANNED * count as i64);
+            local.counters.records_woken += count as u64;
+            self.woken.insert(partition, local.store.end_of_log());
+        }
+        Ok(())
     }
 
     fn answered(

@@ -1,15 +1,15 @@
 //! The other end of background work: answering a peer's sync, and receiving its handoff.
-//! None of it keeps any state between requests.
+//! None of it keeps any state between requests, but for whom `record_delivery.rs` must remind of records.
 
 use std::collections::BTreeMap;
 
 use cartwheel_causal::Row;
-use cartwheel_ring::{Key, Partition};
+use cartwheel_ring::{Key, NodeId, Partition};
 
 use super::handoff::ROWS_PER_SURVEYED_STRETCH;
 use super::record_delivery::{LARGE_CHUNK_RECORDS, RecordDelivery};
 use super::syncs::GROUP;
-use crate::idempotency::IdempotencyRecord;
+use crate::idempotency::{IdempotencyRecord, Twins};
 use crate::local::{Local, ReplyTo};
 use crate::message::{HandoffStep, Id, Meeting, RepairMessage, Verdict};
 use crate::pacing::pacer::cost;
@@ -38,7 +38,8 @@ pub(super) fn compare(
     lens: Lens,
     groups: &[Print],
     wants_marks: bool,
-    records: &RecordDelivery,
+    wants_records: Option<Id>,
+    records: &mut RecordDelivery,
 ) {
     let partitions: Vec<_> = steps
         .partitions()
@@ -75,7 +76,11 @@ pub(super) fn compare(
     let marks = partitions.iter().filter(|_| wants_marks);
     let marks = marks.flat_map(|it| local.marks.table.in_partition(*it));
     let marks = marks.cloned().collect();
-    let is_owed = |partition: &Partition| records.owes_successor(local, *partition, from.node);
+    let remembered = wants_records.map(|run| records.remind(local, from.node, run, &partitions));
+    let is_owed = |partition: &Partition| {
+        remembered.as_ref().is_some_and(|it| it.contains(partition))
+            || records.owes_successor(local, *partition, from.node)
+    };
     let owes_records = partitions.iter().copied().filter(is_owed).collect();
 
     let mut roots = Vec::new();
@@ -311,7 +316,7 @@ pub(super) fn take_records(
     } else if !is_large && !has_credit_for_peer(local) {
         Verdict::Busy
     } else {
-        for twins in local.keep_records(partition, records)? {
+        for twins in keep_delivered(local, from.node, partition, records)? {
             let record = records.iter().find(|it| it.request == twins.request);
             let of_key = record.map(|record| aliases.entry(record.key.clone()).or_default());
             of_key
@@ -336,6 +341,42 @@ pub(super) fn take_records(
         },
     );
     Ok(())
+}
+
+/// Only the sender is sure to see these records to the other owners, and it may lose its disk first. So a voter keeps those
+/// that are new to it dormant too.
+fn keep_delivered(
+    local: &mut Local,
+    from: NodeId,
+    partition: Partition,
+    records: &[IdempotencyRecord],
+) -> Result<Vec<Twins>, StoreUnavailable> {
+    if local.partitions.of(partition).readiness < Readiness::Quorum {
+        return local.keep_records(partition, records);
+    }
+    read_all(
+        records
+            .iter()
+            .map(|it| local.store.records(partition, it.request.id)),
+    )?;
+    let mut new = Vec::new();
+    for record in records {
+        let known = local.store.records(partition, record.request.id)?;
+        new.extend((!known.contains(record)).then_some(record));
+    }
+    let twins = local.keep_records(partition, records)?;
+    let owners = local.view.ring().owners(partition);
+    // Which owner lacks them is known only if there is just one other.
+    let others = Vec::from_iter(owners.iter().filter(|it| ![from, local.me].contains(it)));
+    let absentee = match others[..] {
+        [other] => *other,
+        _ => local.me,
+    };
+    local.counters.records_dormant += new.len() as u64;
+    for record in new {
+        local.store.keep_dormant(partition, absentee, record);
+    }
+    Ok(twins)
 }
 
 /// `owners` is the digest of the owners that the sender believes in.

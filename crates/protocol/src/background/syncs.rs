@@ -157,6 +157,9 @@ impl Syncs {
             Purpose::Lease => true,
             Purpose::Inquiry | Purpose::Repair | Purpose::Settling => false,
         };
+        let wants_records = matches!(purpose, Purpose::CatchUp | Purpose::Inquiry)
+            && partitions.iter().any(is_behind);
+        let wants_records = wants_records.then_some(local.run);
         let partitions: Vec<_> = partitions
             .iter()
             .map(|&partition| (partition, local.store.root(partition)))
@@ -178,6 +181,7 @@ impl Syncs {
             lens,
             groups,
             wants_marks,
+            wants_records,
         });
         self.open.insert((peer, purpose), 1);
         self.comparisons.insert(

@@ -202,11 +202,18 @@ impl Readers {
         self.arrive(local, convoys);
         if let Ok(found) = &outcome
             && found.values.is_empty()
-            && found.next.is_some()
+            && let Some(next) = &found.next
         {
-            let (known_dead, dead) = (&self.convoy.route.known_dead, found.decoded.dead());
-            if !known_dead.covers(&dead) {
-                self.ask_past_dead_versions(local, convoys, known_dead.merge(&dead));
+            let (asked, dead) = (&self.convoy.route, found.decoded.dead());
+            let mut question = asked.clone();
+            if !asked.known_dead.covers(&dead) {
+                question.known_dead = asked.known_dead.merge(&dead);
+            } else if next.from > asked.page.from {
+                // The page held only twins of versions that earlier pages have shown.
+                question.page = next.clone();
+            }
+            if question != *asked {
+                self.ask_instead(local, convoys, question);
                 return Progress::Done;
             }
             // No sound replica sends such a page. The same question would get the same answer, for ever.
@@ -268,17 +275,8 @@ impl Readers {
 
     /// A replica that is behind has filled its page with versions that another knows to be dead, and the first
     /// live one lies beyond it. A client would take an empty page for a deleted object, so the replicas are asked
-    /// again, and told what to pass over. Each attempt knows of more dead versions than the one before.
-    fn ask_past_dead_versions(
-        &mut self,
-        local: &Local,
-        convoys: &mut ReadConvoys,
-        known_dead: Row,
-    ) {
-        let question = Question {
-            known_dead,
-            ..self.convoy.route.clone()
-        };
+    /// again, and told what to pass over. Each attempt knows of more dead versions than the one before, or begins later.
+    fn ask_instead(&mut self, local: &Local, convoys: &mut ReadConvoys, question: Question) {
         for reader in self.convoy.riders.drain(..) {
             convoys.join(local.now, question.clone(), reader, 0);
         }

@@ -233,6 +233,10 @@ pub(crate) fn delta(plan: &Plan, context: Option<&Context>, allocation: &Allocat
         Some(context) if plan.clears() && context.has_field(PAST) => {
             plan.delta(Some(&context.without_fields([PAST])), allocation)
         }
+        // A read shows the oldest of them as dead, and leaves it to the next write to make them so.
+        Some(context) if context.has_field(PAST) => plan
+            .delta(Some(context), allocation)
+            .merge(&context.burying(FIELDS.into_iter())),
         _ => plan.delta(context, allocation),
     }
 }

@@ -124,14 +124,19 @@ impl Replica {
                 local.answer(from, ReplicaResponse::Knocked);
                 Ok(())
             }
-            ReplicaRequest::RecordsVerdict { write, are_safe } => {
-                local.store.take_verdict(
+            ReplicaRequest::RecordsVerdict {
+                write,
+                are_safe,
+                absentee,
+            } => {
+                local.counters.records_dormant += local.store.take_verdict(
                     Origin {
                         coordinator: from.node,
                         write,
                     },
                     are_safe,
-                );
+                    absentee,
+                ) as u64;
                 Ok(())
             }
             ReplicaRequest::Cancel { ref allocations } => {

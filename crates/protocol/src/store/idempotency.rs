@@ -30,7 +30,7 @@ pub(super) struct DiskAge {
 }
 
 impl DiskAge {
-    fn generation(&self) -> u32 {
+    pub fn generation(&self) -> u32 {
         self.steps / STEPS_PER_GENERATION
     }
 
@@ -150,6 +150,7 @@ impl Store {
                 layout::records_from(0),
                 layout::records_from(self.age.generation() - 1),
             );
+            self.drop_dormant_before(self.age.generation() - 1);
             self.age.log_marks = [self.age.log_marks[1], self.undelivered.next];
         }
         let stored = postcard::to_stdvec(&(self.age.steps, self.age.log_marks))

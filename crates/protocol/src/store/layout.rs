@@ -12,6 +12,7 @@
 //! 'm' node:8                                   a member record
 //! 'n'                                          the sequence number of the next 'u' (u64)
 //! 'o'                                          the incarnation that last used this disk
+//! 'q' generation:4 partition:2 node:8 sequence:8   dormant idempotency records, which that owner lacks
 //! 'r' partition:2 hash:12                      a row, behind its key if anything in it is live
 //! 't' partition:2                              this node's ownership of the partition
 //! 'u' partition:2 sequence:8                   idempotency records that are yet to be delivered
@@ -28,6 +29,7 @@ use cartwheel_causal::{Dot, Timestamp};
 use cartwheel_ring::{Key, Layout, NodeId, Partition};
 
 use super::Sequence;
+use super::dormant::Shelf;
 use crate::idempotency::IdempotencyId;
 
 pub const AUDITING: &[u8] = b"a";
@@ -43,6 +45,7 @@ pub const LEAVES: u8 = b'l';
 pub const MEMBERS: u8 = b'm';
 pub const NEXT_SEQUENCE: &[u8] = b"n";
 pub const NAME: &[u8] = b"o";
+pub const DORMANT: u8 = b'q';
 pub const ROWS: u8 = b'r';
 pub const TENURES: u8 = b't';
 pub const UNDELIVERED: u8 = b'u';
@@ -189,6 +192,37 @@ pub fn records_of(generation: u32, partition: Partition) -> Range<Bytes> {
 
 pub fn records_from(generation: u32) -> Bytes {
     join(RECORDS, &[&generation.to_be_bytes()])
+}
+
+pub fn dormant(shelf: Shelf, sequence: Sequence) -> Bytes {
+    join(
+        DORMANT,
+        &[
+            &shelf.generation.to_be_bytes(),
+            &shelf.partition.0.to_be_bytes(),
+            &shelf.absentee.0.to_be_bytes(),
+            &sequence.0.to_be_bytes(),
+        ],
+    )
+}
+
+pub fn dormant_from(generation: u32) -> Bytes {
+    join(DORMANT, &[&generation.to_be_bytes()])
+}
+
+pub fn parts_of_dormant(entry: &[u8]) -> Option<(Shelf, Sequence)> {
+    let (generation, rest) = entry.get(1..)?.split_first_chunk()?;
+    let (partition, rest) = rest.split_first_chunk()?;
+    let (absentee, sequence) = rest.split_first_chunk()?;
+    let shelf = Shelf {
+        partition: Partition(u16::from_be_bytes(*partition)),
+        absentee: NodeId(u64::from_be_bytes(*absentee)),
+        generation: u32::from_be_bytes(*generation),
+    };
+    Some((
+        shelf,
+        Sequence(u64::from_be_bytes(sequence.try_into().ok()?)),
+    ))
 }
 
 pub fn holding(partition: Partition) -> Bytes {

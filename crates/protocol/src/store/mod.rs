@@ -12,6 +12,7 @@ mod cold;
 mod copy;
 mod deadlines;
 mod decoded;
+mod dormant;
 mod idempotency;
 mod layout;
 mod old_rows;
@@ -76,6 +77,7 @@ pub(crate) struct Store {
     trees: MerkleTrees,
     age: DiskAge,
     undelivered: Undelivered,
+    dormant: dormant::Shelves,
     deadlines: DeadlineIndex,
     /// Damage was met, and may be of a kind that the disk's own checksums do not see.
     needs_audit: bool,
@@ -111,6 +113,7 @@ impl Store {
             trees: MerkleTrees::new(layout.partitions),
             age: DiskAge::default(),
             undelivered: Undelivered::default(),
+            dormant: Default::default(),
             deadlines: DeadlineIndex::default(),
             needs_audit: false,
             rows_scanned: 0,
@@ -126,6 +129,7 @@ impl Store {
         self.unstored_trees = 0;
         self.deadlines = DeadlineIndex::default();
         self.undelivered = Undelivered::default();
+        self.dormant.clear();
         self.trees = MerkleTrees::new(self.layout.partitions);
         self.staging.close()
     }
@@ -248,7 +252,7 @@ impl Store {
         if had_collision {
             row = row.merge(&displaced);
         }
-        let row = Arc::new(row.burying_idle_lowerings());
+        let row = Arc::new(row.bounding_burials().burying_idle_lowerings());
         if row == old {
             return Ok(Merged {
                 row,

@@ -4,8 +4,8 @@
 //! struck off a moment after it is made, when its coordinator says that the records are safe. One that is
 //! not becomes **overdue**, and is delivered in the background. After a restart all that is left is overdue.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::ControlFlow;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
 use cartwheel_ring::{NodeId, Partition};
@@ -70,6 +70,8 @@ pub(super) struct Undelivered {
     origins: Map<Origin, Sequence>,
     /// For each partition, the place after its last overdue entry.
     overdue: BTreeMap<Partition, Sequence>,
+    /// Where those begin, unless they are from before the start.
+    overdue_from: Map<Partition, Sequence>,
     /// For each partition that has entries for successors, the place after the last.
     bequests: BTreeMap<Partition, Sequence>,
     pub unsettled: UnsettledIndex,
@@ -152,7 +154,7 @@ impl Store {
             &mut |entry, stored| log.restore_entry(entry, stored),
         )?;
         self.undelivered = log;
-        Ok(())
+        self.restore_dormant()
     }
 
     pub(super) fn mark_holding(&mut self, partition: Partition, is_owner: bool) {
@@ -188,22 +190,26 @@ impl Store {
         }
     }
 
-    fn append_entry(
+    pub(super) fn take_sequence(&mut self) -> Sequence {
+        let next = Sequence(self.undelivered.next.0 + 1);
+        self.staging.set(
+            Bytes::from_static(layout::NEXT_SEQUENCE),
+            Some(next.0.to_be_bytes().to_vec().into()),
+        );
+        std::mem::replace(&mut self.undelivered.next, next)
+    }
+
+    pub(super) fn append_entry(
         &mut self,
         partition: Partition,
         entry: Bytes,
         origin: Option<Origin>,
         now: Time,
     ) {
+        let sequence = self.take_sequence();
         let log = &mut self.undelivered;
-        let sequence = log.next;
-        log.next.0 += 1;
         self.staging
             .set(layout::undelivered(partition, sequence), Some(entry));
-        self.staging.set(
-            Bytes::from_static(layout::NEXT_SEQUENCE),
-            Some(log.next.0.to_be_bytes().to_vec().into()),
-        );
         let batch = self.staging.awaited_batch().unwrap_or_default();
         log.queue.push_back(Awaiting {
             origin,
@@ -216,14 +222,43 @@ impl Store {
     }
 
     /// The coordinator of a write has said whether its records are safe. If not, there is no more to wait for.
-    pub fn take_verdict(&mut self, origin: Origin, are_safe: bool) {
+    ///
+    /// An owner keeps safe records [dormant](super::dormant) if they have an `absentee`. Says how many it has so kept.
+    pub fn take_verdict(
+        &mut self,
+        origin: Origin,
+        are_safe: bool,
+        absentee: Option<NodeId>,
+    ) -> usize {
+        let mut kept = 0;
         let log = &mut self.undelivered;
         if let Some(sequence) = log.origins.remove(&origin)
             && are_safe
             && let Some(partition) = log.awaiting.remove(&sequence)
         {
+            if let Some(absentee) = absentee
+                && log.holding(partition) == Some(Holding::AsOwner)
+                && let Some(records) = log.unsettled.get(partition, sequence)
+            {
+                let encoded = encode(records);
+                kept = records.len();
+                self.put_dormant(partition, absentee, sequence, encoded);
+            }
             self.drop_undelivered(partition, sequence);
         }
+        kept
+    }
+
+    /// The place after the log's last entry.
+    pub fn end_of_log(&self) -> Sequence {
+        self.undelivered.next
+    }
+
+    /// The partitions with entries that are not overdue yet, and lie before the place that `end` gives for them.
+    pub fn awaiting_before(&self, end: impl Fn(Partition) -> Sequence) -> BTreeSet<Partition> {
+        let awaiting = self.undelivered.awaiting.iter();
+        let early = awaiting.filter(|(sequence, partition)| **sequence < end(**partition));
+        early.map(|(_, partition)| *partition).collect()
     }
 
     pub fn drop_undelivered(&mut self, partition: Partition, sequence: Sequence) {
@@ -248,8 +283,10 @@ impl Store {
                 return;
             }
             if let Some(partition) = log.awaiting.remove(&oldest.sequence) {
-                log.overdue
-                    .insert(partition, Sequence(oldest.sequence.0 + 1));
+                let end = Sequence(oldest.sequence.0 + 1);
+                if log.overdue.insert(partition, end).is_none() {
+                    log.overdue_from.insert(partition, oldest.sequence);
+                }
                 log.unsettled.note_overdue(partition, oldest.sequence);
             }
             oldest
@@ -262,6 +299,17 @@ impl Store {
     /// The partitions that may have overdue entries, each with the place after the last.
     pub fn overdue(&self) -> &BTreeMap<Partition, Sequence> {
         &self.undelivered.overdue
+    }
+
+    pub fn may_have_overdue(&self, partition: Partition, within: Range<Sequence>) -> bool {
+        let log = &self.undelivered;
+        let from = log
+            .overdue_from
+            .get(&partition)
+            .copied()
+            .unwrap_or_default();
+        (log.overdue.get(&partition))
+            .is_some_and(|end| within.start.max(from) < within.end.min(*end))
     }
 
     /// The partition of each entry that is waiting for word from its coordinator.

@@ -56,6 +56,11 @@ impl UnsettledIndex {
         }
     }
 
+    pub fn get(&self, partition: Partition, entry: Sequence) -> Option<&[IdempotencyRecord]> {
+        let entries = self.by_key.get(self.keys.get(&(partition, entry))?)?;
+        entries.get(&entry).map(|records| &records[..])
+    }
+
     /// Says whether the entry was listed.
     pub fn remove(&mut self, partition: Partition, entry: Sequence) -> bool {
         let Some(key) = self.keys.remove(&(partition, entry)) else {

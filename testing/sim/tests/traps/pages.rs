@@ -254,3 +254,100 @@ fn a_page_is_not_empty_because_a_replica_filled_its_own_with_twins_that_were_sho
         cluster.finish();
     }
 }
+
+/// The first page shows the first attempt. The retry then takes dots of its own, which sort into a later page.
+#[test]
+fn a_put_that_is_retried_between_two_pages_is_shown_once() {
+    let [a, b, c] = [0, 1, 2];
+    // Twins sort by their issuers, in either order.
+    for (first, second) in [(a, c), (c, a)] {
+        let (key, mut cluster) = (
+            object("k"),
+            Cluster::settled(
+                Shape {
+                    nodes_per_dc: 1,
+                    ..Shape::default()
+                },
+                0,
+            ),
+        );
+        let attempt = Write {
+            idempotency_key: Some(1),
+            w: 1,
+            ..put(None, "v")
+        };
+        cluster.hold(move |packet| {
+            packet.to == second && (may_bring_rows(packet) || packet.kind == "share")
+        });
+        cluster.save(first, &key, attempt.clone());
+        for name in ["large1", "large2", "large3"] {
+            cluster.save(first, &key, put(None, name));
+        }
+        let mut page = cluster.read(b, &key);
+        cluster.save(second, &key, attempt);
+        cluster.finish();
+
+        let mut shown = cluster.says(page);
+        while let Some(Outcome::Shown { more: true, .. }) = cluster.outcome(page) {
+            let next = Read {
+                r: 3,
+                page: Some(page),
+                ..Read::default()
+            };
+            page = cluster.read_with(b, &key, next);
+            shown += &cluster.says(page);
+        }
+        let copies = shown.matches("1 v").count();
+        assert!(copies > 0, "{shown}");
+        assert_eq!(copies, 1, "one put is shown on two pages");
+    }
+}
+
+/// The twin is so large that the replicas' next page holds nothing else.
+#[test]
+fn a_page_is_not_empty_because_it_began_with_the_retry_of_a_put_that_was_shown() {
+    let [a, b, c] = [0, 1, 2];
+    for (first, second) in [(a, c), (c, a)] {
+        let shape = Shape {
+            nodes_per_dc: 1,
+            ..Shape::default()
+        };
+        let (key, mut cluster) = (object("k"), Cluster::settled(shape, 0));
+        let attempt = |number| Write {
+            idempotency_key: Some(number),
+            w: 1,
+            ..put(None, &format!("large{number}"))
+        };
+        cluster.hold(move |packet| {
+            packet.to == second && (may_bring_rows(packet) || packet.kind == "share")
+        });
+        for number in 1..=4 {
+            cluster.save(first, &key, attempt(number));
+        }
+        let mut page = cluster.read(b, &key);
+        for number in [1, 2, 5] {
+            cluster.save(second, &key, attempt(number));
+        }
+        cluster.finish();
+
+        let mut shown = cluster.says(page);
+        while let Some(Outcome::Shown { more: true, .. }) = cluster.outcome(page) {
+            page = cluster.read_with(
+                b,
+                &key,
+                Read {
+                    page: Some(page),
+                    ..Read::default()
+                },
+            );
+            shown += &cluster.says(page);
+        }
+        for number in 1..=4 {
+            assert_eq!(
+                shown.matches(&format!("1 large{number}")).count(),
+                1,
+                "{shown}"
+            );
+        }
+    }
+}

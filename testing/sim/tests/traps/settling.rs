@@ -191,9 +191,8 @@ fn a_round_of_settling_ends_although_another_client_keeps_asking_for_a_new_one()
     assert!(has_ended, "the export's round never ends");
 }
 
-/// A known issue. Nothing fails here, and nothing moves. One write in ten is sent through two nodes at once.
+/// Nothing fails here, and nothing moves. One write in ten is sent through two nodes at once.
 #[test]
-#[should_panic = "the nodes were never settled together"]
 fn a_healthy_cluster_is_settled_although_retries_keep_racing() {
     let mut cluster = Cluster::settled(Shape::default(), 0);
     let mut was_settled = false;

@@ -143,7 +143,7 @@ fn race_attempts(lead: u64) {
 }
 
 /// "Remove the mug, add a pen" reaches one replica. A client who reads it there edits another line, and that write
-/// repeats the mug's death without the pen. The replica's disk is then lost, so the request stays half done.
+/// must not repeat the mug's death without the pen. The replica's disk is then lost, so the request would stay half done.
 #[test]
 fn a_request_with_two_changes_is_not_seen_in_part() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));

@@ -378,13 +378,17 @@ impl Writing {
                         self.began,
                         local.real_now,
                     );
-                    for &node in self.records.reporters() {
+                    let reporters = self.records.reporters();
+                    let owners = local.owners_of(&self.convoy.route.key);
+                    let absentee = owners.iter().copied().find(|it| !reporters.contains(it));
+                    for &node in reporters {
                         local.send(
                             node,
                             Traffic::Request,
                             ReplicaRequest::RecordsVerdict {
                                 write: self.id,
                                 are_safe,
+                                absentee,
                             },
                         );
                     }

@@ -47,14 +47,14 @@ impl RecordTally {
 
     /// Whether they need not. `asked` is when the first client did.
     ///
-    /// Records with twins are delivered all the same: their aliases may be on one disk alone.
+    /// Records with twins are delivered all the same, unless every owner has them: their aliases may be on one disk alone.
     /// So are those on fewer than `w` owners, or the write's dots would outlive more disks than its records do.
     pub fn are_safe(&self, replicas: usize, w: usize, asked: Time, now: Time) -> bool {
         let is_prompt = now - asked <= LONGEST_SAFE_ATTEMPT;
         let is_durable = self.holders.owners >= w;
         is_prompt
             && is_durable
-            && self.twins.is_empty()
+            && (self.twins.is_empty() || self.holders.owners >= replicas)
             && idempotency::is_safe(self.holders, replicas)
     }
 }

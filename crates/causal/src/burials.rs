@@ -1,0 +1,203 @@
+//! Dots that are dead if they turn out to be in certain fields.
+//!
+//! A write must end the older versions of what it replaces, which its context knows only as dead dots, with no field. It must
+//! end no others: those may be half of a request whose other half the replica lacks. So it sends them all as a **burial** in
+//! the fields that it replaces. A row that has seen such a dot knows its field, and ends it or leaves it alone. A row that
+//! has not keeps the burial until the dot comes. So only a copy that is behind holds any.
+//!
+//! ```text
+//! burials = count (field-count tag* length dots)*        in the order of their tags; `dots` is a row of dead dots
+//! ```
+
+use std::collections::BTreeMap;
+
+use crate::dots::Dots;
+use crate::encoding::{Malformed, put, take};
+use crate::row::{DEAD, Stage, overlay};
+use crate::{Row, Span};
+
+/// A hash of a field's name. Two fields that share one are buried together.
+type Tag = [u8; 4];
+
+/// The most spans and tags that a stored row keeps in burials. Beyond that it takes their dots for dead, which they are
+/// in some context.
+const MAX_STORED: usize = 256;
+
+fn tag(field: &[u8]) -> Tag {
+    let hash = blake3::hash(field);
+    *hash.as_bytes().first_chunk().expect("a hash is longer")
+}
+
+/// For each sorted set of fields, the dots that are buried in just those. No dot is in two entries.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Burials(BTreeMap<Vec<Tag>, Dots>);
+
+impl Burials {
+    pub fn new<'a>(fields: impl Iterator<Item = &'a [u8]>, dots: impl FnOnce() -> Dots) -> Self {
+        let (mut burials, tags) = (Self::default(), Vec::from_iter(fields.map(tag)));
+        if !tags.is_empty() {
+            burials.add(tags, dots());
+        }
+        burials
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The dots must be in no other entry.
+    fn add(&mut self, mut tags: Vec<Tag>, dots: Dots) {
+        if !tags.is_empty() && !dots.is_empty() {
+            tags.sort_unstable();
+            tags.dedup();
+            let entry = self.0.entry(tags).or_default();
+            *entry = entry.or(&dots);
+        }
+    }
+
+    fn dots(&self) -> Dots {
+        self.0.values().flat_map(Dots::spans).collect()
+    }
+
+    #[must_use]
+    pub fn merge(&self, other: &Self) -> Self {
+        if self.is_empty() || other.is_empty() {
+            return if self.is_empty() { other } else { self }.clone();
+        }
+        let mut merged = Self::default();
+        for (one, rest) in [(self, other.dots()), (other, self.dots())] {
+            for (tags, dots) in &one.0 {
+                merged.add(tags.clone(), dots.without(&rest));
+            }
+        }
+        for (tags, dots) in &self.0 {
+            for (other_tags, other_dots) in other.0.iter().filter(|it| it.1.meets(dots)) {
+                merged.add([&tags[..], other_tags].concat(), dots.and(other_dots));
+            }
+        }
+        merged
+    }
+
+    /// What is left if only these fields count.
+    #[must_use]
+    pub fn only_in<'a>(&self, fields: impl Iterator<Item = &'a [u8]>) -> Self {
+        let mut left = Self::default();
+        if !self.is_empty() {
+            let wanted = Vec::from_iter(fields.map(tag));
+            for (tags, dots) in &self.0 {
+                let tags = wanted.iter().filter(|it| tags.binary_search(it).is_ok());
+                left.add(tags.copied().collect(), dots.clone());
+            }
+        }
+        left
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        put(out, self.0.len() as u64);
+        for (tags, dots) in &self.0 {
+            put(out, tags.len() as u64);
+            out.extend(tags.as_flattened());
+            let dots = Row::of_dead(dots).encode();
+            put(out, dots.len() as u64);
+            out.extend(dots);
+        }
+    }
+
+    /// Takes at least one burial from the front of `bytes`.
+    pub fn decode(bytes: &mut &[u8]) -> Result<Self, Malformed> {
+        let part = |bytes: &mut &[u8], unit: usize| {
+            let count = usize::try_from(take(bytes)?).or(Err(Malformed))?;
+            let part = bytes.split_off(..count.saturating_mul(unit));
+            part.map(<[u8]>::to_vec).ok_or(Malformed)
+        };
+        let (mut burials, mut count) = (Self::default(), 0u128);
+        for _ in 0..take(bytes)? {
+            let tags = part(bytes, size_of::<Tag>())?.as_chunks().0.to_vec();
+            let encoded = part(bytes, 1)?;
+            // Such a row has no labels, and no burials of its own.
+            let is_sound = encoded.first() == Some(&0)
+                && !tags.is_empty()
+                && tags.is_sorted_by(|a, b| a < b)
+                && burials.0.last_key_value().is_none_or(|it| *it.0 < tags);
+            if !is_sound {
+                return Err(Malformed);
+            }
+            let dots = Dots::from_iter(Row::decode(&encoded)?.runs.iter().map(|run| run.span));
+            count += units(&dots);
+            burials.0.insert(tags, dots);
+        }
+        match !burials.is_empty() && units(&burials.dots()) == count {
+            true => Ok(burials),
+            false => Err(Malformed),
+        }
+    }
+}
+
+fn units(dots: &Dots) -> u128 {
+    dots.spans().map(|span| u128::from(span.units())).sum()
+}
+
+impl Row {
+    fn of_dead(dots: &Dots) -> Self {
+        Self::of_stages(dots.spans().map(|span| (span, Stage::Dead)))
+    }
+
+    /// The dots here that some burials end, and the burials of the dots that this row has not seen.
+    fn meet(&self, burials: &Burials) -> (Vec<Span>, Burials) {
+        let (mut ended, mut left) = (Vec::new(), Burials::default());
+        for (tags, dots) in &burials.0 {
+            let mut unseen = Vec::new();
+            let buried = Self::of_dead(dots);
+            overlay(&self.runs, &buried.runs, |span, mine, theirs| {
+                match (mine, theirs) {
+                    (_, None) | (Some(DEAD), _) => {}
+                    (None, _) => unseen.push(span),
+                    (Some(state), _) => {
+                        let field = self.labels.get(state).map(|label| tag(label.field));
+                        let is_buried = field.is_some_and(|it| tags.binary_search(&it).is_ok());
+                        ended.extend(is_buried.then_some(span));
+                    }
+                }
+            });
+            left.add(tags.clone(), unseen.into_iter().collect());
+        }
+        (ended, left)
+    }
+
+    /// This row, which must have no burials yet, with these.
+    pub(crate) fn with_burials(mut self, mut burials: Burials) -> Self {
+        // A dot that ends takes its twins along, and this row may not have seen those before.
+        while !burials.is_empty() {
+            let (ended, left) = self.meet(&burials);
+            if ended.is_empty() {
+                self.burials = left;
+                break;
+            }
+            (self, burials) = (self.merge(&Self::killing(ended)), left);
+        }
+        self
+    }
+
+    /// Whether `other` has no burial that would change this row.
+    pub(crate) fn covers_burials_of(&self, other: &Self) -> bool {
+        other.burials.is_empty() || {
+            let (ended, left) = self.meet(&other.burials);
+            ended.is_empty() && self.burials.merge(&left) == self.burials
+        }
+    }
+
+    pub(crate) fn has_burials_of_seen_dots(&self) -> bool {
+        let mut spans = self.burials.0.values().flat_map(Dots::spans);
+        spans.any(|span| self.has_seen_any(span))
+    }
+
+    /// This row as a replica stores it: if it has too many burials, their dots are dead instead.
+    #[must_use]
+    pub fn bounding_burials(self) -> Self {
+        let size = |(tags, dots): (&Vec<Tag>, &Dots)| tags.len() + dots.spans().len();
+        match self.burials.0.iter().map(size).sum::<usize>() > MAX_STORED {
+            true => self.merge(&Self::of_dead(&self.burials.dots())),
+            false => self,
+        }
+    }
+}

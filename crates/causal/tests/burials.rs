@@ -1,0 +1,140 @@
+//! Histories of edits against what they stand for: a write ends what its context knew of in the fields that it replaces, and
+//! nothing else, whichever other writes a copy has.
+
+use std::collections::BTreeSet;
+
+use cartwheel_causal::{Allocation, Change, Context, Dot, Lane, Outlines, Plan, Row, Span};
+use proptest::prelude::*;
+
+/// The last is known to contexts by its hash.
+const ITEMS: [&[u8]; 3] = [b"hat", b"mug", b"a pen with a very long name indeed"];
+
+/// A dot, with its item.
+type Dots = BTreeSet<(Dot, Vec<u8>)>;
+
+#[derive(Debug)]
+struct Write {
+    delta: Row,
+    made: Dots,
+    ended: Dots,
+}
+
+fn change() -> impl Strategy<Value = Change> {
+    (0..10, prop::sample::select(&ITEMS)).prop_map(|(kind, item)| match (kind, item.into()) {
+        (0, _) => Change::Clear,
+        (1..4, field) => Change::Remove { field },
+        (4..6, field) => Change::assigning_number(field, 1),
+        (_, field) => Change::Add { field, quantity: 1 },
+    })
+}
+
+/// Each write's changes, and which earlier writes its read has seen.
+fn history() -> impl Strategy<Value = Vec<Write>> {
+    let step = (prop::collection::vec(change(), 1..4), any::<u16>());
+    prop::collection::vec(step, 1..12).prop_map(|steps| {
+        let (mut writes, mut counter) = (Vec::<Write>::new(), 0);
+        for (changes, seen) in steps {
+            let replaces = |item: &[u8]| {
+                changes.iter().any(|change| match change {
+                    Change::Remove { field } | Change::Set { field, .. } => **field == *item,
+                    other => *other == Change::Clear,
+                })
+            };
+            let known = some_of(&writes, seen).flat_map(|it| it.made.iter().chain(&it.ended));
+            let ended = known.filter(|it| replaces(&it.1)).cloned().collect();
+            let (plan, mut allocation, mut made) =
+                (Plan::of(changes), Allocation::default(), Dots::new());
+            for need in plan.needs() {
+                let start = counter;
+                counter += u64::from(need.dots);
+                let span = Span {
+                    lane: Lane(1),
+                    start,
+                    end: counter,
+                };
+                allocation.spans.push(span);
+                made.extend(span.dots().map(|dot| (dot, need.field.to_vec())));
+            }
+            let delta = plan.delta(Some(&Context::of(&copy(&writes, seen))), &allocation);
+            writes.push(Write { delta, made, ended });
+        }
+        writes
+    })
+}
+
+fn some_of(writes: &[Write], bits: u16) -> impl Iterator<Item = &Write> + Clone {
+    let chosen = (0..writes.len()).filter(move |index| bits >> index & 1 == 1);
+    chosen.map(|index| &writes[index])
+}
+
+fn copy(writes: &[Write], bits: u16) -> Row {
+    some_of(writes, bits).fold(Row::default(), |row, it| row.merge(&it.delta))
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(5000))]
+
+    #[test]
+    fn a_copy_lacks_just_what_its_own_writes_have_replaced(writes in history(), bits: u16) {
+        let has = some_of(&writes, bits);
+        let made = has.clone().flat_map(|it| &it.made);
+        let live = made.filter(|dot| !has.clone().any(|it| it.ended.contains(dot)));
+        let shown = BTreeSet::from_iter(copy(&writes, bits).live_dots(Dot::FIRST));
+        prop_assert_eq!(shown, live.map(|it| it.0).collect());
+    }
+
+    #[test]
+    fn copies_with_burials_come_to_the_same_in_any_order(writes in history(), x: u16, y: u16) {
+        let (a, b) = (copy(&writes, x), copy(&writes, y));
+        prop_assert_eq!(a.merge(&b).encode(), copy(&writes, x | y).encode());
+        prop_assert_eq!(a.covers(&b.nameless()), a.merge(&b) == a);
+        prop_assert!(a.merge(&b).weight() >= a.weight());
+        prop_assert_eq!(Outlines::decode(&Outlines(vec![b.clone()]).encode()), Ok(Outlines(vec![b.nameless()])));
+        prop_assert_eq!(Row::decode(&a.encode()), Ok(a));
+    }
+
+    #[test]
+    fn only_the_one_form_of_a_burial_decodes(writes in history(), bits: u16, at: prop::sample::Index, byte: u8) {
+        let mut bytes = copy(&writes, bits).encode();
+        bytes.push(byte);
+        bytes.swap_remove(at.index(bytes.len()));
+        if let Ok(row) = Row::decode(&bytes) {
+            prop_assert_eq!(row.merge(&row).encode(), bytes);
+        }
+    }
+}
+
+/// What a fallback gets of an edit of the hats, by a shopper who knows of so many runs of dead dots.
+fn fallbacks_copy(runs: u64) -> (Row, Row) {
+    let span = |run| Span {
+        lane: Lane(1),
+        start: 2 * run,
+        end: 2 * run + 1,
+    };
+    let context = Context::of(&Row::killing((0..runs).map(span)));
+    let removal = Plan::of([Change::Remove {
+        field: b"hat"[..].into(),
+    }]);
+    let delta = removal.delta(Some(&context), &Allocation::default());
+    (delta.bounding_burials(), Row::live(b"mug", span(0)))
+}
+
+#[test]
+fn a_stored_row_keeps_only_so_many_burials() {
+    let (copy, mug) = fallbacks_copy(255);
+    assert_eq!(
+        (copy.run_count(), copy.merge(&mug).quantity(b"mug")),
+        (0, 1)
+    );
+    assert_eq!(fallbacks_copy(256).0.run_count(), 256);
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic = "the edit has spread the removal of another line"]
+    fn a_copy_that_is_very_far_behind_spreads_no_removal_of_another_line() {
+        let (copy, mug) = super::fallbacks_copy(1000);
+        let mugs = copy.merge(&mug).quantity(b"mug");
+        assert_eq!(mugs, 1, "the edit has spread the removal of another line");
+    }
+}

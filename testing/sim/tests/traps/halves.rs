@@ -1,0 +1,134 @@
+//! An edit spreads no removal but in the lines that it replaces, so it takes no half of another's request anywhere.
+
+use cartwheel_checker::{Change, OperationId, Read, Write};
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, remove, seconds, set};
+
+use crate::{may_bring_rows, neighbours, nine};
+
+const A: Host = 0;
+const B: Host = 1;
+const C: Host = 2;
+
+fn cluster_of(nodes_per_dc: usize) -> Cluster {
+    let shape = Shape {
+        nodes_per_dc,
+        ..Shape::default()
+    };
+    Cluster::settled(shape, 0)
+}
+
+fn on_every_owner(item: &str) -> Write {
+    Write {
+        w: 3,
+        ..add(item, 1)
+    }
+}
+
+fn swapping(seen: OperationId, old: &str, new: &str) -> Write {
+    let mut swap = remove(seen, old);
+    swap.changes.push(Change::Add(new.into(), 1));
+    swap
+}
+
+/// A alone has a write, and shows it to a degraded read before its disk is lost. Returns that read.
+fn show_and_lose(cluster: &mut Cluster, key: &Key, write: Write, shown: &str) -> OperationId {
+    cluster.store_only_on_coordinator(A, key, write);
+    let seen = cluster.read(A, key);
+    assert_eq!(cluster.says(seen), format!("{shown} (degraded)"));
+    cluster.wipe(A);
+    cluster.mend_all();
+    seen
+}
+
+/// What the cart holds once all its owners agree.
+fn in_the_end(cluster: &mut Cluster, key: &Key) -> String {
+    cluster.finish();
+    let read = Read {
+        r: 3,
+        strict: true,
+        ..Read::default()
+    };
+    let read = cluster.read_with(B, key, read);
+    cluster.says(read)
+}
+
+#[test]
+fn an_edit_after_a_degraded_read_does_not_spread_half_of_a_request() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(A, &key, on_every_owner("mug"));
+    let mut swap = remove(cluster.read(A, &key), "mug");
+    swap.changes.push(Change::Add("pen".into(), 1));
+    let seen = show_and_lose(&mut cluster, &key, swap, "1 pen");
+    cluster.save(B, &key, set(seen, "hat", 1));
+    let left = in_the_end(&mut cluster, &key);
+    assert_eq!(left, "1 hat, 1 mug", "half of a request was applied");
+}
+
+/// Every step but the last has its quorum. C misses the swap, and gets the edit, whose context says that the mug is gone.
+#[test]
+fn a_degraded_read_does_not_show_half_of_a_request_that_a_later_edit_has_spread() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(A, &key, on_every_owner("mug"));
+    let mut swap = remove(cluster.read(A, &key), "mug");
+    swap.changes.push(Change::Add("pen".into(), 1));
+    cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+    cluster.save(A, &key, swap);
+    let seen = cluster.read(A, &key);
+    assert_eq!(cluster.says(seen), "1 pen");
+    cluster.save(C, &key, set(seen, "hat", 1));
+    cluster.isolate(&[C]);
+    let shown = cluster.shows(C, &key);
+    assert_eq!(
+        shown, "1 hat, 1 mug (degraded)",
+        "half of a request is shown"
+    );
+}
+
+/// The fallback has seen neither the mug nor the pen, so it cannot tell whether the edit replaces the dot that it says is gone.
+#[test]
+fn a_fallback_does_not_spread_half_of_a_request() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    cluster.save(a, &key, on_every_owner("mug"));
+    let swap = swapping(cluster.read(a, &key), "mug", "pen");
+    let [one, other] = neighbours(&cluster, c);
+    cluster.isolate(&[c, one, other]);
+    cluster.run_for(seconds(5));
+    cluster.save(a, &key, swap);
+    let seen = cluster.read(a, &key);
+    assert_eq!(cluster.says(seen), "1 pen");
+    cluster.save(c, &key, set(seen, "hat", 1));
+    cluster.run_for(seconds(5));
+    for host in [c, one, other] {
+        assert_eq!(cluster.shows(host, &key), "1 hat, 1 mug (degraded)");
+    }
+    assert_eq!(in_the_end(&mut cluster, &key), "1 hat, 1 pen");
+}
+
+/// B alone keeps the first mug, and A alone knew that it had been replaced. The removal of the second goes through C, which
+/// has seen neither. So does the read that it builds on, if there is an edit in between.
+#[test]
+fn a_removal_ends_the_older_versions_of_its_line_where_they_turn_up_later() {
+    for has_edit_between in [false, true] {
+        let (key, mut cluster) = (cart("k"), cluster_of(1));
+        let on_c = |write| Write { w: 1, ..write };
+        cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+        cluster.save(A, &key, add("mug", 1));
+        let swap = swapping(cluster.read(A, &key), "mug", "mug");
+        let mut seen = show_and_lose(&mut cluster, &key, swap, "1 mug");
+        cluster.isolate(&[C]);
+        if has_edit_between {
+            cluster.save(C, &key, on_c(set(seen, "mug", 5)));
+            seen = cluster.read(C, &key);
+            assert_eq!(cluster.says(seen), "5 mug (degraded)");
+            cluster.wipe(C);
+            cluster.mend_all();
+            cluster.start(A);
+            cluster.save(B, &key, remove(seen, "mug"));
+        } else {
+            cluster.save(C, &key, on_c(remove(seen, "mug")));
+        }
+        assert_eq!(in_the_end(&mut cluster, &key), "nothing");
+    }
+}

@@ -1,0 +1,131 @@
+//! An owner that may have lost idempotency records gets them again before it votes.
+
+use cartwheel_checker::{Read, Write};
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, Packet, Shape, add, cart, seconds};
+
+use crate::may_bring_rows;
+
+const A: Host = 0;
+const B: Host = 1;
+const C: Host = 2;
+
+fn cluster_of(nodes_per_dc: usize) -> Cluster {
+    let shape = Shape {
+        nodes_per_dc,
+        ..Shape::default()
+    };
+    Cluster::settled(shape, 0)
+}
+
+fn add_once(item: &str) -> Write {
+    Write {
+        idempotency_key: Some(1),
+        ..add(item, 1)
+    }
+}
+
+fn read_strictly(cluster: &mut Cluster, host: Host, key: &Key, r: u8) -> String {
+    let read = Read {
+        r,
+        strict: true,
+        ..Read::default()
+    };
+    let read = cluster.read_with(host, key, read);
+    cluster.says(read)
+}
+
+/// The record is on A and B, which is safe. C gets the dots by repair.
+fn save_without_c(cluster: &mut Cluster, key: &Key) {
+    cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+    cluster.save(A, key, add_once("mug"));
+    cluster.run_for(seconds(5));
+    cluster.take_held();
+    cluster.release();
+    cluster.settle();
+}
+
+/// The retry is on B and C, and A's copy of it is slow.
+fn retry_without_a(cluster: &mut Cluster, key: &Key) {
+    cluster.hold(|packet| packet.to == A && may_bring_rows(packet));
+    cluster.save(C, key, add_once("mug"));
+    let shown = read_strictly(cluster, C, key, 3);
+    assert_eq!(shown, "1 mug", "a retry counts twice");
+    cluster.finish();
+}
+
+#[test]
+fn a_strict_read_does_not_count_a_retry_twice_after_a_wipe() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    save_without_c(&mut cluster, &key);
+    cluster.wipe(B);
+    cluster.start(B);
+    cluster.settle();
+    retry_without_a(&mut cluster, &key);
+}
+
+/// A restarts as well, so it must find its dormant records on its disk.
+#[test]
+fn a_strict_read_does_not_count_a_retry_twice_after_a_rollback() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    let old = cluster.snapshot(B);
+    save_without_c(&mut cluster, &key);
+    cluster.roll_back(old);
+    cluster.crash(A);
+    cluster.start(A);
+    cluster.start(B);
+    cluster.settle();
+    retry_without_a(&mut cluster, &key);
+}
+
+/// B alone was given the write. It delivers the record to A, and is wiped before it can deliver it to C.
+#[test]
+fn a_record_outlives_the_disk_that_was_delivering_it() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    let is_slow =
+        |packet: &Packet| packet.kind == "store" || (packet.to == C && packet.kind == "deliver");
+    cluster.hold(move |packet| is_slow(packet) || packet.kind == "fetch");
+    cluster.save(
+        B,
+        &key,
+        Write {
+            w: 1,
+            ..add_once("mug")
+        },
+    );
+    cluster.run_for(seconds(10));
+    cluster.hold(is_slow);
+    assert!(cluster.run_until(seconds(60), |cluster| cluster.holders(&key).len() == 3));
+    cluster.wipe(B);
+    cluster.take_held();
+    cluster.release();
+    cluster.start(B);
+    cluster.settle();
+    retry_without_a(&mut cluster, &key);
+}
+
+#[test]
+fn a_wiped_owner_does_not_vote_while_its_records_are_on_their_way() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    save_without_c(&mut cluster, &key);
+    cluster.wipe(B);
+    cluster.hold(|packet| packet.from == A && packet.kind == "deliver");
+    cluster.start(B);
+    cluster.run_for(seconds(10));
+    cluster.isolate(&[A]);
+    cluster.save(C, &key, add_once("mug"));
+    assert_eq!(read_strictly(&mut cluster, C, &key, 2), "refused");
+    cluster.finish();
+}
+
+/// Otherwise a data center that has been switched off would be sent all the records of its outage.
+#[test]
+fn the_owner_that_was_away_is_sent_no_dormant_records() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    save_without_c(&mut cluster, &key);
+    cluster.hold(|packet| packet.kind == "deliver");
+    cluster.restart(C);
+    cluster.settle();
+    assert!(cluster.held().is_empty());
+    cluster.finish();
+}
