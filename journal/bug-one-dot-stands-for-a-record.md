@@ -24,7 +24,7 @@ and the second line had a live dot from each. That lasted until the record is de
 ## Fix
 
 A replica counts as having a record only if it has seen all of its dots (`IdempotencyRecord::is_wholly_seen_by`), while a parcel brings the record if it has any.
-If an edit has ended all the dots, none is left to count twice, but the twin's stay live until the records meet. That is [still open](bug-retry-counts-twice.md).
+If an edit has ended all the dots, none is left to count twice, but the twin's stay live until the records meet. So [an edit now carries them](bug-retry-counts-twice.md#fix).
 
 ## Tests
 

@@ -29,11 +29,14 @@ A record is **unsettled** on a node until that node knows it to be on a majority
 Now an owner keeps such a record **dormant**, filed under the owner that lacks it (`store/dormant.rs`). So does a voter that first gets a record by delivery. When any other node catches up on the partition, the
 dormant records are delivered to every owner, and the log is sent to that node again. It does not vote until it has them. Nothing has to tell an old disk from a restart, and the owner that was away is sent nothing more at its rejoin.
 
+**After a degraded read.** Such a read cannot take a record to a majority, so a removal that built on it ended dots on nodes that never got their record. The retry's copy then stayed, for good if that disk was lost.
+Now the context of a degraded read carries the unsettled records of what it shows, and an edit that ends their dots takes them to its replicas.
+
 **What is left.** Both cases need a lost disk.
 
 - A record that was on every owner is on a majority after one loss, so it is not fetched. After a second loss it is on one owner. The retry's record still goes to every owner, and reads count both until it has.
   A cure would fetch hours of records at every start, since an old disk looks like any other.
-- A context carries no records. A removal that builds on a degraded read can therefore end dots on nodes that never get their record.
+- A replica shows a read only sixteen records, and a context holds a kilobyte of them. A removal of a further attempt can still end dots on nodes that never get their record, and the history checker still allows for that.
 
 ## Tests
 
@@ -56,6 +59,7 @@ A read that races a keyed write takes a second round trip, and a third on a cart
 up to half an hour for a busy node, by arithmetic. A partition with two or three new owners has only degraded reads meanwhile. A node reads its log of undelivered records when it starts.
 
 While an owner is away, the others write each keyed write's record twice, and keep both copies as long. If one of them restarts within those hours, it votes only once those records have been delivered.
+The context of a degraded read is about 60 characters longer for each record, up to 1,400.
 
 ## Attempts that failed
 

@@ -110,6 +110,7 @@ mod tests {
             Plan::of([moment.assigning(Deadline::At(Timestamp(1500)))]).delta(None, &allocation);
         let found = Found {
             read_at: None,
+            records: Default::default(),
             row: row.encode().into(),
             decoded: Arc::new(row),
             values: Vec::new(),

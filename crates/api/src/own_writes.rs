@@ -349,6 +349,7 @@ mod tests {
             moment: Moment::default(),
             source: Source::FitCopy,
             read_at: None,
+            records: Default::default(),
             voters: voters.into(),
             passed_over_an_owner: false,
         }

@@ -13,6 +13,7 @@
 
 use std::borrow::Cow;
 
+use bytes::Bytes;
 use smallvec::SmallVec;
 
 use crate::burials::Burials;
@@ -30,6 +31,8 @@ pub struct Context {
     row: Row,
     /// About when the read was made, if its node could tell.
     pub read_at: Option<Timestamp>,
+    /// The idempotency records of dots that were seen on too few owners, in the protocol's own encoding. Mostly empty.
+    pub records: Bytes,
 }
 
 impl Context {
@@ -62,7 +65,10 @@ impl Context {
         };
         let labels = Labels::of_fields(fields.iter().map(|(name, _)| &name[..]));
         let row = Row::joining(labels, row.runs.iter().map(renumber).collect());
-        Self { row, read_at: None }
+        Self {
+            row,
+            ..Self::default()
+        }
     }
 
     /// The context of the same client, once it knows of `news` too.
@@ -70,7 +76,8 @@ impl Context {
     pub fn updated(&self, news: &Row) -> Self {
         Self {
             row: self.row.merge(&Self::of(news).row),
-            ..*self
+            read_at: self.read_at,
+            records: self.records.clone(),
         }
     }
 
@@ -104,7 +111,8 @@ impl Context {
                 burials: self.row.burials.clone(),
                 ..self.row.rewrite(|run| Some(run).filter(is_kept))
             },
-            ..*self
+            read_at: self.read_at,
+            records: self.records.clone(),
         }
     }
 
@@ -112,8 +120,12 @@ impl Context {
     #[must_use]
     pub fn without(&self, dots: &Row) -> Self {
         Self {
-            row: self.row.without(dots),
-            ..*self
+            row: Row {
+                burials: self.row.burials.clone(),
+                ..self.row.without(dots)
+            },
+            read_at: self.read_at,
+            records: self.records.clone(),
         }
     }
 
@@ -127,7 +139,10 @@ impl Context {
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        Row::decode(bytes).map(|row| Self { row, read_at: None })
+        Row::decode(bytes).map(|row| Self {
+            row,
+            ..Self::default()
+        })
     }
 
     /// The row that ends whichever of the dots that were seen dead are in these fields.

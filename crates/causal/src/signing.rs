@@ -7,6 +7,7 @@
 //! ```text
 //! signed = base64url(version row mac)
 //!        | base64url(version time row mac)     a context that says when it was read
+//!        | base64url(version length records [time] row mac)     either kind, from a degraded read
 //! ```
 
 use base64::Engine;
@@ -17,6 +18,9 @@ use crate::{Context, Malformed, Row, Timestamp};
 
 const VERSION: u8 = 2;
 const DATED_VERSION: u8 = 3;
+/// Added to either version.
+const WITH_RECORDS: u8 = 2;
+const LAST_VERSION: u8 = DATED_VERSION + WITH_RECORDS;
 const MAC_BYTES: usize = 16;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -56,22 +60,34 @@ impl Signer {
     }
 
     pub fn sign_context(&self, key: &[u8], context: &Context) -> String {
-        let Some(Timestamp(read_at)) = context.read_at else {
-            return self.sign(VERSION, Purpose::Context, key, &context.encode());
-        };
-        let mut bytes = Vec::new();
-        put(&mut bytes, read_at);
+        let (mut version, mut bytes) = (VERSION, Vec::new());
+        if !context.records.is_empty() {
+            version += WITH_RECORDS;
+            put(&mut bytes, context.records.len() as u64);
+            bytes.extend(&context.records);
+        }
+        if let Some(Timestamp(read_at)) = context.read_at {
+            version += DATED_VERSION - VERSION;
+            put(&mut bytes, read_at);
+        }
         bytes.extend(context.encode());
-        self.sign(DATED_VERSION, Purpose::Context, key, &bytes)
+        self.sign(version, Purpose::Context, key, &bytes)
     }
 
     pub fn verify_context(&self, key: &[u8], signed: &[u8]) -> Result<Context, BadSignature> {
-        self.verify(Purpose::Context, key, signed, |version, mut bytes| {
+        self.verify(Purpose::Context, key, signed, |mut version, mut bytes| {
+            let mut records = &[][..];
+            if version > DATED_VERSION {
+                version -= WITH_RECORDS;
+                let length = usize::try_from(take(&mut bytes)?).or(Err(Malformed))?;
+                records = bytes.split_off(..length).ok_or(Malformed)?;
+            }
             let read_at = (version == DATED_VERSION)
                 .then(|| take(&mut bytes))
                 .transpose()?;
             let mut context = Context::decode(bytes)?;
             context.read_at = read_at.map(Timestamp);
+            context.records = records.to_vec().into();
             Ok(context)
         })
     }
@@ -100,7 +116,7 @@ impl Signer {
         decode: fn(u8, &[u8]) -> Result<T, Malformed>,
     ) -> Result<T, BadSignature> {
         let bytes = BASE64.decode(signed).map_err(|_| BadSignature)?;
-        let Some((&[version @ (VERSION | DATED_VERSION), ref row @ ..], mac)) =
+        let Some((&[version @ VERSION..=LAST_VERSION, ref row @ ..], mac)) =
             bytes.split_last_chunk::<MAC_BYTES>()
         else {
             return Err(BadSignature);

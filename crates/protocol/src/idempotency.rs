@@ -2,7 +2,7 @@
 //!
 //! Attempts cannot agree on their dots beforehand: each must be saved by whatever nodes it reaches, and
 //! those may have none in common. So they find each other afterwards. An attempt is stored together with an
-//! [`IdempotencyRecord`] of the dots that it took, and seven rules do the rest:
+//! [`IdempotencyRecord`] of the dots that it took, and eight rules do the rest:
 //!
 //! 1. An issuer that has a record of the request gives a retry the same dots, so it is the same delta. That
 //!    is the usual case, and costs the row nothing. (`replica/allocate.rs`)
@@ -21,6 +21,8 @@
 //! 6. A new owner does not vote until its predecessor has delivered all its records. (`background/catch_up`)
 //! 7. Nor does any owner that is catching up vote until the others have sent it the records that some owner may lack, since it
 //!    may have lost its own copies. (`store/dormant.rs`, `background/record_delivery.rs`)
+//! 8. A degraded read cannot take records to a majority, so its context carries them, and so does an edit that ends their dots.
+//!    ([`for_context`], `coordinator/writers.rs`)
 //!
 //! Records are no part of a row or of a Merkle tree. A hot cart would grow with every write, and replicas
 //! would revive each other's records as they expired.
@@ -30,6 +32,7 @@ mod model;
 #[cfg(test)]
 mod read_model;
 
+use bytes::Bytes;
 use cartwheel_causal::{Allocation, Row};
 use cartwheel_ring::{ClusterHasher, Domain, Key};
 use serde::{Deserialize, Serialize};
@@ -94,6 +97,39 @@ impl IdempotencyRecord {
             .collect();
         Row::aliasing(&attempts)
     }
+}
+
+/// The most bytes of records that a context carries.
+const MAX_CONTEXT_BYTES: usize = 1024;
+
+/// Encodes as many of these records as fit in a context, of those that have a dot that is live in `shown`.
+pub(crate) fn for_context(records: &[IdempotencyRecord], shown: &Row) -> Bytes {
+    if records.is_empty() {
+        return Bytes::new();
+    }
+    let (live, mut bytes) = (shown.without(&shown.ended()), Vec::new());
+    for record in records.iter().filter(|record| record.is_seen_by(&live)) {
+        let encoded = postcard::to_stdvec(&(record.request, &record.allocation))
+            .expect("a record can be written to memory");
+        if bytes.len() + encoded.len() <= MAX_CONTEXT_BYTES {
+            bytes.extend(encoded);
+        }
+    }
+    bytes.into()
+}
+
+/// The records that [`for_context`] encoded. `key` is nameless.
+pub(crate) fn from_context(key: &Key, mut bytes: &[u8]) -> Vec<IdempotencyRecord> {
+    let mut records = Vec::new();
+    while let Ok(((request, allocation), rest)) = postcard::take_from_bytes(bytes) {
+        records.push(IdempotencyRecord {
+            key: key.clone(),
+            request,
+            allocation,
+        });
+        bytes = rest;
+    }
+    records
 }
 
 /// The aliases between any twins among some records, which are in the order of their ids.

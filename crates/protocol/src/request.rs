@@ -186,6 +186,8 @@ pub struct Found {
     pub source: Source,
     /// About when a cart was read, if the node can tell.
     pub read_at: Option<Timestamp>,
+    /// In a degraded answer, the unsettled idempotency records that it met, for [`Context::records`].
+    pub records: Bytes,
     /// In a degraded answer, the owners that had caught up and whose copies went into it.
     pub voters: SmallVec<[NodeId; 2]>,
     /// The answer is degraded, and an owner in reach showed no copy. It may show one to a read that takes [any](Read::or_any_copy).
@@ -206,8 +208,15 @@ pub enum Source {
 impl Found {
     /// What the client is to send back with an edit.
     pub fn context(&self) -> Context {
-        let mut context = Context::of(&self.decoded);
+        let mut context = self.undated_context();
         context.read_at = self.read_at;
+        context
+    }
+
+    /// The same for a write that the node itself builds on the read, and that asks the clocks if it needs the time.
+    pub fn undated_context(&self) -> Context {
+        let mut context = Context::of(&self.decoded);
+        context.records = self.records.clone();
         context
     }
 

@@ -8,7 +8,7 @@ use std::time::Instant;
 use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::Uri;
-use cartwheel_causal::{Change, Context};
+use cartwheel_causal::Change;
 use cartwheel_protocol::{Deadline, Edit, Evidence, Read, Write};
 use cartwheel_ring::Space;
 use serde::{Deserialize, Serialize};
@@ -132,7 +132,7 @@ async fn replace_deadline(
     }
     let change = deadline.map_or(Change::Clear, |deadline| found.moment.assigning(deadline));
     let write = Write {
-        context: Some(Context::of(row)),
+        context: Some(found.undated_context()),
         w: query.w,
         ..Write::of(key.clone(), Edit::Cart(vec![change]))
     };

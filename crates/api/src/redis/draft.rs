@@ -621,6 +621,7 @@ mod tests {
         let row = Plan::of([string].into_iter().chain(deadline)).delta(None, &allocation);
         Found {
             read_at: None,
+            records: Default::default(),
             row: row.encode().into(),
             decoded: Arc::new(row),
             values: Vec::new(),

@@ -188,7 +188,7 @@ impl Execution<'_> {
         if makes_a_row || !(changes.is_empty() || read.is_empty()) {
             self.environment.client.ensure_may_write(read, &changes)?;
             self.write(Write {
-                context: Some(Context::of(read)),
+                context: Some(found.undated_context()),
                 // Of concurrent values the latest is shown, and no one clock is to say which that is.
                 timestamp: found.moment.clocks.map(|it| it.latest).unwrap_or_default(),
                 ..Write::of(key, Edit::Cart(changes))

@@ -13,7 +13,7 @@ use super::expiring::own_ticket;
 use super::looking::Waiting;
 use super::size_check::SizeCheck;
 use crate::expiry::{Escort, Look};
-use crate::idempotency::{IdempotencyId, IdempotencyRecord, KeyedRequest};
+use crate::idempotency::{self, IdempotencyId, IdempotencyRecord, KeyedRequest};
 use crate::local::Local;
 use crate::message::Wanted;
 use crate::store::{Digest, Parcel};
@@ -202,7 +202,7 @@ impl Writer {
         WRITE_OVERHEAD_BYTES
             + self.plan.bytes()
             + self.value.as_ref().map_or(0, Bytes::len)
-            + self.context.as_ref().map_or(0, Context::run_count)
+            + (self.context.as_ref()).map_or(0, |it| it.run_count() + it.records.len())
             + self.escort.as_deref().map_or(0, Self::weight)
     }
 
@@ -340,6 +340,15 @@ pub(super) fn pack(local: &Local, key: &Key, writers: &[Writer]) -> Packed {
         })
     };
     let records = writers.iter().filter_map(record).collect();
+    let contexts = writers.iter().filter_map(|it| it.context.as_ref());
+    let mut carried = Vec::new();
+    for context in contexts.filter(|it| !it.records.is_empty()) {
+        for record in idempotency::from_context(&local.store.nameless(key), &context.records) {
+            if record.is_seen_by(&delta) && !carried.contains(&record) {
+                carried.push(record);
+            }
+        }
+    }
     // Writers that go round again may have had different issuers.
     let mut issuers = Vec::from_iter(writers.iter().filter_map(|it| it.issuers_dead.as_ref()));
     issuers.dedup_by(|a, b| Arc::ptr_eq(a, b));
@@ -350,7 +359,7 @@ pub(super) fn pack(local: &Local, key: &Key, writers: &[Writer]) -> Packed {
             key: key.clone(),
             row: delta.encode().into(),
             values,
-            records: Vec::new(),
+            records: carried,
         },
         delta,
         records,

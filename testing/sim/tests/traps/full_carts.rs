@@ -160,22 +160,26 @@ fn may_spread_a_record(packet: &Packet) -> bool {
     packet.kind == "share" || (packet.kind != "store" && may_bring_rows(packet))
 }
 
-/// A keyed add of ink is stored, and its record is on the owner `holder` alone. The ink is then removed, and the cart filled.
-fn full_after_a_write_recorded_on(holder: Host, key: &Key) -> Cluster {
+/// A keyed add of ink, which is also returned, is stored, and its record is on the owner `holder` alone. The ink is then removed, and the cart filled.
+fn full_after_a_write_recorded_on(holder: Host, key: &Key) -> (Cluster, Write) {
     let mut cluster = cluster_of(1);
+    // The removal goes by the add's updated context, since that of a read would take the record to every owner.
+    let ink = Write {
+        context: Some(cluster.read(holder, key)),
+        ..keyed(add("ink", 1))
+    };
     cluster.hold(may_bring_rows);
-    cluster.save(
+    let seen = cluster.save(
         holder,
         key,
         Write {
             w: 1,
-            ..keyed(add("ink", 1))
+            ..ink.clone()
         },
     );
     cluster.run_for(seconds(3));
     cluster.hold(may_spread_a_record);
     cluster.take_held();
-    let seen = cluster.read(holder, key);
     cluster.save(
         holder,
         key,
@@ -185,15 +189,15 @@ fn full_after_a_write_recorded_on(holder: Host, key: &Key) -> Cluster {
         },
     );
     fill(&mut cluster, key);
-    cluster
+    (cluster, ink)
 }
 
 #[test]
 fn a_retry_at_another_owner_is_not_refused_and_gets_the_recorded_dots() {
     let key = cart("k");
     for holder in 0..3 {
-        let mut cluster = full_after_a_write_recorded_on(holder, &key);
-        cluster.save(0, &key, keyed(add("ink", 1)));
+        let (mut cluster, ink) = full_after_a_write_recorded_on(holder, &key);
+        cluster.save(0, &key, ink);
         assert_eq!(
             cluster.counters().get("size_checks"),
             u64::from(holder != 0)
@@ -208,10 +212,10 @@ fn a_retry_at_another_owner_is_not_refused_and_gets_the_recorded_dots() {
 fn a_retry_is_not_refused_while_the_only_owner_with_its_record_is_away() {
     let key = cart("k");
     for away_for in [seconds(0), seconds(20)] {
-        let mut cluster = full_after_a_write_recorded_on(2, &key);
+        let (mut cluster, ink) = full_after_a_write_recorded_on(2, &key);
         cluster.crash(2);
         cluster.run_for(away_for);
-        let retry = cluster.begin(0, &key, keyed(add("ink", 1)));
+        let retry = cluster.begin(0, &key, ink);
         cluster.run_for(seconds(2));
         assert_eq!(cluster.says(retry), "saved");
         assert_eq!(answer_to(&mut cluster, 0, &key, add("tv", 1)), "cartfull");
@@ -366,14 +370,14 @@ fn over_the_ceiling_a_retry_is_put_to_every_owner_in_reach() {
         let (key, mut cluster) = (cart("k"), cluster_with_real_limit(1));
         let first = Write {
             w: 1,
+            context: Some(cluster.read(holder, &key)),
             ..keyed(large_add(0))
         };
         cluster.hold(may_bring_rows);
-        cluster.save(holder, &key, first.clone());
+        let seen = cluster.save(holder, &key, first.clone());
         cluster.run_for(seconds(3));
         cluster.hold(may_spread_a_record);
         cluster.take_held();
-        let seen = cluster.read(holder, &key);
         cluster.save(holder, &key, clear(seen));
         cluster.crash(away);
         cluster.run_for(seconds(20));

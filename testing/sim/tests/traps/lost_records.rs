@@ -2,7 +2,7 @@
 
 use cartwheel_checker::{Read, Write};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Packet, Shape, add, cart, seconds};
+use cartwheel_sim::{Cluster, Host, Packet, Shape, add, cart, remove, seconds};
 
 use crate::may_bring_rows;
 
@@ -115,6 +115,34 @@ fn a_wiped_owner_does_not_vote_while_its_records_are_on_their_way() {
     cluster.isolate(&[A]);
     cluster.save(C, &key, add_once("mug"));
     assert_eq!(read_strictly(&mut cluster, C, &key, 2), "refused");
+    cluster.finish();
+}
+
+/// A alone has the attempt, and shows it to a degraded read. Only that read's context can take the record any further.
+#[test]
+fn a_retry_does_not_bring_back_an_item_that_only_a_degraded_read_of_a_lost_disk_showed() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.store_only_on_coordinator(A, &key, add_once("mug"));
+    let seen = cluster.read(A, &key);
+    assert_eq!(cluster.says(seen), "1 mug (degraded)");
+    cluster.wipe(A);
+    cluster.mend_all();
+    cluster.save(B, &key, remove(seen, "mug"));
+    cluster.save(C, &key, add_once("mug"));
+    cluster.finish();
+    let left = read_strictly(&mut cluster, B, &key, 3);
+    assert_eq!(left, "nothing", "a removed item is back for good");
+}
+
+/// No disk is lost, but the only owner that was given the first attempt is still cut off.
+#[test]
+fn a_removal_after_a_degraded_read_takes_the_retry_too() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.store_only_on_coordinator(A, &key, add_once("mug"));
+    let seen = cluster.read(A, &key);
+    cluster.save(C, &key, add_once("mug"));
+    cluster.save(B, &key, remove(seen, "mug"));
+    assert_eq!(read_strictly(&mut cluster, B, &key, 2), "nothing");
     cluster.finish();
 }
 

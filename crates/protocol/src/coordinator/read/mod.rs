@@ -26,6 +26,7 @@ use crate::backoff::Backoff;
 use crate::budget::Purpose;
 use crate::expiry::{self, Clearance, Evidence, Findings, Witness, Witnesses};
 use crate::health::Wait;
+use crate::idempotency;
 use crate::local::{Local, ReplyTo};
 use crate::marks::{self, Mark};
 use crate::membership::{Backing, probe, watch};
@@ -830,6 +831,7 @@ impl Reading {
                 (local.agreement).bound(Timestamp(local.own_clock().0.saturating_sub(age)));
         }
         if degraded {
+            found.records = idempotency::for_context(&self.unsettled_records(), &found.decoded);
             let has_voted = |it: &&Asked| it.readiness == Readiness::Quorum && it.copy.is_some();
             found.voters = (self.asked.iter().filter(has_voted).map(|it| it.node)).collect();
         }

@@ -34,6 +34,7 @@ pub(in crate::coordinator) fn answer(
                 passed_over_an_owner: false,
                 moment: Moment::default(),
                 read_at: None,
+                records: Default::default(),
             },
             Vec::new(),
         );
@@ -76,6 +77,7 @@ pub(in crate::coordinator) fn answer(
             passed_over_an_owner: false,
             moment: Moment::default(),
             read_at: None,
+            records: Default::default(),
         },
         values,
     )

@@ -272,7 +272,7 @@ impl Reading {
     }
 
     /// Each once.
-    fn unsettled_records(&self) -> Vec<IdempotencyRecord> {
+    pub(super) fn unsettled_records(&self) -> Vec<IdempotencyRecord> {
         let all = self.copies.iter().flat_map(|page| &page.unsettled.records);
         let mut records = Vec::from_iter(all.cloned());
         records.sort_by_key(|it| (it.request.id.0, it.allocation.spans.first().copied()));

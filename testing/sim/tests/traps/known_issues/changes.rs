@@ -1,32 +1,10 @@
 //! A change counts twice.
 
-use cartwheel_checker::{OperationId, Write};
-use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, cart, remove, seconds};
+use cartwheel_checker::Write;
+use cartwheel_sim::{add, cart, remove, seconds};
 
 use super::{A, B, C, add_once, cluster_of, in_the_end, read_strictly};
 use crate::may_bring_rows;
-
-/// A alone has a write, and shows it to a degraded read before its disk is lost. Returns that read.
-fn show_and_lose(cluster: &mut Cluster, key: &Key, write: Write, shown: &str) -> OperationId {
-    cluster.store_only_on_coordinator(A, key, write);
-    let seen = cluster.read(A, key);
-    assert_eq!(cluster.says(seen), format!("{shown} (degraded)"));
-    cluster.wipe(A);
-    cluster.mend_all();
-    seen
-}
-
-#[test]
-#[should_panic = "a removed item is back for good"]
-fn a_retry_does_not_bring_back_an_item_that_only_a_degraded_read_of_a_lost_disk_showed() {
-    let (key, mut cluster) = (cart("k"), cluster_of(1));
-    let seen = show_and_lose(&mut cluster, &key, add_once("mug"), "1 mug");
-    cluster.save(B, &key, remove(seen, "mug"));
-    cluster.save(C, &key, add_once("mug"));
-    let left = in_the_end(&mut cluster, &key);
-    assert_eq!(left, "nothing", "a removed item is back for good");
-}
 
 /// Every owner had the first attempt's record, so none kept it dormant. The retry reaches the two that have lost it since.
 #[test]
@@ -73,4 +51,36 @@ fn a_degraded_read_just_after_a_heal_does_not_count_a_retry_twice() {
         shown, "1 mug (degraded)",
         "the owner that was cut off counts both attempts"
     );
+}
+
+/// A replica shows a read only its first sixteen unsettled records, so the context has none of the mug's.
+#[test]
+#[should_panic = "a removed item is back for good"]
+fn a_retry_does_not_bring_back_an_item_that_a_degraded_read_showed_among_many() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.isolate(&[A]);
+    for number in 2..20 {
+        let write = Write {
+            idempotency_key: Some(number),
+            w: 1,
+            ..add("pen", 1)
+        };
+        cluster.save(A, &key, write);
+    }
+    cluster.save(
+        A,
+        &key,
+        Write {
+            w: 1,
+            ..add_once("mug")
+        },
+    );
+    let seen = cluster.read(A, &key);
+    assert_eq!(cluster.says(seen), "1 mug, 18 pen (degraded)");
+    cluster.wipe(A);
+    cluster.mend_all();
+    cluster.save(B, &key, remove(seen, "mug"));
+    cluster.save(C, &key, add_once("mug"));
+    let left = in_the_end(&mut cluster, &key);
+    assert_eq!(left, "nothing", "a removed item is back for good");
 }
