@@ -149,11 +149,11 @@ impl Row {
         covered && self.covers_aliases_of(other) && self.covers_burials_of(other)
     }
 
-    /// What `other` must merge to cover this row: the dots that have gone further here. A row with aliases goes whole, since a
+    /// What `other` must merge to cover this row: the dots that have gone further here. A row with aliases or burials goes whole, since a
     /// part of it could have one twin ended and not the other.
     #[must_use]
     pub fn beyond(&self, other: &Self) -> Self {
-        if !self.aliases.is_empty() {
+        if self.has_notes() {
             return self.clone();
         }
         let mut runs = Vec::new();
