@@ -34,8 +34,6 @@ fallback for a very busy cart. Dropping the burials instead would bring removed 
 - `a_request_with_two_changes_is_not_seen_in_part` and `an_updated_context_does_not_spread_half_of_a_request_that_only_its_issuer_has`, which either fix now passes alone
 - `a_copy_that_is_very_far_behind_spreads_no_removal_of_another_line` is expected to fail.
 
-The history checker no longer allows a removal to reach a replica in a write to another line.
-
 ## Cost
 
 - Rows, tokens and contexts have an optional new part. Old ones stay readable.

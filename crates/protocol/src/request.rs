@@ -159,6 +159,7 @@ impl Edit {
 }
 
 #[derive(Debug, Clone)]
+#[expect(clippy::large_enum_variant, reason = "most replies are the largest")]
 pub enum Reply {
     Found(Found),
     Saved(Saved),

@@ -54,6 +54,9 @@ pub(crate) struct Effect {
     pub version: Option<u32>,
     /// The value that it leaves on the line.
     pub assignment: Option<AssignmentId>,
+    /// Whether what it ends can reach a replica without it, in a later write to another line. That is so
+    /// for a removal, and not for a set.
+    pub may_be_passed_on: bool,
     /// Wherever it has arrived, these assignments are dead.
     pub replaces: Vec<AssignmentId>,
 }
@@ -63,6 +66,8 @@ pub(crate) struct Effect {
 pub(crate) struct NetChange {
     /// Whether it takes out what its context saw.
     pub replaces: bool,
+    /// Whether it does so by a removal, even if a set follows.
+    pub removes: bool,
     pub assigns: Option<Value>,
     pub adds: u64,
     /// How many of the units that its context saw it takes by lowering.
@@ -74,6 +79,7 @@ impl NetChange {
     pub fn set(&mut self, value: Value) {
         *self = Self {
             replaces: true,
+            removes: self.removes,
             assigns: Some(value),
             ..Self::default()
         };
@@ -85,6 +91,7 @@ impl Context {
         let mut changes: BTreeMap<LineId, NetChange> = BTreeMap::new();
         let removal = || NetChange {
             replaces: true,
+            removes: true,
             ..NetChange::default()
         };
         let mut is_cleared = false;

@@ -112,6 +112,7 @@ impl Line {
     ) -> Effect {
         let mut effect = Effect {
             adds: change.adds,
+            may_be_passed_on: change.removes,
             ..Effect::default()
         };
         if change.replaces {

@@ -297,9 +297,12 @@ impl<E: Evidence> Judge<'_, E> {
         // A set arrives whole. Unless something may have replaced it, it shows or has removed nothing.
         let is_absent = |write| {
             let effect = evidence.effect(write);
-            effect.assignment.is_some_and(|id| {
-                !self.may_be_live(id, &value) && self.line.threats(id) == Some(&[])
-            })
+            effect
+                .assignment
+                .filter(|_| !effect.may_be_passed_on)
+                .is_some_and(|id| {
+                    !self.may_be_live(id, &value) && self.line.threats(id) == Some(&[])
+                })
         };
         let is_missed =
             |&id: &AssignmentId| !self.may_be_live(id, &value) && self.is_certain(id, is_absent);
