@@ -23,8 +23,8 @@ round when it has heard of no start for 2 s, so nodes that start together share 
 
 ## Tests
 
-- `owners_are_not_settled_until_they_have_a_write_whose_hints_were_wiped`, with the planted bug `lost-hints-go-unnoticed`
-- `owners_are_not_settled_until_they_have_a_write_whose_hints_were_on_a_removed_node`
+- `owners_are_not_settled_until_they_have_a_write_whose_hints_were_wiped`
+- `owners_are_not_settled_until_they_have_a_write_whose_hints_were_on_a_removed_node`, with the planted bug `lost-hints-go-unnoticed`
 - `owners_are_not_settled_until_they_have_a_write_whose_hints_were_rolled_back`, with `a-start-begins-no-round`
 
 The test that first showed it is unchanged, and passed 60 runs of 60 under the same load.

@@ -148,7 +148,7 @@ impl Page {
             ("unsynced_bytes", "Bytes waiting for the disk", status.unsynced_bytes as u64),
             ("cached_bytes", "Bytes of rows kept in memory", status.cached_bytes as u64),
             ("outstanding_keys", "Keys with dots that this node has issued and its own row does not show", status.outstanding_keys as u64),
-            ("awaiting_witness", "Decisions about dots that wait for a witness to confirm a step", status.awaiting_witness as u64),
+            ("awaiting_witness", "Decisions about dots that wait for a witness to confirm a step, and acknowledgements that wait for a timekeeper", status.awaiting_witness as u64),
             ("chains_witnessed", "Other nodes' chains that this node is the witness of", status.chains_witnessed as u64),
             ("marks", "Keys, or whole partitions, that this node knows to have degraded writes on fallbacks", status.marks as u64),
             ("unconfirmed_records", "Writes whose idempotency records are not yet known to be safe on the owners", status.unconfirmed_records as u64),

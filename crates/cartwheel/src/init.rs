@@ -32,8 +32,8 @@ pub struct Shape {
     /// How many nodes a write waits for [default: a majority of the N replicas; with -r, enough that R + W > N, and at least 2]
     #[arg(short, long, value_name = "COUNT")]
     w: Option<usize>,
-    /// `quorum`: every read asks R owners. `local`: an owner answers reads alone, under leases. That assumes that clocks
-    /// never stop or jump: a machine that is suspended with its clocks, or put back to a snapshot, reads stale data
+    /// `quorum`: every read asks R owners. `local`: an owner answers reads alone, under leases. Give each data center
+    /// two machines: one that is alone, and is suspended with its clocks or put back to a snapshot, reads stale data
     /// without saying so
     #[arg(long, value_name = "HOW", value_parser = reads(), default_value_t)]
     reads: Reads,

@@ -30,6 +30,8 @@ counters! {
     leases_revoked,
     /// Writes, or convoys of them, answered degraded because neither a lease's holder nor its grantor answered in time
     lease_waits_given_up,
+    /// Renewals that this node held back, because their holder had not confirmed a write
+    lease_renewals_withheld,
     /// Reads refused
     refused_reads,
     /// Pages of keys listed

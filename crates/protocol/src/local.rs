@@ -71,6 +71,8 @@ pub(crate) struct Local {
     pub now: Time,
     /// The driver's clock, for the one thing that a pause must not hide: the age of an acknowledgement.
     pub real_now: Time,
+    /// The clock by which leases are waited out. No one step of the machine's clock moves it far, so it may run slow.
+    pub steady_now: Time,
     pub wall_clock: WallClock,
     pub agreement: Agreement,
     pub horizon: Horizon,
@@ -155,6 +157,7 @@ impl Local {
             dc,
             now,
             real_now: now,
+            steady_now: now,
             wall_clock: WallClock::default(),
             agreement: Agreement::default(),
             horizon: Horizon::default(),
@@ -773,13 +776,21 @@ impl Local {
     }
 
     pub fn send(&mut self, to: NodeId, traffic: Traffic, body: impl Into<Body>) {
+        let timekeeper = &mut self.leases.timekeeper;
+        if let Some(body) = timekeeper.withhold(to, traffic, body.into(), self.real_now) {
+            self.send_at_once(to, traffic, body);
+        }
+    }
+
+    /// For an acknowledgement that has had its wait for the [timekeeper](crate::leases::timekeeper).
+    pub fn send_at_once(&mut self, to: NodeId, traffic: Traffic, body: Body) {
         if to == self.me {
             return self.loopback.push_back((
                 ReplyTo {
                     node: to,
                     traffic: Traffic::Request,
                 },
-                body.into(),
+                body,
             ));
         }
         self.counters.hedges += u64::from(traffic == Traffic::Hedge);

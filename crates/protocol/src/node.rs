@@ -1,13 +1,15 @@
 //! The node: a thin router from events to the roles that handle them.
 
+mod local_reads;
 mod waking;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use cartwheel_disk::{Batch, Disk, FinishedRead, Read};
 use cartwheel_ring::{Layout, Member, Members, NodeId, Partition, Phase, Ring};
 
+use self::local_reads::TimedRead;
 use self::waking::Held;
 use crate::background::Background;
 use crate::chains;
@@ -17,12 +19,13 @@ use crate::gossip::{Dismissal, Gossip, RollCall};
 use crate::identity::{Claim, Departure, Gate, PauseDetector};
 use crate::local::{Local, ReplyTo};
 use crate::marks::MarkMessage;
-use crate::message::{Body, RepairMessage};
+use crate::message::{Body, RepairMessage, ReplicaRequest};
 use crate::parked::{Parked, Waiting};
 use crate::readiness::Readiness;
 use crate::replica::{self, Replica};
 use crate::store::{Hold, StoreUnavailable};
 use crate::time::millis;
+use crate::timing::leases::{GRANTORS_TICK, LONGEST_STEP};
 use crate::{
     Counters, Message, OldRows, Output, Pacing, Recovered, Recovery, Request, Settings, Status,
     Ticket, Time, Traffic, WrongMember, leases, marks, status,
@@ -52,6 +55,8 @@ pub struct Node {
     gate: Gate,
     started: Time,
     held: Vec<Held>,
+    timed_reads: VecDeque<TimedRead>,
+    is_serving_timed_reads: bool,
 }
 
 impl Node {
@@ -74,6 +79,8 @@ impl Node {
             gate: Gate::Open,
             started: now,
             held: Vec::new(),
+            timed_reads: VecDeque::new(),
+            is_serving_timed_reads: false,
         };
         // A supervisor may start a replaced node for ever. Only a disk with rows on it is worth a new name.
         if node.local.settings.is_executor && node.local.has_handed_everything_over() {
@@ -183,6 +190,7 @@ impl Node {
         // Only now, so that all the events of a turn share a step.
         if self.local.outputs.is_empty() && self.gate.is_open() {
             chains::begin_steps(&mut self.local);
+            leases::timekeeper::ask_time(&mut self.local);
         }
         let mut output = self.local.outputs.pop_front()?;
         if let Output::Send { to, message, .. } = &mut output {
@@ -440,6 +448,10 @@ impl Node {
         if self.is_read_too_soon(&body) {
             return self.hold_message(from, body);
         }
+        if matches!(&body, Body::Request(ReplicaRequest::Read { key, .. }) if self.must_ask_time_for(key))
+        {
+            return self.await_time(Held::Message(from, body));
+        }
         let local = &mut self.local;
         local.detector.received(
             from.node,
@@ -552,6 +564,7 @@ impl Node {
         if self.gate.is_open() {
             self.local.now += running;
         }
+        self.local.steady_now += running.min(LONGEST_STEP);
         self.local.real_now = previous.max(now);
         if self.pauses.epoch() != epoch {
             self.woke(previous);
@@ -573,13 +586,20 @@ impl Node {
     fn finish(&mut self) {
         if self.gate.is_open() {
             leases::report_buffered_writes(&mut self.local);
+            self.serve_timed_events();
         }
         self.deliver_loopback();
         self.advance_gate();
         self.deliver_loopback();
         self.local.update_leases();
-        if self.coordinator.in_flight() > 0 || self.local.chains.is_busy(self.local.now) {
+        let awaits_time = self.local.leases.timekeeper.is_awaited();
+        if awaits_time
+            || self.coordinator.in_flight() > 0
+            || self.local.chains.is_busy(self.local.now)
+        {
             self.next_tick = self.next_tick.min(self.local.real_now + BUSY_TICK);
+        } else if !self.local.leases.granted.is_empty() {
+            self.next_tick = self.next_tick.min(self.local.real_now + GRANTORS_TICK);
         } else if self.background.has_work_under_way() {
             self.next_tick = self.next_tick.min(self.local.real_now + WORKING_TICK);
         }

@@ -107,7 +107,7 @@ pub enum Reads {
     #[default]
     Quorum,
     /// It holds leases from other owners, and answers alone while they last. Writes wait for every holder.
-    /// A machine whose clock stops while it is suspended takes an old lease for a running one, and reads stale data.
+    /// A data center's only machine, if its clock stops while it is suspended, takes an old lease for a running one, and reads stale data.
     Local,
 }
 

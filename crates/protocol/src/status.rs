@@ -57,7 +57,7 @@ pub struct Status {
     pub cached_bytes: usize,
     /// Keys with dots that this node has issued, and that its own row does not show.
     pub outstanding_keys: usize,
-    /// Decisions about dots that wait for a witness.
+    /// Decisions about dots that wait for a witness, and acknowledgements that wait for a timekeeper.
     pub awaiting_witness: usize,
     /// Other nodes' chains that this node is the witness of.
     pub chains_witnessed: usize,
@@ -135,7 +135,7 @@ pub(crate) fn of(
         held_reads: local.store.held_reads(),
         unsynced_bytes: local.store.unsynced_bytes(),
         cached_bytes: local.store.cached_bytes(),
-        awaiting_witness: local.chains.held(),
+        awaiting_witness: local.chains.held() + local.leases.timekeeper.withheld(),
         chains_witnessed: local.chains.witnessed(),
         outstanding_keys: local.chains.issuers().map(|it| it.outstanding_keys()).sum(),
         marks: local.marks.table.len(),
@@ -152,8 +152,14 @@ pub(crate) fn of(
         );
         if state.is_owner {
             status.owned_partitions += 1;
-            status.leased_partitions +=
-                usize::from(local.leases.held.count_covering(partition, local.real_now) > 0);
+            status.leased_partitions += usize::from(
+                local
+                    .leases
+                    .held
+                    .covering(partition, local.real_now)
+                    .next()
+                    .is_some(),
+            );
             status.moving_in += usize::from(state.ownership != Ownership::Owned);
             status.owned_rows += rows;
         } else if state.ownership == Ownership::Releasing {

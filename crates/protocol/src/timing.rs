@@ -267,9 +267,26 @@ pub(crate) mod leases {
 
     /// How long after it asked a holder uses a lease. It asks again at every beat.
     pub const HELD_TERM: Duration = millis(400);
-    /// How long the grantor counts. The difference allows for clocks that run at different rates, and for one that steps
-    /// by less than a node can notice.
+    /// How long the grantor counts. The difference allows for clocks that run at different rates, and for some twenty steps.
     pub const GRANTED_TERM: Duration = millis(560);
+    /// A grantor looks at its clock this often. It and a coordinator believe no more than the second of these of the time between
+    /// two events, when they wait for a lease to end.
+    pub const GRANTORS_TICK: Duration = millis(5);
+    pub const LONGEST_STEP: Duration = millis(6);
+    /// A lease is not renewed once its holder has lacked a write for this long, counted from the last renewal before the write.
+    pub const CONFIRM_WITHIN: Duration = millis(500);
+    /// So a holder that lacks a write has no lease this long after its grantor stored it, whoever can be reached.
+    pub const UNCONFIRMED_TERM: Duration = sum(&[CONFIRM_WITHIN, GRANTED_TERM]);
+    /// A holder remembers each write for at least this long. A coordinator may be that late with the grantor's copy.
+    pub const RECEIPT_MEMORY: Duration = write::LONGEST_RESEND_PAUSE;
+    /// Between the repeats of a question to a timekeeper, and how long a read waits for the answer. A queue that
+    /// delays the answer would delay a quorum read too.
+    pub const ASK_TIME_AGAIN: Duration = millis(20);
+    pub const AWAIT_TIME_FOR: Duration = millis(100);
+    /// Between a busy holder's questions. One for each read and write would more than double its packets.
+    pub const QUESTION_PACE: Duration = millis(10);
+    /// No lease is renewed by an answer that took longer.
+    pub const PROMPT_TIMEKEEPER: Duration = millis(100);
     /// A replica whose disk has kept a write for this long says that it has the write in memory.
     pub const SLOW_SYNC: Duration = health::LAG;
     /// How long a write waits for a holder before it has the lease revoked.

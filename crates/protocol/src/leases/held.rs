@@ -7,6 +7,7 @@ use cartwheel_ring::{NodeId, Partition};
 use fixedbitset::FixedBitSet;
 
 use super::shared::Share;
+use super::timekeeper::Reading;
 use crate::Time;
 use crate::message::Id;
 use crate::store::Digest;
@@ -19,6 +20,8 @@ struct Lease {
     began: Time,
     /// When the latest renewal that has been granted was asked for.
     asked: Time,
+    /// The same by the timekeeper's clock, if there is one.
+    timed: Option<Reading>,
     /// The partitions that have been synced from the grantor in this epoch.
     synced: FixedBitSet,
     next_sync: Time,
@@ -59,16 +62,24 @@ impl Held {
     }
 
     /// Takes a grant, unless it was overtaken by a later one.
-    pub(super) fn renew(&mut self, grantor: NodeId, share: Arc<Share>, epoch: Id, asked: Time) {
+    pub(super) fn renew(
+        &mut self,
+        grantor: NodeId,
+        share: Arc<Share>,
+        epoch: Id,
+        asked: Time,
+        timed: Option<Reading>,
+    ) {
         match self.leases.get_mut(&grantor) {
             Some(lease) if asked <= lease.asked => {}
-            Some(lease) if lease.epoch == epoch => lease.asked = asked,
+            Some(lease) if lease.epoch == epoch => (lease.asked, lease.timed) = (asked, timed),
             _ => {
                 let lease = Lease {
                     share,
                     epoch,
                     began: asked,
                     asked,
+                    timed,
                     synced: FixedBitSet::new(),
                     next_sync: Time::default(),
                 };
@@ -77,10 +88,16 @@ impl Held {
         }
     }
 
-    pub fn count_covering(&self, partition: Partition, real_now: Time) -> usize {
-        let covers =
-            |lease: &&Lease| lease.is_running(real_now) && lease.synced.contains(partition.index());
-        self.leases.values().filter(covers).count()
+    /// For each lease that covers the partition by this node's clock, when it was asked for by the timekeeper's.
+    pub fn covering(
+        &self,
+        partition: Partition,
+        real_now: Time,
+    ) -> impl Iterator<Item = Option<Reading>> {
+        let covers = move |lease: &&Lease| {
+            lease.is_running(real_now) && lease.synced.contains(partition.index())
+        };
+        self.leases.values().filter(covers).map(|lease| lease.timed)
     }
 
     /// The syncs that are due from the grantors that are free for one. They then count as begun.

@@ -58,6 +58,9 @@ impl Node {
             _ => Refusal::Unavailable,
         };
         match self.gate {
+            Gate::Open if matches!(&request, Request::Read(read) if self.must_ask_time_for(&read.key)) => {
+                self.await_time(Held::Request(ticket, request))
+            }
             Gate::Open => {
                 self.local.unanswered.insert(ticket, refusal);
                 self.coordinator.start(&mut self.local, ticket, request);
@@ -421,6 +424,7 @@ impl Node {
         self.coordinator = Coordinator::default();
         self.local.drop_waiting_messages();
         self.parked = Parked::default();
+        self.give_up_timed_reads();
         for (ticket, refusal) in std::mem::take(&mut self.local.unanswered) {
             self.refuse(ticket, refusal);
         }

@@ -253,6 +253,7 @@ impl Replica {
         let merged = local.keep(delta, &row)?;
         let (key, partition) = (&delta.key, local.partition_of(&delta.key));
         self.promises.stored(key, &row);
+        local.note_write_for_leases(partition, delta);
         if from.node != local.me {
             self.windows.stored(local, key, &row);
         }
@@ -367,7 +368,7 @@ fn acknowledge(local: &Local, stamp: Stamp, partition: Partition) -> Acknowledge
     let votes = local.partitions.of(partition).readiness == Readiness::Quorum;
     let owners = local.view.ring().owners(partition);
     let is_vouched_for = local.is_vouched_for(&owners);
-    let holders = local.leases.granted.holders(partition, local.now);
+    let holders = local.leases.granted.holders(partition, local.steady_now);
     Acknowledgement {
         stamp,
         run: local.run,

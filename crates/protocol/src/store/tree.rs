@@ -26,7 +26,9 @@ const SHORT_PRINT_BITS: u32 = 21;
 /// A keyed hash of some rows. That of no rows is zero.
 ///
 /// No client may ever see one: whoever knows the digests of 65 rows can pick some whose XOR is zero.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub(crate) struct Digest(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl Digest {

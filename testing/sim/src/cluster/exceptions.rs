@@ -7,7 +7,7 @@
 //!   is excused only if most of the cluster is as unaware.
 //! - *Memory snapshots.* An owner was reverted while every peer that could have told it so was out of reach. The
 //!   excuse ends with the first message from such a peer, whether or not the node understands it.
-//! - *A clock that did not run.* An owner was reverted together with its clock, and the read could use a lease. The excuse
+//! - *A clock that did not run.* An owner was reverted together with its clock, it is its data center's only machine, and the read could use a lease. The excuse
 //!   ends in the same way, or when any lease in the snapshot has run out.
 
 use std::collections::BTreeMap;
@@ -37,6 +37,8 @@ pub(super) struct Unawareness {
     fellows: Vec<Host>,
     /// All the processes that had heard from the node since the snapshot, and that still run.
     informants: Vec<Host>,
+    /// Its member list has another machine in its data center.
+    has_timekeeper: bool,
     reverted_at: Time,
     revert: Revert,
     /// The node's count of reverts in the snapshot.
@@ -90,6 +92,9 @@ impl Cluster {
             node.is_reachable(id) && owners.any(|it| it.contains(&id) && it.contains(&node.id()))
         };
         let fellows = witnesses.iter().copied().filter(is_fellow).collect();
+        let own = &self.machines[host].member;
+        let has_timekeeper =
+            (node.members().present()).any(|(_, it)| it.dc == own.dc && it.machine != own.machine);
         let reverts_known = node.counters().reverts;
         let start = self.stamp();
         self.unawarenesses.push(Unawareness {
@@ -97,6 +102,7 @@ impl Cluster {
             witnesses,
             fellows,
             informants,
+            has_timekeeper,
             reverted_at: self.now,
             revert,
             reverts_known,
@@ -174,6 +180,7 @@ impl Cluster {
         self.unawarenesses
             .iter()
             .filter(|it| self.shape.reads == Reads::Local && it.revert == Revert::ClockGoesBack)
+            .filter(|it| !it.has_timekeeper)
     }
 
     fn unwitnessed(&self) -> impl Iterator<Item = &Unawareness> {

@@ -547,26 +547,36 @@ fn a_reverted_node_catches_up_if_only_a_member_that_is_down_could_tell_it() {
                 .filter(|it| ![owners[0], stranger].contains(it)),
         );
         cluster.cut(&owners[..1], &others);
-        cluster.cut(&[stranger], &owners[2..]);
+        cluster.run_for(millis(100));
+        assert!(cluster.run_until(seconds(1), |it| it.can_snapshot_machine(owners[0])));
         (cluster, owners, stranger)
     };
     let (mut cluster, owners, stranger) = at_snapshot();
-    cluster.hold(|packet| matches!(packet.kind, "compare" | "survey" | "offer" | "mark"));
+    let [first, second, third] = owners.try_into().unwrap();
+    cluster.hold(move |it| {
+        let is_from_the_write = it.from == stranger && it.to != third;
+        let may_mend = may_bring_rows(it) && [first, third].contains(&it.to) && !is_from_the_write;
+        may_mend || (it.from == second && it.kind == "found" && it.to == first)
+    });
     let seen = cluster.read(stranger, &key);
-    assert_eq!(
-        answer_to(&mut cluster, stranger, &key, remove(seen, "pen")),
-        "saved"
-    );
+    let answer = answer_to(&mut cluster, stranger, &key, remove(seen, "pen"));
+    assert_eq!(answer, "saved");
     cluster.crash(stranger);
     cluster.run_for(seconds(3));
-    cluster.revert(owners[0], at_snapshot().0, Revert::ClockRunsOn);
+    cluster.revert(first, at_snapshot().0, Revert::ClockRunsOn);
     cluster.mend_all();
-    let (first, second) = (owners[0], owners[1]);
-    cluster.hold(move |it| {
-        it.to == first && it.from == second && it.kind == "found"
-            || it.to == owners[2] && may_bring_rows(it) && it.from != first
-    });
-    let shown = read_strictly(&mut cluster, first, &key, 2);
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.counters().get("reverts"), 0, "somebody knew");
+    let strictly = Read {
+        r: 2,
+        strict: true,
+        ..Read::default()
+    };
+    let read = cluster.submit(first, &key, Request::Read(strictly));
+    cluster.run_for(seconds(1));
+    cluster.release();
+    cluster.wait(read);
+    let shown = cluster.says(read);
     assert_ne!(shown, "1 pen", "a strict read showed a removed item");
 }
 
@@ -593,8 +603,8 @@ fn a_node_that_is_put_back_by_a_second_waits_for_a_fellow_owner_that_is_slow_or_
             "saved"
         );
         cluster.crash(A);
-        hinder(&mut cluster);
         cluster.run_for(seconds(1));
+        hinder(&mut cluster);
         cluster.mend_all();
         cluster.revert(A, at_snapshot(&key, 1), Revert::ClockRunsOn);
         let shown = read_strictly(&mut cluster, A, &key, 2);

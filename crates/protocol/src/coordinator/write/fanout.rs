@@ -224,7 +224,9 @@ impl Fanout {
             laggards.remove(from);
         }
         if holders::concern(self.order.w) {
-            target.named.has_write(acknowledgement, local.now);
+            target
+                .named
+                .has_write(acknowledgement, local.now, local.steady_now);
         }
         if self.size == Size::Small {
             local.detector.timed(
@@ -240,13 +242,15 @@ impl Fanout {
     }
 
     /// The delta is in the memory of `from`.
-    pub fn buffered(&mut self, now: Time, from: NodeId, acknowledgement: Acknowledgement) {
+    pub fn buffered(&mut self, local: &Local, from: NodeId, acknowledgement: Acknowledgement) {
         let target = self
             .targets
             .iter_mut()
             .find(|target| target.node == from && target.holding().is_none());
         if let Some(target) = target.filter(|_| holders::concern(self.order.w)) {
-            target.named.has_write(acknowledgement, now);
+            target
+                .named
+                .has_write(acknowledgement, local.now, local.steady_now);
         }
     }
 
@@ -270,7 +274,7 @@ impl Fanout {
         let Some(target) = self.targets.iter_mut().find(|target| target.node == from) else {
             return;
         };
-        target.named.update(&acknowledgement, local.now);
+        target.named.update(&acknowledgement, local.steady_now);
         let State::Acknowledged {
             run,
             as_owner,
@@ -459,7 +463,7 @@ impl Fanout {
         let mut grantors = self
             .targets
             .iter()
-            .filter(|it| self.obstacles(it, local.now).next().is_some())
+            .filter(|it| self.obstacles(it, local).next().is_some())
             .peekable();
         if !matches!(verdict, Verdict::Saved | Verdict::Degraded) || grantors.peek().is_none() {
             return verdict;
@@ -477,11 +481,17 @@ impl Fanout {
     }
 
     /// The holders of `grantor`'s leases that keep the write from being answered.
-    fn obstacles(&self, grantor: &Target, now: Time) -> impl Iterator<Item = Obstacle> {
-        grantor.named.obstacles(now, |holder, leased_run| {
-            self.target(holder)
-                .is_some_and(|target| target.named.run == Some(leased_run))
-        })
+    fn obstacles<'a>(
+        &'a self,
+        grantor: &'a Target,
+        local: &Local,
+    ) -> impl Iterator<Item = Obstacle> + use<'a> {
+        grantor
+            .named
+            .obstacles(local.steady_now, |holder, leased_run| {
+                self.target(holder)
+                    .is_some_and(|target| target.named.run == Some(leased_run))
+            })
     }
 
     /// The owners that will get neither the write nor its mark from this node.
@@ -494,24 +504,24 @@ impl Fanout {
     }
 
     /// Whether some holder lacks the write, and its lease is still being renewed.
-    pub fn awaits_holders(&self, now: Time) -> bool {
+    pub fn awaits_holders(&self, local: &Local) -> bool {
         self.targets
             .iter()
-            .flat_map(|grantor| self.obstacles(grantor, now))
+            .flat_map(|grantor| self.obstacles(grantor, local))
             .any(|it| it.ends.is_none())
     }
 
     /// Sends the delta to any holder that is no owner in this node's ring, and has the leases of late holders revoked.
     fn pursue_holders(&mut self, local: &mut Local, tally: &Tally) {
         for index in 0..self.targets.len() {
-            let obstacles: SmallVec<[_; 2]> =
-                self.obstacles(&self.targets[index], local.now).collect();
+            let obstacles: SmallVec<[_; 2]> = self.obstacles(&self.targets[index], local).collect();
             let mut late = SmallVec::new();
             for Obstacle { holder, ends } in obstacles {
                 if local.view.is_present(holder) {
                     self.add_known_fallbacks(local.now, &[holder]);
                 }
-                self.wake = self.wake.min(ends.unwrap_or(self.wake));
+                let left = ends.map_or(RECHECK, |ends| ends - local.steady_now);
+                self.wake = self.wake.min(local.now + left);
                 let is_late = holders::should_revoke(
                     tally.age,
                     tally.storing_for,

@@ -1,7 +1,8 @@
 //! When a write that is on W disks may be answered, if some of those nodes have granted [leases](crate::leases).
 //!
 //! Each holder that a replica names must have the write too, at least in memory. If one is late, the coordinator has the
-//! grantor revoke its lease, and waits until that has run out. These are the only rules for that, and `fanout` does what they say.
+//! grantor revoke its lease, and waits until that has run out. If the grantor is silent too, it waits until the grantor must have
+//! ended the lease by itself. These are the only rules for that, and `fanout` does what they say.
 
 use std::time::Duration;
 
@@ -10,15 +11,17 @@ use cartwheel_ring::NodeId;
 use crate::Time;
 use crate::leases::Holders;
 use crate::message::{Acknowledgement, Id};
-use crate::timing::leases::{GIVE_UP_AT_AGE, GRANTED_TERM, REVOKE_AFTER};
+use crate::timing::leases::{GIVE_UP_AT_AGE, GRANTED_TERM, REVOKE_AFTER, UNCONFIRMED_TERM};
 use crate::timing::write::{ANSWER_WITHIN, STORING};
 
-/// What one node has said of its leases, since it has had the write in memory.
+/// What one node has said of its leases, since it has had the write in memory. Terms are on the [steady clock](crate::local::Local::steady_now).
 #[derive(Debug, Default)]
 pub(super) struct Named {
     /// The run in which it has the write, and when that was first heard.
     pub run: Option<Id>,
     since: Time,
+    /// By then no holder that lacks the write has a lease from it.
+    all_ended: Time,
     /// The holders that it named last, and when that word came.
     holders: Holders,
     heard: Time,
@@ -37,21 +40,22 @@ pub(super) struct Obstacle {
 
 impl Named {
     /// Takes the node's word that it has the write. Only its first in each run is news.
-    pub fn has_write(&mut self, acknowledgement: Acknowledgement, now: Time) {
+    pub fn has_write(&mut self, acknowledgement: Acknowledgement, now: Time, steady_now: Time) {
         let Acknowledgement { run, holders, .. } = acknowledgement;
         if self.run != Some(run) {
             *self = Self {
                 run: Some(run),
                 since: now,
+                all_ended: steady_now + UNCONFIRMED_TERM,
                 holders,
-                heard: now,
+                heard: steady_now,
                 ..Self::default()
             };
         }
     }
 
     /// Takes an answer to a later question. Only what the node said once it had the write shows that a holder's next lease will sync it.
-    pub fn update(&mut self, acknowledgement: &Acknowledgement, now: Time) {
+    pub fn update(&mut self, acknowledgement: &Acknowledgement, steady_now: Time) {
         if acknowledgement.stamp.sent < self.since {
             return;
         }
@@ -63,10 +67,10 @@ impl Named {
                 .iter_mut()
                 .for_each(|holder| holder.ends_in = Some(GRANTED_TERM));
         }
-        self.heard = now;
+        self.heard = steady_now;
     }
 
-    /// `has_write` says whether a node has the write, in the run that holds the lease.
+    /// `now` is on the steady clock. `has_write` says whether a node has the write, in the run that holds the lease.
     pub fn obstacles(
         &self,
         now: Time,
@@ -75,6 +79,7 @@ impl Named {
         let lacking = self
             .holders
             .iter()
+            .filter(move |_| now < self.all_ended)
             .filter(move |holder| !has_write(holder.node, holder.run));
         lacking
             .map(|holder| Obstacle {
@@ -141,7 +146,7 @@ mod tests {
         };
         let [sent, buffered, asked] = [0, 10, 20].map(|ms| Time::default() + millis(ms));
         let mut named = Named::default();
-        named.has_write(word(1, sent, &[holder]), buffered);
+        named.has_write(word(1, sent, &[holder]), buffered, buffered);
         let count = |named: &Named, now| named.obstacles(now, |_, _| false).count();
 
         named.update(&word(1, sent, &[]), asked);

@@ -260,7 +260,7 @@ impl Writing {
                 ReplicaResponse::Buffered {
                     acknowledgement, ..
                 },
-            ) => storing.fanout.buffered(local.now, from, acknowledgement),
+            ) => storing.fanout.buffered(local, from, acknowledgement),
             (
                 Stage::Storing(storing),
                 ReplicaResponse::Confirmed {
@@ -368,8 +368,7 @@ impl Writing {
                     .answered
                     .is_some_and(|answered| local.now - answered >= LINGER);
                 if has_lingered
-                    || (sloppy_quorum::is_finished(&tally)
-                        && !storing.fanout.awaits_holders(local.now))
+                    || (sloppy_quorum::is_finished(&tally) && !storing.fanout.awaits_holders(local))
                 {
                     storing.fanout.call_off(replicas);
                     let are_safe = self.records.are_safe(
