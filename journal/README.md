@@ -209,7 +209,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [`HDEL` and `DEL` were refused for a whole outage](bug-removals-refused-after-a-restart.md): they now take their context from a restarted owner's disk.
 - [A node that was cut off refused late](bug-late-refusal.md) (fixed): a node that hears nobody asks everybody.
 - [A write was refused without a try of a member that was back](bug-refused-without-a-try.md) (fixed).
-- [One dead member keeps new owners from voting](bug-dead-member-stops-new-owners.md) (fixed, unless every guide restarts during the move): the last voters go on guiding.
+- [One dead member keeps new owners from voting](bug-dead-member-stops-new-owners.md) (fixed, unless the guides and the new owners all restart during the move): the last voters go on guiding.
 - [A bad sector and a restart stop two owners until an operator acts](bug-bad-sector-and-restart.md) (open): each waits for the other to vote.
 - [Large writes hung when TCP failed and UDP worked](bug-large-writes-hang-without-tcp.md) (fixed).
 - [Membership got stuck](bug-membership-gets-stuck.md) (fixed, except that the member list fills after eight years, and racing retries keep a cluster from being Settled).

@@ -14,7 +14,11 @@ whose disk is closed syncs with nobody.
 
 ## Fix
 
-None has been made yet. To give the sector up all the same could give a wrong answer: it may hold the last copy of a write that the restarted owner has lost.
+For the rows in the sector, no fix keeps reads right. Take two histories. In one, the second owner merely restarts. In the other, it and the first had saved a write that the third lacks, the write is in the
+sector, and the second starts on a disk from before it. Every node can read just the same in both. So a `strict` read that is answered in the first is stale in the second, although the sector may only be away, and the write not lost.
+It has to wait for the sector, or for an operator to say that it is gone.
+
+The rows outside the sector need not wait. The store would have to stay open around a bad file, and know which partitions that file can hold. That has not been tried.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # One dead member keeps new owners from voting
 
-*2027-01-05. Status: fixed, unless every guide restarts during the move.*
+*2027-01-05. Status: fixed, unless the guides and the new owners all restart during the move.*
 
 ## How it showed
 
@@ -20,7 +20,10 @@ until the member list next changes. A new owner that finds no guide among the ow
 A move can take hours, and the member list changes meanwhile. So a new owner that has heard a guide, and everyone whom that names, inherits the list and keeps it up as a voter would. It must still sync with
 that very run of the guide. `readiness/previous_owners.rs` has the argument.
 
-Lists are kept only in memory. If every guide restarts during the move, the new owners take a census as before, and that waits for every member.
+A guide that has restarted may be on an older disk, so an heir could not go on with it. But an heir that has heard N guides keeps all their lists, and so syncs with them all. One of them still has
+its rows unless N disks were lost, which is all that a restart of every owner counts on too. So such an heir votes whichever of its guides have restarted.
+
+Lists are kept only in memory. If the heirs restart as well, or have heard fewer than N guides, the new owners take a census as before, and that waits for every member.
 
 ## Tests
 
@@ -28,7 +31,8 @@ Lists are kept only in memory. If every guide restarts during the move, the new 
 - `mirrors_that_join_together_vote_although_members_change_during_their_move`, with the planted bug `new-owners-inherit-no-list`
 - `mirrors_that_join_together_do_not_vote_while_a_predecessor_is_dead`
 - The model in `readiness/model.rs` has former voters, heirs and inquiries.
-- `new_owners_vote_although_their_guides_have_restarted_and_a_stranger_is_dead`, which is expected to fail
+- `new_owners_vote_although_their_guides_have_restarted_and_a_stranger_is_dead`
+- `new_owners_vote_although_they_and_their_guides_have_restarted_and_a_stranger_is_dead`, which is expected to fail
 
 ## Cost
 

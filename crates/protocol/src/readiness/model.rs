@@ -326,18 +326,25 @@ impl World {
             node.previous_owners.forget_partition(PARTITION);
         }
         node.heard[peer] = Some(said);
-        let mut heard = (0..)
+        let heard = (0..)
             .zip(&node.heard)
             .filter_map(|(id, it)| Some((NodeId(id), it.as_ref()?)));
-        let Some((id, guide)) = heard.find(|(_, it)| it.is_of_guide()) else {
+        let mut guides = Vec::from_iter(heard.filter(|(_, it)| it.is_of_guide()));
+        let inherited = node.previous_owners.guide(PARTITION);
+        let Some(&(id, guide)) = guides
+            .first()
+            .filter(|_| inherited.is_none_or(|it| it.run.is_some()))
+        else {
             return;
         };
-        let named = guide.previous_owners.names().iter();
+        let are_enough = guides.len() >= DCS * self.seats_per_dc;
+        guides.truncate(if are_enough { NODES } else { 1 });
+        let named = guides.iter().flat_map(|(_, it)| it.previous_owners.names());
         let mut concerned = named.clone().map(|id| id.0 as usize).chain(owners);
         if concerned.all(|other| other == me || node.heard[other].is_some()) {
             let guide = GuideRun {
                 node: id,
-                run: guide.run,
+                run: Some(guide.run).filter(|_| !are_enough),
             };
             node.previous_owners.inherit(
                 PARTITION,

@@ -15,6 +15,8 @@
 //! - A new owner that has heard a guide, and everyone whom that names, under one member list, is its **heir**. From then on
 //!   nobody votes without a sync with the heir, so it can keep the list as a voter would, however long its move takes. It does
 //!   not have the guide's rows, so it guides nobody else, and must still sync with that guide.
+//! - A guide that has restarted may be on an older disk, and is of no more use. But an heir that has heard N guides keeps all their
+//!   lists, and syncs with them all. One of them still has its rows, unless N disks have been lost.
 
 use std::collections::BTreeMap;
 
@@ -57,7 +59,8 @@ pub(crate) struct Seats {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) struct GuideRun {
     pub node: NodeId,
-    pub run: Id,
+    /// `None` if the heir has heard N guides, so that any run will do.
+    pub run: Option<Id>,
 }
 
 /// Why a node has a list for a partition in which it does not vote.

@@ -11,7 +11,7 @@
 //! 2. Another owner is a **guide**: it votes, and knows who the previous owners are. The node syncs with those.
 //!    This is the usual way for a new or wiped node, and the cluster's size makes no difference to it. If all the owners are
 //!    new, a former voter is the guide, as `previous_owners.rs` explains.
-//! 3. Otherwise nobody knows where the writes are, as when a cluster is founded, or every guide has restarted during a move.
+//! 3. Otherwise nobody knows where the writes are, as when a cluster is founded, or the guides and the new owners have all restarted during a move.
 //!    The node takes a **census**: it syncs with every member. That needs them all to be up.
 //!
 //! Before it votes, a node may give degraded answers once it has synced with an owner that votes. Nothing less will do,
@@ -151,7 +151,7 @@ pub(crate) fn is_enough_to_answer(peer: PartitionState) -> bool {
 
 /// Whether the guide that this node is heir to holds what it held then, by what it says now.
 pub(crate) fn still_has_its_rows(guide: GuideRun, run: Option<Id>, state: PartitionState) -> bool {
-    run == Some(guide.run) && state.readiness > Readiness::WriteOnly
+    guide.run.is_none() || (run == guide.run && state.readiness > Readiness::WriteOnly)
 }
 
 /// Whom to turn to next.

@@ -516,3 +516,27 @@ fn mirrors_that_join_together_do_not_vote_while_a_predecessor_is_dead() {
     assert_eq!(read_from_all(&mut cluster, joiners[0], &key), "refused");
     cluster.finish();
 }
+
+/// The dead member owns the cart neither before nor after.
+#[test]
+fn new_owners_vote_although_their_guides_have_restarted_and_a_stranger_is_dead() {
+    let shape = Shape {
+        partitions: 64,
+        audit: false,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    let key = cart_bound_for(&cluster, &["a4", "b4", "c4"]);
+    let guides = cluster.owners(&key);
+    cluster.save(guides[0], &key, add("mug", 1));
+    cluster.crash(*cluster.strangers(&key).last().unwrap());
+    cluster.hold(|packet| packet.kind == "fetched");
+    let joiners = [0, 1, 2].map(|dc| cluster.join(dc));
+    cluster.run_for(seconds(10));
+    guides.into_iter().for_each(|guide| cluster.restart(guide));
+    cluster.take_held();
+    cluster.release();
+    cluster.run_for(seconds(120));
+    let shown = cluster.shows(joiners[0], &key);
+    assert_eq!(shown, "1 mug", "the new owners do not vote");
+}

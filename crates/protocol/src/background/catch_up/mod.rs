@@ -500,7 +500,9 @@ impl CatchUp {
                 let is_of_note = is_inquiry
                     || theirs.is_owner
                     || theirs.readiness > Readiness::WriteOnly
-                    || progress.heard(peer).is_some();
+                    || progress.heard(peer).is_some()
+                    || (local.partitions.inheritance(partition))
+                        .is_some_and(|it| it.0.node == peer);
                 let is_news = is_of_note && progress.hear(peer, testimony, is_inquiry);
                 if is_news && !votes {
                     consider_inheriting(local, partition, progress);
@@ -590,9 +592,14 @@ fn previous_owners(local: &Local, partition: Partition, progress: &Progress) -> 
 }
 
 fn consider_inheriting(local: &mut Local, partition: Partition, progress: &Progress) {
-    let Some(guide) = progress.first_guide() else {
+    let inherited = local.partitions.inheritance(partition);
+    let outlives_restarts = inherited.is_some_and(|(guide, _)| guide.run.is_none());
+    let Some(mut guide) = progress.first_guide().filter(|_| !outlives_restarts) else {
         return;
     };
+    guide
+        .run
+        .take_if(|_| progress.count_guides() >= local.settings.layout.replicas());
     let named = previous_owners(local, partition, progress);
     let owners = local.view.ring().owners(partition);
     let holds_this_ring = |node: &NodeId| *node == local.me || progress.heard(*node).is_some();

@@ -130,8 +130,13 @@ impl Progress {
 
     pub fn first_guide(&self) -> Option<GuideRun> {
         let (node, testimony) = self.guides().next()?;
-        let run = testimony.run?;
+        let run = Some(testimony.run?);
         Some(GuideRun { node, run })
+    }
+
+    pub fn count_guides(&self) -> usize {
+        let is_guide = |it: &&Speaker| self.guides().any(|(node, _)| node == it.node);
+        self.speakers.iter().filter(is_guide).count()
     }
 
     /// The members that any guide names. One guide's list would do. Taking them all costs little, and guards

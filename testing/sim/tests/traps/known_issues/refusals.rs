@@ -27,10 +27,10 @@ fn a_write_waits_for_a_link_that_has_suddenly_become_very_slow() {
     );
 }
 
-/// The dead member owns the cart neither before nor after.
+/// The dead member owns the cart neither before nor after. The new owners have forgotten what the guides told them.
 #[test]
 #[should_panic = "the new owners do not vote"]
-fn new_owners_vote_although_their_guides_have_restarted_and_a_stranger_is_dead() {
+fn new_owners_vote_although_they_and_their_guides_have_restarted_and_a_stranger_is_dead() {
     let shape = Shape {
         partitions: 64,
         ..shape(3)
@@ -43,7 +43,10 @@ fn new_owners_vote_although_their_guides_have_restarted_and_a_stranger_is_dead()
     cluster.hold(|packet| packet.kind == "fetched");
     let joiners = [0, 1, 2].map(|dc| cluster.join(dc));
     cluster.run_for(seconds(10));
-    guides.into_iter().for_each(|guide| cluster.restart(guide));
+    guides
+        .into_iter()
+        .chain(joiners)
+        .for_each(|host| cluster.restart(host));
     cluster.take_held();
     cluster.release();
     cluster.run_for(seconds(120));
