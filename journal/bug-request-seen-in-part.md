@@ -26,6 +26,9 @@ An earlier fix helped only quorum reads, and is still in place:
 **What is left.** A stored row keeps at most 256 spans and fields in burials. Beyond that it takes their dots for dead, as every row used to. That takes a copy which lacks hundreds of a cart's runs of dead dots, such as a
 fallback for a very busy cart. Dropping the burials instead would bring removed items back, and keeping them all would let a fallback's row grow with every edit.
 
+**The story `halves` still fails, in a new way.** With seed 320132 it reports 15 requests in part, none for good. In all ten that it printed, the edit set the *pen*, and a read that lacked the swap showed the
+mug beside the edit's own pens. That read need not be degraded. Before this fix, such an edit took the mug's removal along. No test in the simulator shows this yet.
+
 ## Tests
 
 - `an_edit_after_a_degraded_read_does_not_spread_half_of_a_request` and `a_fallback_does_not_spread_half_of_a_request`
