@@ -193,7 +193,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A degraded read showed half of a request](bug-degraded-read-shows-half.md) (fixed): a later edit's context brought the removal without the add.
 - [`HINCRBY` answers nil with healthy owners in reach](bug-nil-with-owners-in-reach.md) (fixed): it reads its line for as long as its 2 s allow.
 - [A `DEL` left what an owner that was catching up held](bug-removal-passes-over-an-owner.md) (fixed): the read before it now takes such copies in.
-- [A degraded read counts a retry twice just after a heal](bug-settled-twin-travels-alone.md) (open): a row whose record is settled travels without it.
+- [A degraded read counts a retry twice just after a heal](bug-settled-twin-travels-alone.md) (fixed in part): rows now wait for the records that a cut has stranded.
 - [A read asked any number of holders](bug-reads-ask-every-holder.md) (fixed): beyond sixteen it is degraded.
 - [A strict read never ended on a very slow stream](bug-reread-pages-pile-up.md) (fixed): copies of a reply piled up ahead of it.
 - [300 nodes with a hot cart stop answering](bug-collapse-at-300-nodes.md) (open): they carried the same load before the latest fixes.

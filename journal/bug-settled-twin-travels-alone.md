@@ -1,6 +1,6 @@
 # A degraded read counts a retry twice just after a heal
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: fixed in part.*
 
 ## How it showed
 
@@ -18,13 +18,28 @@ A read that is not degraded shares the unsettled record with a majority, and lea
 
 ## Fix
 
-None has been tried. An owner with unsettled records of a key would have to show them to whoever sends it new dots of that key, and take the dots only with the answer.
-Or a degraded read that cannot share its records would have to fail, which ends reads of such carts on the small side of every cut.
+A record that is overdue while most of its key's owners are down is **stranded** (`store/unsettled.rs`). Once those owners are in reach again, the node takes no row of that key which lacks the record's dots,
+until it has settled the record. That brings back the aliases, so the twin's dots arrive as what they are.
+
+- A sync keeps the row that it has fetched, and goes on afterwards. A handoff is told that the node is busy. A read repair is dropped.
+- A fallback with a hint is often heard before any owner is. So each giver is put off for 5 s even while the owners seem out of reach.
+- Rows wait for a minute at most after the heal, and not at all while the records cannot be settled. A saved write must not stay on too few disks for their sake.
+
+**What is left.** The same two attempts can come in the other order. An owner gets the first by repair, is cut off, and takes the retry. It has no record to compare with.
+A cure would send every owner the records of a whole outage at its rejoin, ahead of its rows. Records are [left undelivered](../crates/protocol/src/idempotency.rs) to spare it just that.
+And a twin still gets in unannounced after those limits, or if the cut was too short for the record to become overdue.
 
 ## Tests
 
-`a_degraded_read_just_after_a_heal_does_not_count_a_retry_twice` is expected to fail.
+`a_degraded_read_just_after_a_heal_does_not_count_a_retry_twice`, and `no_copy_counts_a_retry_twice_in_the_moments_after_a_heal`, which looks at every copy through 120 heals. Each has a planted bug.
+
+`a_degraded_read_does_not_count_a_retry_twice_on_an_owner_that_had_the_first_attempt_by_repair` is expected to fail.
 
 ## Cost
 
-None yet.
+After a heal, a partition's repair and hints can wait for up to a minute on an owner that took keyed writes on the small side. During the cut, a hint for such a key can wait 5 s.
+`cartwheel_loads_awaiting_records_total` counts the hints that were put off.
+
+## Attempts that failed
+
+**Waiting only while most owners are in reach.** In clusters with fallbacks, a copy still counted both attempts after 20 of 80 heals, because the hint came first.

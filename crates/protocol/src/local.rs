@@ -560,10 +560,25 @@ impl Local {
     /// while they cannot be settled, since a saved write would then stay on too few disks.
     pub fn must_await_records(&self, key: &Key) -> bool {
         let unsettled = self.store.unsettled(key, &Row::default(), MAX_CARRIED);
-        unsettled.is_partial && !self.store.is_settling_stuck(self.partition_of(key)) && {
-            let owners = self.owners_of(key);
-            owners.iter().filter(|it| self.is_reachable(**it)).count() > owners.len() / 2
-        }
+        unsettled.is_partial && self.can_settle(key)
+    }
+
+    /// Whether a peer's row may have the twin of an attempt that a cut has stranded here. No record of the twin would come with
+    /// it, if the other side has settled that.
+    pub fn may_bring_unknown_twin(&self, key: &Key, row: &Row) -> bool {
+        let mut stranded = self.store.stranded(key, self.now);
+        stranded.any(|record| !record.is_wholly_seen_by(row))
+    }
+
+    /// Whether a peer's row is to wait until this node's own records have been settled, and have brought back their aliases.
+    pub fn must_settle_before(&self, key: &Key, row: &Row) -> bool {
+        self.may_bring_unknown_twin(key, row) && self.can_settle(key)
+    }
+
+    pub fn can_settle(&self, key: &Key) -> bool {
+        let owners = self.owners_of(key);
+        owners.iter().filter(|it| self.is_reachable(**it)).count() > owners.len() / 2
+            && !self.store.is_settling_stuck(self.partition_of(key))
     }
 
     /// Merges a row that needs no values: a cart's, or one in which nothing is live.

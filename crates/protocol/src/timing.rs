@@ -488,6 +488,10 @@ pub(crate) mod retries {
     pub const LONG_MEMORY: Duration = Duration::from_mins(65);
     /// How long a replica waits to hear that a write's records are safe, before it delivers them itself.
     pub const CONFIRMATION_WAIT: Duration = millis(3000);
+    /// After a heal, rows wait at most this long for the records that were stranded by the cut.
+    pub const STRANDED_PATIENCE: Duration = Duration::from_mins(1);
+    /// A peer that hands rows over may be the first sign of a heal. The owners are given this long to be heard too.
+    pub const HEAL_PATIENCE: Duration = millis(5000);
     /// An owner that turned records down is left alone for this long.
     pub const DELIVERY_BACKOFF: Duration = millis(200);
 

@@ -61,7 +61,7 @@ pub(super) struct Descent {
     has_fallen_short: bool,
 }
 
-/// A row that has been fetched, and is waiting for the device.
+/// A row that has been fetched, and is waiting for the device, or for [this node's records](Local::must_settle_before).
 struct Unmerged {
     parcel: Parcel,
     row: Row,
@@ -179,7 +179,7 @@ impl Descent {
             self.compare_described(local).and(self.merge_fetched(local))
         });
         self.hold = hold;
-        if taken_in.is_err() {
+        if taken_in.is_err() || !self.unmerged.is_empty() {
             return Step::UnderWay;
         }
         if let Some((pending, _)) = self.waiting.take_if(|(it, _)| it.is_hopeless(local)) {
@@ -375,19 +375,20 @@ impl Descent {
     }
 
     fn merge_fetched(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
+        let mut outcome = Ok(());
         self.unmerged.retain(|Unmerged { parcel, row }| {
+            if local.must_settle_before(&parcel.key, row) {
+                return true;
+            }
             let Ok(merged) = local.keep(parcel, row) else {
+                outcome = Err(StoreUnavailable);
                 return true;
             };
             local.counters.rows_fetched += 1;
             local.counters.rows_mended += u64::from(merged.changed);
             false
         });
-        if self.unmerged.is_empty() {
-            Ok(())
-        } else {
-            Err(StoreUnavailable)
-        }
+        outcome
     }
 
     fn described(

@@ -259,7 +259,13 @@ impl Deliveries {
                 .range((after, Bound::Unbounded))
                 .next()
                 .or(overdue.first_key_value());
-            let Some((&partition, _)) = next else { break };
+            let Some((&partition, &end)) = next else {
+                break;
+            };
+            let owners = local.view.ring().owners(partition);
+            if owners.iter().filter(|it| !local.is_down(**it)).count() <= owners.len() / 2 {
+                local.store.mark_stranded(partition, end, local.now);
+            }
             for &owner in local.view.ring().owners(partition).iter() {
                 self.ship(local, Route { partition, owner })?;
             }

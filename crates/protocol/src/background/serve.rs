@@ -18,6 +18,7 @@ use crate::steps::Steps;
 use crate::store::{
     Cursor, Digest, HashRange, LargeRows, Lens, Parcel, Print, StoreUnavailable, read_all,
 };
+use crate::timing::retries::HEAL_PATIENCE;
 
 /// A request that names more things than this did not come from a sound peer.
 pub(super) const MAX_NAMED: usize = 1024;
@@ -270,14 +271,16 @@ pub(super) fn take_over(
             let Some(rows) = parcels.iter().map(Parcel::open).collect::<Option<Vec<_>>>() else {
                 return Ok(());
             };
-            read_all(
-                parcels
-                    .iter()
-                    .zip(&rows)
-                    .map(|(parcel, row)| local.keep(parcel, row)),
-            )?;
-            local.pacer.spend_on_load(cost::of_keeping(&parcels));
-            Verdict::Kept
+            let given = || parcels.iter().zip(&rows);
+            let doubtful = given().find(|(it, row)| local.may_bring_unknown_twin(&it.key, row));
+            if doubtful.is_some_and(|(it, _)| may_soon_settle(local, from.node, &it.key)) {
+                local.counters.loads_awaiting_records += 1;
+                Verdict::Busy
+            } else {
+                read_all(given().map(|(parcel, row)| local.keep(parcel, row)))?;
+                local.pacer.spend_on_load(cost::of_keeping(&parcels));
+                Verdict::Kept
+            }
         }
         HandoffStep::Survey { .. } | HandoffStep::Offer { .. } => return Ok(()),
     };
@@ -290,6 +293,13 @@ pub(super) fn take_over(
         },
     );
     Ok(())
+}
+
+/// Whether a key's stranded records may be settled soon. A `giver` from the other side of a cut can be heard before the owners are.
+fn may_soon_settle(local: &mut Local, giver: NodeId, key: &Key) -> bool {
+    let partition = local.partition_of(key);
+    let first_given = local.store.first_given(partition, giver, local.now);
+    local.can_settle(key) || local.now - first_given < HEAL_PATIENCE
 }
 
 /// Receives a peer's overdue idempotency records. It need not have synced yet, since rows may be waiting for them.

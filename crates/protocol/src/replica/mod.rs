@@ -174,7 +174,9 @@ impl Replica {
                 Ok(())
             }
             ReplicaRequest::Mend(ref parcel) => {
-                if let Some(row) = parcel.open().filter(|_| local.can_write()) {
+                if let Some(row) = parcel.open().filter(|_| local.can_write())
+                    && !local.must_settle_before(&parcel.key, &row)
+                {
                     local.keep(parcel, &row)?;
                 }
                 Ok(())

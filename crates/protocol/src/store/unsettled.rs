@@ -6,12 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cartwheel_causal::Row;
-use cartwheel_ring::{Key, Partition};
+use cartwheel_ring::{Key, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 
 use super::{Sequence, Store};
-use crate::Map;
 use crate::idempotency::IdempotencyRecord;
+use crate::timing::retries::STRANDED_PATIENCE;
+use crate::{Map, Time};
 
 /// With this many records listed, an entry that becomes overdue is taken off the list. Those that are not overdue have
 /// bounds of their own.
@@ -43,6 +44,17 @@ pub(super) struct UnsettledIndex {
     unlisted: BTreeMap<Partition, Sequence>,
     /// The partitions in which nothing more will be settled until an owner is back.
     stuck: BTreeSet<Partition>,
+    stranded: BTreeMap<Partition, Stranded>,
+}
+
+/// The entries of a partition that could not be settled, because most of its owners were down.
+#[derive(Default)]
+struct Stranded {
+    /// When they last were, and where the overdue entries ended then.
+    until: Time,
+    end: Sequence,
+    /// When each peer first handed over rows that had to wait for them.
+    first_given: BTreeMap<NodeId, Time>,
 }
 
 impl UnsettledIndex {
@@ -123,9 +135,42 @@ impl Store {
         while let Some((&(_, entry), _)) = index.keys.range(settled.clone()).next() {
             index.remove(partition, entry);
         }
+        if index
+            .stranded
+            .get(&partition)
+            .is_some_and(|it| it.end <= end)
+        {
+            index.stranded.remove(&partition);
+        }
         if index.unlisted.get(&partition).is_some_and(|it| *it <= end) {
             index.unlisted.remove(&partition);
         }
+    }
+
+    /// A partition's entries before `end` cannot be settled just now, since most of its owners are down.
+    pub fn mark_stranded(&mut self, partition: Partition, end: Sequence, now: Time) {
+        let stranded = &mut self.undelivered.unsettled.stranded;
+        let stranded = stranded.entry(partition).or_default();
+        (stranded.until, stranded.end) = (now, end);
+    }
+
+    /// When `peer` first handed over rows that would have to wait for a partition's stranded records.
+    pub fn first_given(&mut self, partition: Partition, peer: NodeId, now: Time) -> Time {
+        let stranded = self.undelivered.unsettled.stranded.get_mut(&partition);
+        stranded.map_or(now, |it| *it.first_given.entry(peer).or_insert(now))
+    }
+
+    /// Those of a key's unsettled records that were stranded until a short while ago, or still are.
+    pub fn stranded(&self, key: &Key, now: Time) -> impl Iterator<Item = &IdempotencyRecord> {
+        let index = &self.undelivered.unsettled;
+        let is_recent = |it: &&Stranded| now - it.until < STRANDED_PATIENCE;
+        let entries = (!index.stranded.is_empty())
+            .then(|| index.stranded.get(&self.layout.partition_of(key)))
+            .and_then(|stranded| {
+                let end = stranded.filter(is_recent)?.end;
+                Some(index.by_key.get(&self.nameless(key))?.range(..end))
+            });
+        entries.into_iter().flatten().flat_map(|(_, it)| it)
     }
 
     pub fn is_settling_stuck(&self, partition: Partition) -> bool {

@@ -564,3 +564,45 @@ fn copies_of_a_page_that_is_read_again_do_not_pile_up_in_a_slow_stream() {
         assert_eq!(cluster.says(read), "100 mug");
     }
 }
+
+/// Nothing is held back. With more nodes, the other side's attempt also comes as a hint.
+#[test]
+fn no_copy_counts_a_retry_twice_in_the_moments_after_a_heal() {
+    let mut failed = Vec::new();
+    for (nodes_per_dc, seed) in (1..=3).flat_map(|nodes| (0..40).map(move |seed| (nodes, seed))) {
+        let (key, mut cluster) = (cart("k"), Cluster::settled(shape(nodes_per_dc), seed));
+        let owners = cluster.owners(&key);
+        cluster.store_only_on_coordinator(owners[0], &key, add_once("mug"));
+        cluster.save(owners[2], &key, add_once("mug"));
+        cluster.run_for(millis(4000 + 400 * seed));
+        cluster.mend_all();
+        let counts_both = |cluster: &Cluster| {
+            (cluster.hosts()).any(|host| cluster.stored(host, &key).quantity(b"mug") == 2)
+        };
+        if cluster.run_until(seconds(12), counts_both) {
+            failed.push((nodes_per_dc, seed));
+        }
+    }
+    assert_eq!(failed, [], "a copy counts both attempts");
+}
+
+/// B and C are a majority, so their record is settled, and repair brings A their row without it. A's own record is still on its way.
+#[test]
+fn a_degraded_read_just_after_a_heal_does_not_count_a_retry_twice() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.store_only_on_coordinator(A, &key, add_once("mug"));
+    cluster.save(C, &key, add_once("mug"));
+    cluster.run_for(seconds(9));
+    cluster.hold(|packet| {
+        matches!(packet.kind, "deliver" | "share") || (packet.from == A && packet.kind == "fetched")
+    });
+    cluster.mend_all();
+    cluster.run_for(seconds(25));
+    cluster.isolate(&[A]);
+    let shown = cluster.shows(A, &key);
+    assert!(shown.ends_with(" mug (degraded)"), "{shown}");
+    assert_eq!(
+        shown, "1 mug (degraded)",
+        "the owner that was cut off counts both attempts"
+    );
+}

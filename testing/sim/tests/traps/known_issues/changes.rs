@@ -31,25 +31,28 @@ fn a_strict_read_does_not_count_a_retry_twice_after_two_wipes() {
     assert_ne!(shown, "2 mug", "a retry counts twice");
 }
 
-/// B and C are a majority, so their record is settled, and repair brings A their row without it. A's own record is still on its way.
+/// A gets the first attempt by repair, with no record, since B and C have settled that. The retry then finds A cut off again.
 #[test]
-#[should_panic = "the owner that was cut off counts both attempts"]
-fn a_degraded_read_just_after_a_heal_does_not_count_a_retry_twice() {
+#[should_panic = "the owner that is cut off counts both attempts"]
+fn a_degraded_read_does_not_count_a_retry_twice_on_an_owner_that_had_the_first_attempt_by_repair() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
-    cluster.store_only_on_coordinator(A, &key, add_once("mug"));
+    cluster.isolate(&[A]);
     cluster.save(C, &key, add_once("mug"));
     cluster.run_for(seconds(9));
-    cluster.hold(|packet| {
-        matches!(packet.kind, "deliver" | "share") || (packet.from == A && packet.kind == "fetched")
-    });
+    cluster.hold(|packet| packet.to == A && packet.kind == "deliver");
     cluster.mend_all();
-    cluster.run_for(seconds(25));
+    let is_repaired = |cluster: &cartwheel_sim::Cluster| !cluster.stored(A, &key).is_empty();
+    assert!(cluster.run_until(seconds(60), is_repaired));
     cluster.isolate(&[A]);
+    let retry = Write {
+        w: 1,
+        ..add_once("mug")
+    };
+    cluster.save(A, &key, retry);
     let shown = cluster.shows(A, &key);
-    assert!(shown.ends_with(" mug (degraded)"), "{shown}");
     assert_eq!(
         shown, "1 mug (degraded)",
-        "the owner that was cut off counts both attempts"
+        "the owner that is cut off counts both attempts"
     );
 }
 
