@@ -206,6 +206,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A pipeline that was sent whole could deadlock](bug-pipeline-deadlocks.md) (fixed): a large reply waited for the client to read the one before.
 - [A transaction of 40 KB took gigabytes](bug-keepttl-takes-gigabytes.md) (fixed): each `SET` with `KEEPTTL` removed every field of the cart again.
 - [Some writes are refused or late with W nodes in reach](bug-writes-refused-with-w-in-reach.md) (open).
+- [A write to a hot cart waited for a witness that was behind a queue](bug-hot-write-waits-for-its-witness.md) (fixed).
 - [`HDEL` and `DEL` were refused for a whole outage](bug-removals-refused-after-a-restart.md): they now take their context from a restarted owner's disk.
 - [A node that was cut off refused late](bug-late-refusal.md) (fixed): a node that hears nobody asks everybody.
 - [A write was refused without a try of a member that was back](bug-refused-without-a-try.md) (fixed).

@@ -450,3 +450,29 @@ fn a_cart_with_more_busy_lines_than_an_actor_has_lanes_loses_no_add() {
     assert!(items.iter().all(|it| row.quantity(it.as_bytes()) == 14));
     assert_eq!(row.actor_count(), 2, "one, and its annex");
 }
+
+/// The delay creeps up, so the witness never falls silent. It only answers ever later.
+#[test]
+fn a_write_to_a_hot_cart_does_not_wait_for_a_witness_that_is_falling_behind() {
+    let mut hot = HotCart::in_cluster_of(3);
+    let owner = hot.owners[0];
+    let write_for = |hot: &mut HotCart, writes: usize| {
+        Vec::from_iter((0..writes).map(|_| {
+            hot.cluster.run_for(millis(20));
+            hot.cluster.begin(owner, &hot.key, add("mug", 1))
+        }))
+    };
+    let link = SlowLink {
+        delay: seconds(8),
+        creep: seconds(4),
+        ..SlowLink::default()
+    };
+    let witnesses = neighbours(&hot.cluster, owner);
+    hot.cluster.slow_link(&witnesses, &[owner], link);
+    for write in write_for(&mut hot, 300) {
+        hot.cluster.wait(write);
+        let write = hot.cluster.operation(write);
+        let took = std::time::Duration::from_nanos(write.end - write.start);
+        assert!(took <= seconds(2), "a write took {took:?}");
+    }
+}
