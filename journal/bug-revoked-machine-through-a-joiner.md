@@ -1,6 +1,6 @@
 # A revoked machine stopped the cluster through a joiner
 
-*2027-01-05. Status: fixed for nodes that join, restart, wake or are cut off. [Open](../docs/known-defects.md#a-removed-machine-can-get-in-through-a-node-that-has-not-heard-of-its-removal) for rows, for an empty disk whose only seed is the thief, for two thieves, and for made-up members.*
+*2027-01-05. Status: fixed for nodes that join, restart, wake or are cut off. [Open](../docs/known-defects.md#a-removed-machine-can-get-in-through-a-node-that-has-not-heard-of-its-removal) for rows, for an empty disk whose only seed is the thief, for two thieves, and for a made-up successor.*
 
 ## How it showed
 
@@ -23,21 +23,21 @@ majority decides. The node is informed when a credible seed is, or when most of 
 
 Until then it believes a refusal of its own credential only from two seeds, from most members, or from one seed after 15 s.
 
-A member that is cut off together with the thief cannot know that it has missed anything. So every node that has a member list also holds a **hearing** for each leave, removal or replacement that a peer reports
+A member that is cut off together with the thief cannot know that it has missed anything. So every node that has a member list also holds a **hearing** for each leave, removal, replacement or join that a peer reports
 of a third member ([`gossip/hearing.rs`](../crates/protocol/src/gossip/hearing.rs)). It asks the same witnesses, and accepts the news once half of the seeds or of the members have answered and the peer is
-not revoked. Or it accepts it when a second peer says the same. Nobody repeats what it only holds, so one thief is never two.
+not revoked. Or it accepts it when a second peer says the same. Nobody repeats what it only holds, so one thief is never two. A joiner's own word needs no hearing, since it takes that name's credential.
 
 ## Tests
 
 `a_thief_removes_nobody_through_a_joiner`, `a_thief_removes_nobody_through_a_member_that_was_down_or_wiped`, `a_thief_removes_nobody_through_a_member_that_was_paused` and
 `a_thief_at_the_address_of_a_seed_is_outvoted`, with three planted bugs. On real processes, `a_removed_machine_cannot_stop_a_member_that_was_down`.
 The hearing has `a_thief_removes_nobody_through_a_member_that_ran_on_while_it_was_cut_off`, `a_thief_removes_nobody_through_members_that_were_cut_off_with_it`,
-`a_thief_who_is_the_only_seed_in_reach_is_not_believed` and `survivors_that_are_a_minority_follow_an_order_that_is_given_to_two_of_them`.
+`a_thief_who_is_the_only_seed_in_reach_is_not_believed`, `a_thief_adds_nobody_through_a_member_that_is_cut_off_with_it` and `survivors_that_are_a_minority_follow_an_order_that_is_given_to_two_of_them`.
 What must not be lost is in `a_node_that_restarts_while_its_seeds_are_down_saves_writes_at_once` and `a_cluster_starts_cold_with_most_of_its_seeds_or_most_of_its_members`.
 
 ## Cost
 
-- A leave, a removal, or the news of a member's new disk or address takes one more round trip at each hop, and each node asks its seeds once. If most seeds are down, the first nodes to hear must ask half of the members, four at a time.
+- A join, a leave, a removal, or the news of a member's new disk or address takes one more round trip at each hop, and each node asks its seeds once. If most seeds are down, the first nodes to hear must ask half of the members, four at a time.
 - Among a minority of both seeds and members, an order spreads only if it is given to two nodes. That includes the removal of a thief. The simulator's operator repeats an order that has not spread, so its search does not show this cost.
 - Two more kinds of message, and a round trip before a joiner gets the member list. It waits 0.3 s more if most of its seeds are silent.
 - A node on an empty disk whose seeds are all down takes writes once a member calls, but does not vote until a seed is back.
@@ -78,7 +78,7 @@ Two more were thought through and not built.
 
 ### What is left, and why
 
-- **Made-up members.** A hearing for each join would have every node question its seeds throughout a founding. That was not tried.
+- **A made-up successor.** A process that has been replaced must stop at once, and whoever tells it so may be the only peer that it reaches.
 - **Rows.** To a node that has not heard of the removal, the thief looks just like the one honest survivor, with whom it must save writes (`any_two_nodes_that_start_cold_with_no_seed_save_writes`).
   Even signed orders would not change that. Only credentials that expire would put an end to it.
 - **An empty disk whose only seed in reach is the thief** has no list of other witnesses. To refuse a lone seed would keep every joiner out while most seeds are down.

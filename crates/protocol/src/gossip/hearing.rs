@@ -1,13 +1,14 @@
-//! Checking a peer's word before another member is taken off the ring on it.
+//! Checking a peer's word before another member is taken off the ring on it, or put on it.
 //!
 //! A node can be cut off, together with a stolen machine, from the news of that machine's removal. It cannot tell when
 //! that has begun. So it holds every **dismissal** that a peer tells it of, which is a leave, a removal or a replacement
-//! of a third member, until one of two things has happened:
+//! of a third member, and likewise every join, until one of two things has happened:
 //!
 //! - Half of the seeds, or of the members, have been asked what is revoked, and the peer is not.
 //! - A second peer has said the same. A node repeats only what it has accepted, so one thief is never two.
 //!
 //! The first takes a round trip, and the second lets a minority act on an order that an operator gives to two of its nodes.
+//! A joiner's own word needs no hearing, since only the holder of a name's credential can speak under it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -69,10 +70,22 @@ pub(super) fn is_dismissal(members: &Members, record: &Member) -> bool {
 }
 
 /// Whether `record` would make the process that holds a member's name give it up.
-pub(super) fn is_replacement(members: &Members, record: &Member) -> bool {
+fn is_replacement(members: &Members, record: &Member) -> bool {
     members.get(record.id()).is_some_and(|listed| {
         !listed.phase.is_gone() && listed.incarnation.term > 0 && record.is_later_than(listed)
     })
+}
+
+/// Whether `record` would put a name on the ring.
+fn is_admission(members: &Members, record: &Member) -> bool {
+    let is_off_ring =
+        |listed: &Arc<Member>| listed.phase.is_gone() && record.stage() > listed.stage();
+    record.phase == Phase::Active && members.get(record.id()).is_none_or(is_off_ring)
+}
+
+/// Whether `record` would put a process on the ring that is not there.
+pub(super) fn is_new_process(members: &Members, record: &Member) -> bool {
+    is_admission(members, record) || is_replacement(members, record)
 }
 
 fn revocation_of(members: &Members, peer: NodeId) -> Option<u64> {
@@ -87,7 +100,7 @@ impl Hearing {
         }
     }
 
-    /// Returns the dismissal if it may be accepted now, and otherwise holds it.
+    /// Returns the record if it may be accepted now, and otherwise holds it.
     pub fn hold(
         &mut self,
         members: &Members,
@@ -106,7 +119,7 @@ impl Hearing {
         let says_as_much = |it: &Arc<Member>| {
             it.stage() >= record.stage()
                 && it.revoked_until >= record.revoked_until
-                && !(is_replacement(members, &record) && record.is_later_than(it))
+                && !(is_new_process(members, &record) && record.is_later_than(it))
         };
         if said.any(says_as_much) {
             return Some(record);
@@ -133,7 +146,7 @@ impl Hearing {
         self.forget_the_revoked(members);
         self.claims.retain(|_, claims| {
             let records = &mut claims.records;
-            records.retain(|_, it| is_dismissal(members, it) || is_replacement(members, it));
+            records.retain(|_, it| is_dismissal(members, it) || is_new_process(members, it));
             !claims.records.is_empty()
         });
         self.claims.is_empty()

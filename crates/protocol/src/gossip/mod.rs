@@ -6,7 +6,7 @@
 //! messages whatever the size of the cluster.
 //!
 //! A node that may have missed a removal first holds an [inquest], and until that ends takes little on its peers' word.
-//! Even afterwards, no one peer's word takes another member off the ring without a [hearing].
+//! Even afterwards, no one peer's word takes another member off the ring, or puts one on it, without a [hearing].
 
 mod absentees;
 mod hearing;
@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use cartwheel_ring::{Member, NodeId, Phase};
 
-use self::hearing::{Hearing, Orders, is_dismissal, is_replacement};
+use self::hearing::{Hearing, Orders, is_dismissal, is_new_process};
 use self::inquest::{Finding, Inquest, is_revocation_news};
 pub use self::roll::RollCall;
 use crate::expiry::Asked;
@@ -166,7 +166,7 @@ impl Gossip {
         // A process that has been replaced must stop at once, on anybody's word.
         let is_grave = (is_dismissal(members, &record)
             && !self.orders.is_repeated_by(members, &record))
-            || (record.id() != local.me && is_replacement(members, &record));
+            || (record.id() != local.me && is_new_process(members, &record));
         // A node with no member list has nobody to ask but the seeds that it already believes.
         if record.id() == from || !local.view.founded || !is_grave {
             return Some(record);

@@ -352,6 +352,24 @@ fn a_minority_comes_to_agree_although_its_two_orders_have_different_numbers() {
     }
 }
 
+/// The others would take the made-up member for an owner that is down.
+#[test]
+fn a_thief_adds_nobody_through_a_member_that_is_cut_off_with_it() {
+    let (mut cluster, thief) = (nine(), 8);
+    let (members, others) = (
+        all_but(&cluster, &[VICTIM, thief]),
+        all_but(&cluster, &[thief]),
+    );
+    separate(&mut cluster, &[VICTIM, thief], &members);
+    assert!(cluster.remove_alive(thief, 0));
+    let phantom = cluster.join(0);
+    separate(&mut cluster, &[phantom], &others);
+    cluster.point_seed_at(phantom, thief);
+    cluster.run_for(seconds(30));
+    let is_listed = lists(&cluster, VICTIM, phantom, Phase::Active);
+    assert!(!is_listed, "a member was made up");
+}
+
 /// The open bugs of `docs/known-defects.md`. Each test asks for the right answer, and is expected to fail.
 mod known_issues {
     use super::*;
@@ -369,25 +387,6 @@ mod known_issues {
         cluster.run_for(seconds(10));
         let is_listed = lists(&cluster, VICTIM, 0, Phase::Active);
         assert!(is_listed, "a member was removed");
-    }
-
-    /// The others would take the made-up member for an owner that is down.
-    #[test]
-    #[should_panic = "a member was made up"]
-    fn a_thief_adds_nobody_through_a_member_that_is_cut_off_with_it() {
-        let (mut cluster, thief) = (nine(), 8);
-        let (members, others) = (
-            all_but(&cluster, &[VICTIM, thief]),
-            all_but(&cluster, &[thief]),
-        );
-        separate(&mut cluster, &[VICTIM, thief], &members);
-        assert!(cluster.remove_alive(thief, 0));
-        let phantom = cluster.join(0);
-        separate(&mut cluster, &[phantom], &others);
-        cluster.point_seed_at(phantom, thief);
-        cluster.run_for(seconds(30));
-        let is_listed = lists(&cluster, VICTIM, phantom, Phase::Active);
-        assert!(!is_listed, "a member was made up");
     }
 
     /// With no member list, it has nobody else to ask.
