@@ -31,12 +31,19 @@ A node in a trial has the admission key. If its credential is dated after a remo
 
 Readmitting takes a number, which `remove` and the refused node both print. A misspelt name is now revoked, where it used to be an error.
 
-A second removal of a name can still be lost, if its node has missed the first and also has a clock that is behind the first's.
+A second removal of a name could still be lost, if its node had missed the first and also had a clock that was behind the first's.
 
 ## Independent attack
 
-That last case stays open, with `a_second_removal_holds_although_its_node_missed_the_first_and_has_a_slow_clock`. The node could give its order again when it hears of a
-higher number. But it hears just the same if its order came first, and the operator has since removed the name elsewhere and readmitted it. It would then throw out a good
-member, and what only that member holds. Only clocks tell the two apart.
+**A slow clock.** The node cannot simply give its order again when it hears of a higher number. It hears just the same if its order came first, and the operator has since removed the name elsewhere
+and readmitted it. It would then throw out a good member. Only clocks tell the two apart.
+
+So it now keeps each order until half of the seeds or members have said what is revoked, and two machines have agreed on the time ([`gossip/late_orders.rs`](../crates/protocol/src/gossip/late_orders.rs)).
+That gives the number which a right clock would have. If a lower one has outranked the order, it gives the order again. The tests are `a_second_removal_through_a_slow_clock_revokes_what_followed_the_first`,
+with a planted bug, and `a_first_removal_through_a_slow_clock_leaves_what_followed_the_second`. The cost is a round of questions for each removal. The number that `remove` printed is out of date once the order has been given
+again, but the refused node prints the right one. A node that is cut off, and then suspended with its clocks, takes its order for later than it was.
+
+The order is still lost if the node restarts before that, or if it was the first removal's clock that was wrong: nothing then says how old that is.
+`a_second_removal_holds_although_its_node_missed_the_first_and_has_a_slow_clock`, whose node hears of no clock, is still expected to fail.
 
 Two tests of who may call the admin API removed the name `nobody`, and expected 404. They now expect 200, which is the fix itself. Their 401s and 403s are as they were.

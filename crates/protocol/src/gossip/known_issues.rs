@@ -9,7 +9,8 @@ fn a_node_can_join_after_nine_years_of_churn() {
     join_after_churn(9 * 365);
 }
 
-/// The name was removed at 2,000 by another node's clock, and readmitted. This node has missed both.
+/// The name was removed at 2,000 by another node's clock, and readmitted. This node has missed both, and no clock tells it which
+/// order came first. That is so if the other's was fast, or if this node has restarted since.
 #[test]
 #[should_panic = "the second removal was lost"]
 fn a_second_removal_holds_although_its_node_missed_the_first_and_has_a_slow_clock() {

@@ -13,6 +13,7 @@ mod hearing;
 mod inquest;
 #[cfg(test)]
 mod known_issues;
+mod late_orders;
 mod roll;
 #[cfg(test)]
 mod tests;
@@ -24,6 +25,7 @@ use cartwheel_ring::{Member, NodeId, Phase};
 
 use self::hearing::{Hearing, Orders, is_dismissal, is_new_process};
 use self::inquest::{Finding, Inquest, is_revocation_news};
+use self::late_orders::UncheckedOrders;
 pub use self::roll::RollCall;
 use crate::expiry::Asked;
 use crate::local::{Local, ReplyTo};
@@ -77,6 +79,7 @@ pub(crate) struct Gossip {
     /// Present while dismissals are held.
     hearing: Option<Hearing>,
     orders: Orders,
+    unchecked: UncheckedOrders,
     /// When any peer was last heard from, on the driver's clock.
     last_heard: Time,
     /// Records wait here when they come faster than a large ring is worth redrawing.
@@ -103,6 +106,7 @@ impl Gossip {
             inquest: Some(Inquest::new(local, seeds)),
             hearing: None,
             orders: Orders::default(),
+            unchecked: UncheckedOrders::default(),
             last_heard: local.real_now,
             inbox: Vec::new(),
             rumour: vec![local.me],
@@ -202,6 +206,7 @@ impl Gossip {
 
     pub fn beat(&mut self, local: &mut Local) {
         self.learn(local, []);
+        self.check_orders(local);
         self.corrected.clear();
         self.consider_founding(local);
         self.consider_leaving(local);
@@ -251,6 +256,15 @@ impl Gossip {
             }
         }
         self.call_on_absentee(local);
+    }
+
+    fn check_orders(&mut self, local: &mut Local) {
+        for (id, revoked_until) in self.unchecked.pursue(local) {
+            if let Some(name) = local.view.members().get(id).map(|it| it.name.clone()) {
+                // The last member stays, as it would have then.
+                _ = self.dismiss(local, &name, Dismissal::Remove { revoked_until });
+            }
+        }
     }
 
     fn call_on_absentee(&mut self, local: &mut Local) {
@@ -340,6 +354,10 @@ impl Gossip {
                 self.testify(local, reply_to.traffic, &question)
             }
             GossipMessage::Testimony(testimony) => {
+                if let Some(inquest) = &mut self.unchecked.inquest {
+                    let admitted = inquest.hear(local, testimony.clone());
+                    self.learn_at_once(local, Vec::from_iter(admitted));
+                }
                 if let Some(hearing) = &mut self.hearing {
                     let admitted = hearing.inquest.hear(local, testimony.clone());
                     self.learn_at_once(local, Vec::from_iter(admitted));
@@ -524,7 +542,8 @@ impl Gossip {
         for record in &records {
             if is_revocation_news(local.view.members(), record) {
                 let hearing = self.hearing.as_mut().map(|it| &mut it.inquest);
-                for inquest in self.inquest.iter_mut().chain(hearing) {
+                let others = hearing.into_iter().chain(&mut self.unchecked.inquest);
+                for inquest in self.inquest.iter_mut().chain(others) {
                     inquest.dismiss(record.id());
                 }
             }
@@ -619,6 +638,22 @@ impl Gossip {
     }
 
     pub fn move_member(
+        &mut self,
+        local: &mut Local,
+        name: &str,
+        order: Dismissal,
+    ) -> Result<(), WrongMember> {
+        self.dismiss(local, name, order)?;
+        if let Dismissal::Remove { revoked_until } = order {
+            let id = NodeId::of(name);
+            let listed = local.view.members().get(id).and_then(|it| it.revoked_until);
+            self.unchecked
+                .add(local, self.seeds.len(), id, revoked_until, listed);
+        }
+        Ok(())
+    }
+
+    fn dismiss(
         &mut self,
         local: &mut Local,
         name: &str,

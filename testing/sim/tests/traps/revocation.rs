@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use cartwheel_protocol::Traffic;
+use cartwheel_protocol::{Time, Traffic};
 use cartwheel_ring::{NodeId, Phase};
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
 
@@ -368,6 +368,43 @@ fn a_thief_adds_nobody_through_a_member_that_is_cut_off_with_it() {
     cluster.run_for(seconds(30));
     let is_listed = lists(&cluster, VICTIM, phantom, Phase::Active);
     assert!(!is_listed, "a member was made up");
+}
+
+/// The victim's clock is ten minutes slow, and it is cut off. Returns the two orders' numbers, and the one that all end up with.
+fn remove_on_both_sides_of_a_cut(order: [Host; 2]) -> ([u64; 2], u64) {
+    let mut cluster = nine();
+    cluster.set_wall_clock(VICTIM, -600_000);
+    cluster.crash(8);
+    cluster.isolate(&[VICTIM]);
+    let numbers = order.map(|via| {
+        cluster.run_for(seconds(20));
+        let now = (cluster.now() - Time::default()).as_millis() as u64;
+        let number = now + if via == VICTIM { 400_000 } else { 1_000_000 };
+        cluster.repeat_removal(8, via, number);
+        number
+    });
+    cluster.run_for(seconds(20));
+    cluster.mend_all();
+    cluster.run_for(seconds(20));
+    let listed = |at: Host| {
+        let members = cluster.node(at).unwrap().members();
+        let record = members.get(NodeId::of(cluster.name(8)));
+        record.unwrap().revoked_until.unwrap()
+    };
+    assert!((0..8).all(|at| listed(at) == listed(0)));
+    (numbers, listed(0))
+}
+
+#[test]
+fn a_second_removal_through_a_slow_clock_revokes_what_followed_the_first() {
+    let ([first, _], in_the_end) = remove_on_both_sides_of_a_cut([0, VICTIM]);
+    assert!(in_the_end > first, "the second removal was lost");
+}
+
+#[test]
+fn a_first_removal_through_a_slow_clock_leaves_what_followed_the_second() {
+    let ([_, second], in_the_end) = remove_on_both_sides_of_a_cut([VICTIM, 0]);
+    assert_eq!(in_the_end, second);
 }
 
 /// The open bugs of `docs/known-defects.md`. Each test asks for the right answer, and is expected to fail.
