@@ -30,9 +30,9 @@ These are expected to fail:
 - `a_write_just_after_a_heal_waits_for_a_slow_link`
 - `a_write_just_after_its_peers_start_waits_for_a_slow_link`
 - `a_node_that_takes_its_name_at_a_new_address_saves_a_write_in_time`
-- `a_write_that_waits_for_a_lease_is_saved_in_time_although_the_clock_steps`
+- `a_write_is_saved_in_time_although_the_clock_steps_again_and_again_in_a_new_cut`
 
-No test yet shows the late writes that only random search has found.
+No test yet shows a retry that is late because it had to be stored again.
 
 ## Independent attack
 
@@ -41,3 +41,10 @@ Three of 19,000 fresh seeds failed at `15b8eee` and `508621e`. None lost a write
 - 9104687: a write took 2.018 s. Its coordinator had just woken, and held it for 0.2 s while it checked with its peers. A write's age counts only from its release, and an add may read its line until the age of 1.8 s.
 - 4000009100651: a retried add with w=4 took 2.011 s, just after slow links had recovered. It was stored again with its twin's aliases. It is not traced further.
 - 4000009100698: a write with w=3 was refused 2.1 s after a cut of 8.6 s had healed, among nodes with slow processors. The first ping from a peer reached its coordinator only 0.4 s before that.
+
+Those three pass at `a8b68ff`, which may only mean that seeds change their meaning. Four of 21,000 fresh seeds failed there, each with a late write. None lost a write or gave a wrong answer.
+
+- 3000077001616: [a witness was behind a queue](bug-hot-write-waits-for-its-witness.md), which is fixed.
+- 2000077000808: 2.2 s. The coordinator's clock stepped three times just after a cut. After each step it checked with its peers, and the write stood still.
+- 77007391 and 2000077002313: 2.15 and 2.03 s. A retry used most of its time on owners that were slow or cut off, and then had to be stored again with its twin's aliases.
+  Its deadlines leave no room for that second round. It cannot be skipped, since the answer's context must name both attempts.

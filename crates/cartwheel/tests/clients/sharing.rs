@@ -329,9 +329,8 @@ fn buffers_of_stalled_connections_count_against_the_budget() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn a_client_is_served_ahead_of_a_flood_of_tls_handshakes_which_another_thread_makes() -> Result<()>
-{
+/// A node that speaks TLS, with a token and its Redis address.
+fn node_with_tls() -> Result<(Guarded, String, SocketAddr)> {
     rlimit::increase_nofile_limit(u64::MAX)?;
     let cluster = Guarded::plan()?;
     let (token, address) = (
@@ -355,27 +354,59 @@ fn a_client_is_served_ahead_of_a_flood_of_tls_handshakes_which_another_thread_ma
             "--tls-key=key.pem",
         ],
     )?;
-    let dial = |address: SocketAddr| {
-        let mut openssl = Command::new("openssl");
-        openssl.args([
-            "s_client",
-            "-quiet",
-            "-no_ign_eof",
-            "-connect",
-            &address.to_string(),
-        ]);
-        openssl
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .stderr(Stdio::null())
-            .spawn()
-    };
+    Ok((node, token, address))
+}
 
-    // One real hello is recorded, and then replayed.
+fn dial(address: SocketAddr) -> std::io::Result<std::process::Child> {
+    let mut openssl = Command::new("openssl");
+    openssl.args([
+        "s_client",
+        "-quiet",
+        "-no_ign_eof",
+        "-connect",
+        &address.to_string(),
+    ]);
+    openssl
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::null())
+        .spawn()
+}
+
+/// One real hello, to be replayed.
+fn recorded_hello() -> Result<Vec<u8>> {
     let (recorder, mut hello) = (TcpListener::bind("127.0.0.1:0")?, vec![0; 4096]);
     let mut recorded = dial(recorder.local_addr()?)?;
     let length = recorder.accept()?.0.read(&mut hello)?;
     recorded.wait()?;
+    hello.truncate(length);
+    Ok(hello)
+}
+
+/// A known issue. Handshakes are made in the order of their arrival. The node is stopped meanwhile, so its speed plays no part.
+#[test]
+#[should_panic = "the newcomer waited behind"]
+fn a_flood_of_tls_hellos_keeps_no_new_client_waiting() {
+    let ((node, _, address), hello) = (node_with_tls().unwrap(), recorded_hello().unwrap());
+    let greet = |_| -> Result<TcpStream> {
+        let mut stream = connect(address)?;
+        stream.write_all(&hello)?;
+        Ok(stream)
+    };
+    let arrive = || (0..=100).map(greet).collect::<Result<Vec<_>>>();
+    let mut flood = node.while_stopped(arrive).unwrap();
+    flood.pop().unwrap().peek(&mut [0]).unwrap();
+    let is_answered = |stranger: &&TcpStream| {
+        stranger.set_nonblocking(true).is_ok() && stranger.peek(&mut [0]).is_ok()
+    };
+    let ahead = flood.iter().filter(is_answered).count();
+    assert!(ahead < 25, "the newcomer waited behind {ahead} replays");
+}
+
+#[test]
+fn a_client_is_served_ahead_of_a_flood_of_tls_handshakes_which_another_thread_makes() -> Result<()>
+{
+    let ((node, token, address), hello) = (node_with_tls()?, recorded_hello()?);
     let mut till = dial(address)?;
     let (mut commands, mut replies) = (
         till.stdin.take().unwrap(),
@@ -391,7 +422,7 @@ fn a_client_is_served_ahead_of_a_flood_of_tls_handshakes_which_another_thread_ma
     node.while_stopped(|| {
         flood
             .iter_mut()
-            .try_for_each(|stranger| stranger.write_all(&hello[..length]))?;
+            .try_for_each(|stranger| stranger.write_all(&hello))?;
         Ok(writeln!(commands, "PING")?)
     })?;
     assert_eq!(replies.next().context("no reply")??, "+PONG");

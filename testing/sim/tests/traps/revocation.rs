@@ -426,6 +426,43 @@ mod known_issues {
         assert!(is_listed, "a member was removed");
     }
 
+    /// A process that has been replaced must stop at once, so it takes anybody's word for that.
+    #[test]
+    #[should_panic = "the member gave up its name"]
+    fn a_thief_does_not_stop_a_member_that_is_cut_off_with_it() {
+        let (mut cluster, thief) = (nine(), 8);
+        let (members, others) = (
+            all_but(&cluster, &[VICTIM, thief]),
+            all_but(&cluster, &[thief]),
+        );
+        separate(&mut cluster, &[VICTIM, thief], &members);
+        assert!(cluster.remove_alive(thief, 0));
+        let holder = |cluster: &Cluster| {
+            let node = cluster.node(VICTIM)?;
+            Some(node.members().get(node.id())?.incarnation.disk)
+        };
+        let before = holder(&cluster);
+        // He comes by the record with a process that takes the name where only he can hear it.
+        let impostor = cluster.replace(VICTIM);
+        separate(&mut cluster, &[impostor], &others);
+        cluster.point_seed_at(impostor, thief);
+        let has_given_up = cluster.run_until(seconds(60), |cluster| holder(cluster) != before);
+        assert!(!has_given_up, "the member gave up its name");
+    }
+
+    /// Three of the five seeds are on the victim's side of the cut, and the thief is one of them.
+    #[test]
+    #[should_panic = "a member was removed"]
+    fn a_thief_removes_nobody_although_half_of_the_seeds_missed_his_removal() {
+        let (mut cluster, thief) = (nine(), 4);
+        separate(&mut cluster, &[2, 3, thief, VICTIM], &[0, 1, 5, 6, 8]);
+        assert!(cluster.remove_alive(thief, 0));
+        cluster.forge_removal(0, thief);
+        cluster.run_for(seconds(10));
+        let is_listed = lists(&cluster, VICTIM, 0, Phase::Active);
+        assert!(is_listed, "a member was removed");
+    }
+
     /// With no member list, it has nobody else to ask.
     #[test]
     #[should_panic = "a member was removed"]

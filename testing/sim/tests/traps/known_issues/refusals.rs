@@ -139,3 +139,23 @@ fn a_write_just_after_its_peers_start_waits_for_a_slow_link() {
         |cluster| [B, C].into_iter().for_each(|peer| cluster.start(peer)),
     );
 }
+
+/// After each step the node checks with its peers, and waits for those that have just been cut off. The write gets no further meanwhile.
+#[test]
+#[should_panic = "the write took over 2 s"]
+fn a_write_is_saved_in_time_although_the_clock_steps_again_and_again_in_a_new_cut() {
+    let shape = Shape {
+        round_trips: [40, 60, 80].map(millis),
+        ..shape(3)
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    let strangers = cluster.strangers(&key);
+    let coordinator = strangers[0];
+    cluster.isolate(&[coordinator, *strangers.last().unwrap()]);
+    let write = cluster.begin(coordinator, &key, add("mug", 1));
+    for _ in 0..8 {
+        cluster.run_for(millis(310));
+        cluster.jump_clock(coordinator, seconds(30));
+    }
+    assert_saved_in_time(&mut cluster, write);
+}
