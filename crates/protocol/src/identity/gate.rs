@@ -59,6 +59,9 @@ pub(crate) enum Finding {
     /// The node may have been reverted, and must catch up. The requests under way are sound, since they began after a
     /// pause that cost the node its actors, or since the evidence may only be a rival for its name.
     MayBeBehind,
+    /// The same, on the word of a peer in a new life, which may only have had a late message. The node keeps its life: a new
+    /// one would have it say as much to its peers, and they to it, without end. If it was reverted, proof will follow.
+    MayBeOutlived,
     /// The node has been reverted. The requests under way may have been finished already, or may have dots that were issued twice.
     Reverted,
 }

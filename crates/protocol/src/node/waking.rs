@@ -38,7 +38,9 @@ impl Node {
         if finding == Finding::LongPause {
             self.local.contacts.note_long_pause(self.local.real_now);
         } else {
-            self.local.contacts.begin_new_life(&mut self.local.rng);
+            if finding != Finding::MayBeOutlived {
+                self.local.contacts.begin_new_life(&mut self.local.rng);
+            }
             self.local.catch_up_again();
         }
         if finding == Finding::Reverted {
@@ -95,9 +97,9 @@ impl Node {
         {
             // A name that has changed hands may have had two processes at once, and then no dot has been issued twice.
             Judgement::ReceiverWasOutlived if self.local.name.incarnation().term > 1 => {
-                self.presume_reverted()
+                self.presume(Finding::MayBeBehind)
             }
-            Judgement::ReceiverMayBeOutlived => self.presume_reverted(),
+            Judgement::ReceiverMayBeOutlived => self.presume(Finding::MayBeOutlived),
             Judgement::ReceiverWasReverted | Judgement::ReceiverWasOutlived => {
                 self.found_reverted(from.node)
             }
@@ -111,7 +113,7 @@ impl Node {
             Judgement::Repeated | Judgement::New => {}
         }
         if self.may_know_a_later_life(from.node, &envelope, &body) {
-            self.presume_reverted();
+            self.presume(Finding::MayBeBehind);
         }
         // Records may say that the node has been replaced, and change no data.
         let is_harmless = matches!(
@@ -211,7 +213,7 @@ impl Node {
                 }
                 // It has forgotten what it heard, so its word is no proof that this was only a pause.
                 if was_awaited && has_restarted {
-                    self.presume_reverted();
+                    self.presume(Finding::MayBeBehind);
                 }
             }
             _ => {}
@@ -366,7 +368,9 @@ impl Node {
     pub(super) fn found_reverted(&mut self, witness: NodeId) {
         self.local.counters.reverts += 1;
         match &mut self.gate {
-            Gate::AwaitingEntropy(finding @ Finding::LongPause) => *finding = Finding::Reverted,
+            Gate::AwaitingEntropy(finding @ (Finding::LongPause | Finding::MayBeOutlived)) => {
+                *finding = Finding::Reverted
+            }
             Gate::AwaitingEntropy(_) => {}
             Gate::Checking(_) => self.conclude(Finding::Reverted),
             _ if self
@@ -381,10 +385,14 @@ impl Node {
     }
 
     /// The evidence may only be a late message from before a restart, or a rival. So the node catches up, but refuses nothing.
-    fn presume_reverted(&mut self) {
+    fn presume(&mut self, presumed: Finding) {
         match &mut self.gate {
-            Gate::AwaitingEntropy(finding @ Finding::LongPause) => *finding = Finding::MayBeBehind,
-            Gate::Open | Gate::Checking(_) => self.conclude(Finding::MayBeBehind),
+            Gate::AwaitingEntropy(finding) if *finding == presumed => return,
+            Gate::AwaitingEntropy(finding @ (Finding::LongPause | Finding::MayBeOutlived)) => {
+                *finding = Finding::MayBeBehind
+            }
+            Gate::Open => self.conclude(presumed),
+            Gate::Checking(_) => self.conclude(Finding::MayBeBehind),
             _ => return,
         }
         self.local.counters.reverts += 1;

@@ -699,3 +699,30 @@ fn a_node_that_wakes_cut_off_takes_writes() {
     assert!(cluster.now() - woke < seconds(2));
     cluster.finish();
 }
+
+/// Streams are three seconds behind datagrams, so a peer that has restarted hears a node's old life after its new one.
+#[test]
+fn nodes_that_restart_behind_slow_streams_do_not_keep_making_each_other_catch_up() {
+    let shape = Shape {
+        repair_interval: seconds(2),
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    cluster.hold(|packet| packet.traffic == cartwheel_protocol::Traffic::Background);
+    let (mut late, mut doubts) = (std::collections::VecDeque::new(), Vec::new());
+    for tenth in 0..450 {
+        if (50..104).contains(&tenth) && tenth % 3 == 0 {
+            cluster.restart(tenth / 3 % 9);
+        }
+        cluster.run_for(millis(100));
+        late.push_back(cluster.take_held());
+        if late.len() > 30 {
+            let due = late.pop_front().unwrap();
+            due.into_iter().for_each(|packet| cluster.deliver(packet));
+        }
+        doubts.push(cluster.counters().get("reverts"));
+    }
+    // The last message from before a restart came at 13.4 s.
+    assert!(doubts[149] > 0);
+    assert_eq!(doubts[149], doubts[449], "the doubts went on");
+}
