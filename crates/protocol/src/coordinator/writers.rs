@@ -38,6 +38,8 @@ pub(super) struct Writer {
     pub needs_numbers: bool,
     /// If it may be retried, and has yet to hear whether it has twins.
     pub request: Option<KeyedRequest>,
+    /// The request, once it is being stored again. It looks for no more twins, but may reach nodes that lack its record.
+    stored_as: Option<KeyedRequest>,
     pub size_check: SizeCheck,
     pub plan: Plan,
     /// An object's new version.
@@ -162,6 +164,7 @@ impl Writer {
             issuers_dead: None,
             was_degraded: false,
             stored_on: None,
+            stored_as: None,
             escort: None,
             escorts: None,
         };
@@ -256,7 +259,7 @@ impl Writer {
     /// answered. Otherwise the next read might ask just the replicas that have both twins and no alias.
     pub fn store_again(&mut self, aliases: &Row, stored_on: Arc<[NodeId]>, was_degraded: bool) {
         self.delta = self.delta.merge(aliases);
-        self.request = None;
+        self.stored_as = self.request.take();
         self.stored_on = Some(stored_on);
         self.was_degraded = was_degraded;
     }
@@ -332,16 +335,19 @@ pub(super) fn pack(local: &Local, key: &Key, writers: &[Writer]) -> Packed {
     let live = delta.live_dots(Dot::FIRST).take(values.len());
     let values = live.filter_map(|dot| values.remove_entry(&dot)).collect();
 
-    let record = |writer: &Writer| {
+    let record = |writer: &Writer, request: Option<KeyedRequest>| {
         Some(IdempotencyRecord {
-            request: writer.request?,
+            request: request?,
             key: local.store.nameless(key),
             allocation: writer.allocation.clone(),
         })
     };
-    let records = writers.iter().filter_map(record).collect();
+    let records = writers
+        .iter()
+        .filter_map(|it| record(it, it.request))
+        .collect();
     let contexts = writers.iter().filter_map(|it| it.context.as_ref());
-    let mut carried = Vec::new();
+    let mut carried = Vec::from_iter(writers.iter().filter_map(|it| record(it, it.stored_as)));
     for context in contexts.filter(|it| !it.records.is_empty()) {
         for record in idempotency::from_context(&local.store.nameless(key), &context.records) {
             if record.is_seen_by(&delta) && !carried.contains(&record) {

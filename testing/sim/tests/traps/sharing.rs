@@ -606,3 +606,26 @@ fn a_degraded_read_just_after_a_heal_does_not_count_a_retry_twice() {
         "the owner that was cut off counts both attempts"
     );
 }
+
+/// The second attempt meets the first at A, and is stored again with their aliases. Only that round reaches C, which then takes a third.
+#[test]
+fn a_write_that_is_stored_again_brings_its_record() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.hold(|packet| {
+        packet.traffic == cartwheel_protocol::Traffic::Background
+            || (packet.kind == "store" && (packet.from == A || packet.to == C))
+    });
+    cluster.save(A, &key, on_one_node(add_once("mug")));
+    cluster.save(B, &key, add_once("mug"));
+    cluster.run_for(millis(10));
+    let mut held = cluster.take_held().into_iter();
+    let again = held.rfind(|it| (it.from, it.to, it.kind) == (B, C, "store"));
+    cluster.deliver(again.unwrap());
+    cluster.run_for(millis(50));
+    assert!(cluster.stored(C, &key).aliased_spans().count() > 0);
+
+    cluster.isolate(&[C]);
+    cluster.save(C, &key, on_one_node(add_once("mug")));
+    let mugs = cluster.stored(C, &key).quantity(b"mug");
+    assert_eq!(mugs, 1, "the third attempt counts too");
+}
