@@ -629,3 +629,34 @@ fn a_write_that_is_stored_again_brings_its_record() {
     let mugs = cluster.stored(C, &key).quantity(b"mug");
     assert_eq!(mugs, 1, "the third attempt counts too");
 }
+
+/// C has the first attempt by repair, and so takes new dots for the retry. Every owner has its record before C has the aliases.
+#[test]
+fn a_read_under_a_lease_does_not_count_a_retry_twice_before_it_is_stored_again() {
+    let shape = Shape {
+        reads: cartwheel_protocol::Reads::Local,
+        ..shape(1)
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    cluster.isolate(&[C]);
+    cluster.save(A, &key, add_once("mug"));
+    cluster.run_for(seconds(9));
+    cluster.hold(|packet| packet.to == C && packet.kind == "deliver");
+    cluster.mend_all();
+    for _ in 0..30 {
+        cluster.read(C, &key);
+        cluster.run_for(seconds(1));
+    }
+    assert!(cluster.counters().get("leased_reads") > 0);
+
+    cluster.begin(C, &key, add_once("mug"));
+    let reads = Vec::from_iter((0..200).map(|_| {
+        cluster.run_for(millis(1));
+        cluster.submit(C, &key, Request::Read(Read::default()))
+    }));
+    for read in reads {
+        cluster.wait(read);
+        assert_eq!(cluster.says(read), "1 mug");
+    }
+    assert!(cluster.counters().get("twins_stored_again") > 0);
+}

@@ -40,6 +40,10 @@ impl RecordTally {
         twins.fold(Row::default(), |all, twins| all.merge(&twins.aliases))
     }
 
+    pub fn has_twins(&self) -> bool {
+        !self.twins.is_empty()
+    }
+
     /// The nodes that are waiting to hear whether they must deliver the records.
     pub fn reporters(&self) -> &[NodeId] {
         &self.reporters
