@@ -1,6 +1,6 @@
 # A read under a lease showed a retry before its aliases had come
 
-*2027-01-05. Status: fixed.*
+*2027-01-05. Status: fixed for local reads. A like case with quorum reads is open.*
 
 ## How it showed
 
@@ -22,3 +22,8 @@ With local reads, a record that has a twin is never called safe. Each replica de
 ## Cost
 
 With local reads, each such record is delivered in the background, and until then reads of its cart do not use the shortcut.
+
+## What is left
+
+In seed 99003058 at `4cdced2`, a slow quorum read that was not degraded showed a retried put twice. Two owners seem to have answered before the attempts met, and the third after its record had been called safe,
+but before it had the aliases. If so, the rule above is needed with quorum reads too. That has not been tried, and there is no story yet.
