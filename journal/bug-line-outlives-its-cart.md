@@ -70,3 +70,10 @@ Where two clocks were in reach, dating every degraded write would narrow it. Tha
 
 **A deadline of an earlier version.** No fix is possible. Those versions wrote nothing with a removal or an add but its dots. Take a mug with a deadline, a removal of the mug whose context is older than the deadline, and
 an add of a pen. Merging is commutative, so the disks are the same whichever of the last two came first. If the removal did, the cart was emptied, and the pen is promised to stay. So it must stay in both.
+
+## Independent attack
+
+It found that a look could [lose a saved add](bug-late-clear-hides-an-emptying.md), by moving the time of a clear. Reading the rules found no such way with `KEEPTTL`, `SET` and `EXPIRE` in a race, with pins, or with one wrong clock.
+5,120 seeds with deadlines and two runs of `features-under-faults` showed no wrong expiry.
+
+The rewritten tests of 4 and 5 ask for all that the old ones did. The two fixes that have only unit tests were each undone, and its test failed.

@@ -24,3 +24,7 @@ It is then bounded only by the 512 carts that it may have under way. It runs up 
 
 A backlog that is over 90 minutes old, by default, now slows requests, and passes `--pace-ceiling`. So does the one that a long outage of an owner leaves. How much has not been measured.
 A sweep costs about what the write that made the key did, so a node that spends over half of its time on making such keys has to slow that down to keep up.
+
+## Independent attack
+
+The change was only read. A late sweep destroys nothing that a paced one would not, since both go by the same horizon.

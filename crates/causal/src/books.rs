@@ -410,13 +410,16 @@ impl Row {
     /// A removal that ended a ticket and not all the units that it saw could raise the quantity. So a ticket is left out
     /// unless an account shows that the row has seen them all, and so is an account that has other tickets. A ticket that
     /// has not arrived is put in if an account shows that, since its account will be gone when it does.
+    ///
+    /// An account that is left out takes with it what is superseded in its line, since the accounts that it replaced must
+    /// not end without it. Those cannot be told from what a `set` replaced, so this is not done beside an assignment.
     pub(crate) fn for_context(&self) -> Option<Self> {
         if !self.labels.has(Kind::Tickets) && !self.labels.has(Kind::Account) {
             return None;
         }
         let known = self.with_twins(&self.dots_from(Stage::Live));
         let (mut ahead, mut tickets, mut whole) = (Vec::new(), Vec::new(), Vec::new());
-        let mut parts = Vec::new();
+        let (mut parts, mut lines_ahead) = (Vec::new(), BTreeSet::new());
         for (label, span) in self.live_runs() {
             tickets.extend((label.kind == Kind::Tickets).then_some(span));
             for entry in label.entries() {
@@ -427,7 +430,15 @@ impl Row {
                     parts.extend(awaited.spans().map(live));
                 } else {
                     ahead.push(span);
+                    lines_ahead.insert(label.field);
                 }
+            }
+        }
+        for field in lines_ahead {
+            if self.assignments(field).next().is_none() {
+                let superseded = self.labels.state_of(Label::superseded(field));
+                let runs = self.runs.iter().filter(|it| Some(it.state) == superseded);
+                ahead.extend(runs.map(|run| run.span));
             }
         }
         let whole = self.with_twins(&whole.into_iter().collect());

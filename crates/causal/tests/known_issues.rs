@@ -65,3 +65,19 @@ fn a_cart_that_is_cleared_keeps_nothing_of_the_guests_that_were_merged_into_it()
         "the row grows with every merge: {sizes:?} bytes"
     );
 }
+
+/// The removal's read has a `set` and the second lowering, and lacks the mugs that both lowerings took from.
+#[test]
+#[should_panic = "a saved lowering is lost"]
+fn a_removal_that_sees_a_set_and_only_a_later_lowering_does_not_undo_an_earlier_one() {
+    let (mut cart, nothing) = (Cart::default(), Row::default());
+    let assigned = cart.write(1, &nothing, &[cart::set("mug", 1)]);
+    cart.write(1, &nothing, &[add("mug", 4)]);
+    let five = cart.row.clone();
+    lower(&mut cart, 1, &five, 1);
+    let four = cart.row.clone();
+    let partial = assigned.merge(&lower(&mut cart, 2, &four, 1));
+    let removal = cart.write(3, &partial, &[cart::remove("mug")]);
+    let left = four.merge(&removal).quantity(b"mug");
+    assert_eq!(left, 3, "a saved lowering is lost");
+}

@@ -53,7 +53,9 @@ impl Look<'_> {
             && !past.without(&dots_in(&known, [PAST])).is_empty()
         {
             **context = known.without(&past);
-            if let Some(time) = emptied {
+            // A later time would hide that emptying, which a degraded read has not recorded in a lapse.
+            let would_hide = self.is_degraded && self.moment.was_overtaken;
+            if let Some(time) = emptied.filter(|_| !would_hide) {
                 let time = time.max(Timestamp(end.saturating_add(1)));
                 plan.push(Change::Graft(emptied_at(time, true).into()));
             }

@@ -284,9 +284,26 @@ impl Record for Pin {
 pub(super) struct Lapse {
     pub time: Timestamp,
     pub hidden: Row,
+    /// When the cart had been emptied before that. The row's own time gives way to that of the next emptying.
+    pub overtaken_at: Option<Timestamp>,
 }
 
 impl Record for Lapse {
     const FIELD: &[u8] = LAPSE;
-    const TAG: u8 = b'l';
+    const TAG: u8 = b'L';
+
+    fn decode(value: &[u8]) -> Option<Self> {
+        match value.split_first()? {
+            (&Self::TAG, value) => postcard::from_bytes(value).ok(),
+            (b'l', value) => {
+                let (time, hidden) = postcard::from_bytes(value).ok()?;
+                Some(Self {
+                    time,
+                    hidden,
+                    overtaken_at: None,
+                })
+            }
+            _ => None,
+        }
+    }
 }

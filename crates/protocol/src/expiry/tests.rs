@@ -7,7 +7,7 @@ use cartwheel_causal::{
     Value,
 };
 
-use super::records::{DEADLINE, FIELDS, Record, Sighting, Under};
+use super::records::{DEADLINE, FIELDS, Lapse, Record, Sighting, Under};
 use super::timeline::Timeline;
 use super::{Clocks, Deadline, Moment, complete, delta, falls_due, prepare};
 
@@ -165,6 +165,12 @@ fn a_sighting_in_the_form_of_earlier_versions_still_holds() {
     let old = postcard::to_extend(&(Some(Timestamp(5)), Row::default()), vec![b's']).unwrap();
     let Sighting { by, under, .. } = Sighting::decode(&old).unwrap();
     assert_eq!((by, under), (Some(Timestamp(5)), Under::Any));
+}
+
+#[test]
+fn a_lapse_in_the_form_of_earlier_versions_still_holds() {
+    let old = postcard::to_extend(&(Timestamp(5), Row::default()), vec![b'l']).unwrap();
+    assert_eq!(Lapse::decode(&old).unwrap().time, Timestamp(5));
 }
 
 #[test]
@@ -489,6 +495,18 @@ mod known_issues {
         let both = changed.merge(&set(&session, 2, "bob", Some(10)));
         let shown = get(&both, 11, &both);
         assert_eq!(shown, None, "the session has outlived its deadline");
+    }
+
+    /// The second delete sees neither the deadline nor the pen, and turns up before any read has recorded the expiry.
+    #[test]
+    #[should_panic = "a saved add is lost"]
+    fn a_late_delete_that_sees_nothing_does_not_hide_one_that_was_in_time() {
+        let nothing = Row::default();
+        let far = expire(&add_line(&nothing, 1, "mug"), 2, 10);
+        let row = far.merge(&add_line(&delete(&nothing, 3), 4, "pen"));
+        assert_eq!(items(&row, 11), ["pen"]);
+        let row = row.merge(&delete(&nothing, 12));
+        assert_eq!(items(&row, 13), ["pen"], "a saved add is lost");
     }
 
     #[test]

@@ -187,13 +187,20 @@ impl<'a> Timeline<'a> {
 
     /// When the cart was emptied during a spell, by a writer who could not see it.
     fn overtaken_at(&self, spell: &Spell) -> Option<Timestamp> {
-        self.emptyings.into_iter().find(|emptied| {
+        let recorded = (self.lapses.iter()).filter_map(|(_, lapse)| lapse.overtaken_at);
+        let overtakes = |emptied: &Timestamp| {
             let is_earlier = |it: &Lifetime| it.given.is_some_and(|given| given < *emptied);
             let lifetimes = || spell.lifetimes.iter().map(|(_, lifetime)| lifetime);
             Deadline::At(*emptied) <= spell.until
                 && lifetimes().any(is_earlier)
                 && lifetimes().all(|it| is_earlier(it) || it.covered.is_empty())
-        })
+        };
+        recorded.chain(self.emptyings).filter(overtakes).min()
+    }
+
+    /// The same for the last spell that is over.
+    fn lapse_overtaken_at(&self) -> Option<Timestamp> {
+        self.overtaken_at(self.spells.iter().rfind(|it| it.state == State::Over)?)
     }
 
     fn running_overtaken_at(&self) -> Option<Timestamp> {
@@ -262,7 +269,11 @@ impl<'a> Timeline<'a> {
         let time = self.last_end()?;
         let hidden = self.hidden.clone();
         let is_missing = self.lapses.iter().all(|(_, lapse)| lapse.time != time);
-        is_missing.then_some(Lapse { time, hidden })
+        is_missing.then(|| Lapse {
+            time,
+            hidden,
+            overtaken_at: self.lapse_overtaken_at(),
+        })
     }
 
     /// Whether the last deadline that has passed may have taken more lines than are known.
@@ -332,6 +343,7 @@ impl<'a> Timeline<'a> {
             clocks,
             since: self.spells.last().filter(lasts).map(|spell| spell.since),
             lapsed: self.last_end(),
+            was_overtaken: self.lapse_overtaken_at().is_some(),
             emptied: self.emptyings[1],
             overtaken_at: self.running_overtaken_at(),
             shown: self.in_shown_lines(),

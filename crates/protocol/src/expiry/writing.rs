@@ -20,6 +20,8 @@ pub struct Moment {
     pub(super) since: Option<Timestamp>,
     /// The last deadline that has passed.
     pub(super) lapsed: Option<Timestamp>,
+    /// The cart had been emptied before that, by a writer who could not see it.
+    pub(super) was_overtaken: bool,
     /// The dots of the lines that the read showed.
     pub(super) shown: Row,
     /// Those that have certainly expired.

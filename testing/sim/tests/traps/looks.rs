@@ -1,13 +1,13 @@
 //! A write that makes no read of its own neither outlives its cart's deadline nor ends it, and takes nothing under a wrong one.
 
-use cartwheel_checker::{Change, Write};
+use cartwheel_checker::{Change, OperationId, Write};
 use cartwheel_protocol::{Deadline, unexpired};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, add, cart, expire, millis, remove, seconds};
 
 use crate::expiry::mug_for;
 use crate::known_issues::cluster_of;
-use crate::renewals::{clear, heal, mug_and_a_cut};
+use crate::renewals::{add_pen_and_renew, clear, heal, mug_and_a_cut};
 use crate::{neighbours, nine};
 
 const DAY: i64 = 86_400_000;
@@ -227,5 +227,49 @@ fn an_add_that_makes_no_read_keeps_a_deadline_which_raced_with_a_delete() {
     cluster.run_for(seconds(20));
     cluster.save(a, &key, add("cup", 1));
     assert_eq!(cluster.shows(a, &key), "1 cup");
+    cluster.finish();
+}
+
+/// A pen has thirty seconds or so to live, and a hat was added after a clear which could not see it. Gives that clear's read too.
+/// It showed an expiry, which the pen's renewal has undone. So a clear after the next one keeps its time in the same place.
+fn hat_after_a_clear_that_missed_a_renewal(key: &Key) -> (Cluster, Host, Host, OperationId) {
+    let (mut cluster, large, small) = mug_and_a_cut(key);
+    cluster.run_for(seconds(3));
+    add_pen_and_renew(&mut cluster, small, key, 70);
+    cluster.run_for(seconds(10));
+    let old = cluster.read(large, key);
+    assert_eq!(cluster.says(old), "nothing");
+    cluster.save(large, key, clear(old));
+    cluster.save(large, key, add("hat", 1));
+    heal(&mut cluster);
+    assert_eq!(cluster.shows(large, key), "1 hat, 1 pen");
+    (cluster, large, small, old)
+}
+
+#[test]
+fn a_clear_after_the_deadline_does_not_hide_that_the_cart_was_emptied_before_it() {
+    let key = cart("k");
+    let (mut cluster, a, _, old) = hat_after_a_clear_that_missed_a_renewal(&key);
+    let has_expired = (0..80).any(|_| {
+        cluster.run_for(millis(500));
+        cluster.shows(a, &key) == "1 hat"
+    });
+    assert!(has_expired);
+    cluster.save(a, &key, clear(old));
+    cluster.run_for(seconds(30));
+    assert_eq!(cluster.shows(a, &key), "1 hat", "a saved add is lost");
+    cluster.finish();
+}
+
+#[test]
+fn a_clear_whose_look_is_degraded_does_not_hide_that_the_cart_was_emptied_in_time() {
+    let key = cart("k");
+    let (mut cluster, large, small, old) = hat_after_a_clear_that_missed_a_renewal(&key);
+    let [d, e] = neighbours(&cluster, small);
+    cluster.isolate(&[small, d, e]);
+    cluster.run_for(seconds(40));
+    cluster.save(small, &key, clear(old));
+    heal(&mut cluster);
+    assert_eq!(cluster.shows(large, &key), "1 hat", "a saved add is lost");
     cluster.finish();
 }

@@ -297,3 +297,23 @@ fn a_line_that_goes_up_and_down_does_not_grow_its_row() {
         "for each issuer: units and tickets, both superseded and live, and old accounts: {row:?}"
     );
 }
+
+/// The last node has only the second lowering, which replaces the account of the first. A removal with a read of that reaches
+/// the others without that lowering.
+#[test]
+fn a_removal_that_sees_only_a_later_lowering_does_not_undo_an_earlier_one() {
+    let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
+    cluster.isolate(&[c]);
+    cluster.save(a, &key, add("mug", 4));
+    let four = cluster.read(a, &key);
+    cluster.save(a, &key, lower(four, "mug", 1));
+    let three = cluster.read(a, &key);
+    cluster.save(c, &key, alone(lower(three, "mug", 1)));
+    let nothing = cluster.read(c, &key);
+    assert_eq!(cluster.says(nothing), "nothing (degraded)");
+    cluster.save(a, &key, remove(nothing, "mug"));
+    assert_eq!(cluster.shows(a, &key), "3 mug", "a saved lowering is lost");
+    cluster.heal();
+    cluster.finish();
+    assert_eq!(cluster.shows(a, &key), "2 mug");
+}

@@ -17,7 +17,7 @@ fn renew(cluster: &mut Cluster, via: Host, key: &Key, lifetime: u64) {
 }
 
 /// The same, with a new pen. Its read makes do with any copy, or none.
-fn add_pen_and_renew(cluster: &mut Cluster, via: Host, key: &Key, lifetime: u64) {
+pub fn add_pen_and_renew(cluster: &mut Cluster, via: Host, key: &Key, lifetime: u64) {
     cluster.read_any_copy();
     let mut write = expire(cluster.read_time(via, key), Some(seconds(lifetime)));
     write.changes.insert(0, Change::Add("pen".into(), 1));
