@@ -351,6 +351,8 @@ pub(crate) mod hot_keys {
     pub const SPARE_LIFE: Duration = millis(1000);
     /// How long an issuer or a witness must be silent, beyond two of its round trips, before a hot key does without it.
     pub const PATIENCE: Duration = millis(900);
+    /// At this age a write asks the first fallback as well, if that is prompt, although its owners are in reach.
+    pub const OWNERS_PATIENCE: Duration = millis(1200);
     /// How long a coordinator remembers that an issuer called a key hot.
     pub const HOT_MEMORY: Duration = millis(30_000);
     /// Between the repeats of a cancellation, and for how long they go on with no answer.

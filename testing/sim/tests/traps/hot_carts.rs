@@ -1,6 +1,8 @@
 //! A busy cart's row stays small.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use cartwheel_causal::Row;
 use cartwheel_checker::{Change, Write};
@@ -419,6 +421,32 @@ fn writes_to_a_hot_cart_are_saved_within_two_seconds_whoever_falls_silent() {
             let answer = hot.cluster.says(write);
             assert!(answer.starts_with("saved"), "{fault}: {answer}");
         }
+    }
+}
+
+/// The nodes go on answering pings, and everything else.
+#[test]
+fn a_write_to_a_hot_cart_is_saved_within_two_seconds_if_only_its_dots_or_its_steps_are_lost() {
+    for kind in ["allocated", "ruled"] {
+        let mut hot = HotCart::in_cluster_of(10);
+        let writer = *hot.cluster.strangers(&hot.key).last().unwrap();
+        let witness = Rc::new(Cell::new(None));
+        let owners = hot.owners.clone();
+        hot.cluster.run_for(millis(200));
+        hot.cluster.hold(move |packet| {
+            let is_meant = packet.to == writer && packet.kind == kind;
+            is_meant
+                && match kind {
+                    "allocated" => owners.contains(&packet.from),
+                    _ => witness
+                        .replace(witness.get().or(Some(packet.from)))
+                        .is_none_or(|it| it == packet.from),
+                }
+        });
+        let write = hot.cluster.begin(writer, &hot.key, add("item0", 1));
+        hot.cluster.run_for(seconds(2));
+        let answer = hot.cluster.says(write);
+        assert!(answer.starts_with("saved"), "{kind}: {answer}");
     }
 }
 
