@@ -157,6 +157,22 @@ fn dots_that_a_reverted_issuer_gives_another_coordinator_end_no_saved_write() {
     assert_nothing_is_lost(&mut cluster, &key, &tv);
 }
 
+/// The same with two adds of one item, which no replica could tell apart afterwards.
+#[test]
+fn dots_that_a_reverted_issuer_gives_another_coordinator_hide_no_equal_add() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 3);
+    let issuer = cluster.owners(&key)[0];
+    let [coordinator, _] = neighbours(&cluster, issuer);
+    cluster.cut(&[issuer], &[coordinator]);
+    cluster.save(issuer, &key, on_every_owner("mug"));
+    cluster.run_for(seconds(1));
+    cluster.mend_all();
+    cluster.revert(issuer, at_snapshot(&key, 3), Revert::ClockGoesBack);
+    cluster.save(coordinator, &key, add("mug", 1));
+    assert_eq!(in_the_end(&mut cluster, &key), "2 mug, 1 pen");
+}
+
 /// A snapshot is taken before an upgrade, the nodes are restarted one by one, and one machine is then put back. Both
 /// peers have heard from its later life, and have not restarted since. They cannot tell its old life from a new one.
 fn revert_after_a_rolling_restart(key: &Key) -> Cluster {
