@@ -1092,14 +1092,18 @@ impl Fanout {
             local.detector.disk(target.node).delay(),
             Some(WriteDelay::AtLeast(_))
         );
-        let skipped = if is_behind { 2 } else { 0 };
+        let skipped = if is_behind { 3 } else { 0 };
         let mut pause = Backoff {
             first: usual,
             doublings: 6,
         }
         .pause(retries + skipped)
         .min(RESEND_PAUSE);
-        if pause == RESEND_PAUSE {
+        // It has said that it has the delta in memory.
+        if matches!(target.state, State::Awaited) && target.named.run.is_some() {
+            pause = 2 * RESEND_PAUSE;
+        }
+        if pause >= RESEND_PAUSE {
             if let Some(WriteDelay::Took(delay)) = local.detector.disk(target.node).delay() {
                 pause = pause.max(delay + delay / 4);
             }
