@@ -200,6 +200,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A degraded read counts a retry twice just after a heal](bug-settled-twin-travels-alone.md) (fixed in part): rows now wait for the records that a cut has stranded.
 - [A read asked any number of holders](bug-reads-ask-every-holder.md) (fixed): beyond sixteen it is degraded.
 - [A strict read never ended on a very slow stream](bug-reread-pages-pile-up.md) (fixed): copies of a reply piled up ahead of it.
+- [Slow disks drew a burst of resends](bug-slow-disks-draw-resends.md) (fixed): it made a storm's test pass or fail by chance.
 - [300 nodes with a hot cart stop answering](bug-collapse-at-300-nodes.md) (open): they carried the same load before the latest fixes.
 - [A line's details could make its cart unreadable](bug-unparsable-details.md) (fixed): they are now refused if a strict JSON parser would refuse them.
 

@@ -46,4 +46,4 @@ A hot cart's writes take a second when two of its owners are slow or have just f
 ## Attempts that failed
 
 The first fix was undone once, because `slow_disks_everywhere_start_no_storm` failed with it. That storm's links are full in its first seconds, and its read p99 ranged from 83 to 103 ms with the seed, against a limit of 100.
-With fewer pings it is 80 to 83.
+[That is mended](bug-slow-disks-draw-resends.md).

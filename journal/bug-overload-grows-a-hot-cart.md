@@ -23,6 +23,9 @@ While its owners are silent, a write pings the fallbacks and its witness, so tha
 
 A late answer also tells that a key is hot, and the key stays hot while its writes are late. The rules for using and giving back dots have not changed.
 
+Owners can also answer everything else and give no dots, as when their witnesses are behind a link that is full. Seed 3000000000080 had writes of over 2 s for that reason. So at 1.2 s a write asks the first fallback
+too, if that is prompt. `a_write_to_a_hot_cart_is_saved_within_two_seconds_if_only_its_dots_or_its_steps_are_lost` shows it.
+
 ## Tests
 
 `overload_does_not_grow_a_hot_cart` failed before. Its row now ends with 466 bytes and 6 actors. `writes_to_a_hot_cart_are_saved_within_two_seconds_whoever_falls_silent` guards the cost.

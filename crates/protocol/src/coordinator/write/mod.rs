@@ -325,6 +325,8 @@ impl Writing {
                 let tally = storing.advance(local, replicas);
                 self.wake = storing.fanout.wake;
                 if self.answered.is_none() {
+                    // A twin's dots were saved and marked in its first round, so reads find it already.
+                    let are_twins = self.convoy.riders.iter().all(|it| it.stored_on.is_some());
                     let degraded = match storing.fanout.verdict(local, &tally) {
                         Verdict::Wait => {
                             // It will be degraded, so its mark need not wait for whatever else it does.
@@ -334,7 +336,7 @@ impl Writing {
                             return Progress::UnderWay;
                         }
                         Verdict::Saved => false,
-                        Verdict::Degraded if storing.mark(local) => true,
+                        Verdict::Degraded if storing.mark(local) || are_twins => true,
                         Verdict::Degraded => {
                             self.wake = self.wake.min(local.now + RECHECK);
                             return Progress::UnderWay;
