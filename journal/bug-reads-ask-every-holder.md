@@ -14,9 +14,11 @@ A read asked every fallback that a [mark](bug-reads-miss-degraded-writes.md) nam
 
 A read that would have to ask more than sixteen asks none. It is degraded, or refused if it is strict. `cartwheel_reads_with_too_many_holders_total` counts those.
 
+Marks were also sent again in bursts of 32 messages, so an owner that was too busy to confirm them was sent all the more. It now gets one message at a time until it has answered a whole sending.
+
 ## Tests
 
-`a_read_is_degraded_rather_than_ask_dozens_of_holders`
+`a_read_is_degraded_rather_than_ask_dozens_of_holders` and `owners_that_confirm_no_marks_are_sent_few`
 
 ## Cost
 

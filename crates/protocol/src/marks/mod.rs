@@ -106,8 +106,10 @@ struct Outbox {
     /// Each with the time at which it last changed.
     subjects: BTreeMap<Subject, Time>,
     last_sent: Option<Time>,
-    /// The replies after which more can be sent at once, if the last sending left some behind.
-    replies_awaited: Option<usize>,
+    /// How many messages of that sending have had no reply. Until they all have, the owner is sent only one at a time.
+    unanswered: usize,
+    /// That sending left some marks behind.
+    has_more: bool,
 }
 
 #[derive(Default)]
@@ -382,9 +384,9 @@ fn confirmed(local: &mut Local, from: NodeId, sent: Time, subjects: &[Subject]) 
         }
     }
     let outbox = local.marks.outboxes.get_mut(&from);
-    if let Some(awaited) = outbox.and_then(|outbox| outbox.replies_awaited.as_mut()) {
-        *awaited = awaited.saturating_sub(1);
-        if *awaited == 0 {
+    if let Some(outbox) = outbox.filter(|it| it.last_sent == Some(sent) && it.unanswered > 0) {
+        outbox.unanswered -= 1;
+        if outbox.unanswered == 0 && outbox.has_more {
             send_outbox(local, from);
         }
     }
@@ -393,10 +395,13 @@ fn confirmed(local: &mut Local, from: NodeId, sent: Time, subjects: &[Subject]) 
 pub(crate) fn beat(local: &mut Local) {
     let now = local.now;
     let is_due = |(owner, outbox): &(&NodeId, &Outbox)| {
+        let round_trip = local.detector.round_trip(**owner).unwrap_or_default();
+        let pause = match local.is_down(**owner) {
+            true => TELL_AGAIN_AFTER,
+            false => TELL_AGAIN_AFTER.max(2 * round_trip),
+        };
         !outbox.subjects.is_empty()
-            && outbox
-                .last_sent
-                .is_none_or(|at| now - at >= TELL_AGAIN_AFTER)
+            && outbox.last_sent.is_none_or(|at| now - at >= pause)
             && !local.is_cut_off(**owner)
     };
     let due = local.marks.outboxes.iter().filter(is_due);
@@ -421,11 +426,12 @@ fn send_outbox(local: &mut Local, owner: NodeId) {
         return;
     };
     let marks = (outbox.subjects.keys()).filter_map(|it| local.marks.table.get(*it));
-    let messages = pack(local, owner, marks);
+    let messages = pack(marks, outbox.unanswered == 0 && !local.is_down(owner));
     let packed = messages.iter().map(Vec::len).sum::<usize>();
     if let Some(outbox) = local.marks.outboxes.get_mut(&owner) {
         outbox.last_sent = Some(local.now);
-        outbox.replies_awaited = (packed < outbox.subjects.len()).then_some(messages.len());
+        outbox.unanswered = messages.len();
+        outbox.has_more = packed < outbox.subjects.len();
     }
     for marks in messages {
         let is_holder = |mark: &Mark| !local.partitions.of(mark.subject.partition).is_owner;
@@ -434,13 +440,9 @@ fn send_outbox(local: &mut Local, owner: NodeId) {
     }
 }
 
-/// As many of the marks as may be sent at once.
-fn pack<'a>(local: &Local, to: NodeId, marks: impl Iterator<Item = &'a Mark>) -> Vec<Vec<Mark>> {
-    let most = if local.is_down(to) {
-        1
-    } else {
-        MESSAGES_AT_ONCE
-    };
+/// As many of the marks as may be sent at once. An owner that is not prompt may be overloaded, and more would keep it so.
+fn pack<'a>(marks: impl Iterator<Item = &'a Mark>, is_prompt: bool) -> Vec<Vec<Mark>> {
+    let most = if is_prompt { MESSAGES_AT_ONCE } else { 1 };
     let (mut messages, mut bytes) = (Vec::<Vec<Mark>>::new(), MESSAGE_BYTES);
     for mark in marks {
         if bytes + mark.bytes() > MESSAGE_BYTES {
@@ -526,7 +528,8 @@ fn take_turns(local: &mut Local) {
             // Not all of them may fit.
             local.rng.shuffle(&mut marks);
             let marks = marks.iter().filter_map(|it| local.marks.table.get(*it));
-            for marks in pack(local, owner, marks) {
+            let is_prompt = local.health(owner) == Health::Healthy && !local.pacer.is_strained();
+            for marks in pack(marks, is_prompt) {
                 send(local, owner, marks, false);
             }
             break;

@@ -3,7 +3,9 @@
 use cartwheel_checker::{Read, Request, Write};
 use cartwheel_protocol::{List, Place, Reads, Traffic};
 use cartwheel_ring::{Key, Member, Members, NodeId, Partition, Ring, Space};
-use cartwheel_sim::{Bottleneck, Cluster, Host, Shape, SlowLink, add, cart, millis, seconds};
+use cartwheel_sim::{
+    Bottleneck, Cluster, Host, Packet, Shape, SlowLink, add, cart, millis, seconds,
+};
 
 use crate::{beside, cart_bound_for, may_bring_rows, neighbours, nine, three};
 
@@ -636,4 +638,26 @@ fn a_read_is_degraded_rather_than_ask_dozens_of_holders() {
     assert!(shown.ends_with("(degraded)"), "{shown}");
     cluster.finish();
     assert_eq!(cluster.shows(owner, &key), "20 mug");
+}
+
+/// They may be overloaded, and whole bursts would keep them so.
+#[test]
+fn owners_that_confirm_no_marks_are_sent_few() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    let side = data_center_of(&cluster, c);
+    cluster.isolate(&side);
+    cluster.run_for(seconds(10));
+    for number in 0..250 {
+        cluster.save(c, &beside(&key, number), add("mug", 1));
+    }
+    let is_mark =
+        move |packet: &Packet| packet.kind == "mark" && (packet.from, packet.to) == (c, a);
+    cluster.hold(move |packet| is_mark(packet) || may_bring_rows(packet));
+    heal(&mut cluster);
+    cluster.take_held();
+    cluster.run_for(seconds(4));
+    let sent = cluster.held().iter().filter(|it| is_mark(it)).count();
+    assert!((1..=21).contains(&sent), "{sent} messages");
+    cluster.finish();
 }
