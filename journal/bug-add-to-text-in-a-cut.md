@@ -29,3 +29,7 @@ the two is a value that nobody wrote. So one of them cannot show, and the text i
 ## Cost
 
 None.
+
+## Independent attack
+
+The argument was checked on paper, and holds. The two runs look the same to the small side, so any code that refuses in one refuses in the other.

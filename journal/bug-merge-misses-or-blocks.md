@@ -60,3 +60,7 @@ One claim now stays for each such rival. `a_rival_that_was_outbid_stays_so_after
 
 `a_merge_follows_a_removal_that_only_fallbacks_have` cut six nodes into three and three. Half of a cluster answers no strict read once it has noticed the cut, so the test reached its wrong answer only
 if the merge came first. In 4 of 24 runs on a busy machine the merge was refused instead. It now cuts off two fallbacks, and asserts the same.
+
+## A review of the argument
+
+It shows that no merge can be exact when it is made. It does not show that the mug must stay for good: a removal that followed its graft after the heal would end that, and has not been built.

@@ -26,8 +26,7 @@ An earlier fix helped only quorum reads, and is still in place:
 **What is left.** A stored row keeps at most 256 spans and fields in burials. Beyond that it takes their dots for dead, as every row used to. That takes a copy which lacks hundreds of a cart's runs of dead dots, such as a
 fallback for a very busy cart. Dropping the burials instead would bring removed items back, and keeping them all would let a fallback's row grow with every edit.
 
-**The story `halves` still fails, in a new way.** With seed 320132 it reports 15 requests in part, none for good. In all ten that it printed, the edit set the *pen*, and a read that lacked the swap showed the
-mug beside the edit's own pens. That read need not be degraded. Before this fix, such an edit took the mug's removal along. No test in the simulator shows this yet.
+Burials also let [an edit show before the request that it built on](bug-edit-shows-before-its-cause.md), and [can outlast a cart's erasure](bug-burial-outlasts-erasure.md).
 
 ## Tests
 
@@ -50,3 +49,13 @@ Both were on paper.
 
 - **Repeat no dead dots.** A removed item's older version would come back, if the write that had replaced it was never saved.
 - **Let the replica decide, and keep nothing.** A fallback has seen none of the dots. If it ends them it spreads the half, and if it forgets them the older versions come back.
+
+## Independent attack
+
+A burial ends only dots that the edit used to end anyway, so it can lose nothing new. The search was for what now stays, and for what grows.
+
+- **A retry's twin outlived a removal.** A copy that had only the twin of a buried dot went on showing it, although it knew them for twins. It now decides by the twin (`a_removal_ends_the_twin_of_an_older_version_of_its_line`).
+- **A mark's token grew without bound**, by four bytes for each item that a degraded write replaced, and neither the table nor a message counted them. Now they count, as they do in a connection's memory of its own writes
+  (`the_burials_in_a_token_are_bounded_and_count_towards_its_size`).
+- The limit of 256 counts fields too. So edits of 256 lines reach it on a copy that lacks a single dead dot.
+- Three planted bugs now need burials switched off as well, since either rule passes their stories alone. With only that, the code is as it was when those stories passed, so each still tests its own rule.

@@ -71,3 +71,7 @@ The context of a degraded read is about 60 characters longer for each record, up
 - **A very hot cart.** At 5,000 keyed adds a second, its records passed 8,192 for a second or two while a wiped owner came back, and the owner then caught up
   (`an_owner_catches_up_on_a_very_hot_cart_with_keyed_writes`). A load of rows that includes such a cart waits as a whole meanwhile.
 - **Moves that sent twice what changed owner** were not caused by the later votes, but [by marks](bug-marks-in-every-sync.md).
+- **A record that a read had shared was not kept dormant**, and its delivery then found it known. One wipe left it on one owner, and a strict read counted the retry twice
+  (`a_record_that_a_read_has_shared_outlives_the_disk_that_it_came_from`). A voter now keeps those dormant too. It cannot tell which owner lacks them, so any owner that catches up wakes them,
+  even one that is back from an outage.
+- **Contexts and cursors from clients**, by reading the code. Records are under the context's signature. A cursor is not signed, but a forged one only leaves versions out of its own page and of that page's context.

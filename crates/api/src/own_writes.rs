@@ -256,7 +256,7 @@ impl Memory {
         own.bytes = KEY_BYTES
             + key.as_bytes().len()
             + own.row.cart_bytes_at_most()
-            + own.row.run_count() * RUN_BYTES
+            + (own.row.run_count() + own.row.burial_count()) * RUN_BYTES
             + own.unconfirmed.len() * LAGGARDS_BYTES;
         self.bytes += own.bytes;
     }

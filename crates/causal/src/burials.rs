@@ -147,7 +147,8 @@ impl Row {
         let (mut ended, mut left) = (Vec::new(), Burials::default());
         for (tags, dots) in &burials.0 {
             let mut unseen = Vec::new();
-            let buried = Self::of_dead(dots);
+            // Twins are in one field, so a twin that has come can tell for a dot that has not.
+            let buried = Self::of_dead(&self.with_twins(dots));
             overlay(&self.runs, &buried.runs, |span, mine, theirs| {
                 match (mine, theirs) {
                     (_, None) | (Some(DEAD), _) => {}
@@ -159,7 +160,7 @@ impl Row {
                     }
                 }
             });
-            left.add(tags.clone(), unseen.into_iter().collect());
+            left.add(tags.clone(), Dots::from_iter(unseen).and(dots));
         }
         (ended, left)
     }
@@ -191,11 +192,25 @@ impl Row {
         spans.any(|span| self.has_seen_any(span))
     }
 
+    /// The bytes that its burials take when it is encoded.
+    pub fn burial_bytes(&self) -> usize {
+        let mut encoded = Vec::new();
+        if !self.burials.is_empty() {
+            self.burials.encode(&mut encoded);
+        }
+        encoded.len()
+    }
+
+    /// How many spans and tags its burials have.
+    pub fn burial_count(&self) -> usize {
+        let size = |(tags, dots): (&Vec<Tag>, &Dots)| tags.len() + dots.spans().len();
+        self.burials.0.iter().map(size).sum()
+    }
+
     /// This row as a replica stores it: if it has too many burials, their dots are dead instead.
     #[must_use]
     pub fn bounding_burials(self) -> Self {
-        let size = |(tags, dots): (&Vec<Tag>, &Dots)| tags.len() + dots.spans().len();
-        match self.burials.0.iter().map(size).sum::<usize>() > MAX_STORED {
+        match self.burial_count() > MAX_STORED {
             true => self.merge(&Self::of_dead(&self.burials.dots())),
             false => self,
         }

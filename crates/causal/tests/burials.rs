@@ -129,7 +129,57 @@ fn a_stored_row_keeps_only_so_many_burials() {
     assert_eq!(fallbacks_copy(256).0.run_count(), 256);
 }
 
+/// One dot, in a lane of its own.
+fn dot(lane: u64) -> Span {
+    Span {
+        lane: Lane(lane),
+        start: 0,
+        end: 1,
+    }
+}
+
+fn removal_of(item: &[u8], seen: &Row) -> Row {
+    let removal = Plan::of([Change::Remove { field: item.into() }]);
+    removal.delta(Some(&Context::of(seen)), &Allocation::default())
+}
+
+/// The removal's context knew the first attempt at an add as dead. This copy has only the retry, and knows that they are twins.
+#[test]
+fn a_removal_ends_the_twin_of_an_older_version_of_its_line() {
+    let (first, retry) = (dot(1), dot(2));
+    let aliases = Row::aliasing(&[&[first], &[retry]]);
+    for (item, mugs) in [(b"mug", 0), (b"hat", 1)] {
+        let removal = removal_of(item, &Row::killing([first]));
+        let mut parts = [aliases.clone(), Row::live(b"mug", retry), removal.clone()];
+        let merged = Row::merge_all(&mut parts.clone());
+        assert_eq!(merged.quantity(b"mug"), mugs);
+        assert!(merged.covers(&removal));
+        assert!(!parts[0].merge(&parts[1]).covers(&removal));
+        for _ in 0..2 {
+            parts.rotate_left(1);
+            assert_eq!(Row::merge_all(&mut parts.clone()), merged);
+        }
+    }
+}
+
 mod known_issues {
+    use super::*;
+
+    /// The dead dot was only ever on a disk that is lost, so no copy can learn which line it was in.
+    #[test]
+    #[should_panic = "the cleared cart has a hash of an item's name"]
+    fn a_cleared_cart_keeps_nothing_of_an_item_that_was_edited_after_a_lost_removal() {
+        let mug = Row::live(b"mug", dot(1));
+        let row = mug.merge(&removal_of(b"mug", &mug.merge(&Row::killing([dot(2)]))));
+        let clear = Plan::of([Change::Clear]);
+        let row = row.merge(&clear.delta(Some(&Context::of(&row)), &Allocation::default()));
+        let hash = blake3::hash(b"mug");
+        assert!(
+            !(row.encode().windows(4)).any(|it| hash.as_bytes().starts_with(it)),
+            "the cleared cart has a hash of an item's name"
+        );
+    }
+
     #[test]
     #[should_panic = "the edit has spread the removal of another line"]
     fn a_copy_that_is_very_far_behind_spreads_no_removal_of_another_line() {

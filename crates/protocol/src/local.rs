@@ -23,6 +23,7 @@ use crate::membership::{Panel, View};
 use crate::message::{Body, ForExpiry, Id, ReplicaResponse};
 use crate::pacing::{Links, Markers, Pacer};
 use crate::readiness::PartitionStates;
+use crate::readiness::Readiness;
 use crate::store::{
     Hold, MAX_CARRIED, Merged, Parcel, Recovered, Store, StoreUnavailable, read_all,
 };
@@ -584,6 +585,41 @@ impl Local {
     /// Merges a row that needs no values: a cart's, or one in which nothing is live.
     pub fn keep_bare(&mut self, key: &Key, row: &Row) -> Result<Merged, StoreUnavailable> {
         self.keep(&Parcel::bare(key.clone(), row.encode().into()), row)
+    }
+
+    /// As [`Self::keep_records`], for those that a delivery or a read brings. Only the node that has them in its log is sure to see
+    /// them to the other owners, and it may lose its disk first. So a voter keeps those that are new to it dormant too.
+    /// `holder` is that node, if it is known.
+    pub fn keep_passed_on(
+        &mut self,
+        holder: Option<NodeId>,
+        partition: Partition,
+        records: &[IdempotencyRecord],
+    ) -> Result<Vec<Twins>, StoreUnavailable> {
+        if records.is_empty() || self.partitions.of(partition).readiness < Readiness::Quorum {
+            return self.keep_records(partition, records);
+        }
+        read_all((records.iter()).map(|it| self.store.records(partition, it.request.id)))?;
+        let mut new = Vec::new();
+        for record in records {
+            let known = self.store.records(partition, record.request.id)?;
+            new.extend((!known.contains(record)).then_some(record));
+        }
+        let twins = self.keep_records(partition, records)?;
+        let owners = self.view.ring().owners(partition);
+        // Which owner lacks them is known only if there is just one other.
+        let others = owners
+            .iter()
+            .filter(|it| **it != self.me && Some(**it) != holder);
+        let absentee = match Vec::from_iter(others)[..] {
+            [other] if holder.is_some() => *other,
+            _ => self.me,
+        };
+        self.counters.records_dormant += new.len() as u64;
+        for record in new {
+            self.store.keep_dormant(partition, absentee, record);
+        }
+        Ok(twins)
     }
 
     /// Keeps some of a partition's idempotency records, makes aliases of any twins, and says which those are.

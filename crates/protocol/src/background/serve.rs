@@ -9,7 +9,7 @@ use cartwheel_ring::{Key, NodeId, Partition};
 use super::handoff::ROWS_PER_SURVEYED_STRETCH;
 use super::record_delivery::{LARGE_CHUNK_RECORDS, RecordDelivery};
 use super::syncs::GROUP;
-use crate::idempotency::{IdempotencyRecord, Twins};
+use crate::idempotency::IdempotencyRecord;
 use crate::local::{Local, ReplyTo};
 use crate::message::{HandoffStep, Id, Meeting, RepairMessage, Verdict};
 use crate::pacing::pacer::cost;
@@ -326,7 +326,7 @@ pub(super) fn take_records(
     } else if !is_large && !has_credit_for_peer(local) {
         Verdict::Busy
     } else {
-        for twins in keep_delivered(local, from.node, partition, records)? {
+        for twins in local.keep_passed_on(Some(from.node), partition, records)? {
             let record = records.iter().find(|it| it.request == twins.request);
             let of_key = record.map(|record| aliases.entry(record.key.clone()).or_default());
             of_key
@@ -351,42 +351,6 @@ pub(super) fn take_records(
         },
     );
     Ok(())
-}
-
-/// Only the sender is sure to see these records to the other owners, and it may lose its disk first. So a voter keeps those
-/// that are new to it dormant too.
-fn keep_delivered(
-    local: &mut Local,
-    from: NodeId,
-    partition: Partition,
-    records: &[IdempotencyRecord],
-) -> Result<Vec<Twins>, StoreUnavailable> {
-    if local.partitions.of(partition).readiness < Readiness::Quorum {
-        return local.keep_records(partition, records);
-    }
-    read_all(
-        records
-            .iter()
-            .map(|it| local.store.records(partition, it.request.id)),
-    )?;
-    let mut new = Vec::new();
-    for record in records {
-        let known = local.store.records(partition, record.request.id)?;
-        new.extend((!known.contains(record)).then_some(record));
-    }
-    let twins = local.keep_records(partition, records)?;
-    let owners = local.view.ring().owners(partition);
-    // Which owner lacks them is known only if there is just one other.
-    let others = Vec::from_iter(owners.iter().filter(|it| ![from, local.me].contains(it)));
-    let absentee = match others[..] {
-        [other] => *other,
-        _ => local.me,
-    };
-    local.counters.records_dormant += new.len() as u64;
-    for record in new {
-        local.store.keep_dormant(partition, absentee, record);
-    }
-    Ok(twins)
 }
 
 /// `owners` is the digest of the owners that the sender believes in.

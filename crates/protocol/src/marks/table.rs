@@ -12,7 +12,7 @@ use crate::Time;
 /// Beyond either of these, a further mark is on its whole partition. There is at most one such for each partition.
 const MAX_KEYS_IN_PARTITION: usize = 256;
 const MAX_BYTES: usize = 1 << 20;
-/// A mark whose token would have more runs goes without one.
+/// A mark whose token would have more runs and burials goes without one.
 const MAX_TOKEN_RUNS: usize = 1024;
 
 /// A few members.
@@ -47,7 +47,8 @@ pub(crate) struct Mark {
 impl Mark {
     /// About what it takes in a message.
     pub fn bytes(&self) -> usize {
-        let token_bytes = |token: &Row| 9 * token.actor_count() + 4 * token.run_count();
+        let token_bytes =
+            |token: &Row| 9 * token.actor_count() + 4 * token.run_count() + token.burial_bytes();
         20 + 9 * self.holders.len() + self.token.as_ref().map_or(0, token_bytes)
     }
 
@@ -120,7 +121,8 @@ impl Table {
         mark.holders.sort_unstable();
         mark.holders.dedup();
         let has_room = self.bytes < 2 * MAX_BYTES;
-        mark.token = (mark.token).filter(|token| has_room && token.run_count() <= MAX_TOKEN_RUNS);
+        let is_small = |token: &Row| token.run_count() + token.burial_count() <= MAX_TOKEN_RUNS;
+        mark.token = (mark.token).filter(|token| has_room && is_small(token));
         self.bytes += mark.bytes();
         let (subject, last_set) = (mark.subject, now);
         entries.insert(subject.key, Entry { mark, last_set });
@@ -150,7 +152,31 @@ impl Table {
 
 #[cfg(test)]
 mod tests {
+    use cartwheel_causal::{Context, Lane, Span};
+
     use super::*;
+
+    /// Each degraded edit is of another item, and its context has one dead dot.
+    #[test]
+    fn the_burials_in_a_token_are_bounded_and_count_towards_its_size() {
+        let (mut table, now) = (Table::default(), Time::default());
+        let (lane, start, end) = (Lane(1), 0, 1);
+        let context = Context::of(&Row::killing([Span { lane, start, end }]));
+        for item in 0..2 * MAX_TOKEN_RUNS {
+            let mark = Mark {
+                subject: Subject {
+                    partition: Partition(0),
+                    key: Some(KeyHash::default()),
+                },
+                holders: Nodes::from_iter([NodeId(1)]),
+                token: Some(context.burying([&item.to_le_bytes()[..]].into_iter())),
+            };
+            let subject = table.set(mark, now);
+            let mark = table.get(subject).unwrap();
+            let encoded = mark.token.as_ref().map_or(0, |it| it.encode().len());
+            assert!(encoded <= mark.bytes() && mark.bytes() < 5 * MAX_TOKEN_RUNS);
+        }
+    }
 
     #[test]
     fn a_full_table_marks_whole_partitions_and_forgets_no_holder() {

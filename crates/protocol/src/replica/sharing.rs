@@ -53,7 +53,7 @@ pub(super) fn share(
         return Ok(());
     }
     let partition = local.partition_of(&parcel.key);
-    let twins = local.keep_records(partition, &parcel.records)?;
+    let twins = local.keep_passed_on(None, partition, &parcel.records)?;
     let votes = local.partitions.of(partition).readiness == Readiness::Quorum;
     // The row leaves out what this node has shown. One that no longer votes may have lost that, and would keep half of a request.
     if votes && !row.is_empty() {

@@ -4,7 +4,7 @@
 //! that comes back on an old or empty disk would break. So they lie **dormant** on each owner that has them. When any node but
 //! their absentee catches up on the partition, they are woken: they go back into the log in `undelivered.rs`, and to every owner.
 //!
-//! So do the records that a voter was first given by a delivery, since their sender may be lost before it has finished.
+//! So do the records that a voter was first given by a delivery or a read, since the node that is delivering them may be lost before it has finished.
 //!
 //! They are filed by generation, and expire with the records themselves.
 

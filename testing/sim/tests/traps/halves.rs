@@ -85,6 +85,43 @@ fn a_degraded_read_does_not_show_half_of_a_request_that_a_later_edit_has_spread(
     );
 }
 
+/// If the edit took along the removal that came with the pen, C would show that removal without the ink.
+#[test]
+fn an_edit_of_one_line_of_a_request_does_not_spread_its_removal_without_the_rest() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(A, &key, on_every_owner("mug"));
+    let mut swap = swapping(cluster.read(A, &key), "mug", "pen");
+    swap.changes.push(Change::Add("ink".into(), 1));
+    let seen = show_and_lose(&mut cluster, &key, swap, "1 ink, 1 pen");
+    cluster.save(B, &key, set(seen, "pen", 7));
+    let left = in_the_end(&mut cluster, &key);
+    assert_eq!(left, "1 mug, 7 pen", "half of a request was applied");
+}
+
+/// The updated context of an edit has its issuer's dead dots, and none of the other lines. So an edit that replaces all that its
+/// context has is still no clear.
+#[test]
+fn an_edit_of_every_line_in_its_context_does_not_spread_half_of_a_request() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    let of_nothing = cluster.read(A, &key);
+    cluster.save(A, &key, on_every_owner("mug"));
+    let swap = swapping(cluster.read(A, &key), "mug", "pen");
+    cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+    cluster.save(A, &key, swap);
+    let updated = cluster.save(A, &key, set(of_nothing, "hat", 1));
+    cluster.isolate(&[C]);
+    let on_c = Write {
+        w: 1,
+        ..set(updated, "hat", 2)
+    };
+    cluster.save(C, &key, on_c);
+    let shown = cluster.shows(C, &key);
+    assert_eq!(
+        shown, "2 hat, 1 mug (degraded)",
+        "half of a request is shown"
+    );
+}
+
 /// The fallback has seen neither the mug nor the pen, so it cannot tell whether the edit replaces the dot that it says is gone.
 #[test]
 fn a_fallback_does_not_spread_half_of_a_request() {

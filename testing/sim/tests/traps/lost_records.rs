@@ -104,6 +104,33 @@ fn a_record_outlives_the_disk_that_was_delivering_it() {
     retry_without_a(&mut cluster, &key);
 }
 
+/// The same, but A has the record from a read by the time that B delivers it.
+#[test]
+fn a_record_that_a_read_has_shared_outlives_the_disk_that_it_came_from() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    let is_slow = |packet: &Packet| {
+        matches!(packet.kind, "store" | "mend")
+            || (packet.to == C && matches!(packet.kind, "deliver" | "share"))
+    };
+    cluster.hold(move |packet| is_slow(packet) || may_bring_rows(packet));
+    let on_b = Write {
+        w: 1,
+        ..add_once("mug")
+    };
+    cluster.save(B, &key, on_b);
+    assert_eq!(read_strictly(&mut cluster, B, &key, 3), "1 mug");
+    cluster.hold(move |packet| is_slow(packet) || packet.kind == "fetch");
+    cluster.run_for(seconds(10));
+    cluster.hold(is_slow);
+    assert!(cluster.run_until(seconds(60), |cluster| cluster.holders(&key).len() == 3));
+    cluster.wipe(B);
+    cluster.take_held();
+    cluster.release();
+    cluster.start(B);
+    cluster.settle();
+    retry_without_a(&mut cluster, &key);
+}
+
 #[test]
 fn a_wiped_owner_does_not_vote_while_its_records_are_on_their_way() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));

@@ -1,9 +1,9 @@
-//! A change counts twice.
+//! A change counts twice, or shows too soon.
 
-use cartwheel_checker::Write;
-use cartwheel_sim::{add, cart, remove, seconds};
+use cartwheel_checker::{Change, Write};
+use cartwheel_sim::{add, cart, remove, seconds, set};
 
-use super::{A, B, C, add_once, cluster_of, in_the_end, read_strictly};
+use super::{A, B, C, add_once, cluster_of, in_the_end, on_every_owner, read_strictly};
 use crate::may_bring_rows;
 
 /// Every owner had the first attempt's record, so none kept it dormant. The retry reaches the two that have lost it since.
@@ -86,4 +86,22 @@ fn a_retry_does_not_bring_back_an_item_that_a_degraded_read_showed_among_many() 
     cluster.save(C, &key, add_once("mug"));
     let left = in_the_end(&mut cluster, &key);
     assert_eq!(left, "nothing", "a removed item is back for good");
+}
+
+/// C misses the swap, and gets an edit of the pen that the swap added.
+#[test]
+#[should_panic = "the edit shows beside the mug"]
+fn an_edit_does_not_show_before_the_request_that_it_built_on() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(A, &key, on_every_owner("mug"));
+    let mut swap = remove(cluster.read(A, &key), "mug");
+    swap.changes.push(Change::Add("pen".into(), 1));
+    cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+    cluster.save(A, &key, swap);
+    let seen = cluster.read(A, &key);
+    assert_eq!(cluster.says(seen), "1 pen");
+    cluster.save(C, &key, set(seen, "pen", 7));
+    cluster.isolate(&[C]);
+    let shown = cluster.shows(C, &key);
+    assert_eq!(shown, "7 pen (degraded)", "the edit shows beside the mug");
 }
