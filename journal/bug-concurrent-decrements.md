@@ -34,7 +34,7 @@ only concurrent lowerings have one each. Three rules keep the list short:
 Rule 3 forgets which tickets saw which units. At first a removal of the oldest units then moved their tickets on to later adds, which were lost: add 10, lower by 9, rise eight times, and a checkout
 of the first ten took nine mugs too many. Now each unit that a joined entry has lost **excuses** one of its tickets (`causal/src/excuses.rs`). The line shows what it would if the lowerings had
 taken those very units. Tickets that ended with the units, or are left with none, use up excuses first, so that the removal raises nothing. Readers count the excuses anew each time, so
-concurrent lowerings have nothing to agree on. A `set` and an expiry excuse tickets as a removal does.
+concurrent lowerings have nothing to agree on. A `set` and an expiry excuse tickets as a removal does. Units that lowerings have used up do not, so an account lists them as **spent**.
 
 A read shows expired units as superseded, and tells a lowering which they are (`Moment::lowering`). The lowering keeps the entries that name them, and joins those with no others. Before, it dropped them,
 and a late renewal brought the units back without what had been taken from them.
@@ -65,29 +65,35 @@ So this is by design. `concurrent_lowerings_that_overdraw_a_line_stop_at_zero` s
 ## Cost
 
 - A lowering asks an issuer for dots, as an add does. That is one more round trip if its coordinator is no owner.
-- A line that three issuers raise and lower a million times peaks at 571 bytes, where it had 59, so its test allows 571 where it allowed 199. Its context stays under 200.
+- A line that three issuers raise and lower a million times peaks at 554 bytes, where it had 59, so its test allows 554 where it allowed 199. Its context stays under 200.
   It has five runs for each issuer and one more, where it had four. Each concurrent lowering adds an
   account of 30 to 200 bytes until the next one folds them. Accounts do not count toward the size of a cart.
 - Reading such a line decodes its accounts and matches them. With a thousand different accounts that is quadratic at worst.
 - A removal that has missed ten rises can leave more than the model does, by as many units as it removes. The lowerings beside it have then taken those, and not later ones.
-- Accounts have a shorter format, which pays for the mark and two more entries. Old accounts are still read, but their joined entries have no mark.
+- Accounts have a shorter format, which pays for the mark, two more entries and what is spent. Old accounts are still read, but their joined entries have no mark.
 - Rows have three new kinds of label, which older builds cannot read, and a request for dots says what they are for.
 
 ## What is left
 
-A lowering that was made beside more than ten rises is not always exact, and **no line of bounded size can make it so**. Three promises conflict with the bound: concurrent lowerings add up, a
-lowering takes only units that it saw, and no removal raises a quantity.
+A lowering that was made beside more than ten rises is not always exact, and **no line of bounded size can make it so**. Two promises conflict with the bound: concurrent lowerings add up, and a
+lowering takes only units that it saw.
 
 Let a line rise *n* times on one side of a cut. Rise *i* adds two units, and has a lowering by one, which comes either before the next add or after it. That makes 2^*n* histories. Take two that first differ
 at rise *i*. The other side has read the line just after add *i*, and lowers it by all that it read, which is the same write in both. If lowering *i* came before the next add, it saw only units that the other side takes too,
-so the first two promises leave one unit more than if it came after. So no two of the histories may leave the same row, and some row has *n* bits.
+so the two promises leave one unit more than if it came after. So no two of the histories may leave the same row, and some row has *n* bits.
 
 Cartwheel lets such a lowering count in full, as Redis would: `lowerings_that_overdrew_a_line_long_ago_stop_at_zero` is expected to fail. Now let the other side check out all that it has seen. That must leave every
 later add in the history where the tickets had no other units, so it must give the overdraft back. The row cannot tell that history from the other, so there too the checkout raises the quantity:
-`an_old_checkout_that_saw_an_old_lowering_raises_no_quantity` is expected to fail. The choice is between that and a checkout that loses adds.
+`an_old_checkout_that_saw_an_old_lowering_raises_no_quantity` is expected to fail. Once the lowering counts in full, the choice is between that and a checkout that loses adds.
+Letting it take nothing in both histories would avoid either, and lose a lowering that overdrew nothing.
 
-Two more cases err the same way. A very old removal of the larger of two concurrent sets can raise the quantity by their difference, if entries were joined both before and after the second.
-The model finds that in one history of some thousands. And units that the other side's lowerings used up look like those that a `set` replaced. So if that side has also set the line, they excuse tickets.
+The proof does not cover the rest. An account keeps two spans of spent dots for each lane, or every `set` beside a lowering could add one for good. If the spent dots are more scattered, and a joined entry has missed a `set`, the
+older ones excuse tickets. `a_side_that_drains_scattered_units_and_sets_the_line_undoes_no_lowering_of_the_other` is expected to fail. The excuses stay all the same. Without them any old checkout of a rising line loses adds,
+and this takes a long cut, a drained line, scattered dots and a concurrent `set` together.
+
+And a very old removal beside two concurrent sets can still raise the quantity. One cause is fixed, but a search with more sets found a history in which it rises by one, whose cause is not known.
+`several_old_removals_beside_two_concurrent_sets_raise_no_quantity` is expected to fail. So are two more from that search, of 2,400 histories:
+`a_set_beside_cuts_and_old_lowerings_undoes_no_lowering` and `a_lowering_after_many_old_sets_and_removals_takes_just_its_amount`.
 
 ## Attempts that failed
 
@@ -128,3 +134,12 @@ A second attack, on those fixes, found that two were incomplete. Each test faile
   comes along as units that are owed, so it adds to the shopper's quantity as a positive number does. Before, a line that was still below zero became a rival to the shopper's own set.
   `a_merge_that_is_retried_brings_what_is_left_of_a_line_that_was_set_below_zero`.
 - **Equal sets with one timestamp and neighbouring dots** are one run in a row, and a lowering that saw either took from both. `a_lowering_takes_nothing_from_an_equal_set_with_the_next_dot`.
+
+A third attack was on the excuses. The model had exempted two faults, by skipping a check in every history that had two sets, or a set and a cut. Those exemptions are gone. Other seeds found two more faults. Each test failed before its fix.
+
+- **A side that drained a line and set it undid the other side's lowerings**, since used-up units looked like replaced ones. Accounts now list them. `a_side_that_drains_and_sets_a_line_undoes_no_lowering_of_the_other`.
+- **An old removal beside two concurrent sets raised the quantity.** Tickets were taken to have units of the set that was not counted. `an_old_removal_beside_two_concurrent_sets_raises_no_quantity`.
+- **A removed set excused its number twice**, if entries were joined before and after a concurrent one. `a_removed_set_excuses_no_more_lowerings_than_its_number`.
+- **A lowering with a fresh read could take nothing.** Excuses went to joined entries in their order, which it changed. They now go first to tickets that have no unit. `a_lowering_of_a_line_with_several_joined_entries_takes_its_amount`.
+
+The proof under "What is left" is sound. The README had claimed more: that no bounded line could avoid both of the faults that follow from it.

@@ -1,6 +1,6 @@
 # A memory snapshot can lose a saved write
 
-*2027-01-05. Status: fixed, unless the node's witness is put back too and the two writes look alike.*
+*2027-01-05. Status: fixed, unless the node's witness is put back too. Some of what is lost then could still be saved.*
 
 ## How it showed
 
@@ -31,7 +31,7 @@ twice with different tags, even if it cannot say so for a while. And a peer that
 
 If the witness is put back as well, to before the steps that the node has forgotten, it confirms them again. A node's witness shares its machine when no other answers, and the only member of a cluster is its own.
 Dots are then issued twice, and a last defence makes that harmless where it can. **A store that is given two different writes under one dot keeps both** (`causal/src/collisions.rs`). The one that a merge would drop gets
-dots that are hashed from its own and its field, so all replicas agree on them. A handoff compares only dots, so a node that knows of its revert, or has been its own witness, hands over whole rows.
+dots that are hashed from its own and its field, so all replicas agree on them. A handoff offers a hash of what a row's live dots stand for, and an owner that has another asks for the row.
 
 ## Why no fix is complete
 
@@ -45,7 +45,7 @@ fresh draw. If it does so with any fixed advantage, it holds a fixed amount of i
 delete the mugs first: the merge must then show one mug or none. Nor may *S* ever forget, since a snapshot can be of any age.
 
 So the choice is a row that grows with every write for good, or a bound on what may be put back. More witnesses only raise the number of machines that it takes. The proof needs the two writes to be the same bytes, or one of them
-to be dead, which are the cases that are left. It does not cover two puts of an object, whose values are not in the row. A hypervisor's sign of a revert would escape it, but not every one gives such a sign.
+to be dead, and the reverted nodes to be cut off. It does not show that a peer in reach could not have helped, nor cover [the other cases that are left](#a-second-independent-attack). A hypervisor's sign of a revert would escape it, but not every one gives such a sign.
 
 ## Tests
 
@@ -59,7 +59,7 @@ to be dead, which are the cases that are left. It does not cover two puts of an 
 
 - A write that makes dots waits for a round trip to the witness, or up to two if a step is under way. Where another node issues them, that happens at both
   nodes. It is under a millisecond within a data center. **With one machine in each data center it crosses a link**: 12 to 20 ms more on regional links, at `w=1` too.
-- Each merge in a store compares the labels of the dots that both rows have. A process that was reverted or was the only member hands over rows whose dots the owners have already.
+- Each merge in a store compares the labels of the dots that both rows have. An offer has four more bytes for each row, and a row is handed over needlessly if the owner has ended only some of its live dots.
 - Two messages for each step, and two bytes in every message.
 - When a witness falls silent, the writes under way lose 25 to 150 ms, and leave a gap in their rows. When it restarts, its askers take new actors, as they
   would at their own restart.
@@ -83,6 +83,19 @@ to be dead, which are the cases that are left. It does not cover two puts of an 
 - A node that is put back to when it was the only member is its own witness again, and a write that it then confirms is lost. [The proof](#why-no-fix-is-complete) covers that too.
 - A node that is cut off alone adds ten bytes to a cart with each write. `a_cart_does_not_grow_with_the_writes_of_a_node_that_has_no_witness` is expected to fail.
 - `a_strict_read_does_not_count_attempts_that_race_twice` had been moved to one new timing. It now tries every lead from 0 to 16 ms.
+
+## A second independent attack
+
+This one was on the last defence. No false collision was found: retries reuse an allocation only for the same changes, grafts keep their field and kind, and only expiry's own records change their field.
+Every simulation that audits dots now fails if a node has counted a collision. The proof is sound, but it was claimed for all that is left, and that is more.
+
+- **A handoff lost a write if the node had restarted since its revert, or if only fallbacks had it.** Whole rows were handed over on the word of a flag in the reverted process's memory. The hash in the offer replaces that flag.
+  `a_node_that_is_reverted_and_then_restarted_hands_over_a_write_whose_dots_the_owner_has` and `fallbacks_hand_over_a_write_whose_dots_the_owners_have_for_another` failed before.
+- **Two puts of an object with one dot are the same row**, so nothing compares their values. A hash of the value in the label would let the store find them, and it would then have to move a value to the new dot. That is not built.
+- **A lowering or a deadline that loses its dots is lost.** Accounts and the records of expiry name dots, so new ones would not do.
+- **A context from before the collision names the old dots.** A removal with it leaves the item that it saw, and takes the other. Without the last defence both would be gone.
+
+The last three each have a test in `known_issues/reverts.rs` that is expected to fail.
 
 ## A stalled witness cost actors
 

@@ -1,17 +1,19 @@
 //! An account: which tickets may take which of a line's units (`lowering.rs`).
 //!
 //! ```text
-//! account = 0 lane-count lane-step* entry*
-//! entry   = [0 number dots] dots dots        if it is joined, what was assigned; the tickets; and what they saw
+//! account = 0 lane-count lane-step* dots entry*     what is spent, and the entries
+//! entry   = [0 number dots] counts span* span*      if it is joined, what was assigned; the tickets; and what they saw
+//! counts  = (tickets << 3 | seen) [more-seen]       how many spans each has; there are more if `seen` is 7
 //! dots    = count span*
-//! span    = (lane-index << 1 | has-start) [start] end
+//! span    = (lane-index << 4 | short-end << 1 | has-start) [start] [end]
 //! ```
 //!
 //! An entry mostly has the same lanes as the one before, and counters close to its. So a counter is a zigzag step from
-//! the last span in that lane: from its end, but from its start for the start of what was seen. A start that takes no
-//! step is left out.
+//! the last span in that lane: from its end, but from its start if both are of what was seen. A start that takes no
+//! step is left out, and so is an end that is `short-end` - 1 dots further on, if `short-end` is not 0.
 //!
-//! Earlier builds wrote no 0 in front, and a plain index and a start in every span. Their accounts are still read.
+//! Earlier builds wrote no 0 in front, nothing that is spent, a count in front of each list of spans, and a plain index and
+//! a start in every span. Their accounts are still read.
 
 use serde::Serialize;
 
@@ -19,6 +21,13 @@ use crate::aliases::{unzigzag, zigzag};
 use crate::dots::Dots;
 use crate::encoding::{Malformed, put, take};
 use crate::{Lane, Span};
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize)]
+pub(crate) struct Account {
+    /// The tickets and units that have used each other up. The row shows them as superseded, like those that a `set` replaced.
+    pub spent: Dots,
+    pub entries: Vec<Entry>,
+}
 
 /// Some tickets, and the units and assignments that they may take from.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize)]
@@ -38,17 +47,16 @@ pub(crate) struct Joined {
 }
 
 impl Entry {
-    /// In the order in which they are encoded, each with whether it is of what was seen.
-    fn parts(&self) -> impl Iterator<Item = (&Dots, bool)> {
-        let assignments = self.joined.iter().map(|it| (&it.assignments, true));
-        assignments.chain([(&self.tickets, false), (&self.seen, true)])
+    fn parts(&self) -> impl Iterator<Item = &Dots> {
+        let assignments = self.joined.iter().map(|it| &it.assignments);
+        assignments.chain([&self.tickets, &self.seen])
     }
 }
 
 /// Every entry must have tickets.
-pub(crate) fn encode(entries: &[Entry]) -> Vec<u8> {
-    let spans = (entries.iter().flat_map(Entry::parts)).flat_map(|(dots, _)| dots.spans());
-    let mut lanes = Vec::from_iter(spans.map(|span| span.lane.0));
+pub(crate) fn encode(Account { spent, entries }: &Account) -> Vec<u8> {
+    let spans = (entries.iter().flat_map(Entry::parts)).flat_map(Dots::spans);
+    let mut lanes = Vec::from_iter(spans.chain(spent.spans()).map(|span| span.lane.0));
     lanes.sort_unstable();
     lanes.dedup();
     let mut out = vec![0];
@@ -57,29 +65,54 @@ pub(crate) fn encode(entries: &[Entry]) -> Vec<u8> {
         put(&mut out, lane - last);
     }
     let mut last = vec![(0, 0); lanes.len()];
-    for entry in entries {
-        if let Some(joined) = &entry.joined {
-            put(&mut out, 0);
-            put(&mut out, joined.number);
-        }
-        for (dots, is_seen) in entry.parts() {
-            put(&mut out, dots.spans().len() as u64);
-            for span in dots.spans() {
-                let index = lanes.partition_point(|lane| *lane < span.lane.0);
-                let (start, end) = std::mem::replace(&mut last[index], (span.start, span.end));
-                let step = zigzag(if is_seen { start } else { end }, span.start);
-                put(&mut out, (index as u64) << 1 | u64::from(step != 0));
-                if step != 0 {
-                    put(&mut out, step);
-                }
-                put(&mut out, zigzag(end, span.end));
+    let count = |dots: &Dots| dots.spans().len() as u64;
+    let mut put_spans = |out: &mut Vec<u8>, dots: &Dots, is_seen: bool| {
+        for span in dots.spans() {
+            let index = lanes.partition_point(|lane| *lane < span.lane.0);
+            let next_start = if is_seen { span.start } else { span.end };
+            let (start, end) = std::mem::replace(&mut last[index], (next_start, span.end));
+            let step = zigzag(if is_seen { start } else { end }, span.start);
+            let short_end = (span.end + 1)
+                .checked_sub(end)
+                .filter(|it| *it < 8)
+                .unwrap_or(0);
+            put(
+                out,
+                (index as u64) << 4 | short_end << 1 | u64::from(step != 0),
+            );
+            if step != 0 {
+                put(out, step);
+            }
+            if short_end == 0 {
+                put(out, zigzag(end, span.end));
             }
         }
+    };
+    put(&mut out, count(spent));
+    put_spans(&mut out, spent, false);
+    for Entry {
+        tickets,
+        seen,
+        joined,
+    } in entries
+    {
+        if let Some(joined) = joined {
+            put(&mut out, 0);
+            put(&mut out, joined.number);
+            put(&mut out, count(&joined.assignments));
+            put_spans(&mut out, &joined.assignments, true);
+        }
+        put(&mut out, count(tickets) << 3 | count(seen).min(7));
+        if let Some(more) = count(seen).checked_sub(7) {
+            put(&mut out, more);
+        }
+        put_spans(&mut out, tickets, false);
+        put_spans(&mut out, seen, true);
     }
     out
 }
 
-pub(crate) fn decode(mut bytes: &[u8]) -> Result<Vec<Entry>, Malformed> {
+pub(crate) fn decode(mut bytes: &[u8]) -> Result<Account, Malformed> {
     let is_compact = take_zero(&mut bytes);
     let mut last = Vec::<Span>::new();
     for _ in 0..take(&mut bytes)? {
@@ -88,37 +121,56 @@ pub(crate) fn decode(mut bytes: &[u8]) -> Result<Vec<Entry>, Malformed> {
         let (start, end) = (0, 0);
         last.push(Span { lane, start, end });
     }
-    let mut take_dots = |bytes: &mut &[u8], is_seen: bool| -> Result<Dots, Malformed> {
-        let take_span = |bytes: &mut &[u8], last: &mut [Span]| {
-            let head = take(bytes)?;
-            let index = usize::try_from(head >> u8::from(is_compact)).or(Err(Malformed))?;
-            let span = last.get_mut(index).ok_or(Malformed)?;
-            let has_start = !is_compact || head & 1 == 1;
-            let step = if has_start { take(bytes)? } else { 0 };
-            span.start = unzigzag(if is_seen { span.start } else { span.end }, step);
-            span.end = unzigzag(span.end, take(bytes)?);
-            Some(*span).filter(|it| it.is_valid()).ok_or(Malformed)
+    let mut take_dots =
+        |bytes: &mut &[u8], count: Option<u64>, is_seen: bool| -> Result<Dots, Malformed> {
+            let take_span = |bytes: &mut &[u8], last: &mut [Span]| {
+                let (index, short_end, has_start) = match take(bytes)? {
+                    head if is_compact => (head >> 4, head >> 1 & 7, head & 1 == 1),
+                    index => (index, 0, true),
+                };
+                let index = usize::try_from(index).or(Err(Malformed))?;
+                let span = last.get_mut(index).ok_or(Malformed)?;
+                let step = if has_start { take(bytes)? } else { 0 };
+                span.start = unzigzag(if is_seen { span.start } else { span.end }, step);
+                span.end = match short_end {
+                    0 => unzigzag(span.end, take(bytes)?),
+                    short => span.end.saturating_add(short - 1),
+                };
+                let taken = *span;
+                if is_compact && !is_seen {
+                    span.start = span.end;
+                }
+                Some(taken).filter(|it| it.is_valid()).ok_or(Malformed)
+            };
+            (0..count.map_or_else(|| take(bytes), Ok)?)
+                .map(|_| take_span(bytes, &mut last))
+                .collect()
         };
-        (0..take(bytes)?)
-            .map(|_| take_span(bytes, &mut last))
-            .collect()
+    let spent = match is_compact {
+        true => take_dots(&mut bytes, None, false)?,
+        false => Dots::default(),
     };
     let mut entries = Vec::new();
     while !bytes.is_empty() {
         let joined = match take_zero(&mut bytes) {
             true => Some(Joined {
                 number: take(&mut bytes)?,
-                assignments: take_dots(&mut bytes, true)?,
+                assignments: take_dots(&mut bytes, None, true)?,
             }),
             false => None,
         };
+        let counts = is_compact.then(|| take(&mut bytes)).transpose()?;
+        let seen = match counts.map(|it| it & 7) {
+            Some(7) => Some(take(&mut bytes)?.saturating_add(7)),
+            seen => seen,
+        };
         entries.push(Entry {
             joined,
-            tickets: take_dots(&mut bytes, false)?,
-            seen: take_dots(&mut bytes, true)?,
+            tickets: take_dots(&mut bytes, counts.map(|it| it >> 3), false)?,
+            seen: take_dots(&mut bytes, seen, true)?,
         });
     }
-    Ok(entries)
+    Ok(Account { spent, entries })
 }
 
 fn take_zero(bytes: &mut &[u8]) -> bool {
@@ -159,7 +211,7 @@ mod tests {
             joined,
         });
         let account = prop_oneof![
-            4 => vec(entry, 0..16).prop_map(|entries| encode(&entries)),
+            4 => (dots(), vec(entry, 0..16)).prop_map(|(spent, entries)| encode(&Account { spent, entries })),
             1 => vec(prop_oneof![0..4u8, any::<u8>()], 0..24),
         ];
         (0..10, span(), span(), account).prop_map(|(role, span, other, account)| {
@@ -199,12 +251,26 @@ mod tests {
             joined: None,
         }];
         let old = [2, 5, 2, 1, 1, 0, 4, 1, 0, 0, 20];
-        assert_eq!(decode(&old).as_ref(), Ok(&entries));
-        assert_eq!(decode(&encode(&entries)), Ok(entries));
+        let spent = Dots::default();
+        let account = Account { spent, entries };
+        assert_eq!(decode(&old).as_ref(), Ok(&account));
+        assert_eq!(decode(&encode(&account)), Ok(account));
     }
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(5000))]
+
+        #[test]
+        fn an_account_is_read_as_it_was_written(lists in vec((span(), 0..10u64, vec(span(), 0..4)), 1..6)) {
+            let entry = |(ticket, lanes, spans): (Span, u64, Vec<Span>)| Entry {
+                tickets: Dots::from_iter([ticket]),
+                seen: (0..lanes).map(|it| Span { lane: Lane(it + 9), ..ticket }).chain(spans.clone()).collect(),
+                joined: (lanes % 3 == 0).then(|| Joined { number: lanes, assignments: Dots::from_iter(spans) }),
+            };
+            let entries = Vec::from_iter(lists.into_iter().map(entry));
+            let account = Account { spent: entries[0].seen.clone(), entries };
+            prop_assert_eq!(decode(&encode(&account)), Ok(account));
+        }
 
         #[test]
         fn no_account_makes_a_reader_panic_or_write_a_bad_row(mut parts in vec(part(), 0..8), by in 1..5u32) {

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::Serialize;
 
-use crate::account::{self, Entry, Joined};
+use crate::account::{self, Account, Entry, Joined};
 use crate::dots::Dots;
 use crate::excuses::Fates;
 use crate::labels::{Kind, Label};
@@ -15,6 +15,8 @@ use crate::{Row, Span, whole_number};
 
 /// An account has at most this many entries that saw the line's assignments and only live dots. See [`Books::join_oldest`].
 const MOST_ENTRIES: usize = 10;
+/// An account remembers this many spans of what is spent in each lane. Each `set` beside a lowering can leave a gap.
+const MOST_SPENT_SPANS: usize = 2;
 
 /// The live dots of one field. Of twins only the first is here, whichever of them the row has.
 pub(crate) struct Books<'a> {
@@ -28,24 +30,25 @@ pub(crate) struct Books<'a> {
     accounts: Dots,
     /// What the accounts say, as they say it.
     entries: Vec<Entry>,
+    spent: Dots,
 }
 
 /// What a lowering writes beside its tickets.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize)]
 pub struct Folding {
-    /// The entries of its account. The last is where its own tickets belong.
-    entries: Vec<Entry>,
+    /// The last entry is where its own tickets belong.
+    account: Account,
     /// The accounts that it replaces, and the tickets and units that have used each other up.
     pub(crate) superseded: Dots,
 }
 
 impl Folding {
     pub(crate) fn account(&self, tickets: Span) -> Vec<u8> {
-        let mut entries = self.entries.clone();
-        if let Some(own) = entries.last_mut() {
+        let mut account = self.account.clone();
+        if let Some(own) = account.entries.last_mut() {
             own.tickets = own.tickets.or(&Dots::from_iter([tickets]));
         }
-        account::encode(&entries)
+        account::encode(&account)
     }
 }
 
@@ -53,7 +56,7 @@ impl<'a> Books<'a> {
     /// `runs` are the row's runs in one field.
     pub fn of(row: &'a Row, runs: impl IntoIterator<Item = Run>) -> Self {
         let (mut units, mut tickets, mut accounts) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut assignments, mut entries) = (Vec::new(), Vec::new());
+        let (mut assignments, mut entries, mut spent) = (Vec::new(), Vec::new(), Vec::new());
         for Run { span, state } in runs {
             let Some(label) = row.labels.get(state) else {
                 continue;
@@ -68,7 +71,9 @@ impl<'a> Books<'a> {
                 }
                 Kind::Account => {
                     accounts.push(span);
-                    entries.extend(label.entries());
+                    let account = label.account();
+                    entries.extend(account.entries);
+                    spent.extend(account.spent.spans());
                 }
                 Kind::Owed | Kind::Superseded => {}
             }
@@ -93,6 +98,7 @@ impl<'a> Books<'a> {
             excused: Dots::default(),
             accounts: accounts.into_iter().collect(),
             entries,
+            spent: row.with_twins(&spent.into_iter().collect()),
         };
         books.excused = books.excused_beside(&books.assigned());
         books
@@ -101,9 +107,10 @@ impl<'a> Books<'a> {
     fn fates(&self) -> Fates<'_> {
         let ended = self.row.dots_from(Stage::Superseded);
         // Lowerings supersede units too, but only with the tickets that took them. That excuses no other ticket.
+        let dead = self.row.dots_from(Stage::Dead);
         let gone = match self.has_unseen_assignment() {
-            true => ended.clone(),
-            false => self.row.dots_from(Stage::Dead),
+            true => ended.without(&self.spent).or(&dead),
+            false => dead,
         };
         Fates {
             ended,
@@ -271,9 +278,17 @@ impl<'a> Books<'a> {
         for entry in &mut entries {
             entry.seen = self.row.with_twins(&entry.seen);
         }
+        let superseded = self.row.with_twins(&superseded);
+        let spent = (self.spent.or(&superseded)).without(&self.row.dots_from(Stage::Dead));
+        // Lanes change their purpose, so accounts would leave gaps.
+        let is_beside = |span: &Span| spent.spans().any(|it| it.lane == span.lane);
+        let spent = spent.or(&self.accounts.spans().filter(is_beside).collect());
         Folding {
-            entries,
-            superseded: self.row.with_twins(&superseded).or(&self.accounts),
+            account: Account {
+                spent: spent.last_in_each_lane(MOST_SPENT_SPANS),
+                entries,
+            },
+            superseded: superseded.or(&self.accounts),
         }
     }
 

@@ -7,7 +7,7 @@
 use crate::claim::CLAIMS;
 use crate::graft::derived_actor;
 use crate::labels::{Kind, Label, Labels};
-use crate::row::Run;
+use crate::row::{Run, Stage};
 use crate::{Row, STRING_FIELD, Span};
 
 impl Row {
@@ -34,6 +34,17 @@ impl Row {
             }
         }
         Self::merge_all(&mut parts)
+    }
+
+    /// A hash of what this row has live among the dots that are live in `outline`, if it has any. An outline has no labels,
+    /// so this goes with it, to show that two rows mean the same writes by their dots.
+    pub fn print_within(&self, outline: &Self) -> Option<u32> {
+        let live = self.rewrite(|run| (self.stage(run.state) == Stage::Live).then_some(run));
+        let common = live.without(&Self::killing(live.live_beyond(outline)));
+        let hash = (!common.is_empty()).then(|| blake3::hash(&common.encode()))?;
+        hash.as_bytes()
+            .first_chunk()
+            .map(|it| u32::from_le_bytes(*it))
     }
 }
 

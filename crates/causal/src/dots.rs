@@ -72,6 +72,14 @@ impl Dots {
         Self(rest)
     }
 
+    /// Only the last `count` spans of each lane.
+    #[must_use]
+    pub fn last_in_each_lane(&self, count: usize) -> Self {
+        let lanes = self.0.chunk_by(|a, b| a.lane == b.lane);
+        let last = lanes.flat_map(|spans| &spans[spans.len().saturating_sub(count)..]);
+        Self(last.copied().collect())
+    }
+
     /// The first `count` dots, or all if there are fewer.
     #[must_use]
     pub fn lowest(&self, mut count: u64) -> Self {

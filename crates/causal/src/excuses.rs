@@ -35,7 +35,7 @@ impl Fates<'_> {
     }
 
     /// The units that the assignments of a joined entry stood for, and no longer do.
-    fn lost_of_number(&self, joined: &Joined, counted: &Dots) -> Dots {
+    fn lost_of_number(&self, joined: &Joined, all: &[&Joined], counted: &Dots) -> Dots {
         let left = match counted.without(&joined.assignments).is_empty() {
             true => self.number_in(&joined.assignments),
             false => 0,
@@ -46,13 +46,25 @@ impl Fates<'_> {
             start: left,
             end: joined.number,
         };
-        joined.assignments.spans().take(1).map(units).collect()
+        // Concurrent sets never add up, so entries that have one in common have lost the same units.
+        let mut rivals = joined.assignments.clone();
+        while let Some(next) = all
+            .iter()
+            .map(|it| &it.assignments)
+            .find(|it| it.meets(&rivals) && !it.without(&rivals).is_empty())
+        {
+            rivals = rivals.or(next);
+        }
+        rivals.spans().take(1).map(units).collect()
     }
 
     /// The units that each entry saw, and that are gone.
     fn lost(&self, entries: &[Entry], counted: &Dots) -> Vec<Dots> {
-        let joined = entries.iter().filter_map(|entry| entry.joined.as_ref());
-        let numbers = Vec::from_iter(joined.map(|it| (it, self.lost_of_number(it, counted))));
+        let joined = Vec::from_iter(entries.iter().filter_map(|entry| entry.joined.as_ref()));
+        let numbers = joined
+            .iter()
+            .map(|it| (*it, self.lost_of_number(it, &joined, counted)));
+        let numbers = Vec::from_iter(numbers);
         let lost = |entry: &Entry| {
             let saw = |it: &Joined| match &entry.joined {
                 Some(own) => own == it,
@@ -84,11 +96,13 @@ impl Fates<'_> {
         // If some must go without, it is those that saw a lost unit.
         others.sort_by_key(|place| !lost[*place].is_empty());
         let count = |place: usize, tickets| entries[place].tickets.and(tickets).count();
-        let on_live_units = Matching::in_order(Vec::from_iter(others.iter().map(|&place| {
+        let all = others.iter().chain(&cut);
+        let on_live_units = Matching::in_order(Vec::from_iter(all.map(|&place| {
             let seen = &entries[place].seen;
+            let number = self.number_in(&seen.and(counted));
             Demand {
                 tickets: count(place, self.tickets),
-                units: (seen.and(self.units)).or(&assigned_units(0..self.number_in(seen))),
+                units: seen.and(self.units).or(&assigned_units(0..number)),
             }
         })));
 
@@ -101,22 +115,23 @@ impl Fates<'_> {
                 involved.push(place);
             }
         }
-        for tickets in [&self.gone, self.tickets] {
-            demands.extend(cut.iter().map(|&place| Demand {
-                tickets: count(place, tickets),
+        // For each cut entry: its tickets that are gone, those with no unit, and those with one.
+        let parts = Vec::from_iter(cut.iter().zip(others.len()..).map(|(&place, index)| {
+            let (lack, held) = (on_live_units.lack(index), on_live_units.held[index].count());
+            [count(place, &self.gone), lack, held]
+        }));
+        let first_live = demands.len() + cut.len();
+        for part in 0..3 {
+            demands.extend(cut.iter().zip(&parts).map(|(&place, tickets)| Demand {
+                tickets: tickets[part],
                 units: lost[place].clone(),
             }));
         }
+        let held = Matching::in_order(demands).held;
         let mut tickets = Dots::default();
-        for (&place, held) in cut
-            .iter()
-            .rev()
-            .zip(Matching::in_order(demands).held.iter().rev())
-        {
-            tickets = tickets.or(&entries[place]
-                .tickets
-                .and(self.tickets)
-                .lowest(held.count()));
+        for (&place, index) in cut.iter().zip(first_live..) {
+            let excused = held[index].or(&held[index + cut.len()]).count();
+            tickets = tickets.or(&entries[place].tickets.and(self.tickets).lowest(excused));
         }
         Excuses { tickets, involved }
     }

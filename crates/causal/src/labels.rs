@@ -21,7 +21,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::account::{self, Entry};
+use crate::account::{self, Account, Entry};
 use crate::encoding::{Malformed, put, take};
 use crate::row::State;
 
@@ -127,12 +127,16 @@ impl<'a> Label<'a> {
         }
     }
 
-    /// What an account says. No other label has entries.
-    pub fn entries(self) -> Vec<Entry> {
+    /// What an account says. Any other label says nothing.
+    pub fn account(self) -> Account {
         match self.kind {
             Kind::Account => account::decode(self.assignment).unwrap_or_default(),
-            _ => Vec::new(),
+            _ => Account::default(),
         }
+    }
+
+    pub fn entries(self) -> Vec<Entry> {
+        self.account().entries
     }
 
     pub fn assignment(self) -> Option<Assignment<'a>> {

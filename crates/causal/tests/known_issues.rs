@@ -3,9 +3,9 @@
 #[expect(dead_code, reason = "the other tests use the rest")]
 mod cart;
 
-use cartwheel_causal::{Change, Plan, Row};
+use cartwheel_causal::{Change, Lane, Plan, Row, Span};
 
-use self::cart::{Cart, add};
+use self::cart::{Cart, add, set};
 
 /// Ten mugs, of which `taken` are taken off, and then thirty times five more and one off. Returns the first ten too.
 fn ten_mugs_and_many_rises(taken: u32) -> (Cart, Row) {
@@ -45,6 +45,32 @@ fn an_old_checkout_that_saw_an_old_lowering_raises_no_quantity() {
         cart.row.quantity(b"mug") <= before,
         "a removal raises a quantity"
     );
+}
+
+/// The first ten mugs have gaps between their dots, so the account of the side that uses them up remembers only two.
+#[test]
+#[should_panic = "a lowering is lost"]
+fn a_side_that_drains_scattered_units_and_sets_the_line_undoes_no_lowering_of_the_other() {
+    let dot = |it: u64| Span {
+        lane: Lane(1),
+        start: 2 * it,
+        end: 2 * it + 1,
+    };
+    let mut other = Row::merge_all(&mut Vec::from_iter(
+        (0..10).map(|it| Row::live(b"mug", dot(it))),
+    ));
+    let mut cart = Cart::default();
+    cart.row = other.clone();
+    for _ in 0..30 {
+        cart.write(1, &Row::default(), &[add("mug", 5)]);
+        let seen = cart.row.clone();
+        lower(&mut cart, 1, &seen, 1);
+    }
+    other = other.merge(&lower(&mut cart, 2, &other, 10));
+    other = other.merge(&cart.write(2, &Row::default(), &[add("mug", 1)]));
+    lower(&mut cart, 2, &other, 1);
+    cart.write(3, &Row::default(), &[set("mug", 0)]);
+    assert_eq!(cart.row.quantity(b"mug"), 120, "a lowering is lost");
 }
 
 #[test]

@@ -5,8 +5,8 @@ mod cart;
 use cart::{Cart, add, remove, set};
 use cartwheel_causal::{CannotLower, Change, Context, Lane, Plan, Row, Span, Value};
 
-/// What a busy line may take, with the accounts of a few concurrent lowerings. The worst history here needs 571.
-const MOST_BYTES: usize = 572;
+/// What a busy line may take, with the accounts of a few concurrent lowerings. The worst history here needs 554.
+const MOST_BYTES: usize = 555;
 
 /// One step of a request.
 #[derive(Debug, Clone)]

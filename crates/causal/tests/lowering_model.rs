@@ -107,7 +107,12 @@ impl History {
         let delta = self.cart.write(actor, &seen, &[change]);
         if let Lower(by) = action {
             let after = number(&seen.merge(&delta));
-            assert_eq!(after, Some(before - i64::from(by)), "{:#?}", self.writes);
+            assert_eq!(
+                after,
+                Some(before - i64::from(by)),
+                "a lowering takes another amount: {:#?}",
+                self.writes
+            );
         }
         self.writes.push(Write {
             action,
@@ -203,7 +208,7 @@ impl History {
     }
 
     /// Once entries have been joined, a line may leave a ticket with a unit that was removed. It must not show less for that.
-    fn check_joined(&self, is_cut: bool) {
+    fn check_joined(&self) {
         let shown = number(&self.cart.row).unwrap_or(0);
         let (expected, actions) = (self.expected(), self.writes.iter().map(|it| it.action));
         let story = || format!("{:?}", Vec::from_iter(actions.clone().enumerate()));
@@ -212,10 +217,8 @@ impl History {
             "an add is lost: {shown} for {expected} after {}",
             story()
         );
-        // Units that the other side's lowerings have used up cannot be told from those that its `set` has replaced.
-        let is_in_doubt = is_cut && actions.clone().any(|it| matches!(it, Set(_)));
         assert!(
-            shown <= expected || is_in_doubt || shown <= expected + self.beside_removals(),
+            shown <= expected || shown <= expected + self.beside_removals(),
             "a lowering is lost: {shown} for {expected} after {}",
             story()
         );
@@ -346,25 +349,114 @@ fn play(turns: Vec<Turn>, check: impl Fn(&History, Action, u64)) {
     }
 }
 
+fn check_without_a_cut(history: &History, action: Action, before: u64) {
+    history.check_joined();
+    let owed: u64 = history.writes.iter().map(|it| u64::from(it.owed)).sum();
+    let after = history.cart.row.quantity(b"mug");
+    assert!(
+        action != Remove || after <= before + owed,
+        "a removal raises a quantity"
+    );
+}
+
+/// `3-1` is a rise, `set5@2` a set to 5 that has read two writes, and `heal` ends the cut. A `'` in front is the other side.
+fn story(words: &str) -> Vec<Turn> {
+    let turn = |word: &str| {
+        let (side, word) = (word.starts_with('\''), word.trim_start_matches('\''));
+        let (verb, rest) = word.split_at(word.find(|it: char| !it.is_alphabetic()).unwrap_or(0));
+        let Some((one, other)) = rest.split_once(['-', '@']) else {
+            return Turn::Heal;
+        };
+        let (one, other) = (one.parse().unwrap_or(0), other.parse().unwrap());
+        let action = match verb {
+            "set" => Set(one),
+            "lower" => Lower(one),
+            "remove" => Remove,
+            _ => {
+                return Turn::Rise {
+                    side,
+                    add: one,
+                    lower: other,
+                };
+            }
+        };
+        let read = other as usize;
+        Turn::Late { side, action, read }
+    };
+    words.split_whitespace().map(turn).collect()
+}
+
+/// The other side's lowerings use up the first nine mugs, and its set has seen none of them.
+#[test]
+fn a_side_that_drains_and_sets_a_line_undoes_no_lowering_of_the_other() {
+    let words = format!("10-1 heal {} '1-10 '2-1 'set0@0", "5-1 ".repeat(30));
+    play(story(&words), |history, _, _| history.check_joined());
+}
+
+#[test]
+fn an_old_removal_beside_two_concurrent_sets_raises_no_quantity() {
+    let words = "3-2 3-2 3-1 remove@15 3-2 4-1 3-2 1-2 4-2 set11@5 3-7 set10@11 \
+        4-1 4-2 4-2 4-2 4-1 3-1 4-2 4-1 3-1 4-1 4-1 remove@17";
+    play(story(words), check_without_a_cut);
+}
+
+/// Entries are joined before the second set and after it, so two of them have lost the first.
+#[test]
+fn a_removed_set_excuses_no_more_lowerings_than_its_number() {
+    let rises = "3-1 ".repeat(17);
+    let words = format!("3-1 3-1 set3@0 {rises} set0@0 {rises} remove@5");
+    play(story(&words), check_without_a_cut);
+}
+
+/// The last lowering puts two joined entries in another order, and one has more tickets than units.
+#[test]
+fn a_lowering_of_a_line_with_several_joined_entries_takes_its_amount() {
+    let words = "3-1 heal 4-2 4-1 3-1 '3-5 3-1 3-2 '4-6 lower4@23 '4-1 4-2 lower5@14 '3-2 3-2 4-1 3-1 3-1 4-2 \
+        '3-3 'remove@5 3-2 lower5@17 4-2 heal '4-5 '3-2 'lower3@19 'set17@16 '8-4";
+    play(story(words), |history, _, _| history.check_joined());
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic = "a lowering is lost"]
+    fn a_set_beside_cuts_and_old_lowerings_undoes_no_lowering() {
+        let words = "'4-4 '3-1 4-1 heal 3-2 '3-5 '4-2 4-2 heal 4-1 4-2 4-1 lower7@15 4-1 3-2 3-1 set15@0 4-1 '3-1 '3-3 \
+            3-2 '3-5 3-2 '4-3 4-2 3-1 4-1 4-1 4-1 3-2 3-7 4-1 4-1 4-1 heal 4-2 '3-5 '3-6 4-1 '4-1 '4-3 4-2 '6-6 \
+            4-1 '4-6 3-2 3-2 lower6@9 3-1 4-2";
+        super::play(super::story(words), |history, _, _| history.check_joined());
+    }
+
+    #[test]
+    #[should_panic = "a lowering takes another amount"]
+    fn a_lowering_after_many_old_sets_and_removals_takes_just_its_amount() {
+        let words = "3-1 4-2 3-2 4-2 4-1 7-7 3-2 '3-5 4-2 set7@4 3-1 3-1 3-1 '4-1 2-6 set11@0 4-2 lower8@22 4-2 lower4@6 \
+            3-2 3-2 4-1 '4-3 lower2@0 '4-1 4-1 remove@16 4-2 4-2 '4-5 3-2 4-2 heal remove@14 4-2 7-5 3-2 heal \
+            '3-5 lower8@23 set13@2 '3-2 remove@11 4-2 3-2 lower8@8 4-2";
+        super::play(super::story(words), |history, _, _| history.check_joined());
+    }
+
+    #[test]
+    #[should_panic = "a removal raises a quantity"]
+    fn several_old_removals_beside_two_concurrent_sets_raise_no_quantity() {
+        let words = "3-1 3-2 4-2 3-1 remove@3 set9@7 4-2 4-2 3-1 4-1 4-2 4-2 3-1 3-2 3-1 remove@4 3-2 3-1 set9@2 \
+            3-1 4-2 3-1 4-1 4-2 3-2 3-1 4-1 3-2 5-1 3-2 3-2 4-2 3-2 4-1 4-1 4-2 4-2 remove@9 \
+            4-1 3-2 3-6 7-5 3-1 3-1 3-2 4-1 3-1 4-2 3-2 remove@15";
+        super::play(super::story(words), super::check_without_a_cut);
+    }
+}
+
 proptest! {
     // `PROPTEST_RNG_SEED` tries other histories.
     #![proptest_config(with_a_seed())]
 
     #[test]
     fn an_old_removal_or_set_takes_no_later_add_from_a_line_that_keeps_rising(turns in turns(false)) {
-        play(turns, |history, action, before| {
-            history.check_joined(false);
-            let owed: u64 = history.writes.iter().map(|it| u64::from(it.owed)).sum();
-            let after = history.cart.row.quantity(b"mug");
-            // Removing the larger of two concurrent sets can, as `docs/known-defects.md` says.
-            let sets = history.writes.iter().filter(|it| matches!(it.action, Set(_))).count();
-            assert!(action != Remove || sets > 1 || after <= before + owed, "a removal raises a quantity");
-        });
+        play(turns, check_without_a_cut);
     }
 
     #[test]
     fn a_line_that_keeps_rising_on_both_sides_of_a_cut_loses_no_add(turns in turns(true)) {
-        play(turns, |history, _, _| history.check_joined(true));
+        play(turns, |history, _, _| history.check_joined());
     }
 }
 

@@ -94,9 +94,6 @@ pub(crate) struct Local {
     pub contacts: Contacts,
     /// A check that has let the gate open. This node's copies answer no read until it is over.
     pub late_check: Option<WakeCheck>,
-    /// This process has been reverted, or has issued dots as its own witness. So a row elsewhere that has the same dots as
-    /// one of its own may have other writes.
-    pub may_have_reused_dots: bool,
     /// When the node last heard of a removal or a replacement, or may have.
     fenced_at: Time,
     pub view: View,
@@ -171,7 +168,6 @@ impl Local {
             name,
             contacts: Contacts::new(&mut rng),
             late_check: None,
-            may_have_reused_dots: false,
             fenced_at: now,
             view: View::new(layout),
             panel: Panel::default(),

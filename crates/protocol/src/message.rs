@@ -772,6 +772,8 @@ pub(crate) enum HandoffStep {
     Offer {
         positions: Vec<Position>,
         outlines: Outlines,
+        /// For each, its [`Row::print_within`] itself.
+        prints: Vec<[u8; 4]>,
         wants_covers: bool,
     },
     Give(Vec<Parcel>),

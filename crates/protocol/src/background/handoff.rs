@@ -6,7 +6,7 @@
 //!    likely to equal its own; for hints this just asks whether every owner is ready and has credit. Where a
 //!    hash differs, the owner lists its rows' digests: usually a write has changed one row, and the rest are in
 //!    no doubt.
-//! 2. **Offer.** The dots of each row that is still in doubt.
+//! 2. **Offer.** The dots of each row that is still in doubt, and a hash of what the live ones stand for.
 //! 3. **Give.** The rows that the owner asked for.
 //!
 //! A previous owner misses every write since the ring changed, and the owners agree with each other. So it asks
@@ -465,9 +465,15 @@ impl Handoff {
             return Ok(());
         }
         let held = || rows.iter().map(|row| &self.chunk[*row]);
-        let outlines = held().map(|held| Ok(local.store.decode(&held.key, &held.row)?.nameless()));
+        let outline = |held: &Held| {
+            let row = local.store.decode(&held.key, &held.row)?;
+            let print = row.print_within(&row).unwrap_or_default();
+            Ok((row.nameless(), print.to_le_bytes()))
+        };
+        let (outlines, prints) = held().map(outline).collect::<Result<_, _>>()?;
         let offer = HandoffStep::Offer {
-            outlines: Outlines(outlines.collect::<Result<_, _>>()?),
+            outlines: Outlines(outlines),
+            prints,
             positions: held().map(|held| Position(held.position)).collect(),
             wants_covers: self.is_previous_owner && index == 0,
         };
@@ -494,15 +500,13 @@ impl Handoff {
             .push(row);
         }
         let offered_keys = covered.iter().map(|row| &self.chunk[*row].key);
-        let are_same_keys = keys == Digest::of_keys(&local.settings.layout, offered_keys);
-        if are_same_keys && !local.may_have_reused_dots {
+        if keys == Digest::of_keys(&local.settings.layout, offered_keys) {
             covered
                 .into_iter()
                 .zip(covers)
                 .for_each(|(row, cover)| self.chunk[row].cover = cover);
         } else {
-            // It took another key's row for one of these. Dots are counted for each key, so that proves nothing. Nor do
-            // dots that may have been issued twice.
+            // It took another key's row for one of these. Dots are counted for each key, so that proves nothing.
             wanted = offered;
         }
         let mut stretches: Vec<_> = wanted

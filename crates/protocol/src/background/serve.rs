@@ -250,9 +250,12 @@ pub(super) fn take_over(
         HandoffStep::Offer {
             positions,
             outlines,
+            prints,
             wants_covers,
         } if positions.len() <= MAX_NAMED => {
-            let covers = local.store.covers(partition, &positions, &outlines.0)?;
+            let covers = local
+                .store
+                .covers(partition, &positions, &outlines.0, &prints)?;
             let found = || covers.iter().flatten();
             Verdict::Lacks {
                 lacking: (0..)

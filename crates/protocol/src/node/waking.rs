@@ -44,7 +44,6 @@ impl Node {
             self.local.catch_up_again();
         }
         if finding == Finding::Reverted {
-            self.local.may_have_reused_dots = true;
             self.refuse_requests_under_way();
         }
         self.open_gate();

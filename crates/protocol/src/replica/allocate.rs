@@ -207,7 +207,6 @@ fn grant(
     let needs: SmallVec<[&Need; 1]> = new_writes.flat_map(|(write, _)| &write.needs).collect();
 
     let partition = local.partition_of(key);
-    local.may_have_reused_dots |= chain.and_then(|it| local.chains.witness(it)) == Some(local.me);
     let mut single_use = Issuer::default();
     let issuer = match chain.and_then(|chain| local.chains.issuer(chain)) {
         Some(issuer) => issuer,

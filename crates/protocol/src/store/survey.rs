@@ -207,12 +207,14 @@ impl Store {
         Ok(digests)
     }
 
-    /// For each outline, the key and the digest of a row on the disk that covers it, at its position.
+    /// For each outline, the key and the digest of a row on the disk that covers it, at its position. One that has
+    /// another print does not, since it may have other writes under the same dots.
     pub fn covers(
         &mut self,
         partition: Partition,
         positions: &[Position],
         outlines: &[Row],
+        prints: &[[u8; 4]],
     ) -> Result<Vec<Option<(Key, Digest)>>, StoreUnavailable> {
         let near = (ROWS_PER_SEEK << 32) / self.row_count(partition).max(1);
         let (mut covers, mut is_sound, mut next) = (vec![None; positions.len()], true, 0);
@@ -230,14 +232,18 @@ impl Store {
                         .iter()
                         .take_while(|position| position.0 == row.position)
                         .count();
-                    for (cover, outline) in covers
+                    for (cover, (outline, print)) in covers
                         .iter_mut()
-                        .zip(outlines)
+                        .zip(outlines.iter().zip(prints))
                         .skip(next + first)
                         .take(count)
                     {
+                        let agrees = |own: u32| own.to_le_bytes() == *print;
                         match Row::decode(row.encoded) {
-                            Ok(own) if own.covers(outline) => {
+                            Ok(own)
+                                if own.covers(outline)
+                                    && own.print_within(outline).is_none_or(agrees) =>
+                            {
                                 *cover = Some((row.key.clone(), row.digest()))
                             }
                             decoded => is_sound &= decoded.is_ok(),

@@ -51,6 +51,10 @@ impl Cluster {
                 self.name(host)
             );
         }
+        assert!(
+            !self.shape().audit || self.counters().get("dot_collisions") == 0,
+            "a store took one write for two, though no dot was issued twice"
+        );
         self.history.copies.clear();
         for key in self.ledger.keys() {
             let owners = self.owners(&key);

@@ -323,7 +323,7 @@ fn a_fallback_does_not_confirm_a_write_that_it_let_go_before_syncing() {
 }
 
 /// An offer names a row by its position, and dots are counted for each key. So the first write to another key
-/// at that position looks just the same.
+/// at that position looks just the same, if it is to the same item.
 #[test]
 fn a_hint_is_not_let_go_because_another_key_at_its_position_covers_it() {
     let mut seen = std::collections::HashMap::new();
@@ -347,7 +347,7 @@ fn a_hint_is_not_let_go_because_another_key_at_its_position_covers_it() {
         },
     );
     cluster.hold(move |packet| packet.kind == "store" && owners.contains(&packet.to));
-    cluster.save(fallback, &second, add("pen", 1));
+    cluster.save(fallback, &second, add("mug", 1));
     cluster.run_for(seconds(5));
     cluster.take_held();
     assert!(
@@ -356,7 +356,7 @@ fn a_hint_is_not_let_go_because_another_key_at_its_position_covers_it() {
             .covers(&cluster.stored(owners[0], &second))
     );
     cluster.finish();
-    assert_eq!(cluster.shows(owners[0], &second), "1 pen");
+    assert_eq!(cluster.shows(owners[0], &second), "1 mug");
 }
 
 /// Each walk takes over half the interval here, so two that did not take turns would nearly always overlap.

@@ -488,6 +488,49 @@ fn a_node_that_is_reverted_to_when_it_was_the_only_member_ends_no_saved_write() 
     assert_eq!(cart, "1 mug, 1 pen, 1 tv", "a saved write is lost");
 }
 
+/// A restarts before it hands the cart over, so it no longer knows that it was its own witness.
+#[test]
+fn a_node_that_is_reverted_and_then_restarted_hands_over_a_write_whose_dots_the_owner_has() {
+    let key = cart_bound_for(&only_member(&cart("k")), &["a2"]);
+    let mut cluster = only_member(&key);
+    cluster.save(A, &key, add_alone("mug"));
+    let joiner = cluster.join(0);
+    cluster.settle();
+    cluster.revert(A, only_member(&key), Revert::ClockGoesBack);
+    cluster.isolate(&[A]);
+    cluster.save(A, &key, add_alone("tv"));
+    cluster.restart(A);
+    cluster.mend_all();
+    cluster.run_for(seconds(60));
+    cluster.settle();
+    let cart = cluster.shows(joiner, &key);
+    assert_eq!(cart, "1 mug, 1 pen, 1 tv", "a saved write is lost");
+}
+
+/// The first owner issues the tv's dots, and then loses its disk. Only its neighbours have the tv, as fallbacks.
+#[test]
+fn fallbacks_hand_over_a_write_whose_dots_the_owners_have_for_another() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 3);
+    let owner = cluster.owners(&key)[0];
+    let [d, e] = neighbours(&cluster, owner);
+    cluster.save(owner, &key, on_every_owner("mug"));
+    cluster.run_for(seconds(1));
+    for host in [owner, d, e] {
+        cluster.revert(host, at_snapshot(&key, 3), Revert::ClockGoesBack);
+    }
+    cluster.isolate(&[owner, d, e]);
+    cluster.save(owner, &key, add("tv", 1));
+    cluster.run_for(seconds(1));
+    for fallback in [d, e] {
+        cluster.restart(fallback);
+    }
+    cluster.crash(owner);
+    cluster.wipe(owner);
+    let cart = in_the_end(&mut cluster, &key);
+    assert_eq!(cart, "1 mug, 1 pen, 1 tv", "a saved write is lost");
+}
+
 fn read_strictly(cluster: &mut Cluster, host: Host, key: &Key, r: u8) -> String {
     let read = Read {
         r,
