@@ -28,7 +28,7 @@ pub(super) struct Question {
     or_any_copy: bool,
     page: PageCursor,
     evidence: Evidence,
-    /// Empty but in a second attempt: see [`Readers::ask_past_dead_versions`].
+    /// Empty but in a second attempt: see [`Readers::ask_instead`].
     known_dead: Row,
 }
 
