@@ -41,9 +41,13 @@ With the first fix, 30 real nodes exchange 36 MB/s for a hot cart, where they ha
 
 ## Cost
 
-A hot cart's writes take a second when two of its owners are slow or have just fallen silent. If its first fallbacks are slow as well, they wait up to 8.8 s before they look further.
+A hot cart's writes take a second when two of its owners are slow or have just fallen silent. If most other nodes are slow as well, they wait up to 8.8 s before they look further.
 
 ## Attempts that failed
 
 The first fix was undone once, because `slow_disks_everywhere_start_no_storm` failed with it. That storm's links are full in its first seconds, and its read p99 ranged from 83 to 103 ms with the seed, against a limit of 100.
 [That is mended](bug-slow-disks-draw-resends.md).
+
+## Independent attack
+
+The second fix [made a hot cart's writes late](bug-hot-write-waits-for-its-first-fallbacks.md) in a small island and behind hung disks. That is mended. Nothing was found against the first.

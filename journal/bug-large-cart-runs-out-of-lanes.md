@@ -22,3 +22,8 @@ Wider lanes would have left fewer random bits in every actor, and so made it lik
 ## Cost
 
 No format has changed. A busy line still costs up to eleven runs for each actor, so [restarts](bug-metadata-grows.md) can still make such a cart's context too long.
+
+## Independent attack
+
+The code was read for a way to issue an annex's dot twice, and none was found. An issuer that drops a row with an annex's dots gives up the actor, even if the row has none of the actor's own.
+A restart or another chain draws a new actor, and with it new annexes. The outstanding dots keep the last of each lane, so the full lane that leads to an annex is always seen.

@@ -45,3 +45,7 @@ An overload that keeps a node from answering anything for five seconds still loo
 ## Attempts that failed
 
 At first a write left its dots unused once its witness was out of reach and another chain was prompt. But a witness that is asked nothing looks prompt, and 296 grants were lost in the test. The other witness must now have just answered.
+
+## Independent attack
+
+A small island [waited 4.8 s for an issuer or a witness](bug-hot-write-waits-for-its-first-fallbacks.md). That is mended.

@@ -25,3 +25,7 @@ A node begins handoffs fast enough to go round its partitions of hints in two mi
 ## Cost
 
 A node with requests under way looks through them ten times a second. One with hints in 4,000 partitions sends some 650 messages a second for them, where it sent 55.
+
+## Independent attack
+
+`stalled_writes_are_dropped_once_their_clients_have_gone_and_no_others_are` now shows the dropping on real nodes. A write that is dropped while its dots wait for a witness does not give them back, so a revert cannot make two writes share them.

@@ -23,3 +23,8 @@ Marks were also sent again in bursts of 32 messages, so an owner that was too bu
 ## Cost
 
 Until enough of those hints are delivered, such a read can lack writes that are in reach, and says so. Redis reads of the key fail meanwhile.
+
+## Independent attack
+
+In 10,000 seeds of the search, 22 had such a read, and all of those settled. A read that asks no holder does not learn that they have died. With 38 of 40 holders killed among 300 simulated nodes,
+reads stayed degraded for about 20 s, until gossip had found them unreachable.

@@ -28,3 +28,7 @@ A degraded read that has a copy still does not ask a key's previous owners.
 ## Cost
 
 Such a removal reads twice. Its count can include a field that only an old disk still has. A `HINCRBY` in the same transaction gets nil where it got too little.
+
+## Independent attack
+
+The code was read, and nothing was found beyond the cost above. A merge ignores a degraded read of its target. An old disk's copy is merged with the fit one, so it revives nothing that the fit one knows to be removed.

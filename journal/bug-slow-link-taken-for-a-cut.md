@@ -15,7 +15,7 @@ A degraded write waits for its mark only as long as its 2 s allow.
 ## Fix
 
 A link that is full goes on delivering something, and a cut one does not. So a read asks, and waits for, an owner or a holder that is down, if its last reply had been in a queue, or if anything has come from its
-data center since it fell silent (`Peer::may_be_queued`). That ends when it is given up on.
+data center since it fell silent (`Peer::may_be_queued`). That ends when it is given up on, or in the second case when a neighbour of its has replied promptly.
 
 ## What cannot be fixed
 
@@ -34,10 +34,20 @@ there is in the same state whether or not the write was made. To be right, it wo
 
 ## Cost
 
-When a key has no quorum because owners have died in data centers that are otherwise up, a node's reads of it wait about 5 s before the first degraded answer. Behind a cut that goes one way they wait up to 8.8 s.
+Behind a cut that goes one way, a node's reads wait up to 8.8 s before the first degraded answer. So do the Redis writes that need such a read, as `DEL` and `HDEL` do.
+They wait about 5 s for an owner that was lagging when it died.
 A clean cut between data centers costs nothing.
 
 ## Attempts that failed
 
 Waiting for every owner until it was given up on, or its data center was found to be cut off, passed the first of the two tests above. But read p99 was 2,458 ms as the simulated outage of 210 nodes began,
 and `a_data_centers_rejoin_starts_no_storm` allows 100.
+
+## Independent attack
+
+With two of a key's owners killed and all else healthy, `HDEL` took 4.8 s on real nodes. A stock client gives up after 2 s, and sends its pipeline again with any adds in it.
+The dead owners' neighbours were heard from, and that was taken for a full link. A prompt reply from one of them now shows that it is not. `a_read_does_not_wait_for_dead_owners_whose_neighbours_are_prompt` tests that.
+
+Counting only late replies as a sign would have spared a one-way cut too, but it failed `a_read_waits_for_owners_behind_a_link_that_is_narrow_and_full`. There only requests get through at first.
+
+The two arguments above hold. The first rests on the promise of 50 ms, and a strict read, which has no such promise, does wait.

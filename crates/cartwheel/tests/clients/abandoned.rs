@@ -448,3 +448,29 @@ fn a_request_behind_which_the_socket_has_filled_runs_only_if_its_client_is_there
     assert!(left == [":1"; 2] || !were_prompt, "{left:?}");
     Ok(())
 }
+
+/// The node is far from full. It would refuse the writes only when it had given up on the other two, after five seconds.
+#[test]
+fn stalled_writes_are_dropped_once_their_clients_have_gone_and_no_others_are() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let mut waiting = redis(&cluster)?;
+    waiting.call("HINCRBY k mug 1")?;
+    OTHERS.iter().try_for_each(|name| cluster.pause(name))?;
+    send(&mut waiting, "HINCRBY KEY mug 1", "k")?;
+    let mut gone = connect(cluster.node(NODE).redis_addr)?;
+    gone.write_all(b"HINCRBY gone mug 1\r\n")?;
+    sleep(TIMEOUT);
+    SockRef::from(&gone).set_linger(Some(Duration::ZERO))?;
+    drop(gone);
+    let dropped =
+        |it: &Cluster| (it.client(NODE)).metric("cartwheel_requests_abandoned_total", &[]);
+    cluster.wait_for("the write to be dropped", |it| {
+        ensure!(dropped(it)? > 0.0);
+        Ok(())
+    })?;
+    OTHERS.iter().try_for_each(|name| cluster.resume(name))?;
+    let answer = waiting.receive()?.to_string();
+    assert!(!answer.contains("dropped"), "{answer}");
+    assert_eq!(dropped(&cluster)?, 1.0);
+    Ok(())
+}

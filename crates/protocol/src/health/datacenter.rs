@@ -30,6 +30,8 @@ pub(super) struct Datacenter {
     ignored_by: SmallVec<[NodeId; WITNESSES]>,
     silent_since: Time,
     pub last_heard: Time,
+    /// When the latest request was sent whose reply had been in no queue.
+    pub answered_promptly: Time,
     is_down: bool,
 }
 
@@ -41,6 +43,7 @@ impl Datacenter {
             ignored_by: SmallVec::new(),
             silent_since: Time::default(),
             last_heard: Time::default(),
+            answered_promptly: Time::default(),
             is_down: false,
         }
     }

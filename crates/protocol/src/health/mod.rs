@@ -97,6 +97,10 @@ impl FailureDetector {
             let datacenter = &mut self.datacenters[peer.dc];
             datacenter.timed(wait, took);
             peer.timed(wait, took, datacenter.distance(), now);
+            if took <= datacenter.distance() + LAG {
+                datacenter.answered_promptly =
+                    datacenter.answered_promptly.max(now.saturating_sub(took));
+            }
         }
     }
 

@@ -148,9 +148,12 @@ impl Peer {
     }
 
     /// Whether it may be behind a link that is full. Such a link goes on delivering something, and a cut one does not.
+    /// But if it has since carried a prompt reply from a neighbour, it is not full.
     pub fn may_be_queued(&self, datacenter: &Datacenter, now: Time) -> bool {
+        let is_clear = (self.silence).is_some_and(|it| datacenter.answered_promptly > it.since);
         self.silent_for(now) < GIVE_UP_UNANSWERED
-            && (self.is_lagging || self.is_since_silence(datacenter.last_heard, datacenter))
+            && (self.is_lagging
+                || (!is_clear && self.is_since_silence(datacenter.last_heard, datacenter)))
     }
 
     /// Whether it has sent a request or a ping since it stopped replying.

@@ -504,3 +504,57 @@ fn a_write_to_a_hot_cart_does_not_wait_for_a_witness_that_is_falling_behind() {
         assert!(took <= seconds(2), "a write took {took:?}");
     }
 }
+
+/// No owner is slow. The nodes that can write are only not the cart's first fallbacks.
+#[test]
+fn writes_to_a_hot_cart_are_saved_within_two_seconds_however_far_down_the_healthy_nodes_are() {
+    let mut late = Vec::new();
+    for fault in [
+        "a small island",
+        "an island with an owner",
+        "one way",
+        "hung disks",
+        "full disks",
+        "hung owners",
+    ] {
+        let mut hot = HotCart::in_cluster_of(50);
+        hot.cluster.run_for(millis(200));
+        let ring = hot.cluster.node(0).unwrap().ring().clone();
+        let preferred = ring.preference_list(0, hot.cluster.layout().partition_of(&hot.key));
+        let host_of =
+            |id| (hot.cluster.hosts()).find(|it| hot.cluster.node(*it).unwrap().id() == id);
+        let near = Vec::from_iter(preferred.filter_map(host_of));
+        let is_bad = |host: &Host| hot.cluster.dc(*host) < 2;
+        let two_data_centers = Vec::from_iter(hot.cluster.hosts().filter(is_bad));
+        let mut writers = near[46..].to_vec();
+        match fault {
+            "a small island" => _ = hot.cluster.isolate(&writers),
+            "an island with an owner" => {
+                writers.push(near[0]);
+                hot.cluster.isolate(&writers);
+            }
+            "one way" => {
+                let rest = Vec::from_iter(hot.cluster.hosts().filter(|it| !writers.contains(it)));
+                hot.cluster.cut(&writers, &rest);
+            }
+            "hung disks" => (two_data_centers.iter()).for_each(|it| hot.cluster.hang_disk(*it)),
+            "hung owners" => {
+                (hot.owners.iter().chain(&near[1..4])).for_each(|it| hot.cluster.hang_disk(*it))
+            }
+            _ => (two_data_centers.iter()).for_each(|it| hot.cluster.fill_disk(*it)),
+        }
+        for _ in 0..2 {
+            let began = hot.cluster.now();
+            let begin = |writer: &Host| hot.cluster.begin(*writer, &hot.key, add("item0", 1));
+            let writes = Vec::from_iter(writers.iter().map(begin));
+            let is_done = |it: &Cluster| writes.iter().all(|write| it.outcome(*write).is_some());
+            hot.cluster.run_until(seconds(30), is_done);
+            let took = hot.cluster.now() - began;
+            let answers = Vec::from_iter(writes.iter().map(|it| hot.cluster.says(*it)));
+            if took >= seconds(2) || !answers.iter().all(|it| it.starts_with("saved")) {
+                late.push(format!("{fault}: {answers:?} after {took:?}"));
+            }
+        }
+    }
+    assert!(late.is_empty(), "{late:#?}");
+}

@@ -661,3 +661,21 @@ fn owners_that_confirm_no_marks_are_sent_few() {
     assert!((1..=21).contains(&sent), "{sent} messages");
     cluster.finish();
 }
+
+/// `DEL` and `HDEL` begin with such a read, and a stock client that times out sends its whole pipeline again, adds and all.
+#[test]
+fn a_read_does_not_wait_for_dead_owners_whose_neighbours_are_prompt() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    cluster.save(a, &key, add("mug", 1));
+    cluster.run_for(seconds(10));
+    cluster.crash(b);
+    cluster.crash(c);
+    for _ in 0..10 {
+        let began = cluster.now();
+        assert_eq!(cluster.shows(a, &key), "1 mug (degraded)");
+        let took = cluster.now() - began;
+        assert!(took < seconds(1), "a read took {took:?}");
+        cluster.run_for(millis(300));
+    }
+}

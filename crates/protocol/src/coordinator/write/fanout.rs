@@ -20,7 +20,7 @@ use crate::budget::Purpose;
 use crate::health::{Wait, WriteDelay};
 use crate::local::Local;
 use crate::marks::{self, Mark, RelayNews};
-use crate::membership::{probe, watch};
+use crate::membership::{check_on, probe, watch};
 use crate::message::{Acknowledgement, Decline, Fallback, Id, ReplicaRequest, Size, Stamp};
 use crate::store::Parcel;
 use crate::timing::health::GIVE_UP_UNANSWERED;
@@ -31,6 +31,9 @@ use crate::timing::write::{
 };
 use crate::timing::{ACKNOWLEDGEMENT_LIFE, BUDGET_PAUSE};
 use crate::{Laggards, Reads, Time, Traffic};
+
+/// How many of a hot key's first fallbacks may fail it before it looks for any others.
+const HOT_SPARES: usize = 2;
 
 #[derive(Debug, Clone, Copy)]
 enum State {
@@ -728,7 +731,9 @@ impl Fanout {
     /// Says whether it added any.
     fn add_fallbacks(&mut self, local: &mut Local, replicas: &mut Replicas, tally: &Tally) -> bool {
         let before = self.targets.len();
-        let search = match self.order.is_hot && self.add_for_hot_key(local, tally) {
+        // Once its first fallbacks have failed it, it is a write like any other.
+        self.order.is_hot = self.order.is_hot && self.add_for_hot_key(local, tally);
+        let search = match self.order.is_hot {
             true => Search::None,
             false => sloppy_quorum::search(tally),
         };
@@ -773,8 +778,13 @@ impl Fanout {
     }
 
     /// Every read of a key must ask all its holders. So a hot key's coordinators do not each look for whichever fallback is prompt just now,
-    /// which under overload would make holders of hundreds. They all take the first that are in reach. Says whether those may do.
-    fn add_for_hot_key(&mut self, local: &Local, tally: &Tally) -> bool {
+    /// which under overload would make holders of hundreds. They all take the first of a few that may store it. Says whether those may do.
+    fn add_for_hot_key(&mut self, local: &mut Local, tally: &Tally) -> bool {
+        let is_overdue = tally.saved_on < tally.w && tally.age >= STORING.hurry_at_age;
+        let is_silent = |it: &NodeId| local.detector.silence(*it, local.now) >= STORING.deadline;
+        if is_overdue || (tally.saved_on < tally.w && self.owners.iter().any(is_silent)) {
+            check_on_hot_replicas(local, self.order.partition, self.began);
+        }
         // If nobody answers this node in time, the trouble may be its own, or everyone's.
         let is_passed = |node| {
             local.is_out_of_reach(node)
@@ -782,26 +792,36 @@ impl Fanout {
                     || !local.may_yet_answer(node)
                     || local.detector.has_prompt_peers(1, local.now))
         };
+        // A node that is prompt in all else is not overloaded.
+        let has_stalled = |target: &Target| {
+            let patience = match self.owners.contains(&target.node) {
+                true => STORING.deadline,
+                false => STORING.short_deadline,
+            };
+            local.now - target.asked >= patience + target.allowance
+                && (target.node == local.me
+                    || local.detector.has_answered_in_time(target.node, self.began))
+                && local.detector.has_prompt_peers(1, local.now)
+        };
         let may_store = |target: &&Target| match target.state {
             State::Acknowledged { .. } => true,
-            State::Awaited => !is_passed(target.node),
+            State::Awaited => !(is_passed(target.node) || (is_overdue && has_stalled(target))),
             State::Declined(_) => false,
         };
         let (owners, fallbacks) = self.targets.split_at(self.owners.len());
         let [owners, fallbacks] = [owners, fallbacks].map(|it| it.iter().filter(may_store).count());
         let count = sloppy_quorum::fallbacks_for_hot_key(tally, owners).saturating_sub(fallbacks);
-        let (partition, ring) = (self.order.partition, local.view.ring());
-        let is_usable =
-            |node| self.target(node).is_none() && !is_passed(node) && is_staying(local, node);
-        let nearby = ring.fallbacks(local.dc, partition, &self.owners, is_usable);
-        let chosen = SmallVec::<[NodeId; 4]>::from_iter(nearby.take(count));
-        let is_enough = chosen.len() == count;
-        self.add(
-            local.now,
-            count,
-            chosen.into_iter().map(|it| (it, Duration::ZERO)),
-        );
-        is_enough && tally.storing_for < GIVE_UP_UNANSWERED
+        if count > 0 {
+            let mut chosen = hot_fallbacks(local, self.order.partition, &self.owners);
+            chosen.retain(|node| self.target(*node).is_none() && !is_passed(*node));
+            let is_enough = chosen.len() >= count;
+            let chosen = chosen.into_iter().map(|it| (it, Duration::ZERO));
+            self.add(local.now, count, chosen);
+            if !is_enough {
+                return false;
+            }
+        }
+        tally.storing_for < GIVE_UP_UNANSWERED
     }
 
     /// How many of `count` fallbacks the budget will pay for, out of the account of a node that they are to stand in for.
@@ -1117,4 +1137,22 @@ impl Fanout {
 
 fn is_staying(local: &Local, node: NodeId) -> bool {
     (local.view.members().get(node)).is_some_and(|member| member.phase == Phase::Active)
+}
+
+fn hot_fallbacks(local: &Local, partition: Partition, owners: &Owners) -> SmallVec<[NodeId; 8]> {
+    let is_usable = |node| is_staying(local, node);
+    let nearby = (local.view.ring()).fallbacks(local.dc, partition, owners, is_usable);
+    nearby.take(owners.len() + HOT_SPARES).collect()
+}
+
+/// Pings the nodes that a hot key's write would wait for, unless they have answered `since`. If this is a cut, the silences
+/// of all that it has taken away then run together.
+pub(super) fn check_on_hot_replicas(local: &mut Local, partition: Partition, since: Time) {
+    let owners = local.view.ring().owners(partition);
+    let fallbacks = hot_fallbacks(local, partition, &owners);
+    for &node in owners.iter().chain(&fallbacks) {
+        if !local.detector.has_answered_in_time(node, since) {
+            check_on(local, node);
+        }
+    }
 }

@@ -319,6 +319,9 @@ impl Writing {
                 };
                 self.wake =
                     allocating.advance(local, allocations, self.id, &self.convoy.route, message);
+                if std::mem::take(&mut allocating.wants_search) {
+                    replicas.search.widen(local);
+                }
                 Progress::UnderWay
             }
             Stage::Storing(storing) => {
