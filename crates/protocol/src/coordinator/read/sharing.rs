@@ -407,7 +407,9 @@ impl Round {
         for it in self.awaited.iter_mut().filter(|it| now >= it.due) {
             // By then an owner could have restarted, lost what it showed from memory, and come to vote again.
             let (request, bytes) = match &it.shorter {
-                Some((request, bytes)) if now - reading.began < ACKNOWLEDGEMENT_LIFE => {
+                Some((request, bytes))
+                    if local.real_now - reading.really_began < ACKNOWLEDGEMENT_LIFE =>
+                {
                     (request, *bytes)
                 }
                 _ => (&self.request, self.bytes),
