@@ -45,3 +45,5 @@ We looked for a way to work out from the member list alone who can ever have own
 ## Independent attack
 
 The rules for former voters and heirs were read, and no fault was found. No new story was tried. The story of the mirrors now allows 30 s where it allowed 600, which is stricter.
+
+The rule for an heir of N guides was read later, with the same result. It now has the planted bug `an-heir-of-every-guide-needs-their-very-runs`. Only the model checks that fewer guides would not do.

@@ -81,3 +81,7 @@ leases in each of two rounds. Stock Redis clients resend after 2 s, and then an 
 ## Independent attack
 
 The revocation was checked on paper against keyed writes that wait for their records, and leases that are granted meanwhile. Nothing was found beyond the open case above.
+
+A holder was then put back across a change of timekeeper, at four moments and with either kind of clock, and no read was stale
+(`a_holder_that_is_put_back_across_a_change_of_timekeeper_shows_the_write_that_it_confirmed`). One that is suspended together with its timekeeper is stale, as said above.
+`a_holder_that_was_suspended_together_with_its_timekeeper_shows_no_removed_item` is expected to fail.

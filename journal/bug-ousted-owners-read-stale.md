@@ -26,7 +26,8 @@ Two owners that are most of their cluster see just what they would if the rest h
 
 After a pause, a node asks for echoes (`identity/gate.rs`). Its *fellows* are the other owners of its partitions, and have whatever it may have lost.
 
-- If the pause was of 2 s or more, and all its fellows have answered but some other member has not, it catches up as after a restart.
+- If the pause was of 2 s or more, and all its fellows have answered but some other member has not within 2.5 s, it catches up as after a restart.
+  A member that was unreachable before the pause counts only if somebody has heard it since, and the node then catches up at once.
 - Otherwise its copies answer no read until every member that was in reach has answered, or for 8.8 s, which is as long as any round trip is waited for. After a shorter pause it waits only for its fellows.
 - If one that answers has restarted during the pause, its word shows nothing, and the node catches up.
 
@@ -40,6 +41,12 @@ In each case a node gets the very same messages, at the same times, in two histo
   node would stop them. In the second, the new members must vote, or a cluster could never be mended after losing two machines. Then the same read is stale. Only the operator can tell dead from cut off.
 - **A disk from when its node was alone, with no other seed.** In one history the only member restarts. In the other, nodes joined, saved a removal and are cut off, and the disk is rolled back. A cluster of one must
   serve after a restart, so the read is stale in the second.
+
+## Why a dead owner is waited for
+
+A wakes after some seconds. C answers, and has heard from neither A nor B meanwhile. B is silent. In one history A was paused and B has died. In the other C was cut off, A and B saved a removal,
+A was put back, and B's messages now take 4 s. For those 4 s neither A nor C gets a message that differs, so there is no sign of life to go by. A `strict` read cannot be degraded. So if it is
+answered within 3 s in the first history, it is stale in the second. Any limit fails in this way against a witness that is slower still, and we chose the 8.8 s after which every request gives a peer up.
 
 ## Tests
 
@@ -61,6 +68,7 @@ test asked for a stale read there. It now allows 9 s, and asks for the same answ
 These are expected to fail:
 
 - `a_reverted_node_waits_for_a_slow_witness_that_was_unreachable_at_the_snapshot`, which is open
+- `a_node_that_is_put_back_by_a_second_waits_for_a_slow_witness_that_shares_no_partition`, which is open too
 - `two_replaced_owners_that_are_most_of_their_cluster_give_no_stale_strict_read`
 - `a_node_knows_of_members_that_neither_its_disk_nor_its_seeds_name`
 
@@ -70,7 +78,8 @@ These are expected to fail:
 - In an outage, a node that serves reads sends up to 20 more pings every 750 ms, and its first read after a rest waits for them.
 - Pings and pongs carry one more hash.
 - If a fellow dies during a node's pause, that node's copies answer no read for 8.8 s. If one restarts, the node catches up as after its own restart. `Checked` has one more flag.
-- In a large cluster some member is always down or slow, so a pause of 2 s costs a node its vote for as long as a restart does, which is about 2.5 s.
+- If any other member dies during a pause of 2 s, the node has no vote for about 5 s, and the other owners answer. With over 32 members unreachable, each such pause costs as much as a restart.
+- `Check` names those members, and `Checked` says whether one has been heard.
 - A cluster's only member serves no reads after a restart while it has a seed that is down.
 
 ## Attempts that failed
@@ -85,3 +94,15 @@ of 2 s on a second stopped their keys' reads until the first was back. A node th
 - The flag on writes and the two rules for reverted nodes were added.
 - Not tried: a cut so recent that no ping has gone unanswered yet, in a large cluster.
 - A first version of the flag had writes ping the panel, which they do not wait for. With those pings, seeds 1183 (a write took 2.005 s) and 1626 (a process that had lost a contest for its name kept its own member list) failed. They pass without, and were not traced.
+
+A second attack was on the rules for waking.
+
+- **One dead or slow member anywhere cost every node its vote at each pause of 2 s.** A large cluster always has one, and a step of all the clocks would have stopped all its reads. A slow member is now waited
+  for, and one that was already unreachable counts only if it has been heard since. The first two of these failed before:
+  - `a_long_pause_costs_no_vote_while_a_member_that_shares_no_partition_is_down`
+  - `a_long_pause_costs_only_a_round_trip_while_a_member_that_shares_no_partition_is_slow`
+  - `a_node_catches_up_after_a_long_pause_if_a_member_that_is_down_has_been_back_meanwhile`, with `an-absentee-that-was-back-is-taken-to-know-nothing`
+- The limit of 3 s that became 9 s was checked, and [did ask for a stale read](#why-a-dead-owner-is-waited-for). What the longer wait must not delay is now held to 700 ms, by
+  `a_member_that_dies_during_a_long_pause_delays_no_write` and `a_member_that_shares_no_partition_and_dies_during_a_long_pause_delays_no_read`.
+- No fault was found in the two arguments of what cannot be fixed.
+- Random search found [an endless round of catching up](bug-nodes-keep-doubting-each-other.md), whose cause is older than these rules.

@@ -245,13 +245,17 @@ pub(crate) enum WakeMessage {
         sender: Arc<Member>,
         woke: Time,
         paused_for: Duration,
+        /// Members that the asker had found unreachable before the pause.
+        absentees: Vec<NodeId>,
     },
     /// `woke` is the check's. `heard_another_life` says that some other process spoke in the asker's name during its pause.
     Checked {
         woke: Time,
         heard_another_life: bool,
-        /// The sender has restarted during that pause, which was long.
+        /// The sender has restarted during that pause.
         has_restarted: bool,
+        /// It has heard one of the absentees during that pause.
+        heard_an_absentee: bool,
     },
     /// "I have had a request with that number before."
     Refused,

@@ -527,6 +527,9 @@ pub(crate) mod identity {
     pub const CHECK_PATIENCE: Duration = millis(300);
     /// How long its copies answer no read after a pause, while a member that was in reach has sent no echo.
     pub const READS_PATIENCE: Duration = health::GIVE_UP_UNANSWERED;
+    /// Or this long, if that member shares no partition with the node, which then catches up. To do so sooner would cost a
+    /// busy cluster a vote at each long pause.
+    pub const STRANGERS_PATIENCE: Duration = health::UNREACHABLE_SILENCE;
     /// By how much an answer may take longer than the shortest round trip of its link.
     pub const ROUND_TRIP_SLACK: Duration = millis(8);
     /// How long the holder of a name must be silent to lose it, by how often the challenger has taken it before.

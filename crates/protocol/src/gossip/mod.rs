@@ -429,6 +429,7 @@ impl Gossip {
                     has_restarted: false,
                     woke: *woke,
                     heard_another_life: false,
+                    heard_an_absentee: false,
                 },
             );
         }

@@ -10,7 +10,9 @@
 //! A member that is late may be the only one that knows better. Writes do not wait for it, but reads do:
 //!
 //! - Whatever the node has lost, its **fellows** have, who are the other owners of its partitions. So if all of them have answered
-//!   after a long pause, and some other member has not, the node catches up as after a restart.
+//!   after a long pause, and some other member stays silent, the node catches up as after a restart.
+//! - An **absentee**, which was unreachable before the pause, counts as such a member only if somebody has heard it since. Otherwise
+//!   it has brought no write to a fellow. A large cluster always has one, and a pause must not cost a vote for that.
 //! - Otherwise it answers no read until those that were in reach have answered, for as long as any round trip is waited for.
 //!   After a short pause it waits only for its fellows.
 
@@ -24,11 +26,15 @@ use cartwheel_ring::NodeId;
 use super::Contest;
 use crate::local::Local;
 use crate::message::WakeMessage;
-use crate::timing::identity::{ASK_AGAIN_AFTER, CHECK_PATIENCE, READS_PATIENCE, ROUND_TRIP_SLACK};
+use crate::timing::identity::{
+    ASK_AGAIN_AFTER, CHECK_PATIENCE, READS_PATIENCE, ROUND_TRIP_SLACK, STRANGERS_PATIENCE,
+};
 use crate::{Time, Traffic};
 
 /// How many peers are asked after a short pause. The node waits for half of them.
 const ASKED_AFTER_SHORT_PAUSE: usize = 6;
+/// With more absentees than a datagram has room for, the node assumes that one has been back.
+const MAX_ABSENTEES_NAMED: usize = 32;
 
 /// Whether the node's roles are given events.
 pub(crate) enum Gate {
@@ -77,6 +83,8 @@ pub(crate) struct WakeCheck {
     awaited: Vec<NodeId>,
     /// Those that were unreachable before a long pause, and have not answered.
     unreachable: Vec<NodeId>,
+    /// One of those may have run during the pause.
+    absentee_was_back: bool,
     /// The fellows that have not answered.
     fellows: BTreeSet<NodeId>,
     /// The check lasts at least until then.
@@ -106,6 +114,7 @@ impl WakeCheck {
             spared: peers.len() / 2,
             awaited: peers,
             unreachable: Vec::new(),
+            absentee_was_back: false,
             fellows,
             next_ask: woke,
         }
@@ -116,7 +125,7 @@ impl WakeCheck {
         let (awaited, unreachable): (Vec<_>, _) =
             other_members(local).partition(|node| local.is_reachable(*node));
         let woke = local.real_now;
-        ask(local, &unreachable, woke, paused_for);
+        ask(local, &unreachable, &unreachable, woke, paused_for);
         let round_trip = local.detector.longest_distance() + ROUND_TRIP_SLACK;
         let earliest_end = if unreachable.is_empty() {
             woke
@@ -131,6 +140,7 @@ impl WakeCheck {
             is_second: false,
             spared: 0,
             awaited,
+            absentee_was_back: unreachable.len() > MAX_ABSENTEES_NAMED,
             unreachable,
             fellows: fellows(local),
             next_ask: woke,
@@ -148,12 +158,13 @@ impl WakeCheck {
     }
 
     /// Takes an answer, to the question asked on waking at `woke`, whose envelope showed nothing wrong. Says whether it was awaited.
-    pub fn answered(&mut self, from: NodeId, woke: Time) -> bool {
+    pub fn answered(&mut self, from: NodeId, woke: Time, heard_an_absentee: bool) -> bool {
         let is_awaited = woke == self.woke && self.awaited.contains(&from);
         if woke == self.woke {
             self.awaited.retain(|node| *node != from);
             self.unreachable.retain(|node| *node != from);
             self.fellows.remove(&from);
+            self.absentee_was_back |= heard_an_absentee;
         }
         is_awaited
     }
@@ -162,7 +173,7 @@ impl WakeCheck {
     pub fn advance(&mut self, local: &mut Local) -> Option<Finding> {
         let is_answered = self.awaited.len() <= self.spared && local.real_now >= self.earliest_end;
         if is_answered || local.real_now - self.woke >= CHECK_PATIENCE {
-            return Some(if self.must_catch_up() {
+            return Some(if self.must_catch_up(local.real_now) {
                 Finding::MayBeBehind
             } else if self.is_long {
                 Finding::LongPause
@@ -181,8 +192,9 @@ impl WakeCheck {
     }
 
     /// Whether a member is silent after a long pause, and the node can catch up without it.
-    pub fn must_catch_up(&self) -> bool {
-        let is_any_silent = !(self.awaited.is_empty() && self.unreachable.is_empty());
+    pub fn must_catch_up(&self, now: Time) -> bool {
+        let is_any_silent = (!self.awaited.is_empty() && now - self.woke >= STRANGERS_PATIENCE)
+            || (!self.unreachable.is_empty() && self.absentee_was_back);
         self.is_long && is_any_silent && self.fellows.is_empty()
     }
 
@@ -197,6 +209,7 @@ impl WakeCheck {
             ask(
                 local,
                 &self.awaited,
+                &self.unreachable,
                 self.woke,
                 self.paused_for + (local.real_now - self.woke),
             );
@@ -231,7 +244,13 @@ fn fellows(local: &Local) -> BTreeSet<NodeId> {
     fellows
 }
 
-fn ask(local: &mut Local, peers: &[NodeId], woke: Time, paused_for: Duration) {
+fn ask(
+    local: &mut Local,
+    peers: &[NodeId],
+    absentees: &[NodeId],
+    woke: Time,
+    paused_for: Duration,
+) {
     let sender = Arc::new(local.name.record().clone());
     for &node in peers {
         local.send(
@@ -241,6 +260,7 @@ fn ask(local: &mut Local, peers: &[NodeId], woke: Time, paused_for: Duration) {
                 sender: sender.clone(),
                 woke,
                 paused_for,
+                absentees: Vec::from_iter(absentees.iter().copied().take(MAX_ABSENTEES_NAMED)),
             },
         );
     }

@@ -175,7 +175,10 @@ impl Node {
         match (message, &mut self.gate) {
             (
                 &WakeMessage::Check {
-                    woke, paused_for, ..
+                    woke,
+                    paused_for,
+                    ref absentees,
+                    ..
                 },
                 _,
             ) => {
@@ -183,6 +186,8 @@ impl Node {
                 let heard_another_life = self.local.contacts.has_heard_another_life(from, slept);
                 let has_restarted =
                     self.local.real_now - self.started < paused_for && !self.local.is_first_run;
+                let heard_an_absentee =
+                    (absentees.iter()).any(|it| self.local.contacts.last_heard(*it) > slept);
                 // The answer that matters most is the echo in the envelope.
                 self.local.send(
                     from,
@@ -191,6 +196,7 @@ impl Node {
                         woke,
                         heard_another_life,
                         has_restarted,
+                        heard_an_absentee,
                     },
                 );
             }
@@ -198,6 +204,7 @@ impl Node {
                 &WakeMessage::Checked {
                     woke,
                     has_restarted,
+                    heard_an_absentee,
                     ..
                 },
                 gate,
@@ -208,7 +215,7 @@ impl Node {
                 };
                 let mut was_awaited = false;
                 for check in check.into_iter().chain(&mut self.local.late_check) {
-                    was_awaited |= check.answered(from, woke);
+                    was_awaited |= check.answered(from, woke, heard_an_absentee);
                 }
                 // It has forgotten what it heard, so its word is no proof that this was only a pause.
                 if was_awaited && has_restarted {
@@ -285,7 +292,9 @@ impl Node {
                 None => self.next_tick = check.next_tick(self.local.real_now),
             },
             Gate::Open => match self.local.late_check.take() {
-                Some(check) if check.must_catch_up() => self.conclude(Finding::MayBeBehind),
+                Some(check) if check.must_catch_up(self.local.real_now) => {
+                    self.conclude(Finding::MayBeBehind)
+                }
                 Some(mut check) if check.holds_up_reads(self.local.real_now) => {
                     check.ask_if_due(&mut self.local);
                     self.local.late_check = Some(check);
@@ -346,6 +355,7 @@ impl Node {
                         sender,
                         woke: local.real_now,
                         paused_for: Duration::ZERO,
+                        absentees: Vec::new(),
                     };
                     // Any member refuses the challenger, and tells it if the name has passed to yet another process.
                     for member in random_members(local, 1) {

@@ -232,3 +232,49 @@ pub fn lose_holder_and_grantor(key: &Key, reads: Reads, delay: Duration) -> Stri
 fn a_write_whose_coordinator_loses_holder_and_grantor_together_is_read_at_the_holder() {
     assert_fresh(|key, reads| lose_holder_and_grantor(key, reads, Duration::ZERO));
 }
+
+/// The holder loses one neighbour at the snapshot, so for one of them it takes another timekeeper at some point of the lost past.
+#[test]
+fn a_holder_that_is_put_back_across_a_change_of_timekeeper_shows_the_write_that_it_confirmed() {
+    for revert in [Revert::ClockRunsOn, Revert::ClockGoesBack] {
+        for (which, wait) in (0..2).flat_map(|it| [0, 450, 600, 1500].map(|wait| (it, wait))) {
+            assert_fresh(|key, reads| {
+                let at_snapshot = || {
+                    let mut cluster = serving_on(key, reads, 3);
+                    let c = cluster.owners(key)[2];
+                    assert!(cluster.run_until(seconds(1), |it| it.can_snapshot_machine(c)));
+                    cluster
+                };
+                let mut cluster = at_snapshot();
+                let [a, _, c] = cluster.owners(key).try_into().unwrap();
+                let lost = neighbours(&cluster, c)[which];
+                cluster.cut(&[c], &[lost]);
+                cluster.run_for(millis(wait));
+                save(&mut cluster, a, key, add("mug", 1));
+                cluster.mend_all();
+                cluster.revert(c, at_snapshot(), revert);
+                cluster.shows(c, key)
+            });
+        }
+    }
+}
+
+/// As when they share a host. Both clocks stand still, and so do those of the rest of the data center.
+pub fn suspend_a_data_center(key: &Key, reads: Reads) -> String {
+    let mut cluster = serving_on(key, reads, 3);
+    let [a, _, c] = cluster.owners(key).try_into().unwrap();
+    let [second, third] = neighbours(&cluster, c);
+    let since = cluster.now();
+    let cuts = cluster.isolate(&[c, second, third]);
+    for host in [c, second, third] {
+        cluster.pause(host);
+    }
+    cluster.run_for(seconds(3));
+    let seen = cluster.read(a, key);
+    save(&mut cluster, a, key, remove(seen, "pen"));
+    cuts.into_iter().for_each(|cut| cluster.mend(cut));
+    for host in [c, second, third] {
+        cluster.resume_with_stopped_clock(host, since);
+    }
+    cluster.shows(c, key)
+}

@@ -1,5 +1,9 @@
 //! A machine is put back to a memory snapshot and does not notice. No dot may be issued twice all the same.
 
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::time::Duration;
+
 use cartwheel_checker::{Read, Request, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{
@@ -759,6 +763,37 @@ fn a_member_that_dies_during_a_long_pause_delays_the_sleepers_reads_and_fails_no
     assert!(cluster.now() - began < seconds(9));
 }
 
+#[test]
+fn a_member_that_dies_during_a_long_pause_delays_no_write() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 1);
+    cluster.pause(A);
+    cluster.crash(B);
+    cluster.run_for(seconds(5));
+    cluster.resume(A);
+    let began = cluster.now();
+    cluster.save(A, &cart("other"), add("mug", 1));
+    assert!(cluster.now() - began < millis(700));
+}
+
+/// The other two owners answer while the sleeper waits, and then while it catches up.
+#[test]
+fn a_member_that_shares_no_partition_and_dies_during_a_long_pause_delays_no_read() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 3);
+    let owners = cluster.owners(&key);
+    cluster.pause(owners[0]);
+    cluster.crash(neighbours(&cluster, owners[0])[0]);
+    cluster.run_for(seconds(5));
+    cluster.resume(owners[0]);
+    for &host in owners.iter().cycle().take(60) {
+        let began = cluster.now();
+        assert_eq!(read_strictly(&mut cluster, host, &key, 2), "1 pen");
+        assert!(cluster.now() - began < millis(700));
+        cluster.run_for(millis(100));
+    }
+}
+
 /// Any other witness would mean another actor in the row, for good.
 #[test]
 fn a_witness_that_stalls_for_a_moment_costs_a_cart_no_actor() {
@@ -782,4 +817,92 @@ fn a_witness_that_stalls_for_a_moment_costs_a_cart_no_actor() {
     }
     assert_eq!(cluster.stored(a, &key).actor_count(), 1);
     cluster.finish();
+}
+
+/// Some messages are seconds late, as on slow streams, so they come from earlier lives. A node that hears one casts doubt on its
+/// peer. If the peer answered with a new life, its own last messages would be the next from an earlier one.
+#[test]
+fn late_messages_set_off_no_endless_round_of_catching_up() {
+    let mut cluster = at_snapshot(&cart("k"), 4);
+    let count = Cell::new(0);
+    cluster.hold(move |_| count.replace(count.get() + 1) % 3 == 0);
+    let mut late = VecDeque::from(vec![Vec::new(); 600]);
+    let mut run_for_seconds = |cluster: &mut Cluster, how_many: u32| {
+        for _ in 0..how_many * 200 {
+            cluster.run_for(millis(5));
+            late.push_back(cluster.take_held());
+            for packet in late.pop_front().unwrap() {
+                cluster.deliver(packet);
+            }
+        }
+    };
+    for host in cluster.hosts().chain(cluster.hosts()) {
+        run_for_seconds(&mut cluster, 1);
+        cluster.restart(host);
+        cluster.restart((host + 5) % 12);
+    }
+    run_for_seconds(&mut cluster, 60);
+    let doubts = cluster.counters().get("reverts");
+    assert!(doubts > 0);
+    run_for_seconds(&mut cluster, 10);
+    assert_eq!(cluster.counters().get("reverts"), doubts);
+}
+
+/// Gives how long the first owner's next read of all three copies took. It cannot be answered without that owner's vote.
+fn read_after_a_long_pause(cluster: &mut Cluster, key: &Key) -> Duration {
+    let owner = cluster.owners(key)[0];
+    cluster.pause(owner);
+    cluster.run_for(seconds(3));
+    cluster.resume(owner);
+    let woke = cluster.now();
+    assert_eq!(read_strictly(cluster, owner, key, 3), "1 pen");
+    cluster.now() - woke
+}
+
+/// A large cluster always has such a member.
+#[test]
+fn a_long_pause_costs_no_vote_while_a_member_that_shares_no_partition_is_down() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 3);
+    let [neighbour, _] = neighbours(&cluster, cluster.owners(&key)[0]);
+    cluster.crash(neighbour);
+    cluster.run_for(seconds(20));
+    assert!(read_after_a_long_pause(&mut cluster, &key) < millis(100));
+}
+
+/// And such a one too.
+#[test]
+fn a_long_pause_costs_only_a_round_trip_while_a_member_that_shares_no_partition_is_slow() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 3);
+    let [neighbour, _] = neighbours(&cluster, cluster.owners(&key)[0]);
+    let link = SlowLink {
+        delay: millis(300),
+        ..SlowLink::default()
+    };
+    cluster.slow_links_of(&[neighbour], link);
+    cluster.run_for(seconds(20));
+    assert!(read_after_a_long_pause(&mut cluster, &key) < millis(700));
+}
+
+/// The neighbour was down at the snapshot, and is down again. In between it may have had a write confirmed.
+#[test]
+fn a_node_catches_up_after_a_long_pause_if_a_member_that_is_down_has_been_back_meanwhile() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 3);
+    let owner = cluster.owners(&key)[0];
+    let [neighbour, _] = neighbours(&cluster, owner);
+    cluster.crash(neighbour);
+    cluster.run_for(seconds(20));
+    cluster.pause(owner);
+    let cuts = cluster.isolate(&[owner]);
+    cluster.start(neighbour);
+    cluster.run_for(seconds(5));
+    cluster.crash(neighbour);
+    cluster.run_for(seconds(1));
+    cuts.into_iter().for_each(|cut| cluster.mend(cut));
+    cluster.resume(owner);
+    let votes = |it: &Cluster| it.node(owner).unwrap().voting_partitions().count() > 0;
+    assert!(cluster.run_until(seconds(1), |it| !votes(it)));
+    assert!(cluster.run_until(seconds(10), votes));
 }

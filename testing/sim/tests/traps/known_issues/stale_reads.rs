@@ -3,7 +3,7 @@
 use cartwheel_sim::{Revert, SlowLink, add, cart, millis, remove, seconds};
 
 use super::{A, B, C, answer_to, at_snapshot, cluster_of, read_strictly};
-use crate::neighbours;
+use crate::{may_bring_rows, neighbours};
 
 /// Nothing is cut or down. A's peers have been silent for half a second, and their answers are on the way.
 #[test]
@@ -70,5 +70,36 @@ fn a_reverted_node_waits_for_a_slow_witness_that_was_unreachable_at_the_snapshot
     cluster.mend_all();
     cluster.revert(A, at_snapshot(), Revert::ClockRunsOn);
     let shown = read_strictly(&mut cluster, A, &key, 2);
+    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
+}
+
+/// The first owner's neighbour coordinates the removal, and is slow afterwards. No other owner has heard from the first since the snapshot.
+#[test]
+#[should_panic = "a strict read showed a removed item"]
+fn a_node_that_is_put_back_by_a_second_waits_for_a_slow_witness_that_shares_no_partition() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 3);
+    let [first, second, third] = cluster.owners(&key).try_into().unwrap();
+    let [witness, _] = neighbours(&cluster, first);
+    let others = Vec::from_iter(cluster.hosts().filter(|it| ![first, witness].contains(it)));
+    cluster.cut(&[first], &others);
+    cluster.isolate(&[third]);
+    let seen = cluster.read(witness, &key);
+    let answer = answer_to(&mut cluster, witness, &key, remove(seen, "pen"));
+    assert_eq!(answer, "saved");
+    cluster.crash(first);
+    cluster.run_for(seconds(1));
+    let link = SlowLink {
+        delay: millis(900),
+        ..SlowLink::default()
+    };
+    cluster.slow_links_of(&[witness], link);
+    cluster.hold(move |it| {
+        let may_mend = may_bring_rows(it) && [first, third].contains(&it.to);
+        may_mend || (it.from == second && it.kind == "found")
+    });
+    cluster.mend_all();
+    cluster.revert(first, at_snapshot(&key, 3), Revert::ClockRunsOn);
+    let shown = read_strictly(&mut cluster, first, &key, 2);
     assert_ne!(shown, "1 pen", "a strict read showed a removed item");
 }
