@@ -427,6 +427,8 @@ fn a_node_that_is_reverted_together_with_its_witness_takes_new_actors_if_it_sees
     let owner = cluster.owners(&key)[0];
     let tv = answer_to(&mut cluster, owner, &key, add("tv", 1));
     assert_nothing_is_lost(&mut cluster, &key, &tv);
+    // A merge would have kept both writes even so.
+    assert_eq!(cluster.counters().get("dot_collisions"), 0);
 }
 
 /// B is A's witness. C still has the mug, but has restarted, and so has forgotten what it heard from A. A merge would keep the
