@@ -177,7 +177,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A merge can miss a removal, or be refused for good](bug-merge-misses-or-blocks.md): attempts now agree on a winner. A removal that is out of reach is still missed.
 - [A retry counted twice, or brought a removed item back](bug-retry-counts-twice.md) (fixed in part): dots no longer travel ahead of their records, and an owner catches up on records. Two narrow cases with lost disks are left.
 - [A write that was stored again travelled without its record](bug-stored-again-without-its-record.md) (fixed): a third attempt could count too.
-- [A read under a lease showed a retry before its aliases had come](bug-leased-read-before-the-aliases.md) (fixed, but a like case with quorum reads is open).
+- [A read showed a retry before its aliases had come](bug-leased-read-before-the-aliases.md) (fixed): they now come with the word that its record is safe.
 - [One dot stands for a whole record](bug-one-dot-stands-for-a-record.md) (fixed): after an edit of one of a retried request's lines, a strict read could count the others twice.
 - [A failing Redis read made clients repeat the adds beside it](bug-tryagain-repeats-adds.md) (fixed): it gets `-TRYAGAIN` only where a resend is harmless, and fails before the client times out.
 - [A request was seen in part](bug-request-seen-in-part.md) (fixed, but for a copy that is very far behind): an edit repeats removals only in the lines that it replaces.

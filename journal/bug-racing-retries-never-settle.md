@@ -22,4 +22,4 @@ safety is judged apart, as before. "Settled" means what it did. A cluster in whi
 
 ## Cost
 
-None.
+An owner could settle a record before it had the aliases. [That is mended](bug-leased-read-before-the-aliases.md).

@@ -335,6 +335,8 @@ pub(crate) enum ReplicaRequest {
         are_safe: bool,
         /// An owner that has not confirmed them.
         absentee: Option<NodeId>,
+        /// Those of safe records that have twins. A record is settled only where its aliases are.
+        aliases: Option<Box<(Key, Row)>>,
     },
     Store(StoreRequest),
     /// "Which disk have you now?", to a node that acknowledged a delta some time ago. It is also to revoke the leases of these holders.

@@ -128,7 +128,14 @@ impl Replica {
                 write,
                 are_safe,
                 absentee,
+                ref aliases,
             } => {
+                let are_safe = match aliases.as_deref() {
+                    Some((key, row)) => {
+                        are_safe && local.can_write() && local.keep_bare(key, row).is_ok()
+                    }
+                    None => are_safe,
+                };
                 local.counters.records_dormant += local.store.take_verdict(
                     Origin {
                         coordinator: from.node,

@@ -660,3 +660,26 @@ fn a_read_under_a_lease_does_not_count_a_retry_twice_before_it_is_stored_again()
     }
     assert!(cluster.counters().get("twins_stored_again") > 0);
 }
+
+/// B and C show the first attempt. A then takes the retry, which is answered before anybody has reported its twin, and so is not
+/// stored again. A is the last to answer the read, when every owner has the retry's record.
+#[test]
+fn a_slow_read_does_not_count_a_retry_twice_whose_twin_was_reported_after_its_answer() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.hold(|packet| {
+        packet.traffic == cartwheel_protocol::Traffic::Background
+            || (packet.to == A && matches!(packet.kind, "store" | "read") && packet.from != A)
+    });
+    cluster.save(B, &key, add_once("mug"));
+    let read = cluster.submit(B, &key, Request::Read(strict(3)));
+    cluster.run_for(millis(50));
+    cluster.save(A, &key, on_one_node(add_once("mug")));
+    cluster.run_for(millis(100));
+    assert_eq!(cluster.counters().get("twins_stored_again"), 0);
+    assert!(cluster.stored(B, &key).aliased_spans().count() > 0);
+
+    let mut held = cluster.take_held().into_iter();
+    cluster.deliver(held.rfind(|it| it.kind == "read").unwrap());
+    cluster.wait(read);
+    assert_eq!(cluster.says(read), "1 mug", "a retry counts twice");
+}

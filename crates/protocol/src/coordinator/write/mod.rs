@@ -40,7 +40,7 @@ use crate::local::Local;
 use crate::marks::RelayNews;
 use crate::message::{Grant, Id, ReplicaRequest, ReplicaResponse, Size, Stamp};
 use crate::timing::write::{LINGER, RECHECK};
-use crate::{Reads, Refusal, Reply, Time, Traffic, expiry};
+use crate::{Refusal, Reply, Time, Traffic, expiry};
 
 /// What all of a coordinator's writes know of the replicas together.
 #[derive(Default)]
@@ -376,16 +376,15 @@ impl Writing {
                     || (sloppy_quorum::is_finished(&tally) && !storing.fanout.awaits_holders(local))
                 {
                     storing.fanout.call_off(replicas);
-                    // An owner that answers reads alone must keep the record unsettled until it has the aliases.
-                    let may_be_read_early =
-                        local.settings.reads == Reads::Local && self.records.has_twins();
-                    let are_safe = !may_be_read_early
-                        && self.records.are_safe(
-                            local.settings.layout.replicas(),
-                            tally.w,
-                            self.began,
-                            local.real_now,
-                        );
+                    let are_safe = self.records.are_safe(
+                        local.settings.layout.replicas(),
+                        tally.w,
+                        self.began,
+                        local.real_now,
+                    );
+                    let aliases = Some(self.records.aliases())
+                        .filter(|it| are_safe && !it.is_empty())
+                        .map(|it| Box::new((self.convoy.route.key.clone(), it)));
                     let reporters = self.records.reporters();
                     let owners = local.owners_of(&self.convoy.route.key);
                     let absentee = owners.iter().copied().find(|it| !reporters.contains(it));
@@ -397,6 +396,7 @@ impl Writing {
                                 write: self.id,
                                 are_safe,
                                 absentee,
+                                aliases: aliases.clone(),
                             },
                         );
                     }

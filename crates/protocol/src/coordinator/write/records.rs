@@ -40,8 +40,9 @@ impl RecordTally {
         twins.fold(Row::default(), |all, twins| all.merge(&twins.aliases))
     }
 
-    pub fn has_twins(&self) -> bool {
-        !self.twins.is_empty()
+    /// Those of all the writes, including any that were reported after the clients had their answers.
+    pub fn aliases(&self) -> Row {
+        (self.twins.iter()).fold(Row::default(), |all, twins| all.merge(&twins.aliases))
     }
 
     /// The nodes that are waiting to hear whether they must deliver the records.
