@@ -46,4 +46,7 @@ again, but the refused node prints the right one. A node that is cut off, and th
 The order is still lost if the node restarts before that, or if it was the first removal's clock that was wrong: nothing then says how old that is.
 `a_second_removal_holds_although_its_node_missed_the_first_and_has_a_slow_clock`, whose node hears of no clock, is still expected to fail.
 
+Giving an order again has a cost of the same kind. If a later removal was also numbered by a slow clock, it looks like an earlier one, and a node that was readmitted after it is removed.
+An order through a right clock would have outranked it too. `a_first_removal_leaves_what_followed_the_second_although_both_clocks_are_slow` is expected to fail.
+
 Two tests of who may call the admin API removed the name `nobody`, and expected 404. They now expect 200, which is the fix itself. Their 401s and 403s are as they were.

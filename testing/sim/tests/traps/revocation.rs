@@ -371,7 +371,8 @@ fn a_thief_adds_nobody_through_a_member_that_is_cut_off_with_it() {
 }
 
 /// The victim's clock is ten minutes slow, and it is cut off. Returns the two orders' numbers, and the one that all end up with.
-fn remove_on_both_sides_of_a_cut(order: [Host; 2]) -> ([u64; 2], u64) {
+/// The other order is numbered by a clock that is `others_lag` milliseconds slow.
+fn remove_on_both_sides_of_a_cut(order: [Host; 2], others_lag: u64) -> ([u64; 2], u64) {
     let mut cluster = nine();
     cluster.set_wall_clock(VICTIM, -600_000);
     cluster.crash(8);
@@ -379,7 +380,7 @@ fn remove_on_both_sides_of_a_cut(order: [Host; 2]) -> ([u64; 2], u64) {
     let numbers = order.map(|via| {
         cluster.run_for(seconds(20));
         let now = (cluster.now() - Time::default()).as_millis() as u64;
-        let number = now + if via == VICTIM { 400_000 } else { 1_000_000 };
+        let number = now + 1_000_000 - if via == VICTIM { 600_000 } else { others_lag };
         cluster.repeat_removal(8, via, number);
         number
     });
@@ -397,19 +398,30 @@ fn remove_on_both_sides_of_a_cut(order: [Host; 2]) -> ([u64; 2], u64) {
 
 #[test]
 fn a_second_removal_through_a_slow_clock_revokes_what_followed_the_first() {
-    let ([first, _], in_the_end) = remove_on_both_sides_of_a_cut([0, VICTIM]);
+    let ([first, _], in_the_end) = remove_on_both_sides_of_a_cut([0, VICTIM], 0);
     assert!(in_the_end > first, "the second removal was lost");
 }
 
 #[test]
 fn a_first_removal_through_a_slow_clock_leaves_what_followed_the_second() {
-    let ([_, second], in_the_end) = remove_on_both_sides_of_a_cut([VICTIM, 0]);
+    let ([_, second], in_the_end) = remove_on_both_sides_of_a_cut([VICTIM, 0], 0);
     assert_eq!(in_the_end, second);
 }
 
 /// The open bugs of `docs/known-defects.md`. Each test asks for the right answer, and is expected to fail.
 mod known_issues {
     use super::*;
+
+    /// The victim takes the second order for an earlier one, and gives its own again.
+    #[test]
+    #[should_panic = "what followed the second removal was revoked"]
+    fn a_first_removal_leaves_what_followed_the_second_although_both_clocks_are_slow() {
+        let ([_, second], in_the_end) = remove_on_both_sides_of_a_cut([VICTIM, 0], 300_000);
+        assert_eq!(
+            in_the_end, second,
+            "what followed the second removal was revoked"
+        );
+    }
 
     /// It hears just what it would if the other members had been lost, and an operator had given the order to two survivors.
     #[test]
