@@ -80,8 +80,9 @@ fn a_write_that_arrives_during_a_handoff_is_not_let_go_with_it() {
     let key = cart("k");
     let (mut cluster, owners, fallbacks) = hinted(&key);
     cluster.mend_all();
+    // The coordinator shares a degraded write with the owners too, which would make up for its loss.
     cluster.hold(move |packet| {
-        packet.kind == "give" || packet.kind == "store" && owners.contains(&packet.to)
+        matches!(packet.kind, "give" | "store" | "mend") && owners.contains(&packet.to)
     });
     cluster.run_for(seconds(1));
     let gives = cluster.take_held();

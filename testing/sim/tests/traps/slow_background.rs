@@ -175,7 +175,9 @@ fn an_owner_whose_disk_hangs_keeps_no_hint_from_the_others() {
     cluster.hang_disk(b);
     cluster.begin(b, &cart("{ada}2"), add("pen", 1));
     cluster.run_for(seconds(3));
-    cluster.hold(move |packet| packet.kind == "store" && [a, c].contains(&packet.to));
+    // Nothing that the coordinator stores or shares arrives, so only a handoff can bring them the row.
+    cluster
+        .hold(move |packet| matches!(packet.kind, "store" | "mend") && [a, c].contains(&packet.to));
     cluster.save(coordinator, &key, add("mug", 1));
     cluster.run_for(seconds(25));
     assert!(!cluster.stored(a, &key).is_empty() && !cluster.stored(c, &key).is_empty());
