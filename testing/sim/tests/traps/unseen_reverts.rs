@@ -69,6 +69,11 @@ fn assert_nothing_is_lost(cluster: &mut Cluster, key: &Key, tv: &str) {
     );
 }
 
+/// A merge would keep both writes even so, but only because they differ.
+fn assert_no_dot_was_used_twice(cluster: &Cluster) {
+    assert_eq!(cluster.counters().get("dot_collisions"), 0);
+}
+
 /// Runs `ask` at A, and takes B's first reply of that kind off the network.
 fn late_reply(cluster: &mut Cluster, kind: &'static str, ask: impl Fn(&mut Cluster)) -> Packet {
     cluster.hold(move |packet| packet.from == B && packet.to == A && packet.kind == kind);
@@ -141,6 +146,7 @@ fn a_write_to_one_node_after_an_unseen_revert_ends_no_write_that_is_on_every_own
         },
     );
     assert_nothing_is_lost(&mut cluster, &key, &tv);
+    assert_no_dot_was_used_twice(&cluster);
 }
 
 /// The coordinator has not heard from the issuer since the snapshot. The other owners have, but the delta comes to them
@@ -263,6 +269,7 @@ fn a_witness_that_has_restarted_confirms_no_step_of_its_old_chains() {
     cluster.revert(A, at_snapshot(&key, 1), Revert::ClockGoesBack);
     assert!(answer_to(&mut cluster, A, &key, add("tv", 1)).starts_with("saved"));
     assert_nothing_is_lost(&mut cluster, &key, "saved");
+    assert_no_dot_was_used_twice(&cluster);
 }
 
 #[test]
@@ -413,6 +420,7 @@ fn owners_refuse_the_dots_of_a_node_that_is_reverted_together_with_its_witness()
     let owner = cluster.owners(&key)[0];
     let tv = answer_to(&mut cluster, owner, &key, add("tv", 1));
     assert_nothing_is_lost(&mut cluster, &key, &tv);
+    assert_no_dot_was_used_twice(&cluster);
 }
 
 #[test]
@@ -427,8 +435,7 @@ fn a_node_that_is_reverted_together_with_its_witness_takes_new_actors_if_it_sees
     let owner = cluster.owners(&key)[0];
     let tv = answer_to(&mut cluster, owner, &key, add("tv", 1));
     assert_nothing_is_lost(&mut cluster, &key, &tv);
-    // A merge would have kept both writes even so.
-    assert_eq!(cluster.counters().get("dot_collisions"), 0);
+    assert_no_dot_was_used_twice(&cluster);
 }
 
 /// B is A's witness. C still has the mug, but has restarted, and so has forgotten what it heard from A. A merge would keep the

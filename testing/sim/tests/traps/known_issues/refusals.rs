@@ -159,3 +159,20 @@ fn a_write_is_saved_in_time_although_the_clock_steps_again_and_again_in_a_new_cu
     }
     assert_saved_in_time(&mut cluster, write);
 }
+
+/// A hears the other owners, so it takes them to be behind a full link. `DEL` and `HDEL` begin with such a read.
+#[test]
+#[should_panic = "the read before a removal took"]
+fn the_read_before_a_removal_is_prompt_behind_a_cut_that_goes_one_way() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+    cluster.save(a, &key, add("mug", 1));
+    let is_far = |host: &usize| [b, c].map(|it| cluster.dc(it)).contains(&cluster.dc(*host));
+    let (far, near): (Vec<_>, Vec<_>) = cluster.hosts().partition(is_far);
+    cluster.cut(&near, &far);
+    cluster.run_for(seconds(1));
+    let began = cluster.now();
+    assert_eq!(cluster.shows(a, &key), "1 mug (degraded)");
+    let took = cluster.now() - began;
+    assert!(took < seconds(2), "the read before a removal took {took:?}");
+}
