@@ -501,31 +501,34 @@ fn a_delta_that_no_datagram_delivers_to_a_prompt_node_goes_by_stream() {
 
 #[test]
 fn a_coordinator_does_not_give_up_on_a_peer_whose_replies_wait_in_its_own_queue() {
-    let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
-    cluster.starve(
-        a,
-        Cpu {
-            per_event: millis(16),
-            ..Cpu::default()
-        },
-    );
-    cluster.slow_link(&[c], &[a], delayed(4000));
-    let write = cluster.begin(
-        a,
-        &key,
-        Write {
-            w: 3,
-            ..add("mug", 1)
-        },
-    );
-    for number in 0..150 {
-        cluster.begin(b, &cart(&number.to_string()), add("pen", 1));
-        cluster.run_for(millis(40));
+    // In the first case the reply may just beat the time for giving up. In the others it is well past that.
+    for (per_event, delay) in [(16, 4000), (20, 4400), (25, 4700)] {
+        let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+        cluster.starve(
+            a,
+            Cpu {
+                per_event: millis(per_event),
+                ..Cpu::default()
+            },
+        );
+        cluster.slow_link(&[c], &[a], delayed(delay));
+        let write = cluster.begin(
+            a,
+            &key,
+            Write {
+                w: 3,
+                ..add("mug", 1)
+            },
+        );
+        for number in 0..150 {
+            cluster.begin(b, &cart(&number.to_string()), add("pen", 1));
+            cluster.run_for(millis(40));
+        }
+        cluster.mend_cpu(a);
+        cluster.wait(write);
+        assert_eq!(cluster.says(write), "saved");
+        cluster.finish();
     }
-    cluster.mend_cpu(a);
-    cluster.wait(write);
-    assert_eq!(cluster.says(write), "saved");
-    cluster.finish();
 }
 
 #[test]

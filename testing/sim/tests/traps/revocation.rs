@@ -111,6 +111,24 @@ fn a_thief_removes_nobody_through_a_member_that_was_paused() {
     expect_no_harm(cluster, 8, VICTIM, seconds(30));
 }
 
+/// A hearing would hold the thief's removals back as well, so this looks at the inquest itself.
+#[test]
+fn a_member_that_was_paused_is_not_informed_until_it_has_heard_witnesses() {
+    let is_informed = |cluster: &Cluster| cluster.node(VICTIM).unwrap().is_informed();
+    let mut cluster = nine();
+    assert!(is_informed(&cluster));
+    let others = all_but(&cluster, &[VICTIM]);
+    let cuts = separate(&mut cluster, &[VICTIM], &others);
+    cluster.pause(VICTIM);
+    cluster.run_for(seconds(3));
+    cluster.resume(VICTIM);
+    cluster.run_for(seconds(1));
+    assert!(!is_informed(&cluster));
+    cuts.into_iter().for_each(|cut| cluster.mend(cut));
+    assert!(cluster.run_until(seconds(15), is_informed));
+    cluster.finish();
+}
+
 #[test]
 fn a_thief_removes_nobody_through_a_member_that_was_cut_off_from_everybody() {
     let mut cluster = nine();
