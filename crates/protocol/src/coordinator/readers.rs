@@ -123,6 +123,8 @@ impl Reader {
 pub(super) struct Readers {
     convoy: Convoy<Question, Reader>,
     pub reading: Reading,
+    /// Who was known to have been removed or replaced when the read began.
+    ousted: u32,
 }
 
 impl Readers {
@@ -178,6 +180,7 @@ impl Readers {
         Self {
             convoy,
             reading: Reading::new(local, id, read, known_dead),
+            ousted: local.view.ousted(),
         }
     }
 
@@ -194,6 +197,12 @@ impl Readers {
             for reader in self.convoy.riders.drain(..) {
                 reader.turn_back(local, &self.convoy.route, bytes);
             }
+            return Progress::Done;
+        }
+        // Its votes may be those of the ousted, and the rest of the cluster would now back them.
+        if self.ousted != local.view.ousted() {
+            self.arrive(local, convoys);
+            self.ask_instead(local, convoys, self.convoy.route.clone());
             return Progress::Done;
         }
         let Some(mut outcome) = self.reading.advance(local, repairs) else {

@@ -1,9 +1,9 @@
 //! Owners that were removed or replaced, and run on together.
 
-use cartwheel_checker::{Read, Write};
+use cartwheel_checker::{Read, Request, Write};
 use cartwheel_protocol::Node;
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, remove, seconds};
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, remove, seconds};
 
 use crate::neighbours;
 
@@ -104,6 +104,37 @@ fn a_member_that_is_cut_off_with_two_replaced_owners_gives_no_stale_strict_read(
     );
     let shown = read_strictly(&mut cluster, member, &key, 2);
     assert_ne!(shown, "1 pen", "a strict read showed a removed item");
+}
+
+/// The read has their votes, and waits for the rest of the cluster to back them. The heal brings both that and the news.
+#[test]
+fn a_read_that_is_under_way_at_a_heal_does_not_keep_the_votes_of_replaced_owners() {
+    for lead in (0..400).step_by(20) {
+        let (key, mut cluster) = (cart("k"), cluster_of(3));
+        let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+        let [member, _] = neighbours(&cluster, a);
+        cluster.save(b, &key, on_every_owner("pen"));
+        let is_cut_off = move |host| [a, c, member].contains(&host);
+        cluster.hold(move |packet| is_cut_off(packet.to) != is_cut_off(packet.from));
+        for host in [a, c] {
+            cluster.replace(host);
+        }
+        cluster.run_for(seconds(20));
+        let seen = cluster.read(b, &key);
+        cluster.save(b, &key, remove(seen, "pen"));
+        cluster.run_for(millis(3 * lead));
+        let strictly = Read {
+            r: 2,
+            strict: true,
+            ..Read::default()
+        };
+        let read = cluster.submit(member, &key, Request::Read(strictly));
+        cluster.run_for(millis(lead));
+        cluster.take_held();
+        cluster.release();
+        cluster.wait(read);
+        assert_ne!(cluster.says(read), "1 pen", "{lead} ms before the heal");
+    }
 }
 
 /// Nobody has used the small side, so only its own pings can tell it that it is one.
