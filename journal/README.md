@@ -208,7 +208,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A read asked any number of holders](bug-reads-ask-every-holder.md) (fixed in part): beyond sixteen it is degraded, but founding 600 nodes under load still runs away.
 - [A strict read never ended on a very slow stream](bug-reread-pages-pile-up.md) (fixed): copies of a reply piled up ahead of it.
 - [Slow disks drew a burst of resends](bug-slow-disks-draw-resends.md) (fixed): it made a storm's test pass or fail by chance.
-- [300 nodes with a hot cart stop answering](bug-collapse-at-300-nodes.md) (open): they carried the same load before the latest fixes.
+- [300 nodes with a hot cart stop answering](bug-collapse-at-300-nodes.md) (open): three causes are mended, and they still do on a busy machine.
 - [A line's details could make its cart unreadable](bug-unparsable-details.md) (fixed): they are now refused if a strict JSON parser would refuse them.
 
 ### Hangs, crashes and refusals

@@ -1,6 +1,6 @@
 # 300 nodes with a hot cart stop answering
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: open. Three causes are mended, and the cluster still collapses when it is short of processors.*
 
 ## How it showed
 
@@ -38,6 +38,18 @@ A reply that was timed now also counts as a pong, which saves a sixth of the pin
 - `overload_leaves_a_hot_cart_on_few_fallbacks`: 12 of 60 nodes get a copy, where all did. With every processor starved instead it is 18, where it was 35.
 
 With the first fix, 30 real nodes exchange 36 MB/s for a hot cart, where they had 66, and `9648f46` had 35.
+
+## What is left
+
+The 300 nodes were run three more times, on sixteen cores of a machine that was full of other work. Each run collapsed.
+
+| With | Before the faults, MB/s | In the last five seconds |
+|---|--:|--:|
+| The first and third fixes | 49 to 52 | 252, in the cut, where the run was stopped |
+| A draft of the second as well | 82 to 112 | 75, with the hot cart still unanswered |
+| Everything up to `6f02adf` | 90 to 123 | 315 |
+
+In the second run the nodes got about nine cores. Most of the bytes were replies to reads, and the hot cart's page had grown enough to need the bulk stream. Its owners had been starved for over five seconds at a time, which looks like a cut.
 
 ## Cost
 
