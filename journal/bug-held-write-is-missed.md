@@ -9,7 +9,10 @@ were then missed by 34 reads on its own side that were not degraded, some throug
 
 ## Cause
 
-Not traced.
+Not fully traced. The log shows that the node had heard of no other member until it had its name, then of the other new node, and of the rest 0.1 to 0.2 s later.
+The likely cause is that it starts the held writes at once, with that short member list. The two new nodes then store them, and the marks do not reach the real owners.
+In the simulator the reads missed only when the new nodes were kept from hearing the others at that moment. Three seconds later, each cart that is missed is on the two new nodes alone,
+and has one owner that is cut off. The other carts have reached their owners by then.
 
 ## Fix
 
@@ -17,7 +20,7 @@ None has been tried.
 
 ## Tests
 
-None yet.
+`reads_find_the_writes_that_a_node_held_while_it_took_its_name` is expected to fail.
 
 ## Cost
 

@@ -9,7 +9,7 @@ In the recorder's `undead` with seed 340101, at `6f02adf`, one attempt of `33.84
 
 ## Cause
 
-Not traced.
+Not traced. In the simulator it takes a race at the heal, and one run showed it to the reads that began from 0.18 to 0.26 s after. Twelve of the thirteen runs that showed it had two replaced owners cut off with a member.
 
 ## Fix
 
@@ -17,7 +17,7 @@ None has been tried.
 
 ## Tests
 
-None yet.
+`a_read_does_not_count_a_retry_twice_just_after_replaced_owners_are_back` is expected to fail.
 
 ## Cost
 
