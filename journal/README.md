@@ -227,6 +227,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Large writes hung when TCP failed and UDP worked](bug-large-writes-hang-without-tcp.md) (fixed).
 - [Membership got stuck](bug-membership-gets-stuck.md) (fixed, except that the member list fills after eight years, and racing retries keep a cluster from being Settled).
 - [Nodes made each other catch up without end](bug-nodes-keep-doubting-each-other.md) (fixed): a late message began a new life, which made others doubt theirs.
+- [A cluster never settles across a link that its gossip fills](bug-saturated-link-never-settles.md) (open).
 - [A starved node may never catch up](bug-slow-node-never-catches-up.md) (open).
 - [A large row on a slow link holds up the repair of other keys](bug-large-row-holds-its-stream.md) (open): they share one ordered stream.
 - [Ctrl-C could fail an import that it was meant to finish](bug-ctrl-c-fails-an-import.md) (fixed): the signal interrupted a read from Redis.

@@ -41,7 +41,7 @@ With the first fix, 30 real nodes exchange 36 MB/s for a hot cart, where they ha
 
 ## What is left
 
-The 300 nodes were run three more times, on sixteen cores of a machine that was full of other work. Each run collapsed.
+The 300 nodes were run three more times, on sixteen cores of a machine that was full of other work. Each run collapsed. Only the second was left to finish.
 
 | With | Before the faults, MB/s | In the last five seconds |
 |---|--:|--:|

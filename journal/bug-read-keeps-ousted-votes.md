@@ -14,7 +14,7 @@ Then everybody agreed, and the old votes counted.
 
 ## Fix
 
-A read begins again if its coordinator hears of a removal or a replacement while it is under way (`coordinator/readers.rs`).
+A read begins again if its coordinator hears that one of its owners has been removed or replaced while it is under way (`coordinator/readers.rs`).
 
 ## Tests
 
@@ -22,4 +22,8 @@ A read begins again if its coordinator hears of a removal or a replacement while
 
 ## Cost
 
-The reads that are under way at each removal or replacement take a round trip more.
+Those reads take a round trip more, and every read hashes its owners' records.
+
+## Attempts that failed
+
+At first every read began again, whoever had been ousted. That changed the course of seed 1000000000007, which then met [another bug](bug-saturated-link-never-settles.md).

@@ -123,8 +123,9 @@ impl Reader {
 pub(super) struct Readers {
     convoy: Convoy<Question, Reader>,
     pub reading: Reading,
-    /// Who was known to have been removed or replaced when the read began.
+    /// Who was known to have been removed or replaced when the read began, and which processes were its owners then.
     ousted: u32,
+    owners: u64,
 }
 
 impl Readers {
@@ -178,6 +179,7 @@ impl Readers {
             .unwrap_or_default();
         let read = convoy.route.read(after, max_bytes);
         Self {
+            owners: mark_of_owners(local, &read.key),
             convoy,
             reading: Reading::new(local, id, read, known_dead),
             ousted: local.view.ousted(),
@@ -200,7 +202,9 @@ impl Readers {
             return Progress::Done;
         }
         // Its votes may be those of the ousted, and the rest of the cluster would now back them.
-        if self.ousted != local.view.ousted() {
+        if self.ousted != local.view.ousted()
+            && self.owners != mark_of_owners(local, &self.convoy.route.key)
+        {
             self.arrive(local, convoys);
             self.ask_instead(local, convoys, self.convoy.route.clone());
             return Progress::Done;
@@ -290,6 +294,13 @@ impl Readers {
             convoys.join(local.now, question.clone(), reader, 0);
         }
     }
+}
+
+/// A hash of the processes that own the key.
+fn mark_of_owners(local: &Local, key: &Key) -> u64 {
+    let owners = local.owners_of(key);
+    let records = owners.iter().filter_map(|it| local.view.members().get(*it));
+    records.fold(0, |hash, record| hash ^ record.process_mark())
 }
 
 /// Answers the readers of one convoy. One whose token the answer lacks reads again, by itself.
