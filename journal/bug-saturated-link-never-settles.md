@@ -25,4 +25,4 @@ None yet.
 
 ## Attempts that failed
 
-A copy of each stalled request was sent by stream. The test had not ended after two minutes, where it passes in one, and the change was dropped.
+A copy of each stalled request was sent by stream. The test had not ended after two and a half minutes and was stopped, so it is not known whether that helps.
