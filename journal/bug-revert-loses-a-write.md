@@ -1,6 +1,6 @@
 # A memory snapshot can lose a saved write
 
-*2027-01-05. Status: fixed, unless the node's witness is put back too. Some of what is lost then could still be saved.*
+*2027-01-05. Status: fixed, unless the node's witness is put back too. Writes that differ are then kept, but for puts among many siblings.*
 
 ## How it showed
 
@@ -30,8 +30,14 @@ A node also finds out in three more ways. A witness's "no" proves a revert. Each
 twice with different tags, even if it cannot say so for a while. And a peer that has restarted says whether it has since heard another life of the node.
 
 If the witness is put back as well, to before the steps that the node has forgotten, it confirms them again. A node's witness shares its machine when no other answers, and the only member of a cluster is its own.
-Dots are then issued twice, and a last defence makes that harmless where it can. **A store that is given two different writes under one dot keeps both** (`causal/src/collisions.rs`). The one that a merge would drop gets
-dots that are hashed from its own and its field, so all replicas agree on them. A handoff offers a hash of what a row's live dots stand for, and an owner that has another asks for the row.
+Dots are then issued twice, and a last defence makes that harmless where it can. **A store that is given two different writes under one dot keeps both** (`causal/src/collisions.rs`). Each gets
+dots that are hashed from its old ones and its label, so all replicas agree on them. A handoff offers a hash of what a row's live dots stand for, and an owner that has another asks for the row.
+
+- **Neither write keeps the old dots.** A context, a deadline or a record of an expiry that names them may mean either, and so now takes neither. The dots are superseded in a reserved field, so a third write that has them moves too.
+- **Deadlines move like any other write**, and the later counts. So a renewal or a `PERSIST` holds.
+- **Tickets and accounts move too.** An account that names dots which have moved in its field is replaced by one that names the new ones.
+- **The label of an object's version has a keyed hash of its value**, of 32 bits. The store moves each value with its dot, and a read that finds two values for a dot takes the one that the merged label means.
+  A version with no hash collides with none.
 
 ## Why no fix is complete
 
@@ -45,7 +51,21 @@ fresh draw. If it does so with any fixed advantage, it holds a fixed amount of i
 delete the mugs first: the merge must then show one mug or none. Nor may *S* ever forget, since a snapshot can be of any age.
 
 So the choice is a row that grows with every write for good, or a bound on what may be put back. More witnesses only raise the number of machines that it takes. The proof needs the two writes to be the same bytes, or one of them
-to be dead, and the reverted nodes to be cut off. It does not show that a peer in reach could not have helped, nor cover [the other cases that are left](#a-second-independent-attack). A hypervisor's sign of a revert would escape it, but not every one gives such a sign.
+to be dead, and the reverted nodes to be cut off. It does not show that a peer in reach could not have helped, nor cover [a put among many siblings](#attempts-that-failed). A hypervisor's sign of a revert would escape it, but not every one gives such a sign.
+
+It holds for decrements as it does for adds. It also holds for a write that has been replaced: let *S* be the row after *k* deadlines, each given in the place of a later one, and let *T* give deadline *p* again.
+A late copy of the first run's must not count, and *T*'s must.
+
+## Why an older removal takes neither
+
+A removal must be saved on any W nodes, and a row does not grow with what has been removed from it. Those conflict with taking just the item that was seen.
+
+Let a node be run twice from a snapshot before its write *p*, adding a mug in one run and a tv in the other. Let *R* be a row that has kept both. One of the runs, cut off from *R*, goes on: it reads the cart, removes what it saw,
+and so on for *k* writes in all, each a mug or a tv by the toss of a coin. Its row *S* is an empty cart. The merge of *S* and *R* must show the item that this run did not add at *p*, and *R* cannot know which run went on.
+So *S* tells the toss for *p*. That holds for every *p*, so *S* has Ω(*k*) bits.
+
+A bounded row must therefore sometimes take the wrong item or leave the right one, and it leaves it. The proof does not show that a replica which already has *R* could not do better. Every removal would have to carry the names of what it ends for that, and
+a deadline those of what it covers. That is not built.
 
 ## Tests
 
@@ -53,13 +73,18 @@ to be dead, and the reverted nodes to be cut off. It does not show that a peer i
 - `unseen_reverts.rs` has the eight stories that showed the bug, and one for each of the other decisions. Each has a planted bug.
 - Seeds from 500,000,000,000 revert machines at any moment, in mid-request and beside every other fault.
 - `a_node_that_is_reverted_together_with_its_witness_ends_no_saved_write` and `a_node_that_is_reverted_to_when_it_was_the_only_member_ends_no_saved_write` were expected to fail, and now pass. Each has a planted bug.
-- The same two stories with a second mug in place of another item, `…_counts_an_add_that_is_like_a_saved_one`, are expected to fail.
+- The same two stories with a second mug in place of another item, `…_counts_an_add_that_is_like_a_saved_one`, are expected to fail. So are the other four in `known_issues/reverts.rs`.
+- `traps/collisions.rs` has seven stories, of puts, lowerings, deadlines and an older removal. Each failed while only one write moved. Four have planted bugs.
+- `causal/tests/collisions.rs` has three properties. Three runs from one snapshot keep their adds and lowerings in any order of meeting. Copies of any runs come to the same bytes. And no writes with dots of their own
+  collide, twins and grafts among them.
 
 ## Cost
 
 - A write that makes dots waits for a round trip to the witness, or up to two if a step is under way. Where another node issues them, that happens at both
   nodes. It is under a millisecond within a data center. **With one machine in each data center it crosses a link**: 12 to 20 ms more on regional links, at `w=1` too.
 - Each merge in a store compares the labels of the dots that both rows have. An offer has four more bytes for each row, and a row is handed over needlessly if the owner has ended only some of its live dots.
+- A put hashes its value, and an object's row has about ten more bytes for each version, up to 128.
+- While one write kept the old dots, an older removal or deadline did take it if it meant that one. Now it never does, and a cart whose deadline covered nothing else is kept.
 - Two messages for each step, and two bytes in every message.
 - When a witness falls silent, the writes under way lose 25 to 150 ms, and leave a gap in their rows. When it restarts, its askers take new actors, as they
   would at their own restart.
@@ -75,6 +100,8 @@ to be dead, and the reverted nodes to be cut off. It does not show that a peer i
 - A replica could refuse a first store of dots that it already has, so that the coordinator numbers the write again. That was not built. The reverted nodes can be a quorum by themselves, and have stored the write and answered by then.
   And repair may bring a replica a write before its store does, so the write would count twice.
 - A new actor for each write of a cluster of one, with the old ones folded while it is still alone, was not built either. A folded row is *S* of the proof.
+- A hash for every version of an object made each blind put dearer than the last, since a put writes the whole row. In `hot-object` with 10,000 of them a put went from 135 to 618 µs, where it stays near 110. So a row with over 128 versions drops its hashes.
+- Deciding by kind which write keeps the dots was not built. Units, tickets and deadlines are all named by other records, so it would leave two of a kind, and an older removal would still take the wrong item.
 - Turning to whichever chain was prompt nearly doubled a hot cart's actors at the end of an overload, when new requests overtook the replies to old ones.
 
 ## Independent attack
@@ -91,11 +118,11 @@ Every simulation that audits dots now fails if a node has counted a collision. T
 
 - **A handoff lost a write if the node had restarted since its revert, or if only fallbacks had it.** Whole rows were handed over on the word of a flag in the reverted process's memory. The hash in the offer replaces that flag.
   `a_node_that_is_reverted_and_then_restarted_hands_over_a_write_whose_dots_the_owner_has` and `fallbacks_hand_over_a_write_whose_dots_the_owners_have_for_another` failed before.
-- **Two puts of an object with one dot are the same row**, so nothing compares their values. A hash of the value in the label would let the store find them, and it would then have to move a value to the new dot. That is not built.
-- **A lowering or a deadline that loses its dots is lost.** Accounts and the records of expiry name dots, so new ones would not do.
-- **A context from before the collision names the old dots.** A removal with it leaves the item that it saw, and takes the other. Without the last defence both would be gone.
+- **Two puts of an object with one dot were the same row**, so nothing compared their values.
+- **A lowering or a deadline that lost its dots was lost.** Of two renewals the earlier could win, and the cart then expired early.
+- **A context from before the collision named the old dots.** A removal with it left the item that it saw, and took the other.
 
-The last three each have a test in `known_issues/reverts.rs` that is expected to fail.
+[The fix](#fix) now covers those three.
 
 ## A stalled witness cost actors
 

@@ -1,83 +1,255 @@
 //! Keeping both of two writes that were given the same dots.
 //!
 //! No dot is issued twice, unless a node is put back to a memory snapshot together with every node that could tell. A merge
-//! would then keep one label for the dot, and lose the other write. Where the labels show that these are two writes, the
-//! loser gets dots that are worked out from its own, so every replica that finds the collision gives it the same ones.
+//! would then keep one label for the dot, and lose the other write. Where the labels show that these are two writes, each
+//! **moves** to dots that are worked out from its label and its old ones, so every replica gives it the same.
+//!
+//! Neither keeps the old dots. A context or a record of expiry that names those may mean either write, and must not take the
+//! other. They are superseded in a field of their own, so that any copy which still has them live moves them too. Only the
+//! accounts of lowerings follow what they name, since an account has a field, which tells what it meant.
 
+use crate::account;
 use crate::claim::CLAIMS;
+use crate::dots::Dots;
 use crate::graft::derived_actor;
 use crate::labels::{Kind, Label, Labels};
 use crate::row::{Run, Stage};
-use crate::{Row, STRING_FIELD, Span};
+use crate::{
+    Assignment, DEADLINE_FIELD, DESTROYED_FIELD, Dot, Lane, Row, STRING_FIELD, Span, Timestamp,
+};
+
+/// The reserved field in which dots that were issued twice are superseded. A row that has moved any dots has some here.
+pub(crate) const COLLIDED: &[u8] = &[0xFC];
+/// An object with more versions than this keeps no hashes of their values, so that a put costs no more for each further one.
+const MOST_HASHED_VERSIONS: u64 = 128;
 
 impl Row {
-    /// The writes that merging `other` into this row would lose to other writes, under new dots. It is nearly always empty.
+    /// A [merge](Self::merge) that loses no write to another with the same dots. It also says whether it has moved one.
     #[must_use]
-    pub fn displaced_by_merge(&self, other: &Self) -> Self {
+    pub fn merge_keeping_both(&self, other: &Self) -> (Self, bool) {
+        let (mut row, displaced) = (self.merge(other), self.displaced_by_merge(other));
+        let had_collision = !displaced.is_empty() && !row.covers(&displaced);
+        if had_collision {
+            row = row.merge(&displaced);
+        }
+        if row.labels.state_of(Label::superseded(COLLIDED)).is_some() {
+            row = row.merge(&row.accounts_of_moved_dots());
+        }
+        (row, had_collision)
+    }
+
+    /// The writes of either row that have the dots of another write in the other, under new dots. It is nearly always empty.
+    fn displaced_by_merge(&self, other: &Self) -> Self {
         let mut parts = Vec::new();
-        for theirs in &other.runs {
-            let Some(their_label) = other.labels.get(theirs.state) else {
-                continue;
-            };
-            let (from, until) = (theirs.span.first(), theirs.span.bound());
-            let first = self.runs.partition_point(|it| it.span.bound() <= from);
-            let overlaps = (self.runs[first..].iter())
-                .map_while(|it| Some((it.state, it.span.within(from, Some(until))?)));
-            for (state, span) in overlaps {
-                if let Some(label) = self.labels.get(state).filter(|it| *it != their_label) {
-                    parts.extend(displaced(
-                        label.min(their_label),
-                        label.max(their_label),
-                        span,
-                    ));
+        for (span, mine, theirs) in self.differences(other) {
+            for (row, label, rival) in [(self, mine, theirs), (other, theirs, mine)] {
+                if must_move(label, rival) {
+                    // Twins move to the same dots, where they still count once.
+                    let dots = row.first_twins(Dots::from_iter([span]));
+                    parts.extend(dots.spans().map(|span| moved(label, span)));
+                    parts.push(match rival.kind {
+                        // These dots keep their field, so that the write which they stood for does not come back.
+                        Kind::Superseded if rival.field != COLLIDED => {
+                            moved(Label::superseded(COLLIDED), span)
+                        }
+                        _ => Self::superseding(COLLIDED, span),
+                    });
                 }
             }
         }
         Self::merge_all(&mut parts)
     }
 
+    /// The old dot and the new one of each of this object's versions that a merge with `other` moves.
+    pub fn versions_moved_by(&self, other: &Self) -> Vec<(Dot, Dot)> {
+        let mut moves = Vec::new();
+        for (span, mine, _) in (self.differences(other)).filter(|it| must_move(it.1, it.2)) {
+            for dot in span.dots() {
+                let first = self.first_twins(Dots::from_iter([span_of(dot)]));
+                moves.extend(first.spans().map(|span| (dot, image(mine, span).first())));
+            }
+        }
+        moves
+    }
+
+    /// The dots that have one label here and another in `other`.
+    fn differences<'a>(
+        &'a self,
+        other: &'a Self,
+    ) -> impl Iterator<Item = (Span, Label<'a>, Label<'a>)> {
+        let labelled =
+            (other.runs.iter()).filter_map(|it| Some((it.span, other.labels.get(it.state)?)));
+        labelled.flat_map(move |(span, theirs)| {
+            let (from, until) = (span.first(), span.bound());
+            let first = self.runs.partition_point(|it| it.span.bound() <= from);
+            (self.runs[first..].iter())
+                .map_while(move |it| Some((it.state, it.span.within(from, Some(until))?)))
+                .filter_map(move |(state, span)| {
+                    let mine = self.labels.get(state).filter(|it| *it != theirs)?;
+                    Some((span, mine, theirs))
+                })
+        })
+    }
+
+    /// The delta that replaces each account which names dots that have moved. The dot of a new account depends on what it says.
+    fn accounts_of_moved_dots(&self) -> Self {
+        let mut parts = Vec::new();
+        for (label, span) in self.live_runs().filter(|it| it.0.kind == Kind::Account) {
+            let field = label.field;
+            let assigned = (self
+                .labels
+                .states_of(field)
+                .filter_map(|it| self.labels.get(it)))
+            .filter(|it| it.kind == Kind::Assignment);
+            let contents = Vec::from_iter(assigned.chain([Label::units(field)]));
+            let mut account = label.account();
+            for entry in &mut account.entries {
+                self.follow(
+                    &mut entry.tickets,
+                    &[Label::of_kind(field, Kind::Tickets, &[])],
+                );
+                self.follow(&mut entry.seen, &contents);
+                if let Some(joined) = &mut entry.joined {
+                    self.follow(&mut joined.assignments, &contents);
+                }
+            }
+            if account != label.account() {
+                let (account, lane, counter) = (account::encode(&account), Lane(0), 0);
+                let label = Label::of_kind(field, Kind::Account, &account);
+                parts.push(moved(label, span_of(Dot { lane, counter })));
+                parts.push(Self::superseding(field, span));
+            }
+        }
+        Self::merge_all(&mut parts)
+    }
+
+    /// Puts the new dots in the place of those that have moved under any of these labels.
+    fn follow(&self, dots: &mut Dots, labels: &[Label]) {
+        let known = self.dots_from(Stage::Live);
+        let (mut old, mut new) = (Vec::new(), Vec::new());
+        for span in dots.spans() {
+            for found in labels.iter().flat_map(|it| known.within(image(*it, span))) {
+                let lane = span.lane;
+                old.push(Span { lane, ..found });
+                new.push(found);
+            }
+        }
+        *dots = (dots.without(&old.into_iter().collect())).or(&new.into_iter().collect());
+    }
+
     /// A hash of what this row has live among the dots that are live in `outline`, if it has any. An outline has no labels,
-    /// so this goes with it, to show that two rows mean the same writes by their dots.
+    /// so this goes with it, to show that two rows mean the same writes by their dots. Dots that were issued twice count as
+    /// live, since the outline's may be a write that this row has not moved.
     pub fn print_within(&self, outline: &Self) -> Option<u32> {
-        let live = self.rewrite(|run| (self.stage(run.state) == Stage::Live).then_some(run));
-        let common = live.without(&Self::killing(live.live_beyond(outline)));
+        let collided = self.labels.state_of(Label::superseded(COLLIDED));
+        let counts =
+            |run: &Run| self.stage(run.state) == Stage::Live || Some(run.state) == collided;
+        let live = self.rewrite(|run| Some(run).filter(counts));
+        let common = live.without(&live.without(&Self::killing(outline.live_spans())));
         let hash = (!common.is_empty()).then(|| blake3::hash(&common.encode()))?;
         hash.as_bytes()
             .first_chunk()
             .map(|it| u32::from_le_bytes(*it))
     }
+
+    /// A row in which a dot is a version of an object, whose value has this hash. Values lie beside the row, so only that tells
+    /// two puts apart. It stands where an assignment has its timestamp.
+    pub fn version(span: Span, hash: u32) -> Self {
+        let timestamp = Timestamp(hash.into());
+        Self::assigning(
+            b"",
+            Assignment {
+                timestamp,
+                value: b"",
+            },
+            span,
+        )
+    }
+
+    /// Whether two copies of an object say the same of a dot.
+    pub fn agrees_on(&self, other: &Self, dot: Dot) -> bool {
+        let state = |row: &Self| row.state_within(span_of(dot));
+        state(self).map(|it| self.labels.get(it)) == state(other).map(|it| other.labels.get(it))
+    }
+
+    /// This object as a replica stores it: if it has too many versions, they are plain units.
+    #[must_use]
+    pub fn bounding_hashes(self) -> Self {
+        if self
+            .live_spans()
+            .map(Span::units)
+            .fold(0, u64::saturating_add)
+            <= MOST_HASHED_VERSIONS
+        {
+            return self;
+        }
+        let mut parts = Vec::from_iter(self.live_spans().map(|span| Self::live(b"", span)));
+        let plain = Self::merge_all(&mut parts);
+        let ended = Self {
+            aliases: self.aliases.clone(),
+            burials: self.burials.clone(),
+            ..self.without(&plain)
+        };
+        ended.merge(&plain)
+    }
 }
 
-fn displaced(loser: Label, winner: Label, span: Span) -> Option<Row> {
-    // Claims and the records of expiry name their dots, and are superseded in other fields.
-    let is_a_clients =
-        loser.kind.is_contents() && loser.field <= STRING_FIELD && loser.field != CLAIMS;
-    // Two attempts at one write have the same timestamp, though they may have worked out different values.
-    let time = |label: Label| label.assignment().map(|it| it.timestamp);
-    let is_another_write = loser.field != winner.field
-        || (winner.kind != Kind::Superseded
-            && (loser.kind, time(loser)) != (winner.kind, time(winner)));
-    (is_a_clients && is_another_write).then(|| {
-        let millis = time(loser).unwrap_or_default().0.to_le_bytes();
-        let source = [&[loser.kind as u8][..], &millis, loser.field].concat();
-        let actor = derived_actor(
-            "cartwheel collision",
-            &source,
-            span.lane.actor().lane(0).0,
-            None,
-        );
-        let span = Span {
-            lane: actor.lane(span.lane.number()),
-            ..span
-        };
-        Row::of_run(Labels::one(loser), Run { span, state: 0 })
-    })
+/// Whether `label` is a live write, and `rival`, which is another label for the same dots, is not a form of that write.
+fn must_move(label: Label, rival: Label) -> bool {
+    // A claim's dots come from no issuer.
+    if label.kind == Kind::Superseded || label.field == CLAIMS || rival.field == CLAIMS {
+        return false;
+    }
+    if rival.kind == Kind::Superseded {
+        // Expiry supersedes its records in other fields of its own. Only the loss of a deadline could cost a line.
+        let are_records = label.field > STRING_FIELD && rival.field > STRING_FIELD;
+        let is_renewal = label.field == DEADLINE_FIELD && rival.field != DESTROYED_FIELD;
+        return label.field != rival.field && (!are_records || is_renewal);
+    }
+    // A version that has no hash may have any value.
+    let is_hashed =
+        |it: Label| it.field.is_empty() && it.assignment().is_some_and(|it| it.value.is_empty());
+    let may_be = |plain, hashed| plain == Label::units(b"") && is_hashed(hashed);
+    identity(label) != identity(rival) && !may_be(label, rival) && !may_be(rival, label)
+}
+
+/// What all attempts at one write have in common. Those at an assignment have the same timestamp, though they may have worked
+/// out different values. Two deadlines are both kept even then, which does no harm.
+fn identity(label: Label<'_>) -> (Kind, Timestamp, &[u8], &[u8]) {
+    let time = label.assignment().map(|it| it.timestamp);
+    let says_which = time.is_none() || label.field == DEADLINE_FIELD;
+    let value = if says_which { label.value() } else { &[] };
+    (label.kind, time.unwrap_or_default(), label.field, value)
+}
+
+/// Where a write's dots move to.
+fn image(label: Label, span: Span) -> Span {
+    let (kind, Timestamp(millis), field, value) = identity(label);
+    let source = [&[kind as u8][..], &millis.to_le_bytes(), field, value].concat();
+    let actor = span.lane.actor().lane(0).0;
+    let actor = derived_actor("cartwheel collision", &source, actor, None);
+    Span {
+        lane: actor.lane(span.lane.number()),
+        ..span
+    }
+}
+
+fn moved(label: Label, span: Span) -> Row {
+    let span = image(label, span);
+    Row::of_run(Labels::one(label), Run { span, state: 0 })
+}
+
+fn span_of(Dot { lane, counter }: Dot) -> Span {
+    Span {
+        lane,
+        start: counter,
+        end: counter + 1,
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Assignment, Lane, Timestamp};
 
     fn dots(start: u64, end: u64) -> Span {
         let lane = Lane(7 << 48);
@@ -90,7 +262,7 @@ mod tests {
     }
 
     fn keep(own: &Row, other: &Row) -> Row {
-        own.merge(other).merge(&own.displaced_by_merge(other))
+        own.merge_keeping_both(other).0
     }
 
     #[test]

@@ -17,6 +17,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use crate::burials::Burials;
+use crate::collisions::COLLIDED;
 use crate::labels::{Label, Labels};
 use crate::row::{DEAD, Run, State};
 use crate::{Malformed, Row, Timestamp};
@@ -47,6 +48,8 @@ impl Context {
         let mut fields = SmallVec::<[_; 16]>::with_capacity(row.labels.len());
         row.labels
             .fields(0..row.labels.len())
+            // Dots that were issued twice are in no line. They count as dead, like the older versions that they are.
+            .filter(|(field, _)| *field != COLLIDED)
             .for_each(|(field, states)| fields.push((short_name(field), states)));
         // The row's fields are in order, but their hashes are not.
         if fields
@@ -55,7 +58,7 @@ impl Context {
         {
             fields.sort_unstable_by(|(a, _), (b, _)| a.cmp(b));
         }
-        let mut renumbered = SmallVec::<[State; 32]>::from_elem(0, row.labels.len());
+        let mut renumbered = SmallVec::<[State; 32]>::from_elem(DEAD, row.labels.len());
         for (new_state, (_, states)) in (0..).zip(&fields) {
             renumbered[states.clone()].fill(new_state);
         }

@@ -2,7 +2,7 @@
 //!
 //! A label names a field, and says that some dots are its units, an assignment to it, a lowering's, or superseded in it.
 //! Labels are sorted in that order, so those of one field are next to each other, and of two labels for one
-//! dot the later is the further state.
+//! dot in one field the later is the further state.
 //!
 //! ```text
 //! label      = (field-head << 2 | tag) [field] [lowering-kind] [length (assignment | account)]
@@ -25,7 +25,7 @@ use crate::account::{self, Account, Entry};
 use crate::encoding::{Malformed, put, take};
 use crate::row::State;
 
-/// The name of a line in a cart, usually an item. An object's versions are units of the empty field.
+/// The name of a line in a cart, usually an item. An object's versions are in the empty field.
 pub type Field = SmallVec<[u8; 24]>;
 
 /// Milliseconds on the wall clock of the node that took a write. It may choose which of several
@@ -145,6 +145,11 @@ impl<'a> Label<'a> {
             timestamp: Timestamp(millis),
             value,
         })
+    }
+
+    /// The assignment or the account, as it is encoded.
+    pub fn value(self) -> &'a [u8] {
+        self.assignment
     }
 
     /// About how many bytes the label takes when encoded.

@@ -21,7 +21,7 @@ use crate::labels::{Kind, Label, Labels, Renumbering};
 use crate::{Actor, Assignment, Dot, Span};
 
 /// The state of a run: an index into the row's labels, or [`DEAD`]. Dead is the greatest, so the
-/// further of two states is their maximum.
+/// further of two states in one field is their maximum.
 pub(crate) type State = u32;
 pub(crate) const DEAD: State = State::MAX;
 
@@ -111,11 +111,19 @@ impl Row {
                 table[state as usize]
             }
         };
+        // Only a dot that was issued twice can be live in one field and superseded in an earlier one.
+        let has_ended = |state| labels.kind(state).is_none_or(|it| it == Kind::Superseded);
+        let progress = |state: &State| (has_ended(*state), *state);
         let mut runs = Vec::with_capacity(self.runs.len() + other.runs.len());
         overlay(&self.runs, &other.runs, |span, a, b| {
-            let state = a
-                .map(|a| renumber(&mine, a))
-                .max(b.map(|b| renumber(&theirs, b)));
+            let (a, b) = (
+                a.map(|a| renumber(&mine, a)),
+                b.map(|b| renumber(&theirs, b)),
+            );
+            let state = match a.zip(b) {
+                Some((a, b)) if a != b => Some(std::cmp::max_by_key(a, b, progress)),
+                _ => a.or(b),
+            };
             runs.extend(state.map(|state| Run { span, state }));
         });
         let mut merged = Self::tidy(labels, runs);

@@ -27,6 +27,8 @@ pub enum Domain {
     Request = 5,
     /// Tells one key from another, and may be shown.
     Fingerprint = 6,
+    /// Of an object's value.
+    Value = 7,
 }
 
 /// SipHash-2-4 under a key that all of a cluster's nodes share, and that never changes.

@@ -163,8 +163,11 @@ impl Ledger {
             live_in_both(&row, &account.anywhere),
             live_in_both(&account.anywhere, &row),
         );
+        // A copy of an object with many versions has dropped the hashes of their values. Any that both have must agree.
+        let agrees =
+            theirs == ours || (key.space() == Space::Object && !theirs.merge_keeping_both(&ours).1);
         assert!(
-            theirs == ours,
+            agrees,
             "a dot of {key:?} was issued twice: {theirs:?} and {ours:?}"
         );
         account.anywhere = account.anywhere.merge(&row);

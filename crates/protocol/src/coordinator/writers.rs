@@ -44,6 +44,7 @@ pub(super) struct Writer {
     pub plan: Plan,
     /// An object's new version.
     value: Option<Bytes>,
+    value_hash: Option<u32>,
     pub context: Option<Context>,
     /// The dots that it has yet to get.
     needs: SmallVec<[Need; 1]>,
@@ -122,6 +123,9 @@ impl Writer {
         let mut writer = Self::new(ticket, plan, context, timestamp);
         // A write with no new dots is the same delta at every attempt, so it needs no record.
         writer.request = request.filter(|_| writer.needs_dots());
+        let hasher = &local.settings.layout.hasher;
+        writer.value_hash =
+            (value.as_ref()).map(|it| hasher.hash64(Domain::Value, [&it[..]]) as u32);
         (writer.report, writer.needs_numbers, writer.value) = (report, needs_numbers, value);
         let (w, since) = (w.unwrap_or(local.settings.w), local.now);
         let waiting = Waiting {
@@ -154,6 +158,7 @@ impl Writer {
             size_check,
             plan,
             value: None,
+            value_hash: None,
             context,
             needs,
             allocation: Allocation {
@@ -243,6 +248,9 @@ impl Writer {
     pub fn take_dots(&mut self, allocation: Allocation, issuers_dead: Option<Arc<Row>>) {
         expiry::complete(&mut self.plan, self.context.as_ref(), &allocation);
         self.delta = expiry::delta(&self.plan, self.context.as_ref(), &allocation);
+        if let Some((hash, dot)) = self.value_hash.zip(allocation.spans.first()) {
+            self.delta = self.delta.merge(&Row::version(*dot, hash));
+        }
         self.needs.clear();
         self.allocation = allocation;
         self.issuers_dead = issuers_dead;

@@ -13,9 +13,9 @@ use super::Clocks;
 
 pub(super) const DATING: &[u8] = b"\xffc";
 /// The field that holds a cart's deadlines.
-pub const DEADLINE: &[u8] = b"\xffd";
+pub const DEADLINE: &[u8] = cartwheel_causal::DEADLINE_FIELD;
 /// Destroying a cart supersedes its deadlines in this field, so that a read can tell that from any other delete.
-pub(super) const DESTROYED: &[u8] = b"\xffe";
+pub(super) const DESTROYED: &[u8] = cartwheel_causal::DESTROYED_FIELD;
 pub(super) const SIGHTING: &[u8] = b"\xfff";
 pub(super) const PIN: &[u8] = b"\xffg";
 pub(super) const LAPSE: &[u8] = b"\xffh";

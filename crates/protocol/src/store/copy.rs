@@ -73,7 +73,6 @@ pub(super) fn with_values<E>(
         ControlFlow::Continue(())
     })?;
     let with_nothing_live = row.page(Dot::FIRST, Some(Dot::FIRST));
-    Ok(row
-        .without(&row.without(&present))
-        .merge(&with_nothing_live))
+    let missing = Row::killing(row.live_spans()).without(&present);
+    Ok(row.without(&missing).merge(&with_nothing_live))
 }

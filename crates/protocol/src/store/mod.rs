@@ -98,7 +98,7 @@ struct Hashed {
 pub(crate) struct Merged {
     pub row: Arc<Row>,
     pub changed: bool,
-    /// The two rows had different writes under the same dots, and one of those now has others.
+    /// The two rows had different writes under the same dots, and those now have others.
     pub had_collision: bool,
 }
 
@@ -247,10 +247,13 @@ impl Store {
         let key = &parcel.key;
         let before = self.encoded_row(key)?;
         let old = self.decode(key, &before)?;
-        let (mut row, displaced) = (old.merge(incoming), old.displaced_by_merge(incoming));
-        let had_collision = !displaced.is_empty() && !row.covers(&displaced);
-        if had_collision {
-            row = row.merge(&displaced);
+        let (mut row, had_collision) = old.merge_keeping_both(incoming);
+        let mut moved = Vec::new();
+        if key.space() == Space::Object {
+            row = row.bounding_hashes();
+            if had_collision {
+                moved = self.moved_values(parcel, &old, incoming)?;
+            }
         }
         let row = Arc::new(row.bounding_burials().burying_idle_lowerings());
         if row == old {
@@ -267,7 +270,7 @@ impl Store {
             self.index_merge(key, &old, &row, clock)?;
         }
         if key.space() == Space::Object {
-            self.replace_values(key, &parcel.values, &old, &row);
+            self.replace_values(key, parcel.values.iter().chain(&moved), &old, &row);
         }
         let encoded = Bytes::from(row.encode());
         self.decoded.put(key, &encoded, &row);
@@ -318,9 +321,35 @@ impl Store {
         self.cache.put(key, &after, digest);
     }
 
+    /// The values of the versions on either side that a collision moves, each with its new dot.
+    fn moved_values(
+        &mut self,
+        parcel: &Parcel,
+        old: &Row,
+        incoming: &Row,
+    ) -> Result<Vec<(Dot, Bytes)>, StoreUnavailable> {
+        let (key, mut moved) = (self.nameless(&parcel.key), Vec::new());
+        for (from, to) in old.versions_moved_by(incoming) {
+            let value = self.staging.get(&layout::value(&self.layout, &key, from))?;
+            let value = value.ok_or_else(|| self.staging.damaged("a live version has no value"))?;
+            moved.push((to, value));
+        }
+        for (from, to) in incoming.versions_moved_by(old) {
+            let place = parcel.values.binary_search_by_key(&from, |(dot, _)| *dot);
+            moved.extend(place.map(|place| (to, parcel.values[place].1.clone())));
+        }
+        Ok(moved)
+    }
+
     /// An object's values lie beside its row, one entry each, so a put costs the same however many
     /// siblings there are.
-    fn replace_values(&mut self, key: &Key, values: &[(Dot, Bytes)], old: &Row, new: &Row) {
+    fn replace_values<'a>(
+        &mut self,
+        key: &Key,
+        values: impl IntoIterator<Item = &'a (Dot, Bytes)>,
+        old: &Row,
+        new: &Row,
+    ) {
         let key = &self.nameless(key);
         for dot in old
             .live_beyond(new)

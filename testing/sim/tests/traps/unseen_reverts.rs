@@ -16,7 +16,7 @@ const A: Host = 0;
 const B: Host = 1;
 const C: Host = 2;
 
-fn on_every_owner(item: &str) -> Write {
+pub fn on_every_owner(item: &str) -> Write {
     Write {
         w: 3,
         ..add(item, 1)
@@ -25,7 +25,7 @@ fn on_every_owner(item: &str) -> Write {
 
 /// The cart has a pen, whose dot its first owner issued. Calling it again gives the snapshot to go back to. The ledger
 /// is off, so that a story runs on to what a shopper would see.
-fn at_snapshot(key: &Key, nodes_per_dc: usize) -> Cluster {
+pub fn at_snapshot(key: &Key, nodes_per_dc: usize) -> Cluster {
     let shape = Shape {
         nodes_per_dc,
         audit: false,
@@ -46,7 +46,7 @@ fn answer_to(cluster: &mut Cluster, host: Host, key: &Key, write: Write) -> Stri
 }
 
 /// What the cart holds once all its owners agree.
-fn in_the_end(cluster: &mut Cluster, key: &Key) -> String {
+pub fn in_the_end(cluster: &mut Cluster, key: &Key) -> String {
     cluster.heal();
     cluster.run_for(seconds(5));
     cluster.settle();

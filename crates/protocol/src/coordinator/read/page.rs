@@ -41,14 +41,22 @@ pub(in crate::coordinator) fn answer(
     }
     let whole = whole.versions_left(&read.page);
     let value_of = |dot: Dot| {
-        copies.iter().find_map(|copy| {
-            Some(
-                &copy.values[copy
-                    .values
-                    .binary_search_by_key(&dot, |(dot, _)| *dot)
-                    .ok()?],
-            )
-        })
+        let mut versions = copies.iter().filter_map(|copy| {
+            let place = copy.values.binary_search_by_key(&dot, |(dot, _)| *dot);
+            Some((copy, &copy.values[place.ok()?]))
+        });
+        let (_, first) = versions.clone().next()?;
+        if versions.clone().skip(1).all(|(_, other)| other == first) {
+            return Some(first);
+        }
+        // Two puts have this dot. A repair with the hash of one and the value of the other would lose a value.
+        let is_meant =
+            |copy: &Page| Row::decode(&copy.row).is_ok_and(|it| it.agrees_on(&whole, dot));
+        Some(
+            versions
+                .find(|(copy, _)| is_meant(copy))
+                .map_or(first, |it| it.1),
+        )
     };
     let end = copies.iter().filter_map(|copy| copy.until).min();
     let (mut values, mut next) = (Vec::new(), None);

@@ -1,22 +1,14 @@
 //! A node is put back to a memory snapshot, and so is the witness that would have told it. It then gives a write the
 //! dots of one that it has forgotten.
 
-use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Revert, add, cart, lower, object, put, remove, seconds};
+use cartwheel_sim::{Revert, add, cart, expire, object, put, remove, seconds};
 
-use super::{A, B, C, add_alone, answer_to, at_snapshot, in_the_end, on_every_owner, only_member};
+use super::{A, C, add_alone, answer_to, at_snapshot, in_the_end, on_every_owner, only_member};
 use crate::cart_bound_for;
-
-/// B is A's witness. C still has what was saved, but restarts, and so forgets what it heard from A.
-fn revert_with_the_witness(cluster: &mut Cluster, snapshot: impl Fn() -> Cluster) {
-    cluster.run_for(seconds(1));
-    cluster.crash(C);
-    cluster.run_for(seconds(1));
-    for host in [A, B] {
-        cluster.revert(host, snapshot(), Revert::ClockGoesBack);
-    }
-    cluster.start(C);
-}
+use crate::collisions::{
+    after_a_removal_with_a_read_from_before_a_revert, renewed_around_a_revert,
+    revert_with_the_witness, snapshot_after,
+};
 
 #[test]
 #[should_panic = "a saved write is lost"]
@@ -49,63 +41,65 @@ fn a_node_that_is_reverted_to_when_it_was_the_only_member_counts_an_add_that_is_
     assert_eq!(cart, "2 mug, 1 pen", "a saved write is lost");
 }
 
-fn with_a_first_version(key: &Key) -> Cluster {
-    let mut cluster = at_snapshot(&cart("k"), 1);
-    cluster.save(A, key, put(None, "first"));
-    cluster.run_for(seconds(1));
-    assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
-    cluster
-}
-
-/// The two rows are the same bytes, so no repair compares the values.
+/// The rows keep no hashes of so many values.
 #[test]
 #[should_panic = "a saved put is lost"]
-fn a_node_that_is_reverted_together_with_its_witness_ends_no_saved_put() {
+fn two_puts_with_one_dot_are_both_kept_among_many_siblings() {
     let key = object("k");
-    let mut cluster = with_a_first_version(&key);
-    cluster.save(A, &key, put(None, "second"));
-    revert_with_the_witness(&mut cluster, || with_a_first_version(&key));
-    cluster.save(A, &key, put(None, "third"));
-    let versions = in_the_end(&mut cluster, &key);
-    assert_eq!(
-        versions, "1 first, 1 second, 1 third",
-        "a saved put is lost"
-    );
-}
-
-/// The ticket has the dot that the tv gets.
-#[test]
-#[should_panic = "a saved lowering is lost"]
-fn a_node_that_is_reverted_together_with_its_witness_ends_no_saved_lowering() {
-    let key = cart("k");
     let snapshot = || {
-        let mut cluster = at_snapshot(&key, 1);
-        cluster.save(B, &key, add("mug", 3));
-        cluster.run_for(seconds(1));
-        assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
-        cluster
+        snapshot_after(|cluster| {
+            for number in 0..128 {
+                cluster.save(A, &key, put(None, &format!("v{number}")));
+            }
+        })
     };
     let mut cluster = snapshot();
-    let read = cluster.read(A, &key);
-    cluster.save(A, &key, lower(read, "mug", 1));
+    cluster.save(A, &key, put(None, "second"));
     revert_with_the_witness(&mut cluster, snapshot);
-    cluster.save(A, &key, add("tv", 1));
-    let cart = in_the_end(&mut cluster, &key);
-    assert_eq!(cart, "2 mug, 1 pen, 1 tv", "a saved lowering is lost");
+    cluster.save(A, &key, put(None, "third"));
+    let versions = in_the_end(&mut cluster, &key);
+    assert_eq!(versions.split(", ").count(), 130, "a saved put is lost");
 }
 
-/// The mug has new dots by then, and those that the read saw are the tv's.
+/// The forgotten write that has its dot has been replaced, by one with an earlier deadline.
 #[test]
-#[should_panic = "a removal takes the wrong item"]
+#[should_panic = "a saved renewal is lost"]
+fn a_renewal_holds_although_its_dot_has_been_replaced_in_the_name_of_another() {
+    let short = Some(seconds(100));
+    let cart = renewed_around_a_revert(&[short, short], Some(seconds(1000)));
+    assert_eq!(cart, "1 pen", "a saved renewal is lost");
+}
+
+/// The mug has new dots by then, and the removal ends only those that the read saw.
+#[test]
+#[should_panic = "a removal leaves the item that it saw"]
 fn a_removal_whose_read_is_from_before_a_revert_takes_the_item_that_it_saw() {
+    let cart = after_a_removal_with_a_read_from_before_a_revert();
+    assert_eq!(cart, "1 pen, 1 tv", "a removal leaves the item that it saw");
+}
+
+/// The deadline names the mug's old dot, which may be the tv's for all that it says.
+#[test]
+#[should_panic = "a line outlives its deadline"]
+fn a_cart_expires_although_all_its_lines_have_new_dots() {
     let key = cart("k");
-    let mut cluster = at_snapshot(&key, 1);
+    let snapshot = || {
+        snapshot_after(|cluster| {
+            let read = cluster.read(A, &key);
+            cluster.save(A, &key, remove(read, "pen"));
+        })
+    };
+    let mut cluster = snapshot();
     cluster.save(A, &key, on_every_owner("mug"));
-    let read = cluster.read(A, &key);
-    revert_with_the_witness(&mut cluster, || at_snapshot(&key, 1));
+    let read = cluster.read_time(A, &key);
+    cluster.save(A, &key, expire(read, Some(seconds(100))));
+    revert_with_the_witness(&mut cluster, snapshot);
+    cluster.isolate(&[C]);
     cluster.save(A, &key, add("tv", 1));
-    assert_eq!(in_the_end(&mut cluster, &key), "1 mug, 1 pen, 1 tv");
-    cluster.save(C, &key, remove(read, "mug"));
+    cluster.run_for(seconds(300));
     let cart = in_the_end(&mut cluster, &key);
-    assert_eq!(cart, "1 pen, 1 tv", "a removal takes the wrong item");
+    assert!(
+        !cart.contains("mug"),
+        "a line outlives its deadline: {cart}"
+    );
 }

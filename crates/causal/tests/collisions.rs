@@ -1,0 +1,176 @@
+//! Rows whose issuers have given the same dots to different writes, and rows whose issuers have not.
+
+mod cart;
+
+use cartwheel_causal::{Actor, Change, Context, Plan, Row, Span, Value};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use self::cart::{Cart, add, remove, set};
+
+fn keep(own: &Row, other: &Row) -> Row {
+    own.merge_keeping_both(other).0
+}
+
+fn lower(read: &Row, field: &str, amount: u32) -> Option<Change> {
+    let lowering = read.lowering(&Plan::default(), field.as_bytes(), amount);
+    lowering.ok().map(|it| it.change)
+}
+
+/// What kind of change it is, and its amount.
+type Step = (u8, u32);
+
+fn steps(kinds: u8) -> impl Strategy<Value = Vec<Step>> {
+    vec((0..kinds, 1..4u32), 1..6)
+}
+
+/// The first two kinds are an add and a lowering.
+fn change((kind, amount): Step, field: &str, read: &Row) -> Option<Change> {
+    match kind {
+        0 => Some(add(field, amount)),
+        1 => lower(read, field, amount),
+        2 => Some(set(field, amount)),
+        3 => Some(remove(field)),
+        _ => Some(Change::Clear),
+    }
+}
+
+/// One issuer goes on from a snapshot, and writes to one field.
+fn run(snapshot: &Cart, field: &str, steps: &[Step]) -> Row {
+    let mut cart = snapshot.clone();
+    for step in steps {
+        let read = cart.row.clone();
+        cart.write(1, &read, change(*step, field, &read).as_slice());
+    }
+    cart.row
+}
+
+const FIELDS: [&str; 3] = ["hat", "mug", "tv"];
+
+/// Another issuer has added plenty of each item.
+fn snapshot() -> Cart {
+    let mut cart = Cart::default();
+    cart.write(2, &Row::default(), &FIELDS.map(|field| add(field, 100)));
+    cart
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn runs_from_one_snapshot_keep_their_adds_and_lowerings_however_they_meet(
+        steps in vec(steps(2), 3),
+        meetings in vec((0..3usize, 0..3usize), 0..8),
+    ) {
+        let runs = [0, 1, 2].map(|it| run(&snapshot(), FIELDS[it], &steps[it]));
+        let mut copies = runs.clone();
+        for (to, from) in meetings {
+            copies[to] = keep(&copies[to], &copies[from]);
+        }
+        let all = copies.iter().fold(Row::default(), |all, it| keep(&all, it));
+        for (field, run) in FIELDS.map(str::as_bytes).into_iter().zip(&runs) {
+            prop_assert_eq!(all.quantity(field), run.quantity(field));
+        }
+    }
+
+    /// Sets and removals end dots, which no merge can undo. The copies still come to the same bytes.
+    #[test]
+    fn copies_of_any_runs_from_one_snapshot_come_to_agree(runs in vec((0..3usize, steps(5)), 3)) {
+        let [a, b, c] = [0, 1, 2].map(|it| run(&snapshot(), FIELDS[runs[it].0], &runs[it].1));
+        prop_assert_eq!(a.merge(&b).merge(&c), c.merge(&b).merge(&a));
+        prop_assert_eq!(keep(&a, &b), keep(&b, &a));
+        prop_assert_eq!(&keep(&a, &a), &a);
+        let (one, other) = (keep(&keep(&a, &b), &c), keep(&a, &keep(&b, &c)));
+        let all = keep(&one, &other);
+        prop_assert_eq!(Row::decode(&all.encode()), Ok(all.clone()));
+        for copy in [&a, &b, &c, &one, &other, &all] {
+            prop_assert_eq!(all.merge_keeping_both(copy), (all.clone(), false));
+            prop_assert_eq!(&keep(copy, &all), &all);
+        }
+    }
+
+    /// Each write builds on any earlier state. It may have a twin, and any state may be grafted into another cart.
+    #[test]
+    fn writes_with_dots_of_their_own_never_collide(
+        writes in vec(((0..5u8, 1..4u32), 0..3usize, any::<prop::sample::Index>(), 1..4u64, any::<bool>()), 1..10),
+    ) {
+        let (mut cart, mut rows) = (Cart::default(), vec![Row::default()]);
+        for (step, field, read, actor, has_twin) in writes {
+            let read = read.get(&rows).clone();
+            let changes = Vec::from_iter(change(step, FIELDS[field], &read));
+            let delta = cart.write(actor, &read, &changes);
+            rows.extend([read.merge(&delta), cart.row.clone()]);
+            if has_twin && step.0 == 0 {
+                let twin = cart.write(actor + 3, &read, &changes);
+                let [first, second] = [&delta, &twin].map(|it| Vec::from_iter(it.live_spans()));
+                cart.row = cart.row.merge(&Row::aliasing(&[&first, &second]));
+                rows.extend([read.merge(&twin), cart.row.clone()]);
+            }
+        }
+        let grafts = Vec::from_iter(rows.iter().map(|it| it.graft(b"guest")));
+        for rows in [rows, grafts] {
+            for (a, b) in rows.iter().flat_map(|a| rows.iter().map(move |b| (a, b))) {
+                prop_assert_eq!(a.merge_keeping_both(b), (a.merge(b), false));
+            }
+        }
+    }
+}
+
+fn dot(counter: u64) -> Span {
+    let (lane, start, end) = (Actor::from_random(1 << 40).lane(0), counter, counter + 1);
+    Span { lane, start, end }
+}
+
+#[test]
+fn a_late_lowering_follows_units_that_have_moved() {
+    let [mut mugs, mut tvs] = [Cart::default(), Cart::default()];
+    let read = mugs.write(1, &Row::default(), &[add("mug", 3)]);
+    tvs.write(1, &Row::default(), &[add("tv", 3)]);
+    let late = mugs.write(2, &read, lower(&read, "mug", 1).as_slice());
+    mugs.row = keep(&keep(&read, &tvs.row), &late);
+    assert_eq!(mugs.mugs(), Some(Value::Number(2)));
+}
+
+#[test]
+fn twins_count_once_after_one_of_them_has_collided() {
+    let twins = Row::merge_all(&mut [
+        Row::live(b"mug", dot(0)),
+        Row::live(b"mug", dot(5)),
+        Row::aliasing(&[&[dot(0)], &[dot(5)]]),
+    ]);
+    for counter in [0, 5] {
+        let both = keep(&twins, &Row::live(b"tv", dot(counter)));
+        let items = [(&b"mug"[..], 1), (b"tv", 1)];
+        assert_eq!(Vec::from_iter(keep(&both, &twins).items()), items);
+    }
+}
+
+#[test]
+fn a_removal_of_a_line_that_has_moved_takes_it_from_a_copy_in_which_it_has_not() {
+    let (mug, tv) = (Row::live(b"mug", dot(0)), Row::live(b"tv", dot(0)));
+    let read = keep(&mug, &tv);
+    assert!(!Context::of(&read).has_field(&[0xFC]));
+    let removal = Cart::default().write(1, &read, &[remove("mug")]);
+    assert_eq!(keep(&mug, &removal).quantity(b"mug"), 0);
+    assert_eq!(keep(&tv, &removal).quantity(b"tv"), 1);
+}
+
+#[test]
+fn a_row_that_has_parted_two_writes_does_not_pass_for_one_that_has_a_third() {
+    let [hat, mug, tv] = FIELDS.map(|field| Row::live(field.as_bytes(), dot(0)));
+    let print = keep(&mug, &tv).print_within(&hat.nameless());
+    assert!(print.is_some() && print != hat.print_within(&hat));
+}
+
+#[test]
+fn a_version_with_no_hash_collides_with_none() {
+    let (plain, hashed) = (Row::live(b"", dot(0)), Row::version(dot(0), 7));
+    assert_eq!(plain.merge_keeping_both(&hashed), (hashed.clone(), false));
+    assert!(hashed.merge_keeping_both(&Row::version(dot(0), 8)).1);
+}
+
+#[test]
+fn a_pile_of_versions_is_one_run() {
+    let put = |row: Row, it| keep(&row, &Row::version(dot(it), it as u32)).bounding_hashes();
+    assert_eq!((0..1000).fold(Row::default(), put).run_count(), 1);
+}

@@ -1,0 +1,198 @@
+//! A node is put back to a memory snapshot together with its witness, and gives a write the dots of one that it has
+//! forgotten. Both are kept.
+
+use std::time::Duration;
+
+use cartwheel_checker::{Read, Write};
+use cartwheel_ring::Key;
+use cartwheel_sim::{
+    Cluster, Host, Revert, add, cart, expire, lower, object, put, remove, seconds,
+};
+
+use crate::unseen_reverts::{at_snapshot, in_the_end, on_every_owner};
+
+const A: Host = 0;
+const B: Host = 1;
+const C: Host = 2;
+
+/// B is A's witness. C still has what was saved, but restarts, and so forgets what it heard from A.
+pub fn revert_with_the_witness(cluster: &mut Cluster, snapshot: impl Fn() -> Cluster) {
+    cluster.run_for(seconds(1));
+    cluster.crash(C);
+    cluster.run_for(seconds(1));
+    for host in [A, B] {
+        cluster.revert(host, snapshot(), Revert::ClockGoesBack);
+    }
+    cluster.start(C);
+}
+
+/// The cart has a pen, and then this happens.
+pub fn snapshot_after(story: impl Fn(&mut Cluster)) -> Cluster {
+    let mut cluster = at_snapshot(&cart("k"), 1);
+    story(&mut cluster);
+    cluster.run_for(seconds(1));
+    assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
+    cluster
+}
+
+fn with_a_first_version(key: &Key) -> Cluster {
+    let mut cluster = at_snapshot(&cart("k"), 1);
+    cluster.save(A, key, put(None, "first"));
+    cluster.run_for(seconds(1));
+    assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
+    cluster
+}
+
+/// Only the hashes of the values tell the two rows apart.
+#[test]
+fn a_node_that_is_reverted_together_with_its_witness_ends_no_saved_put() {
+    let key = object("k");
+    let mut cluster = with_a_first_version(&key);
+    cluster.save(A, &key, put(None, "second"));
+    revert_with_the_witness(&mut cluster, || with_a_first_version(&key));
+    cluster.save(A, &key, put(None, "third"));
+    let versions = in_the_end(&mut cluster, &key);
+    assert_eq!(
+        versions, "1 first, 1 second, 1 third",
+        "a saved put is lost"
+    );
+}
+
+/// The ticket has the dot that the tv gets.
+#[test]
+fn a_node_that_is_reverted_together_with_its_witness_ends_no_saved_lowering() {
+    let key = cart("k");
+    let snapshot = || {
+        let mut cluster = at_snapshot(&key, 1);
+        cluster.save(B, &key, add("mug", 3));
+        cluster.run_for(seconds(1));
+        assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
+        cluster
+    };
+    let mut cluster = snapshot();
+    let read = cluster.read(A, &key);
+    cluster.save(A, &key, lower(read, "mug", 1));
+    revert_with_the_witness(&mut cluster, snapshot);
+    cluster.save(A, &key, add("tv", 1));
+    let cart = in_the_end(&mut cluster, &key);
+    assert_eq!(cart, "2 mug, 1 pen, 1 tv", "a saved lowering is lost");
+}
+
+/// A read finds both puts before any store has, and mends an owner with one of them.
+#[test]
+fn a_read_that_finds_two_puts_with_one_dot_loses_neither() {
+    for (before, after) in [("second", "third"), ("third", "second")] {
+        let key = object("k");
+        let mut cluster = with_a_first_version(&key);
+        cluster.save(A, &key, put(None, before));
+        revert_with_the_witness(&mut cluster, || with_a_first_version(&key));
+        cluster.hold(|packet| packet.kind == "fetched" && packet.from == C);
+        cluster.run_for(seconds(2));
+        cluster.isolate(&[C]);
+        cluster.save(A, &key, put(None, after));
+        cluster.run_for(seconds(5));
+        cluster.hold(|packet| packet.kind == "fetched");
+        cluster.mend_all();
+        cluster.run_for(seconds(1));
+        cluster.read_with(
+            A,
+            &key,
+            Read {
+                r: 3,
+                ..Read::default()
+            },
+        );
+        cluster.run_for(seconds(1));
+        cluster.release();
+        in_the_end(&mut cluster, &key);
+        for owner in [A, B, C] {
+            assert_eq!(cluster.shows(owner, &key), "1 first, 1 second, 1 third");
+        }
+    }
+}
+
+/// The lowering saw the mugs under the dots that the tvs get.
+#[test]
+fn a_lowering_follows_its_units_to_their_new_dots() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 1);
+    cluster.save(A, &key, add("mug", 3));
+    let read = cluster.read(B, &key);
+    cluster.save(B, &key, lower(read, "mug", 1));
+    revert_with_the_witness(&mut cluster, || at_snapshot(&key, 1));
+    cluster.save(A, &key, add("tv", 3));
+    assert_eq!(in_the_end(&mut cluster, &key), "2 mug, 1 pen, 3 tv");
+}
+
+/// The cart is to live for a minute. It is renewed before a revert and after it. This is what it has five minutes later.
+pub fn renewed_around_a_revert(before: &[Option<Duration>], after: Option<Duration>) -> String {
+    let key = cart("k");
+    let renew = |cluster: &mut Cluster, lifetime| {
+        let read = cluster.read_time(A, &key);
+        cluster.save(A, &key, expire(read, lifetime));
+    };
+    let snapshot = || snapshot_after(|cluster| renew(cluster, Some(seconds(60))));
+    let mut cluster = snapshot();
+    before.iter().for_each(|it| renew(&mut cluster, *it));
+    revert_with_the_witness(&mut cluster, snapshot);
+    renew(&mut cluster, after);
+    cluster.run_for(seconds(300));
+    in_the_end(&mut cluster, &key)
+}
+
+#[test]
+fn the_later_of_two_deadlines_with_one_dot_holds() {
+    let short = Some(seconds(100));
+    for long in [Some(seconds(1000)), None] {
+        for (before, after) in [(short, long), (long, short)] {
+            let cart = renewed_around_a_revert(&[before], after);
+            assert_eq!(cart, "1 pen", "{before:?} and then {after:?}");
+        }
+    }
+    assert_eq!(renewed_around_a_revert(&[short], short), "nothing");
+}
+
+/// The forgotten deadline names the mug's dot, which the tv gets once that deadline has passed.
+#[test]
+fn an_expiry_does_not_take_a_later_add_that_has_the_dot_of_an_expired_one() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 1);
+    cluster.save(A, &key, on_every_owner("mug"));
+    let read = cluster.read_time(C, &key);
+    cluster.save(
+        C,
+        &key,
+        Write {
+            w: 3,
+            ..expire(read, Some(seconds(1)))
+        },
+    );
+    revert_with_the_witness(&mut cluster, || at_snapshot(&key, 1));
+    cluster.isolate(&[C]);
+    cluster.run_for(seconds(10));
+    cluster.save(A, &key, add("tv", 1));
+    let cart = in_the_end(&mut cluster, &key);
+    assert!(cart.contains("1 tv"), "a saved write is lost: {cart}");
+}
+
+/// The read saw a mug, under the dot that a tv gets.
+pub fn after_a_removal_with_a_read_from_before_a_revert() -> String {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 1);
+    cluster.save(A, &key, on_every_owner("mug"));
+    let read = cluster.read(A, &key);
+    revert_with_the_witness(&mut cluster, || at_snapshot(&key, 1));
+    cluster.save(A, &key, add("tv", 1));
+    assert_eq!(in_the_end(&mut cluster, &key), "1 mug, 1 pen, 1 tv");
+    cluster.save(C, &key, remove(read, "mug"));
+    in_the_end(&mut cluster, &key)
+}
+
+#[test]
+fn a_removal_whose_read_is_from_before_a_revert_takes_no_other_item() {
+    let cart = after_a_removal_with_a_read_from_before_a_revert();
+    assert!(
+        cart.ends_with("1 pen, 1 tv"),
+        "a removal takes the wrong item: {cart}"
+    );
+}
