@@ -46,7 +46,13 @@ again, but the refused node prints the right one. A node that is cut off, and th
 The order is still lost if the node restarts before that, or if it was the first removal's clock that was wrong: nothing then says how old that is.
 `a_second_removal_holds_although_its_node_missed_the_first_and_has_a_slow_clock`, whose node hears of no clock, is still expected to fail.
 
-Giving an order again has a cost of the same kind. If a later removal was also numbered by a slow clock, it looks like an earlier one, and a node that was readmitted after it is removed.
-An order through a right clock would have outranked it too. `a_first_removal_leaves_what_followed_the_second_although_both_clocks_are_slow` is expected to fail.
+**Two slow clocks.** Giving an order again had a cost of the same kind. If a later removal was also numbered by a slow clock, it looked like an earlier one, and a node that was readmitted after it was removed.
+An order through a right clock would have outranked it too. The fault was in the later number, and that cannot be mended once it has been printed, since a credential may follow it.
+So a removal is now dated no earlier than the last time that two machines agreed on, plus what the node has run since. That only ever raises a number toward the right one, and costs nothing.
+`a_first_removal_leaves_what_followed_the_second_although_both_clocks_are_slow` fails without it, and `a_second_removal_revokes_what_followed_the_first_although_both_clocks_are_slow` shows that the thief stays out.
+These stories used to make their numbers up. They now slow the node's clock, and ask it for the date as the admin API does.
+
+A node that has heard no other clock since it started still has only its own, and so has one that agrees with another slow one. It could refuse the order, but the last machine in reach must be able to shut a thief out.
+`a_first_removal_leaves_what_followed_a_second_through_a_slow_node_that_started_alone` is expected to fail.
 
 Two tests of who may call the admin API removed the name `nobody`, and expected 404. They now expect 200, which is the fix itself. Their 401s and 403s are as they were.

@@ -9,7 +9,7 @@ use axum::http::StatusCode;
 use cartwheel_api::http::Problem;
 use cartwheel_protocol::{MemberStatus, WrongMember};
 use cartwheel_ring::{Layout, Member, Members, NodeId, Phase, Ring};
-use cartwheel_runtime::{check_name, clock, removal_number};
+use cartwheel_runtime::{check_name, removal_number};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -96,18 +96,20 @@ pub(crate) async fn remove(
     is_valid.map_err(|reason| Problem::new(StatusCode::NOT_FOUND, reason))?;
     // A credential that is in use is revoked even if it follows a removal that never was.
     let in_use = admin.handle.peers().latest_credential_of(&name);
-    let at_least = removal_number(clock::timestamp().0).max(in_use.unwrap_or_default());
     let removal = admin
         .handle
         .with_node(move |node, now| {
+            let date = node.date_of_removal(now);
+            let at_least = removal_number(date).max(in_use.unwrap_or_default());
             node.remove(now, &name, at_least)?;
-            Ok(node.members().get(id).and_then(|it| it.revoked_until))
+            let listed = node.members().get(id).and_then(|it| it.revoked_until);
+            Ok(listed.unwrap_or(at_least))
         })
         .await?
         .map_err(wrong_member)?;
     Ok(Json(Removed {
         accepted: true,
-        removal: removal.unwrap_or(at_least),
+        removal,
     }))
 }
 

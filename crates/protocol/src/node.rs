@@ -314,6 +314,12 @@ impl Node {
         self.move_member(now, name, Dismissal::Leave)
     }
 
+    /// The date by which to number a removal that is ordered now, in milliseconds since 1970. A slow clock does not lower it,
+    /// unless this node has heard no other since it started.
+    pub fn date_of_removal(&self, now: Time) -> u64 {
+        self.gossip.date_of_removal(&self.local, now).0
+    }
+
     /// Takes a member off the ring without waiting for it, and sets its [`Member::revoked_until`]. The driver enforces that.
     /// The name need not be listed.
     pub fn remove(&mut self, now: Time, name: &str, revoked_until: u64) -> Result<(), WrongMember> {

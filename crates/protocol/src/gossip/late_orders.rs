@@ -1,7 +1,10 @@
-//! Giving a removal again, if a slow clock has let an earlier one outrank it.
+//! Keeping two removals of one name in order, although a clock is slow.
 //!
-//! A removal is numbered by its node's clock, in milliseconds, and above the last removal of the name that the node knows of.
-//! If it has missed one, only the clocks say which came later. So the node keeps each order until it has heard the
+//! A removal is numbered by its date, in milliseconds, and above the last removal of the name that its node knows of.
+//! If it has missed one, only the dates say which came later. A date is no earlier than the last time that two machines agreed on,
+//! and what has passed since.
+//!
+//! A node that has been alone since it started knows no such time. So it keeps each order until it has heard the
 //! revocations of half of the cluster, and a time that two machines agree on. It then knows the number that a right
 //! clock would have given. If a removal from before that has outranked the order, it gives the order again.
 
@@ -18,11 +21,10 @@ use crate::local::Local;
 const MAX_UNCHECKED: usize = 4096;
 
 struct Order {
-    /// The number that its clock gave it, and the one that it was listed with, which may be higher.
+    /// The number that its date gave it, and the one that it was listed with, which may be higher.
     number: u64,
     listed: Option<u64>,
     given: Time,
-    /// What this node's wall clock said then.
     dated: Timestamp,
 }
 
@@ -34,9 +36,21 @@ pub(super) struct UncheckedOrders {
     /// The agreed time when the last order was given.
     agreed_then: Timestamp,
     orders: BTreeMap<NodeId, Order>,
+    /// The latest agreed time, and a moment by which it had come. That is in running time, since the driver
+    /// takes it for a pause when a slow wall clock is put right.
+    last_agreed: Option<(Timestamp, Time)>,
 }
 
 impl UncheckedOrders {
+    /// The date of an order that is given at `now`.
+    pub fn date(&self, local: &Local, now: Time) -> Timestamp {
+        let since = |(time, at): (Timestamp, Time)| {
+            Timestamp(time.0.saturating_add((local.now - at).as_millis() as u64))
+        };
+        let at_least = self.last_agreed.map(since).unwrap_or_default();
+        local.wall_clock.at(now).max(at_least)
+    }
+
     pub fn add(
         &mut self,
         local: &Local,
@@ -46,7 +60,7 @@ impl UncheckedOrders {
         listed: Option<u64>,
     ) {
         if self.orders.len() < MAX_UNCHECKED || self.orders.contains_key(&name) {
-            let (given, dated) = (local.real_now, local.wall_clock.at(local.real_now));
+            let (given, dated) = (local.real_now, self.date(local, local.real_now));
             let order = Order {
                 number,
                 listed,
@@ -61,6 +75,9 @@ impl UncheckedOrders {
 
     /// Asks the witnesses that are due. Once enough have answered, returns the names to remove again, with their numbers.
     pub fn pursue(&mut self, local: &mut Local) -> Vec<(NodeId, u64)> {
+        if local.agreement.time != self.last_agreed.unwrap_or_default().0 {
+            self.last_agreed = Some((local.agreement.time, local.now));
+        }
         let Some(inquest) = &mut self.inquest else {
             return Vec::new();
         };
@@ -82,7 +99,8 @@ impl UncheckedOrders {
             let highest = records.filter_map(|it| it.revoked_until).max()?;
             (order.listed < Some(highest) && highest < number).then_some((name, number))
         };
-        let Self { orders, .. } = std::mem::take(self);
+        self.inquest = None;
+        let orders = std::mem::take(&mut self.orders);
         orders.into_iter().filter_map(again).collect()
     }
 }

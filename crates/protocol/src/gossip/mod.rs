@@ -21,6 +21,7 @@ mod tests;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cartwheel_causal::Timestamp;
 use cartwheel_ring::{Member, NodeId, Phase};
 
 use self::hearing::{Hearing, Orders, is_dismissal, is_new_process};
@@ -256,6 +257,10 @@ impl Gossip {
             }
         }
         self.call_on_absentee(local);
+    }
+
+    pub fn date_of_removal(&self, local: &Local, now: Time) -> Timestamp {
+        self.unchecked.date(local, now)
     }
 
     fn check_orders(&mut self, local: &mut Local) {

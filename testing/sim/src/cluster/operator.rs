@@ -159,6 +159,18 @@ impl Cluster {
         assert!(self.drive(via, |node, now| node.remove(now, &name, number).is_ok()));
     }
 
+    /// The same, but `via` numbers the order as a server does, and its clock is `lag` slower than usual just then. Gives the number.
+    pub fn repeat_removal_by_clock(&mut self, host: Host, via: Host, lag: Duration) -> u64 {
+        let name = self.machines[host].member.name.clone();
+        let reading = self.wall_clock(via) - lag;
+        self.drive(via, |node, now| {
+            node.set_wall_clock(now, reading);
+            let number = node.date_of_removal(now);
+            assert!(node.remove(now, &name, number).is_ok());
+            number
+        })
+    }
+
     /// Asks a node what an import or export does. Gives the number of peers that it still waits for.
     pub fn peers_awaited(&mut self, host: Host, within: Duration) -> usize {
         let awaited = self.drive(host, |node, now| node.settle(now, within));

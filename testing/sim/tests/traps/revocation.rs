@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use cartwheel_protocol::{Time, Traffic};
+use cartwheel_protocol::Traffic;
 use cartwheel_ring::{NodeId, Phase};
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
 
@@ -389,18 +389,28 @@ fn a_thief_adds_nobody_through_a_member_that_is_cut_off_with_it() {
 }
 
 /// The victim's clock is ten minutes slow, and it is cut off. Returns the two orders' numbers, and the one that all end up with.
-/// The other order is numbered by a clock that is `others_lag` milliseconds slow.
-fn remove_on_both_sides_of_a_cut(order: [Host; 2], others_lag: u64) -> ([u64; 2], u64) {
+/// The other order goes to a node whose clock is `others_lag` slow. Those in `alone` have heard nobody since they started.
+fn remove_on_both_sides_of_a_cut(
+    order: [Host; 2],
+    others_lag: Duration,
+    alone: &[Host],
+) -> ([u64; 2], u64) {
     let mut cluster = nine();
     cluster.set_wall_clock(VICTIM, -600_000);
     cluster.crash(8);
     cluster.isolate(&[VICTIM]);
+    for &host in alone {
+        cluster.isolate(&[host]);
+        cluster.restart(host);
+    }
     let numbers = order.map(|via| {
         cluster.run_for(seconds(20));
-        let now = (cluster.now() - Time::default()).as_millis() as u64;
-        let number = now + 1_000_000 - if via == VICTIM { 600_000 } else { others_lag };
-        cluster.repeat_removal(8, via, number);
-        number
+        let lag = if via == VICTIM {
+            seconds(0)
+        } else {
+            others_lag
+        };
+        cluster.repeat_removal_by_clock(8, via, lag)
     });
     cluster.run_for(seconds(20));
     cluster.mend_all();
@@ -416,25 +426,65 @@ fn remove_on_both_sides_of_a_cut(order: [Host; 2], others_lag: u64) -> ([u64; 2]
 
 #[test]
 fn a_second_removal_through_a_slow_clock_revokes_what_followed_the_first() {
-    let ([first, _], in_the_end) = remove_on_both_sides_of_a_cut([0, VICTIM], 0);
-    assert!(in_the_end > first, "the second removal was lost");
+    for alone in [&[][..], &[VICTIM]] {
+        let ([first, _], in_the_end) =
+            remove_on_both_sides_of_a_cut([0, VICTIM], seconds(0), alone);
+        assert!(in_the_end > first, "the second removal was lost");
+    }
 }
 
 #[test]
 fn a_first_removal_through_a_slow_clock_leaves_what_followed_the_second() {
-    let ([_, second], in_the_end) = remove_on_both_sides_of_a_cut([VICTIM, 0], 0);
-    assert_eq!(in_the_end, second);
+    for alone in [&[][..], &[VICTIM]] {
+        let ([_, second], in_the_end) =
+            remove_on_both_sides_of_a_cut([VICTIM, 0], seconds(0), alone);
+        assert_eq!(in_the_end, second);
+    }
+}
+
+/// If the second were dated by its own clock, the victim would take it for an earlier one, and give its order again.
+#[test]
+fn a_first_removal_leaves_what_followed_the_second_although_both_clocks_are_slow() {
+    for alone in [&[][..], &[VICTIM]] {
+        let ([_, second], in_the_end) =
+            remove_on_both_sides_of_a_cut([VICTIM, 0], seconds(300), alone);
+        assert_eq!(
+            in_the_end, second,
+            "what followed the second removal was revoked"
+        );
+    }
+}
+
+#[test]
+fn a_node_that_is_cut_off_with_a_slow_clock_dates_a_removal_by_the_time_that_it_last_agreed_on() {
+    let mut cluster = nine();
+    cluster.crash(8);
+    cluster.isolate(&[VICTIM]);
+    cluster.run_for(seconds(60));
+    let [right, slow] = [(0, 0), (VICTIM, 600)]
+        .map(|(via, lag)| cluster.repeat_removal_by_clock(8, via, seconds(lag)));
+    assert!((right - 2000..=right).contains(&slow), "{slow}, {right}");
+}
+
+#[test]
+fn a_second_removal_revokes_what_followed_the_first_although_both_clocks_are_slow() {
+    for alone in [&[][..], &[VICTIM], &[VICTIM, 0]] {
+        let ([first, _], in_the_end) =
+            remove_on_both_sides_of_a_cut([0, VICTIM], seconds(300), alone);
+        assert!(in_the_end > first, "the second removal was lost");
+    }
 }
 
 /// The open bugs of `docs/known-defects.md`. Each test asks for the right answer, and is expected to fail.
 mod known_issues {
     use super::*;
 
-    /// The victim takes the second order for an earlier one, and gives its own again.
+    /// The second order's node has only its own clock to date it by.
     #[test]
     #[should_panic = "what followed the second removal was revoked"]
-    fn a_first_removal_leaves_what_followed_the_second_although_both_clocks_are_slow() {
-        let ([_, second], in_the_end) = remove_on_both_sides_of_a_cut([VICTIM, 0], 300_000);
+    fn a_first_removal_leaves_what_followed_a_second_through_a_slow_node_that_started_alone() {
+        let ([_, second], in_the_end) =
+            remove_on_both_sides_of_a_cut([VICTIM, 0], seconds(300), &[VICTIM, 0]);
         assert_eq!(
             in_the_end, second,
             "what followed the second removal was revoked"
