@@ -29,14 +29,22 @@ A record is **unsettled** on a node until that node knows it to be on a majority
 Now an owner keeps such a record **dormant**, filed under the owner that lacks it (`store/dormant.rs`). So does a voter that first gets a record by delivery. When any other node catches up on the partition, the
 dormant records are delivered to every owner, and the log is sent to that node again. It does not vote until it has them. Nothing has to tell an old disk from a restart, and the owner that was away is sent nothing more at its rejoin.
 
+**After two lost disks.** A record that was on every owner is dormant on none, so two wipes left it on one. Now an owner that has yet to move into a partition says so when it syncs. If its name has had
+another disk, or it has no predecessor among the members, each other owner **refills** it: it sends every record of the partition, page by page from its table. The owner does not vote until it has them.
+A refill goes on through changes of ring, and begins again if the owner restarts. An ordinary join needs none, since the predecessor hands its records on.
+
 **After a degraded read.** Such a read cannot take a record to a majority, so a removal that built on it ended dots on nodes that never got their record. The retry's copy then stayed, for good if that disk was lost.
 Now the context of a degraded read carries the unsettled records of what it shows, and an edit that ends their dots takes them to its replicas.
 
 **What is left.** Both cases need a lost disk.
 
-- A record that was on every owner is on a majority after one loss, so it is not fetched. After a second loss it is on one owner. The retry's record still goes to every owner, and reads count both until it has.
-  A cure would fetch hours of records at every start, since an old disk looks like any other.
+- An old or salvaged disk is not refilled, and nor is a new owner whose predecessor is wiped before it has handed its records on. After two such losses a record is on one owner. The retry's record still goes to every owner,
+  and reads count both until it has. An old disk looks like any other, so a cure would fetch hours of records at every start.
 - A replica shows a read only sixteen records, and a context holds a kilobyte of them. A removal of a further attempt can still end dots on nodes that never get their record, and the history checker still allows for that.
+
+No store with bounded contexts can cure the second. Let a node that is cut off take k keyed adds, show them to a read, and lose its disk. The context is then all that is left of them. After the shopper has cleared
+the cart with it, an add must vanish if its key was among the k, and must stay if it was not. So the context must tell every set of k keys from every other, and grows with k. Whatever its bound, the node would have to
+refuse the next add or the read, or the cluster the removal. But a write must be saved on any W nodes, and a degraded read must show what they hold. A larger bound would only move the line.
 
 ## Tests
 
@@ -46,7 +54,8 @@ Now the context of a degraded read carries the unsettled records of what it show
 - `a_strict_read_does_not_count_a_retry_twice_on_new_owners`
 - `a_strict_read_does_not_count_attempts_that_race_twice`
 
-`traps/lost_records.rs` has those of lost disks, such as `a_strict_read_does_not_count_a_retry_twice_after_a_wipe`. The history checker now excuses a second copy only after two losses.
+`traps/lost_records.rs` has those of lost disks, such as `a_strict_read_does_not_count_a_retry_twice_after_a_wipe` and `a_strict_read_does_not_count_a_retry_twice_after_two_wipes`.
+The history checker now excuses a second copy only after two losses. Its histories do not tell a wipe from a salvage.
 
 `idempotency/read_model.rs` finds no wrong read in 3.6 million states, and finds one if any of five rules is dropped. It was written after the code. The history checker now allows no second copy in a
 read that is not degraded. What is left has two tests that are expected to fail, which [the known defects](../docs/known-defects.md#a-retry-can-count-twice-after-a-disk-is-lost) name.
@@ -59,11 +68,14 @@ A read that races a keyed write takes a second round trip, and a third on a cart
 up to half an hour for a busy node, by arithmetic. A partition with two or three new owners has only degraded reads meanwhile. A node reads its log of undelivered records when it starts.
 
 While an owner is away, the others write each keyed write's record twice, and keep both copies as long. If one of them restarts within those hours, it votes only once those records have been delivered.
+A wiped or replaced node, and the heirs of a removed one, are sent the last three to six hours of their partitions' records by both other owners, at the pace of background work. They give only degraded answers
+until then, which by the same arithmetic can be an hour on a busy node. `cartwheel_records_refilled_total` counts those records.
 The context of a degraded read is about 60 characters longer for each record, up to 1,400.
 
 ## Attempts that failed
 
 - **Counting any owner toward the majority.** In seed 268 a record was settled by a new owner that had yet to get its predecessor's, and so met no twin. Only voters count now.
+- **Refilling only while the log was idle.** A hot cart's log never is, so the wiped owner never voted. A refill now has a chunk of its own under way.
 - **Replying to the second round after an fsync.** With slow disks everywhere, read p99 went from 25 to 857 ms. An owner now replies from memory, as it does to the first round.
 
 ## Independent attack

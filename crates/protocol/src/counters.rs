@@ -138,6 +138,8 @@ counters! {
     records_dormant,
     /// Writes whose dormant records were delivered after all, because another owner was catching up
     records_woken,
+    /// Idempotency records that were sent to an owner which had lost its disk, or had no predecessor to get them from
+    records_refilled,
     /// Loads of a handoff that were put off, because idempotency records from a cut had yet to be settled
     loads_awaiting_records,
     /// Idempotency records given up on, because an owner was away for longer than they are kept

@@ -20,7 +20,7 @@
 //!    a read that meets it takes it to a majority before it answers. (`coordinator/read/sharing.rs`)
 //! 6. A new owner does not vote until its predecessor has delivered all its records. (`background/catch_up`)
 //! 7. Nor does any owner that is catching up vote until the others have sent it the records that some owner may lack, since it
-//!    may have lost its own copies. (`store/dormant.rs`, `background/record_delivery.rs`)
+//!    may have lost its own copies. One on an empty disk is sent them all. (`store/dormant.rs`, `background/record_delivery.rs`)
 //! 8. A degraded read cannot take records to a majority, so its context carries them, and so does an edit that ends their dots.
 //!    ([`for_context`], `coordinator/writers.rs`)
 //!

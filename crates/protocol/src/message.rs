@@ -639,6 +639,8 @@ pub(crate) enum RepairMessage {
         wants_marks: bool,
         /// The asker's run, if it is catching up, and so may have lost idempotency records before that run.
         wants_records: Option<Id>,
+        /// The partitions that both own, and that the asker has yet to move into. It may lack all of their records.
+        moving_in: Vec<Partition>,
     },
     /// The state of every partition, as runs, and the roots of each group that differs.
     Compared {

@@ -130,8 +130,8 @@ impl Pair<'_> {
         merges
     }
 
-    /// Such a read takes the records of all that it shows to a majority of the owners. An owner that loses its disk gets
-    /// back those that some other lacks, but the owners that lose theirs one after another may be a majority.
+    /// Such a read takes the records of all that it shows to a majority of the owners. An owner on an old or salvaged disk gets
+    /// back only those that some other lacks, and the owners that lose theirs one after another may be a majority.
     fn met_in_any_fresh_read(&self, may_never_meet: Option<Time>) -> Save {
         let lost = self.excuses.second_loss_from(self.earlier.start);
         Save {

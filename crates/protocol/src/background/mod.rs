@@ -131,6 +131,7 @@ impl Background {
                 ref groups,
                 wants_marks,
                 wants_records,
+                ref moving_in,
             } => serve::compare(
                 local,
                 from,
@@ -140,6 +141,7 @@ impl Background {
                 groups,
                 wants_marks,
                 wants_records,
+                moving_in,
                 &mut self.records,
             ),
             RepairMessage::Describe {

@@ -10,6 +10,9 @@
 //! An owner that is catching up may have lost what it had confirmed. So it is **reminded**: it is sent the log again, with the
 //! dormant entries woken (`store/dormant.rs`), and is told not to vote until it has all that was there before its run.
 //!
+//! An owner on an empty disk has lost even the records that every owner had, and so has one whose predecessor is gone. It is
+//! **refilled**: it is sent all of the partition's records, straight from their table, and does not vote until it has them.
+//!
 //! A large chunk is sent only after the owner has accepted an empty one, so an owner that is busy or not ready yet does
 //! not have the same records sent to it again and again.
 
@@ -26,16 +29,20 @@ use crate::idempotency::IdempotencyRecord;
 use crate::local::Local;
 use crate::message::{Id, Meeting, RepairMessage, Verdict};
 use crate::pacing::pacer::cost;
-use crate::store::{Digest, Hold, Sequence, StoreUnavailable, read_all};
+use crate::store::{CHUNK_RECORDS, Digest, Hold, Sequence, StoreUnavailable, read_all};
 use crate::timing::ACKNOWLEDGEMENT_LIFE;
 use crate::timing::background::BUSY;
 use crate::timing::retries::DELIVERY_BACKOFF;
 use crate::{Map, Time};
 
-/// Not counting those to owners that are being left alone, which are sent no more.
+/// Of logs, and of refills. Not counting those to owners that are being left alone, which are sent no more.
 const MAX_SHIPMENTS: usize = 32;
+const MAX_PAGES: usize = 16;
 /// How many partitions are looked at in one beat, so that a long outage costs little.
 const CONSIDERED_PER_BEAT: usize = 1024;
+
+/// When few refills are left, their pages share this many records. A hot cart makes several chunks in a round trip.
+const RECORDS_IN_PAGES: usize = 4096;
 
 /// A chunk with this many records is large.
 pub(super) const LARGE_CHUNK_RECORDS: usize = 32;
@@ -47,13 +54,29 @@ struct Route {
     owner: NodeId,
 }
 
-/// A chunk of a log that an owner has yet to confirm.
+/// A chunk of records that an owner has yet to confirm.
 struct Shipment {
     request: PendingRequest,
     /// The records of a large chunk, until the owner has accepted the empty one.
     held_back: Vec<IdempotencyRecord>,
-    entries: Vec<Sequence>,
-    end: Sequence,
+    cargo: Cargo,
+}
+
+/// A route carries one chunk from each at a time, so that a log which never ends holds up no refill.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    Log,
+    Table,
+}
+
+enum Cargo {
+    /// The last of the log's entries before `end`.
+    Log {
+        entries: Vec<Sequence>,
+        end: Sequence,
+    },
+    /// A page of a refill, and where the next begins.
+    Page { next: Option<Bytes> },
 }
 
 /// A chunk that an owner has confirmed, and that counts once this node has kept the aliases that came back.
@@ -79,6 +102,24 @@ struct Reminder {
     updated: Time,
 }
 
+/// The refills that have been asked for. They outlast a change of ring, since they can take longer than a ring stands.
+#[derive(Default)]
+struct Refills {
+    /// The run of the owner that each is for, whether it has ended or not.
+    runs: Map<Route, Id>,
+    /// Where each goes on, until it has ended.
+    next: BTreeMap<Route, Bytes>,
+}
+
+impl Refills {
+    fn advance(&mut self, route: Route, next: Option<Bytes>) {
+        match next {
+            Some(next) => self.next.insert(route, next),
+            None => self.next.remove(&route),
+        };
+    }
+}
+
 /// The background work of seeing records to their owners.
 pub(super) struct RecordDelivery {
     deliveries: Deliveries,
@@ -102,12 +143,13 @@ struct Deliveries {
     delivered: Map<Route, Sequence>,
     /// Where the last chunk ends that an owner confirmed while it did not vote. It counts toward no majority until all have that.
     unvouched: Map<Route, Sequence>,
-    shipments: BTreeMap<Route, Shipment>,
-    receipts: BTreeMap<Route, Receipt>,
+    shipments: BTreeMap<(Route, Source), Shipment>,
+    receipts: BTreeMap<(Route, Source), Receipt>,
     /// The owners that turned a chunk down or are stalled on one, and when to try them again.
     backoffs: Map<NodeId, Time>,
     bequest: Option<Bequest>,
     reminders: Map<NodeId, Reminder>,
+    refills: Refills,
     /// The routes whose owner is waiting for dormant entries from before some place.
     to_wake: BTreeMap<Route, Sequence>,
     /// For each partition, the place after the last entry that was woken.
@@ -183,6 +225,26 @@ impl RecordDelivery {
         self.deliveries.remind(local, owner, run, partitions)
     }
 
+    /// Sees to it that an owner gets all the records of those partitions that it is moving into, and in which no predecessor
+    /// will give it them. Returns those in which it has yet to. The owner must just have been [reminded](Self::remind).
+    pub fn refill(
+        &mut self,
+        local: &Local,
+        owner: NodeId,
+        run: Id,
+        moving_in: &[Partition],
+    ) -> Vec<Partition> {
+        let (refills, mut owed) = (&mut self.deliveries.refills, Vec::new());
+        for &partition in moving_in.iter().filter(|it| local.partitions.has(**it)) {
+            let route = Route { partition, owner };
+            if needs_refill(local, route) && refills.runs.insert(route, run) != Some(run) {
+                refills.next.insert(route, Bytes::new());
+            }
+            owed.extend(refills.next.contains_key(&route).then_some(partition));
+        }
+        owed
+    }
+
     /// Whether this node has given a partition up, and `owner` takes its place and has yet to get some of its records.
     pub fn owes_successor(&self, local: &Local, partition: Partition, owner: NodeId) -> bool {
         let route = Route { partition, owner };
@@ -239,16 +301,22 @@ impl Deliveries {
             let aliases = entry.get().aliases.iter();
             read_all(aliases.map(|(key, aliases)| local.keep_bare(key, aliases)))?;
             local.store.mark_progress();
-            let (route, Receipt { shipment, .. }) = entry.remove_entry();
-            self.advance(local, route, &shipment.entries, shipment.end);
-            self.continuing.push(route);
+            let ((route, _), Receipt { shipment, .. }) = entry.remove_entry();
+            match shipment.cargo {
+                Cargo::Log { entries, end } => {
+                    self.advance(local, route, &entries, end);
+                    self.continuing.push(route);
+                }
+                Cargo::Page { next } => self.refills.advance(route, next),
+            }
         }
+        self.ship_pages(local)?;
         while let Some(route) = self.continuing.pop_if(|_| local.pacer.has_credit()) {
             self.ship(local, route)
                 .inspect_err(|_| self.continuing.push(route))?;
         }
         while self.considerations_left > 0
-            && self.moving() < MAX_SHIPMENTS
+            && self.moving(Source::Log) < MAX_SHIPMENTS
             && local.pacer.has_credit()
         {
             let overdue = local.store.overdue();
@@ -303,8 +371,8 @@ impl Deliveries {
                 };
                 self.reminders.insert(owner, reminder);
                 self.delivered.retain(|route, _| route.owner != owner);
-                self.shipments.retain(|route, _| route.owner != owner);
-                self.receipts.retain(|route, _| route.owner != owner);
+                self.shipments.retain(|(route, _), _| route.owner != owner);
+                self.receipts.retain(|(route, _), _| route.owner != owner);
             }
         }
         let Reminder { logged, until, .. } = self.reminders[&owner];
@@ -318,11 +386,8 @@ impl Deliveries {
             .awaiting_before(|partition| end(partition).max(until));
         let mut owed = BTreeSet::new();
         for &partition in partitions {
-            let (route, owners) = (
-                Route { partition, owner },
-                local.view.ring().owners(partition),
-            );
-            if !owners.contains(&owner) || !owners.contains(&local.me) {
+            let route = Route { partition, owner };
+            if !is_between_owners(local, route) {
                 continue;
             }
             let is_dormant = local.store.shelf_for(partition, owner, until).is_some();
@@ -336,6 +401,34 @@ impl Deliveries {
             self.to_wake.extend(is_dormant.then_some((route, until)));
         }
         owed
+    }
+
+    fn ship_pages(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
+        let mut after = Bound::Unbounded;
+        while !self.refills.next.is_empty()
+            && self.moving(Source::Table) < MAX_PAGES
+            && local.pacer.has_credit()
+            && let Some((&route, from)) = (self.refills.next.range((after, Bound::Unbounded)))
+                .find(|(route, _)| self.is_free(local, **route, Source::Table))
+        {
+            let count = CHUNK_RECORDS.max(RECORDS_IN_PAGES / self.refills.next.len());
+            let page = local.store.record_page(route.partition, from, count)?;
+            local.store.mark_progress();
+            local.pacer.spend(cost::SCANNED * page.records.len() as i64);
+            local.counters.records_refilled += page.records.len() as u64;
+            match page.records.is_empty() {
+                true => self.refills.advance(route, page.next),
+                false => self.dispatch(local, route, page.records, Cargo::Page { next: page.next }),
+            }
+            after = Bound::Excluded(route);
+        }
+        Ok(())
+    }
+
+    fn is_free(&self, local: &Local, route: Route, source: Source) -> bool {
+        !(self.shipments.contains_key(&(route, source))
+            || self.backoffs.contains_key(&route.owner)
+            || local.is_down(route.owner))
     }
 
     fn wake_dormant(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
@@ -366,9 +459,9 @@ impl Deliveries {
     ) {
         self.follow_ring(local);
         let is_awaited =
-            |_: &Route, shipment: &mut Shipment| shipment.request.is_answered_by(route.owner, id);
-        let Some((_, mut shipment)) = self.shipments.extract_if(route..=route, is_awaited).next()
-        else {
+            |_: &_, shipment: &mut Shipment| shipment.request.is_answered_by(route.owner, id);
+        let slots = (route, Source::Log)..=(route, Source::Table);
+        let Some((slot, mut shipment)) = self.shipments.extract_if(slots, is_awaited).next() else {
             return;
         };
         shipment.request.answered(local);
@@ -377,19 +470,21 @@ impl Deliveries {
             shipment
                 .request
                 .postpone(local.now + BUSY.first.mul_f64(local.rng.f64()));
-            self.shipments.insert(route, shipment);
+            self.shipments.insert(slot, shipment);
         } else if !matches!(verdict, Verdict::Kept) {
             self.backoffs
                 .insert(route.owner, local.now + DELIVERY_BACKOFF);
         } else if shipment.held_back.is_empty() {
-            if !meeting.votes {
-                self.unvouched.insert(route, shipment.end);
+            if !meeting.votes
+                && let Cargo::Log { end, .. } = shipment.cargo
+            {
+                self.unvouched.insert(route, end);
             }
             let aliases = meeting.aliases;
-            self.receipts.insert(route, Receipt { shipment, aliases });
+            self.receipts.insert(slot, Receipt { shipment, aliases });
         } else {
             shipment.request = send(local, route, std::mem::take(&mut shipment.held_back));
-            self.shipments.insert(route, shipment);
+            self.shipments.insert(slot, shipment);
         }
     }
 
@@ -399,12 +494,13 @@ impl Deliveries {
             .iter()
             .filter(|(_, shipment)| shipment.request.is_stalled(local));
         self.backoffs
-            .extend(stalled.map(|(route, _)| (route.owner, local.now + DELIVERY_BACKOFF)));
+            .extend(stalled.map(|((route, _), _)| (route.owner, local.now + DELIVERY_BACKOFF)));
     }
 
-    fn moving(&self) -> usize {
-        let routes = self.shipments.keys().chain(&self.continuing);
-        routes
+    fn moving(&self, source: Source) -> usize {
+        let slots = self.shipments.keys().filter(|it| it.1 == source);
+        let continuing = self.continuing.iter().filter(|_| source == Source::Log);
+        (slots.map(|(route, _)| route).chain(continuing))
             .filter(|route| !self.backoffs.contains_key(&route.owner))
             .count()
     }
@@ -415,9 +511,17 @@ impl Deliveries {
                 .bequest
                 .take()
                 .filter(|bequest| !local.partitions.of(bequest.partition).is_owner);
+            let mut refills = std::mem::take(&mut self.refills);
+            refills
+                .runs
+                .retain(|route, _| is_between_owners(local, *route));
+            refills
+                .next
+                .retain(|route, _| is_between_owners(local, *route));
             *self = Self {
                 members: local.view.digest(),
                 bequest,
+                refills,
                 ..Self::default()
             };
         }
@@ -429,7 +533,7 @@ impl Deliveries {
 
     /// Sends an owner its next chunk, if it is due one.
     fn ship(&mut self, local: &mut Local, route: Route) -> Result<(), StoreUnavailable> {
-        let Route { partition, owner } = route;
+        let partition = route.partition;
         let Some(&until) = local.store.overdue().get(&partition) else {
             return Ok(());
         };
@@ -440,7 +544,7 @@ impl Deliveries {
         }
         let is_successor = is_successor(local, route);
         let expired_before = local.store.expired_before().min(until);
-        if from < expired_before && !self.shipments.contains_key(&route) {
+        if from < expired_before && !self.shipments.contains_key(&(route, Source::Log)) {
             let chunk =
                 local
                     .store
@@ -452,10 +556,7 @@ impl Deliveries {
             self.advance(local, route, &chunk.entries, chunk.end);
             return Ok(());
         }
-        if self.shipments.contains_key(&route)
-            || self.backoffs.contains_key(&owner)
-            || local.is_down(owner)
-        {
+        if !self.is_free(local, route, Source::Log) {
             return Ok(());
         }
         let chunk = local
@@ -468,23 +569,35 @@ impl Deliveries {
             return Ok(());
         }
         local.store.mark_progress();
-        let is_large = chunk.records.len() >= LARGE_CHUNK_RECORDS;
+        let (entries, end) = (chunk.entries, chunk.end);
+        self.dispatch(local, route, chunk.records, Cargo::Log { entries, end });
+        Ok(())
+    }
+
+    fn dispatch(
+        &mut self,
+        local: &mut Local,
+        route: Route,
+        records: Vec<IdempotencyRecord>,
+        cargo: Cargo,
+    ) {
+        let is_large = records.len() >= LARGE_CHUNK_RECORDS;
         let (records, held_back) = if is_large {
-            (Vec::new(), chunk.records)
+            (Vec::new(), records)
         } else {
-            (chunk.records, Vec::new())
+            (records, Vec::new())
+        };
+        let source = match cargo {
+            Cargo::Log { .. } => Source::Log,
+            Cargo::Page { .. } => Source::Table,
         };
         let request = send(local, route, records);
-        self.shipments.insert(
-            route,
-            Shipment {
-                request,
-                held_back,
-                entries: chunk.entries,
-                end: chunk.end,
-            },
-        );
-        Ok(())
+        let shipment = Shipment {
+            request,
+            held_back,
+            cargo,
+        };
+        self.shipments.insert((route, source), shipment);
     }
 
     /// An owner has all the entries before `end`, the last of which are these.
@@ -551,6 +664,31 @@ fn send(
         owners,
         records,
     })
+}
+
+fn is_between_owners(local: &Local, Route { partition, owner }: Route) -> bool {
+    let owners = local.view.ring().owners(partition);
+    owners.contains(&owner) && owners.contains(&local.me)
+}
+
+/// Whether an owner that is moving in may lack records that this node has, and that no predecessor will give it.
+fn needs_refill(local: &Local, route: Route) -> bool {
+    let Route { partition, owner } = route;
+    let record = local.view.members().get(owner);
+    let has_lost_a_disk = record.is_some_and(|it| it.incarnation.term > 1);
+    let is_predecessor = |node: &NodeId| {
+        *node != owner
+            && local.view.is_present(*node)
+            && local.view.dc_of(*node) == local.view.dc_of(owner)
+    };
+    let has_predecessor = || {
+        let previous = local.partitions.previous_owners(partition);
+        previous.names().iter().any(is_predecessor)
+    };
+    is_between_owners(local, route)
+        && local.store.has_held_records(partition)
+        && (has_lost_a_disk
+            || (local.partitions.of(partition).has_moved_in() && !has_predecessor()))
 }
 
 /// Whether a route's owner is in this node's data center. If the partition has no owner left there, all stand in.

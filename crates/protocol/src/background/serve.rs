@@ -40,6 +40,7 @@ pub(super) fn compare(
     groups: &[Print],
     wants_marks: bool,
     wants_records: Option<Id>,
+    moving_in: &[Partition],
     records: &mut RecordDelivery,
 ) {
     let partitions: Vec<_> = steps
@@ -77,7 +78,11 @@ pub(super) fn compare(
     let marks = partitions.iter().filter(|_| wants_marks);
     let marks = marks.flat_map(|it| local.marks.table.in_partition(*it));
     let marks = marks.cloned().collect();
-    let remembered = wants_records.map(|run| records.remind(local, from.node, run, &partitions));
+    let remembered = wants_records.map(|run| {
+        let mut owed = records.remind(local, from.node, run, &partitions);
+        owed.extend(records.refill(local, from.node, run, moving_in));
+        owed
+    });
     let is_owed = |partition: &Partition| {
         remembered.as_ref().is_some_and(|it| it.contains(partition))
             || records.owes_successor(local, *partition, from.node)

@@ -22,6 +22,7 @@ use crate::message::{Id, RepairMessage};
 use crate::readiness::{PartitionState, PreviousOwners, Readiness};
 use crate::steps::Steps;
 use crate::store::{Digest, HashRange, Lens, Print};
+use crate::timing::ACKNOWLEDGEMENT_LIFE;
 use crate::{Map, Time, Traffic};
 
 /// Roots are first compared this many at a time.
@@ -159,6 +160,16 @@ impl Syncs {
         };
         let wants_records = matches!(purpose, Purpose::CatchUp | Purpose::Inquiry)
             && partitions.iter().any(is_behind);
+        // Until then, a write may yet count on an earlier run's copy of a record that the peer has not got.
+        let is_time = wants_records && local.now - local.run_began >= ACKNOWLEDGEMENT_LIFE;
+        let is_moving_in = |it: &Partition| {
+            let own = local.partitions.of(*it);
+            is_time
+                && own.is_owner
+                && !own.has_moved_in()
+                && local.view.ring().owners(*it).contains(&peer)
+        };
+        let moving_in = partitions.iter().copied().filter(is_moving_in).collect();
         let wants_records = wants_records.then_some(local.run);
         let partitions: Vec<_> = partitions
             .iter()
@@ -182,6 +193,7 @@ impl Syncs {
             groups,
             wants_marks,
             wants_records,
+            moving_in,
         });
         self.open.insert((peer, purpose), 1);
         self.comparisons.insert(

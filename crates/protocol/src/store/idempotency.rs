@@ -100,7 +100,7 @@ impl Store {
     }
 
     /// At least `count` of a partition's records from the entry `from` on, if there are so many.
-    pub(super) fn record_page(
+    pub fn record_page(
         &mut self,
         partition: Partition,
         from: &[u8],

@@ -46,7 +46,7 @@ pub use self::recovery::{Recovered, Recovery};
 pub(crate) use self::staging::StoreUnavailable;
 pub(crate) use self::survey::{Description, Entry, Scanned};
 pub(crate) use self::tree::{Digest, HashRange, Lens, Position, Print};
-pub(crate) use self::undelivered::{Origin, Sequence};
+pub(crate) use self::undelivered::{CHUNK_RECORDS, Origin, Sequence};
 pub(crate) use self::unsettled::{MAX_CARRIED, Unsettled};
 use self::{
     cache::{Cache, Cached},

@@ -22,7 +22,7 @@ use crate::{Map, Time};
 /// Beyond this many, the oldest entries are overdue as soon as they are on disk.
 const MAX_AWAITING: usize = 1 << 16;
 /// A chunk ends with the entry that takes it to this many records.
-const CHUNK_RECORDS: usize = 256;
+pub(crate) const CHUNK_RECORDS: usize = 256;
 
 /// An entry's place in the log.
 #[derive(
@@ -389,6 +389,10 @@ impl Store {
         holdings
             .filter(|(holding, _)| **holding == Some(Holding::AsOwner))
             .map(|(_, partition)| partition)
+    }
+
+    pub fn has_held_records(&self, partition: Partition) -> bool {
+        self.undelivered.has_held_records(partition)
     }
 
     pub fn is_held_as_owner(&self, partition: Partition) -> bool {

@@ -2,7 +2,7 @@
 
 use cartwheel_checker::{Read, Write};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Packet, Shape, add, cart, remove, seconds};
+use cartwheel_sim::{Cluster, Host, Packet, Shape, add, cart, millis, remove, seconds};
 
 use crate::may_bring_rows;
 
@@ -62,6 +62,98 @@ fn a_strict_read_does_not_count_a_retry_twice_after_a_wipe() {
     cluster.start(B);
     cluster.settle();
     retry_without_a(&mut cluster, &key);
+}
+
+/// No owner lacks the record, so none keeps it dormant.
+fn save_on_every_owner(cluster: &mut Cluster, key: &Key) {
+    let write = Write {
+        w: 3,
+        ..add_once("mug")
+    };
+    cluster.save(A, key, write);
+    cluster.run_for(seconds(5));
+}
+
+#[test]
+fn a_strict_read_does_not_count_a_retry_twice_after_two_wipes() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    save_on_every_owner(&mut cluster, &key);
+    for host in [B, C] {
+        cluster.wipe(host);
+        cluster.start(host);
+        cluster.settle();
+    }
+    retry_without_a(&mut cluster, &key);
+}
+
+#[test]
+fn a_strict_read_does_not_count_a_retry_twice_after_two_owners_are_removed() {
+    let (key, mut cluster) = (cart("k"), cluster_of(2));
+    save_on_every_owner(&mut cluster, &key);
+    let owners = cluster.owners(&key);
+    let kept = owners[0];
+    for &dead in &owners[1..] {
+        assert!(cluster.remove(dead, kept));
+        cluster.settle();
+    }
+    let heir = cluster
+        .owners(&key)
+        .into_iter()
+        .find(|it| *it != kept)
+        .unwrap();
+    cluster.hold(move |packet| packet.to == kept && may_bring_rows(packet));
+    cluster.save(heir, &key, add_once("mug"));
+    assert_eq!(read_strictly(&mut cluster, heir, &key, 3), "1 mug");
+    cluster.finish();
+}
+
+#[test]
+fn a_wiped_owner_does_not_vote_until_it_has_the_records_that_every_owner_had() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    save_on_every_owner(&mut cluster, &key);
+    cluster.wipe(B);
+    cluster.hold(|packet| packet.kind == "deliver");
+    cluster.start(B);
+    cluster.run_for(seconds(20));
+    assert_eq!(read_strictly(&mut cluster, C, &key, 3), "refused");
+    cluster.finish();
+}
+
+/// The records take two pages. The first owner to be wiped restarts while it gets them, and the others then get them from it.
+#[test]
+fn every_record_of_a_busy_cart_outlives_each_of_the_disks_that_first_had_it() {
+    let unwatched = Shape {
+        nodes_per_dc: 1,
+        audit: false,
+        ..Shape::default()
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(unwatched, 0));
+    let add_all = |cluster: &mut Cluster, host| {
+        for number in 0..4500 {
+            let write = Write {
+                idempotency_key: Some(number),
+                w: 3,
+                ..add("mug", 1)
+            };
+            cluster.begin(host, &key, write);
+            cluster.run_for(millis(1));
+        }
+        cluster.run_for(seconds(5));
+    };
+    add_all(&mut cluster, A);
+    cluster.wipe(B);
+    cluster.start(B);
+    let has_begun = |cluster: &Cluster| cluster.node(A).unwrap().counters().records_refilled > 0;
+    assert!(cluster.run_until(seconds(60), has_begun));
+    cluster.restart(B);
+    cluster.settle();
+    for host in [A, C] {
+        cluster.wipe(host);
+        cluster.start(host);
+        cluster.settle();
+    }
+    add_all(&mut cluster, C);
+    assert_eq!(read_strictly(&mut cluster, C, &key, 3), "4500 mug");
 }
 
 /// A restarts as well, so it must find its dormant records on its disk.

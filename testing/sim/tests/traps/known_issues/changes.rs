@@ -6,11 +6,13 @@ use cartwheel_sim::{Cluster, add, cart, millis, remove, seconds, set};
 use super::{A, B, C, add_once, cluster_of, in_the_end, on_every_owner, read_strictly, shape};
 use crate::may_bring_rows;
 
-/// Every owner had the first attempt's record, so none kept it dormant. The retry reaches the two that have lost it since.
+/// Every owner had the first attempt's record, so none kept it dormant. The retry reaches the two that have lost it since,
+/// and whose old disks look like any other.
 #[test]
 #[should_panic = "a retry counts twice"]
-fn a_strict_read_does_not_count_a_retry_twice_after_two_wipes() {
+fn a_strict_read_does_not_count_a_retry_twice_after_two_rollbacks() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
+    let old = [B, C].map(|host| (host, cluster.snapshot(host)));
     cluster.save(
         A,
         &key,
@@ -19,9 +21,9 @@ fn a_strict_read_does_not_count_a_retry_twice_after_two_wipes() {
             ..add_once("mug")
         },
     );
-    for host in [B, C] {
+    for (host, disk) in old {
         cluster.run_for(seconds(5));
-        cluster.wipe(host);
+        cluster.roll_back(disk);
         cluster.start(host);
         cluster.settle();
     }
