@@ -1,6 +1,6 @@
 # A merge can miss a removal, or be refused for good
 
-*2027-01-05. Status: the refusal is fixed, and the missed removal is open.*
+*2027-01-05. Status: the refusal is fixed, and the missed removal is open, with no safe fix.*
 
 ## How it showed
 
@@ -25,8 +25,11 @@ A claim in the old format is never outbid. Nor is one that has taken the place o
 
 No merge can be exact there unless merges stop whenever two machines are down. Take two runs in which W members that own no copy are silent. In one they are dead. In the other they are cut off, and the guest removes
 the mug through them, which [B3](../docs/promise-list.md) says must be saved. The merge's side has received the same messages in both, so it either moves the mug in both, or refuses in both. To refuse, it would have to hear from all members but
-W - 1 at every login, and two dead machines of 600 would stop all merges. That is [the first thing that no store can do](../docs/known-defects.md#what-no-store-can-do). A removal that followed its graft after the heal would come
-too late for a shopper who has checked out.
+W - 1 at every login, and two dead machines of 600 would stop all merges. That is [the first thing that no store can do](../docs/known-defects.md#what-no-store-can-do).
+
+Nor can the removal follow its graft after the heal. Take two more runs, in which the fallbacks are cut off and are sent the same removal, with the same context. In one it is sent just before the merge. In the other it is sent
+just after the merge was confirmed, by a shop that tidies the guest's cart away. Every node receives the same messages in the same order in both, and clocks that may differ by a moment cannot tell them apart. So the shopper's mug goes in both or stays in
+both. In the second run it is a saved line of hers, which nobody has removed from her cart, and [D46](../docs/promise-list.md) says that a merge loses no unit. A line that is kept is the lesser harm.
 
 ## Tests
 
@@ -34,6 +37,7 @@ too late for a shopper who has checked out.
 - `whatever_the_guest_does_meanwhile_each_line_ends_up_once_in_one_cart`, which no longer excuses two attempts that have stopped
 - `of_three_attempts_for_two_shoppers_one_moves_each_unit`
 - `no_number_of_failed_attempts_lets_another_shopper_have_what_they_moved`
+- `a_removal_that_reaches_the_guests_cart_after_a_merge_takes_nothing_from_the_shopper`
 - `a_merge_follows_a_removal_that_only_fallbacks_have` is expected to fail.
 
 ## Cost
@@ -42,13 +46,14 @@ A merge that has lines to move makes one more write and one more read of the gue
 
 ## Attempts that failed
 
-All were on paper.
+The first two were on paper.
 
 - A merge could ask every node that may be a fallback. Any node may be one, and of 600 one is always down, so no merge would succeed.
 - A retry could give way for good, by ending the graft's dots in its own shopper's cart and withdrawing that cart's claims. But an attempt that was only paused would
   then save a graft that brings nothing, and clear the guest's cart. The lines would be lost.
-- A late removal could follow its graft, since the graft's dots are worked out from the guest's. But the merge has by then made the guest's dots dead, so the removal changes nothing that anyone could see. If the merge
-  only superseded them, the `DEL` that shops send after a login would look like that removal, and take the shopper's lines. The guest's row would also have to keep the shopper's name, for something to act on.
+- A late removal was made to follow its graft, in `claim.rs`. The merge kept its claim and only superseded the guest's dots, so that the next merge could see them die and take their graft back. It did take it back, and just as well when the
+  guest's line was removed after the login: `a_removal_that_reaches_the_guests_cart_after_a_merge_takes_nothing_from_the_shopper` found the shopper with no mugs. Six other tests of the model failed too, which were not looked into. To follow without a further merge,
+  the guest's row would also have to keep the shopper's name.
 
 ## Independent attack
 
@@ -60,7 +65,3 @@ One claim now stays for each such rival. `a_rival_that_was_outbid_stays_so_after
 
 `a_merge_follows_a_removal_that_only_fallbacks_have` cut six nodes into three and three. Half of a cluster answers no strict read once it has noticed the cut, so the test reached its wrong answer only
 if the merge came first. In 4 of 24 runs on a busy machine the merge was refused instead. It now cuts off two fallbacks, and asserts the same.
-
-## A review of the argument
-
-It shows that no merge can be exact when it is made. It does not show that the mug must stay for good: a removal that followed its graft after the heal would end that, and has not been built.

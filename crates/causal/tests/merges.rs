@@ -482,6 +482,20 @@ fn a_rival_that_was_outbid_stays_so_after_any_number_of_failed_attempts() {
     assert_eq!(after.moved("mug"), 2);
 }
 
+/// The shop tidies up after the login, with the context that it had before. No node can tell that from a removal which was
+/// made first, and whose every copy was out of reach.
+#[test]
+fn a_removal_that_reaches_the_guests_cart_after_a_merge_takes_nothing_from_the_shopper() {
+    for edit in [remove("mug"), Change::Clear] {
+        let mut world = World::with_guest(&[add("mug", 2)]);
+        let late = Cart::default().write(2, &world.guest, &[edit]);
+        world.merge(ADA, None);
+        world.guest = world.guest.merge(&late);
+        world.merge(ADA, None);
+        assert_eq!(world.moved("mug"), 2, "the shopper has lost a line");
+    }
+}
+
 /// An open bug.
 #[test]
 #[should_panic = "the guest's row has grown"]
