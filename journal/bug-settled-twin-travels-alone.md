@@ -45,5 +45,5 @@ After a heal, a partition's repair and hints can wait for up to a minute on an o
 **Waiting only while most owners are in reach.** In clusters with fallbacks, a copy still counted both attempts after 20 of 80 heals, because the hint came first.
 
 **Settling a record only once every owner has it**, so that repair brings it to the owner that was away. That cured the case that is left, and broke six other stories. In one a wiped owner did not catch up while a cart was hot,
-and in another an owner did not catch up in a minute after a restart. A rejoin also replayed the records of its outage. And the list of unsettled records holds 131,072, so any long outage of one owner would fill it, and degrade the reads of healthy carts.
+and in another an owner that had restarted did not catch up while deliveries were late. A rejoin also replayed the records of its outage. And the list of unsettled records holds 131,072, so any long outage of one owner would fill it, and degrade the reads of healthy carts.
 That is worse than a degraded read which is wrong until the heal, so it was undone. An index on the disk would lift that limit, and has not been built.

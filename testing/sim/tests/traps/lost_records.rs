@@ -170,57 +170,70 @@ fn a_strict_read_does_not_count_a_retry_twice_after_a_rollback() {
     retry_without_a(&mut cluster, &key);
 }
 
-/// B alone was given the write. It delivers the record to A, and is wiped before it can deliver it to C.
+/// B alone was given the write. It delivers the record to A, and loses its disk before it can deliver it to C.
 #[test]
 fn a_record_outlives_the_disk_that_was_delivering_it() {
-    let (key, mut cluster) = (cart("k"), cluster_of(1));
-    let is_slow =
-        |packet: &Packet| packet.kind == "store" || (packet.to == C && packet.kind == "deliver");
-    cluster.hold(move |packet| is_slow(packet) || packet.kind == "fetch");
-    cluster.save(
-        B,
-        &key,
-        Write {
-            w: 1,
-            ..add_once("mug")
-        },
-    );
-    cluster.run_for(seconds(10));
-    cluster.hold(is_slow);
-    assert!(cluster.run_until(seconds(60), |cluster| cluster.holders(&key).len() == 3));
-    cluster.wipe(B);
-    cluster.take_held();
-    cluster.release();
-    cluster.start(B);
-    cluster.settle();
-    retry_without_a(&mut cluster, &key);
+    for is_wiped in [true, false] {
+        let (key, mut cluster) = (cart("k"), cluster_of(1));
+        let old = cluster.snapshot(B);
+        let is_slow = |packet: &Packet| {
+            packet.kind == "store" || (packet.to == C && packet.kind == "deliver")
+        };
+        cluster.hold(move |packet| is_slow(packet) || packet.kind == "fetch");
+        cluster.save(
+            B,
+            &key,
+            Write {
+                w: 1,
+                ..add_once("mug")
+            },
+        );
+        cluster.run_for(seconds(10));
+        cluster.hold(is_slow);
+        assert!(cluster.run_until(seconds(60), |cluster| cluster.holders(&key).len() == 3));
+        match is_wiped {
+            true => cluster.wipe(B),
+            false => cluster.roll_back(old),
+        }
+        cluster.take_held();
+        cluster.release();
+        cluster.start(B);
+        cluster.settle();
+        retry_without_a(&mut cluster, &key);
+    }
 }
 
 /// The same, but A has the record from a read by the time that B delivers it.
 #[test]
 fn a_record_that_a_read_has_shared_outlives_the_disk_that_it_came_from() {
-    let (key, mut cluster) = (cart("k"), cluster_of(1));
-    let is_slow = |packet: &Packet| {
-        matches!(packet.kind, "store" | "mend")
-            || (packet.to == C && matches!(packet.kind, "deliver" | "share"))
-    };
-    cluster.hold(move |packet| is_slow(packet) || may_bring_rows(packet));
-    let on_b = Write {
-        w: 1,
-        ..add_once("mug")
-    };
-    cluster.save(B, &key, on_b);
-    assert_eq!(read_strictly(&mut cluster, B, &key, 3), "1 mug");
-    cluster.hold(move |packet| is_slow(packet) || packet.kind == "fetch");
-    cluster.run_for(seconds(10));
-    cluster.hold(is_slow);
-    assert!(cluster.run_until(seconds(60), |cluster| cluster.holders(&key).len() == 3));
-    cluster.wipe(B);
-    cluster.take_held();
-    cluster.release();
-    cluster.start(B);
-    cluster.settle();
-    retry_without_a(&mut cluster, &key);
+    for is_wiped in [true, false] {
+        let (key, mut cluster) = (cart("k"), cluster_of(1));
+        let old = cluster.snapshot(B);
+        let is_slow = |packet: &Packet| {
+            matches!(packet.kind, "store" | "mend")
+                || (packet.to == C && matches!(packet.kind, "deliver" | "share"))
+        };
+        cluster.hold(move |packet| is_slow(packet) || may_bring_rows(packet));
+        let on_b = Write {
+            w: 1,
+            ..add_once("mug")
+        };
+        cluster.save(B, &key, on_b);
+        assert_eq!(read_strictly(&mut cluster, B, &key, 3), "1 mug");
+        cluster.hold(move |packet| is_slow(packet) || packet.kind == "fetch");
+        cluster.run_for(seconds(10));
+        cluster.hold(is_slow);
+        assert!(cluster.run_until(seconds(60), |cluster| cluster.holders(&key).len() == 3));
+        match is_wiped {
+            true => cluster.wipe(B),
+            false => cluster.roll_back(old),
+        }
+        cluster.take_held();
+        cluster.release();
+        cluster.start(B);
+        cluster.settle();
+        retry_without_a(&mut cluster, &key);
+    }
 }
 
 #[test]
