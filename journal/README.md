@@ -200,7 +200,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A degraded write was answered before its mark had arrived](bug-answered-before-its-mark.md) (fixed): its replicas relay the mark, and it waits for that.
 - [A degraded read showed half of a request](bug-degraded-read-shows-half.md) (fixed): a later edit's context brought the removal without the add.
 - [An edit shows before the request that it built on](bug-edit-shows-before-its-cause.md) (open): to carry that request's removal would show half of it.
-- [A deleted cart can keep a hash of an item's name](bug-burial-outlasts-erasure.md) (open): a burial waits for dots that were lost.
+- [A deleted cart can keep a hash of an item's name](bug-burial-outlasts-erasure.md) (open): a burial waits for dots that were lost. Keying the hash by the cart's name failed.
 - [`HINCRBY` answers nil with healthy owners in reach](bug-nil-with-owners-in-reach.md) (fixed): it reads its line for as long as its 2 s allow.
 - [A `DEL` left what an owner that was catching up held](bug-removal-passes-over-an-owner.md) (fixed): the read before it now takes such copies in.
 - [A degraded read counts a retry twice just after a heal](bug-settled-twin-travels-alone.md) (fixed in part): rows now wait for the records that a cut has stranded.

@@ -12,8 +12,8 @@ A burial waits for its dots, under a hash of each field that its edit replaced. 
 
 ## Fix
 
-None has been built. A clear could take the buried dots for dead, but they may be a saved line that its shopper never saw, whose removal was never saved. It could drop the burial, but another copy would bring that back.
-A hash that is keyed by the cart's name would be of no use once that name is erased, and changes the format of rows.
+None. A clear could take the buried dots for dead, but they may be a saved line that its shopper never saw, whose removal was never saved. It could drop the burial, but the removed item would then be back if its dots were only late.
+So the cleared row must go on telling that item from others, and can hide it only under a secret that a late write brings along. The cart's name is the only one.
 
 ## Tests
 
@@ -22,3 +22,12 @@ A hash that is keyed by the cart's name would be of no use once that name is era
 ## Cost
 
 None.
+
+## Attempts that failed
+
+**Keying the hash by the cart's name.** A row was given its name in memory wherever it is decoded, and old hashes were still matched. The simulator's stories and searches passed, once its own rows were given names too.
+But two copies that have both erased the name can no longer match a burial to a dot, and such a copy can still have dots in a field: superseded ones, and a lowering's. The searches met that in 68 comparisons.
+A test then merged a burial of the mug with a superseded mug. With the name that dot died. Without it the burial was dropped, and the row kept the word "mug" in full. So the order of merges came to matter, and a deleted cart could keep more than it does now.
+Any place that decoded a row and forgot its name would also have brought a removed item back, in silence. It was undone.
+
+Not built: a sweep could take buried dots for dead once every member has handed over all that it held, as it destroys [expired carts](../crates/protocol/src/expiry/horizon.rs). Dots that have not come by then are on no disk. That needs an index of the rows with burials, and a date for each.
