@@ -132,7 +132,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [An emptied cart or a plain `SET` took another write's deadline](bug-deadline-of-another-write.md) (fixed): a deadline counts only while something that was seen under it is left.
 - [A deadline from before a delete took later adds](bug-deadline-from-before-a-delete.md) (fixed): a write that empties a cart now says when.
 - [One machine's wrong clock expired carts](bug-one-machines-clock.md) (fixed): clocks and notes count by machine.
-- [A late clear hid that a cart had been emptied in time](bug-late-clear-hides-an-emptying.md) (fixed, unless it sees nothing and comes before any read): the record of an expiry keeps that time.
+- [A late clear hid that a cart had been emptied in time](bug-late-clear-hides-an-emptying.md) (fixed): a row keeps every time of emptying, or a stretch that has it.
 - [A removal undid a decrement that it had not seen](bug-removal-undoes-a-decrement.md) (fixed, unless its read had a `set` of the line).
 - [Concurrent decrements count as one](bug-concurrent-decrements.md) (fixed, but for a decrement that has missed ten rises of its line, which no bounded line can place exactly).
 - [An abandoned command removed a later add](bug-abandoned-command.md) (fixed): a node now looks at the connection between a request's read and its write.

@@ -14,7 +14,7 @@ The `DEL` could not see the first line, so that line kept its deadline alive. Th
 ## Fix
 
 A Redis command that deletes a key, or removes its last line, says when, by the two clocks of its read. A deadline that was given before that time, and passes after it, takes only what was seen under it before then.
-The time is kept as a run of dead dots in a lane of its own. So it merges to the latest, needs no dot from an issuer, and keeps no name on disk.
+The time is kept as a run of dead dots in a lane of its own. So it needs no dot from an issuer, and keeps no name on disk. It first merged to the latest, [which could lose an add](bug-late-clear-hides-an-emptying.md).
 
 A clear with a context makes no read. So a cart's context says when it was read, by the coordinator's clock, kept within 3 s of what two clocks have agreed on. A write that
 removes every line of its context records that time. One clock is enough, because a time that is too late can only keep lines. The time of the clear itself would not do:

@@ -199,9 +199,9 @@ impl Row {
         self.labels.iter().any(|label| label.kind.is_contents())
     }
 
-    /// The lowest dots that the row has seen, as far as they are in one state.
-    pub fn first_span(&self) -> Option<Span> {
-        self.runs.first().map(|run| run.span)
+    /// The dots that the row has seen, in order. Those of each span are in one state.
+    pub fn spans(&self) -> impl Iterator<Item = Span> {
+        self.runs.iter().map(|run| run.span)
     }
 
     /// The live dots from `from` on, in order.

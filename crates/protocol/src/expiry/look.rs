@@ -9,8 +9,7 @@ use std::time::Duration;
 use cartwheel_causal::{Change, Context, Plan, Row, STRING_FIELD, Timestamp};
 
 use super::records::{
-    DEADLINE, Lifetime, PAST, PIN, Pin, Record, SIGHTING, Sighting, Under, emptied_at,
-    is_expiry_field,
+    DEADLINE, Lifetime, PAST, PIN, Pin, Record, SIGHTING, Sighting, Under, is_expiry_field,
 };
 use super::timeline::union;
 use super::writing::{dots_in, empties, removes_a_line};
@@ -44,7 +43,7 @@ impl Look<'_> {
     /// Corrects a [prepared](super::prepare) write that has yet to be stored.
     pub fn correct(&self, plan: &mut Plan, mut context: Option<&mut Context>) -> Option<Escort> {
         let known = context.as_deref().cloned().unwrap_or_default();
-        let emptied = known.read_at.filter(|_| empties(plan, &known));
+        let mut emptied = known.read_at.filter(|_| empties(plan, &known));
         let (mut changes, mut replaced) = (Vec::new(), self.dots_in(PIN));
 
         // The cart has expired since the context was read. So the write is too late to drop that deadline, or to overtake it.
@@ -53,13 +52,11 @@ impl Look<'_> {
             && !past.without(&dots_in(&known, [PAST])).is_empty()
         {
             **context = known.without(&past);
-            // A later time would hide that emptying, which a degraded read has not recorded in a lapse.
-            let would_hide = self.is_degraded && self.moment.was_overtaken;
-            if let Some(time) = emptied.filter(|_| !would_hide) {
-                let time = time.max(Timestamp(end.saturating_add(1)));
-                plan.push(Change::Graft(emptied_at(time, true).into()));
-            }
+            emptied = emptied.map(|time| time.max(Timestamp(end.saturating_add(1))));
             changes.push(Pin { deadlines: past }.assigning());
+        }
+        if let Some(time) = emptied {
+            plan.push(self.moment.emptying_at(time));
         }
 
         if self.keeps_the_deadline(plan, &known) {

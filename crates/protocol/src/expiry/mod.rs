@@ -9,6 +9,7 @@
 //!
 //! - `records`: deadlines, and all else that expiry writes down, are assignments to reserved fields. So they replicate
 //!   like any other write. `writing`: what a client's write adds to them.
+//! - `emptyings`: when a cart was emptied, which ends the deadlines that its writer could not see.
 //! - `look`: what a read adds to a write that made none of its own. `coordinator/looking.rs` makes that read.
 //! - `timeline`: which lines those records hide at a given time, and how a read then shows the cart.
 //! - `clocks`: no clock is believed alone. A read can collect the clocks of the nodes that answer it.
@@ -21,6 +22,7 @@
 //! `horizon/model.rs` each rule for destroying.
 
 mod clocks;
+mod emptyings;
 mod horizon;
 mod look;
 #[cfg(test)]

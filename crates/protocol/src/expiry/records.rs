@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use cartwheel_causal::{Change, Lane, Row, STRING_FIELD, Span, Timestamp};
+use cartwheel_causal::{Change, Row, STRING_FIELD, Span, Timestamp};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -93,37 +93,6 @@ pub fn may_have_expired(copy: &Row, clock: Timestamp) -> bool {
 pub(crate) fn shown_expiries(row: &Row) -> Option<Row> {
     let marks = is_involved(row).then(|| row.only_fields([DESTROYED, LAPSE].into_iter()));
     marks.filter(|marks| marks.last_field().is_some())
-}
-
-/// No actor has this lane. Its dead dots count the milliseconds up to when the cart was last known to be emptied. So
-/// merging two copies keeps the later time, and a deleted key needs nothing live to say it.
-const EMPTIED: Lane = Lane(0);
-/// Writers who know of an expiry count from here. Their time must not hide that the cart was also emptied before its deadline.
-const AFTER_EXPIRY: u64 = Span::LIMIT / 2;
-
-/// The row that says that the cart was emptied at `time` or later.
-pub(super) fn emptied_at(Timestamp(time): Timestamp, knows_of_expiry: bool) -> Row {
-    let start = if knows_of_expiry { AFTER_EXPIRY } else { 0 };
-    let span = Span {
-        lane: EMPTIED,
-        start,
-        end: start + time.min(AFTER_EXPIRY - 1),
-    };
-    Row::killing(Some(span).filter(|span| span.is_valid()))
-}
-
-/// The last time of each kind, the earlier first. One that is not known is 0.
-pub(super) fn emptyings(row: &Row) -> [Timestamp; 2] {
-    if row.first_span().is_none_or(|span| span.lane != EMPTIED) {
-        return [Timestamp(0); 2];
-    }
-    let mut times = [0, AFTER_EXPIRY].map(|start| {
-        let (lane, end) = (EMPTIED, start + AFTER_EXPIRY);
-        let to_come = Row::killing([Span { lane, start, end }]).without(row);
-        Timestamp(to_come.first_span().map_or(0, |span| span.start - start))
-    });
-    times.sort_unstable();
-    times
 }
 
 /// One kind of record.
@@ -284,23 +253,24 @@ impl Record for Pin {
 pub(super) struct Lapse {
     pub time: Timestamp,
     pub hidden: Row,
-    /// When the cart had been emptied before that. The row's own time gives way to that of the next emptying.
+    /// When the cart had been emptied before that. Only earlier versions wrote this, since their rows forgot it.
+    #[serde(skip)]
     pub overtaken_at: Option<Timestamp>,
 }
 
 impl Record for Lapse {
     const FIELD: &[u8] = LAPSE;
-    const TAG: u8 = b'L';
+    const TAG: u8 = b'l';
 
     fn decode(value: &[u8]) -> Option<Self> {
         match value.split_first()? {
             (&Self::TAG, value) => postcard::from_bytes(value).ok(),
-            (b'l', value) => {
-                let (time, hidden) = postcard::from_bytes(value).ok()?;
+            (b'L', value) => {
+                let (time, hidden, overtaken_at) = postcard::from_bytes(value).ok()?;
                 Some(Self {
                     time,
                     hidden,
-                    overtaken_at: None,
+                    overtaken_at,
                 })
             }
             _ => None,

@@ -1,5 +1,6 @@
 //! Strings with deadlines, which the simulator's shoppers do not write.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use cartwheel_causal::{
@@ -171,6 +172,9 @@ fn a_sighting_in_the_form_of_earlier_versions_still_holds() {
 fn a_lapse_in_the_form_of_earlier_versions_still_holds() {
     let old = postcard::to_extend(&(Timestamp(5), Row::default()), vec![b'l']).unwrap();
     assert_eq!(Lapse::decode(&old).unwrap().time, Timestamp(5));
+    let old = (Timestamp(5), Row::default(), Some(Timestamp(3)));
+    let lapse = Lapse::decode(&postcard::to_extend(&old, vec![b'L']).unwrap()).unwrap();
+    assert_eq!((lapse.time, lapse.overtaken_at), (old.0, old.2));
 }
 
 #[test]
@@ -330,6 +334,74 @@ fn a_delete_from_before_or_after_a_spell_spares_none_of_its_lines() {
     for deleted in [1, 11] {
         assert_eq!(items(&far.merge(&delete(&nothing, deleted)), 12), [""; 0]);
     }
+}
+
+/// The second delete sees neither the deadline nor the pen, and turns up before any read has recorded the expiry.
+#[test]
+fn a_late_delete_that_sees_nothing_does_not_hide_one_that_was_in_time() {
+    let nothing = Row::default();
+    let far = expire(&add_line(&nothing, 1, "mug"), 2, 10);
+    let row = far.merge(&add_line(&delete(&nothing, 3), 4, "pen"));
+    assert_eq!(items(&row, 11), ["pen"]);
+    let row = row.merge(&delete(&nothing, 12));
+    assert_eq!(items(&row, 13), ["pen"], "a saved add is lost");
+}
+
+/// A side that never sees the deadline deletes the cart at any of these times, and never sees the pen either.
+#[test]
+fn no_series_of_deletes_hides_one_that_was_in_time() {
+    let (nothing, times) = (Row::default(), [5, 10, 30, 40, 60, 70, 80]);
+    let far = expire(&add_line(&nothing, 15, "mug"), 20, 50);
+    let far = far.merge(&add_line(&nothing, 45, "pen"));
+    for chosen in 0..1 << times.len() {
+        let times = (0..).zip(times).filter(|(bit, _)| chosen >> bit & 1 == 1);
+        let times = Vec::from_iter(times.map(|(_, time)| time));
+        let near = (times.iter()).fold(Row::default(), |row, time| delete(&row, *time));
+        assert!(near.run_count() <= 1);
+        let count = |range: Range<u64>| times.iter().filter(|it| range.contains(it)).count();
+        let shown = items(&far.merge(&near), 90);
+        if count(20..50) > 0 {
+            assert_eq!(shown, ["pen"], "a saved add is lost: {times:?}");
+        } else if count(0..20) == 0 || count(50..90) == 0 {
+            assert_eq!(shown, [""; 0], "{times:?}");
+        }
+    }
+}
+
+#[test]
+fn deletes_that_know_of_an_expiry_bring_none_of_its_lines_back() {
+    let first = delete(&delete(&Row::default(), 1), 3);
+    let mug = expire(&add_line(&first, 4, "mug"), 5, 10);
+    let pen = add_line(&Row::default(), 6, "pen");
+    let row = (6..50).fold(mug, |row, it| delete(&row, 2 * it));
+    assert_eq!(items(&row.merge(&pen), 100), [""; 0]);
+    assert_eq!(row.spans().filter(|it| it.lane == Lane(0)).count(), 2);
+}
+
+#[test]
+fn clears_with_contexts_keep_a_cart_small() {
+    let clear = |row: Row, now: u64| {
+        let (mut plan, mut context) = (Plan::of([Change::Clear]), Context::of(&row));
+        context.read_at = Some(Timestamp(10 * now));
+        prepare(&mut plan, &context);
+        row.merge(&delta(&plan, Some(&context), &Allocation::default()))
+    };
+    assert_eq!((1..100).fold(Row::default(), clear).run_count(), 1);
+}
+
+#[test]
+fn times_of_emptying_in_the_forms_of_earlier_versions_still_hold() {
+    let nothing = Row::default();
+    let far = add_line(&expire(&add_line(&nothing, 1, "mug"), 2, 10), 4, "pen");
+    let run = |start, length| {
+        let (lane, end) = (Lane(0), start + length);
+        Row::killing([Span { lane, start, end }])
+    };
+    for start in [0, Span::LIMIT / 2] {
+        assert_eq!(items(&far.merge(&run(start, 3)), 11), ["pen"]);
+        assert_eq!(items(&far.merge(&run(start, 1)), 11), [""; 0]);
+    }
+    assert_eq!(items(&far.merge(&run(Span::LIMIT / 2, 12)), 13), [""; 0]);
 }
 
 /// The side that has the deadline hears of the pen and not of the delete, and empties its next cart.
@@ -497,16 +569,15 @@ mod known_issues {
         assert_eq!(shown, None, "the session has outlived its deadline");
     }
 
-    /// The second delete sees neither the deadline nor the pen, and turns up before any read has recorded the expiry.
+    /// The side that deletes never sees the deadline, and its row no longer says that it made no delete from 1 to 12.
     #[test]
-    #[should_panic = "a saved add is lost"]
-    fn a_late_delete_that_sees_nothing_does_not_hide_one_that_was_in_time() {
+    #[should_panic = "the pen has outlived its cart"]
+    fn deletes_from_before_and_after_an_unseen_deadline_spare_none_of_its_lines() {
         let nothing = Row::default();
-        let far = expire(&add_line(&nothing, 1, "mug"), 2, 10);
-        let row = far.merge(&add_line(&delete(&nothing, 3), 4, "pen"));
-        assert_eq!(items(&row, 11), ["pen"]);
-        let row = row.merge(&delete(&nothing, 12));
-        assert_eq!(items(&row, 13), ["pen"], "a saved add is lost");
+        let far = add_line(&expire(&add_line(&nothing, 2, "mug"), 3, 10), 4, "pen");
+        let near = delete(&delete(&nothing, 1), 12);
+        let shown = items(&far.merge(&near), 15);
+        assert_eq!(shown, [""; 0], "the pen has outlived its cart");
     }
 
     #[test]

@@ -15,9 +15,10 @@
 
 use cartwheel_causal::{Assignment, Row, STRING_FIELD, Span, Timestamp, is_item};
 
+use super::emptyings::Emptyings;
 use super::records::{
     DEADLINE, DESTROYED, Dating, FIELDS, IDLE, Lapse, Lifetime, PAST, Pin, Record, Sighting, Under,
-    emptyings, is_expiry_field, is_involved,
+    is_expiry_field, is_involved,
 };
 use super::{Clocks, Deadline, Moment};
 
@@ -33,7 +34,7 @@ pub(super) struct Timeline<'a> {
     sightings: Vec<(Span, Sighting)>,
     pins: Vec<(Span, Pin)>,
     lapses: Vec<(Span, Lapse)>,
-    emptyings: [Timestamp; 2],
+    emptyings: Emptyings,
     /// The dots that the spells which are over have taken.
     hidden: Row,
 }
@@ -72,7 +73,7 @@ pub fn falls_due(copy: &Row) -> Vec<Timestamp> {
 
 /// Whether an add to a stored copy would end its deadline unless a [look](super::look) put it under it, going by one clock.
 pub(crate) fn is_overtaken(copy: &Row, clock: impl FnOnce() -> Timestamp) -> bool {
-    is_involved(copy) && emptyings(copy) != [Timestamp(0); 2] && {
+    is_involved(copy) && Emptyings::of(copy).last().is_some() && {
         let timeline = Timeline::at(copy, clock(), &|_| Row::default());
         timeline.running_overtaken_at().is_some()
     }
@@ -101,7 +102,7 @@ impl<'a> Timeline<'a> {
             sightings: Sighting::all_in(row).collect(),
             pins: Pin::all_in(row).collect(),
             lapses: Lapse::all_in(row).collect(),
-            emptyings: emptyings(row),
+            emptyings: Emptyings::of(row),
             hidden: Row::default(),
         };
         for place in 0..timeline.spells.len() {
@@ -195,12 +196,8 @@ impl<'a> Timeline<'a> {
                 && lifetimes().any(is_earlier)
                 && lifetimes().all(|it| is_earlier(it) || it.covered.is_empty())
         };
-        recorded.chain(self.emptyings).filter(overtakes).min()
-    }
-
-    /// The same for the last spell that is over.
-    fn lapse_overtaken_at(&self) -> Option<Timestamp> {
-        self.overtaken_at(self.spells.iter().rfind(|it| it.state == State::Over)?)
+        let emptied = (spell.given()).filter_map(|given| self.emptyings.first_after(given));
+        recorded.chain(emptied).filter(overtakes).min()
     }
 
     fn running_overtaken_at(&self) -> Option<Timestamp> {
@@ -272,7 +269,7 @@ impl<'a> Timeline<'a> {
         is_missing.then(|| Lapse {
             time,
             hidden,
-            overtaken_at: self.lapse_overtaken_at(),
+            overtaken_at: None,
         })
     }
 
@@ -343,8 +340,10 @@ impl<'a> Timeline<'a> {
             clocks,
             since: self.spells.last().filter(lasts).map(|spell| spell.since),
             lapsed: self.last_end(),
-            was_overtaken: self.lapse_overtaken_at().is_some(),
-            emptied: self.emptyings[1],
+            emptyings: self.emptyings.last().map(|_| {
+                let given = self.spells.iter().flat_map(Spell::given);
+                self.emptyings.clone().beside(given).into()
+            }),
             overtaken_at: self.running_overtaken_at(),
             shown: self.in_shown_lines(),
             hidden: self.hidden.clone(),
@@ -419,6 +418,10 @@ impl Spell {
         union(self.lifetimes.iter().map(|(_, it)| it.covered.clone()))
     }
 
+    fn given(&self) -> impl Iterator<Item = Timestamp> {
+        self.lifetimes.iter().filter_map(|(_, it)| it.given)
+    }
+
     fn is_old(&self) -> bool {
         self.lifetimes.iter().any(|(_, lifetime)| lifetime.is_old)
     }
@@ -434,7 +437,7 @@ impl Spell {
     fn falls_due(&self) -> Option<Timestamp> {
         match self.state {
             _ if !self.is_dated() => Some(Timestamp(0)),
-            State::Idle => self.lifetimes.iter().filter_map(|(_, it)| it.given).max(),
+            State::Idle => self.given().max(),
             State::Running | State::Over => self.until.time(),
         }
     }

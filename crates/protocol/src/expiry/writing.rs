@@ -4,9 +4,10 @@ use cartwheel_causal::{
     Allocation, CannotLower, Change, Context, Lowering, Plan, Row, STRING_FIELD, Timestamp,
 };
 
+use super::emptyings::{Emptyings, emptied_at};
 use super::records::{
     DATING, DEADLINE, FIELDS, IDLE, LAPSE, Lifetime, PAST, Pin, Record, SIGHTING, Sighting, Under,
-    emptied_at, is_expiry_field,
+    is_expiry_field,
 };
 use super::timeline::meets;
 use super::{Clocks, Deadline};
@@ -20,16 +21,14 @@ pub struct Moment {
     pub(super) since: Option<Timestamp>,
     /// The last deadline that has passed.
     pub(super) lapsed: Option<Timestamp>,
-    /// The cart had been emptied before that, by a writer who could not see it.
-    pub(super) was_overtaken: bool,
     /// The dots of the lines that the read showed.
     pub(super) shown: Row,
     /// Those that have certainly expired.
     pub(super) hidden: Row,
     /// The dots that the read hid, and that have not ended.
     pub(super) concealed: Row,
-    /// When the cart was last known to be emptied.
-    pub(super) emptied: Timestamp,
+    /// `None` if the cart is not known to have been emptied.
+    pub(super) emptyings: Option<Box<Emptyings>>,
     /// When it was emptied, if the deadline that the read showed was given before that.
     pub(crate) overtaken_at: Option<Timestamp>,
     /// The room that expired lines take until they are destroyed.
@@ -67,12 +66,13 @@ impl Moment {
         let now = self.clocks.map_or(Timestamp(0), |clocks| clocks.earliest);
         let after_lapse = self.lapsed.map(|time| Timestamp(time.0.saturating_add(1)));
         let agreed = self.clocks.filter(|clocks| clocks.agree);
+        let emptied = self.emptyings.as_ref().and_then(|it| it.last());
         Lifetime {
             since: self.since.unwrap_or(now.max(after_lapse.unwrap_or(now))),
             until: deadline,
             covered: self.shown.clone(),
             hidden: self.hidden.clone(),
-            given: agreed.map(|clocks| clocks.latest.max(self.emptied)),
+            given: agreed.map(|clocks| clocks.latest.max(emptied.unwrap_or_default())),
             is_ordered: agreed.is_some(),
             is_old: false,
         }
@@ -82,8 +82,12 @@ impl Moment {
     /// The change that goes with emptying the cart, so that no deadline that is out of sight takes what is added later.
     /// It must come after any clear. There is none without two clocks.
     pub fn emptying(&self) -> Option<Change> {
-        let emptied = emptied_at(self.clocks?.earliest, self.lapsed.is_some());
-        Some(Change::Graft(emptied.into()))
+        Some(self.emptying_at(self.clocks?.earliest))
+    }
+
+    pub(super) fn emptying_at(&self, time: Timestamp) -> Change {
+        let known = self.emptyings.as_ref();
+        Change::Graft(known.map_or(emptied_at(time), |it| it.with(time)).into())
     }
 
     /// The change that puts a write under the deadline that the read showed, wherever that write is saved.
@@ -131,7 +135,12 @@ impl Moment {
 pub(crate) fn prepare(plan: &mut Plan, context: &Context) {
     // As [`Moment::emptying`]. One clock is enough here, since a time that is too late only keeps lines.
     if let Some(time) = context.read_at.filter(|_| empties(plan, context)) {
-        let emptied = emptied_at(time, context.has_field(PAST));
+        // A context does not say when its deadlines were given. If it has any, the write's look fills the gaps.
+        let has_deadlines = [DEADLINE, IDLE, PAST].map(|field| context.has_field(field));
+        let emptied = match has_deadlines.contains(&true) {
+            true => emptied_at(time),
+            false => Emptyings::of(&context.dots()).with(time),
+        };
         plan.push(Change::Graft(emptied.into()));
     }
     if !context.last_field().is_some_and(is_expiry_field) {
