@@ -193,8 +193,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A read gives up on slow owners](bug-read-gives-up-on-slow-owners.md) (fixed).
 - [A read's second round never ends behind a narrow stream](bug-second-round-never-ends.md) (fixed).
 - [A read kept the votes of owners that had been replaced](bug-read-keeps-ousted-votes.md) (fixed): it now begins again when it hears of that.
-- [Reads can miss a write that a node held while it took its name](bug-held-write-is-missed.md) (open).
-- [A retry can count twice just after a replaced node is back](bug-retry-twice-beside-a-replaced-node.md) (open).
+- [Reads missed a write that a node held while it took its name](bug-held-write-is-missed.md) (fixed): what a node stored under a false ring is now marked.
+- [A retry counted twice just after replaced owners were back](bug-retry-twice-beside-a-replaced-node.md) (fixed): the small side of a cut settles no record.
 - [A write can be late after its coordinator's clock has jumped](bug-late-write-after-a-clock-jump.md) (open).
 - [A link that has just become slow is taken for a cut](bug-slow-link-taken-for-a-cut.md) (fixed, from when anything has crossed it).
 - [A degraded write was answered before its mark had arrived](bug-answered-before-its-mark.md) (fixed): its replicas relay the mark, and it waits for that.

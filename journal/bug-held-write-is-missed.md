@@ -1,6 +1,6 @@
-# Reads can miss a write that a node held while it took its name
+# Reads missed a write that a node held while it took its name
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: fixed.*
 
 ## How it showed
 
@@ -9,19 +9,27 @@ were then missed by 34 reads on its own side that were not degraded, some throug
 
 ## Cause
 
-Not fully traced. The log shows that the node had heard of no other member until it had its name, then of the other new node, and of the rest 0.1 to 0.2 s later.
-The likely cause is that it starts the held writes at once, with that short member list. The two new nodes then store them, and the marks do not reach the real owners.
-In the simulator the reads missed only when the new nodes were kept from hearing the others at that moment. Three seconds later, each cart that is missed is on the two new nodes alone,
-and has one owner that is cut off. The other carts have reached their owners by then.
+The node had heard only of one other new node, so the two took themselves for the owners of every key. A write that W owners keep needs no [mark](bug-reads-miss-degraded-writes.md).
+When the real member list came, the rows became hints that no owner knew of. Two nodes on old disks did the same under their old ring.
 
 ## Fix
 
-None has been tried.
+Until an owner votes in a partition, it keeps a mark in reserve for each write there (`marks/reserve.rs`). If it turns out that the partition is another's, it passes those marks on, as any holder would.
+A node that has no member list yet does so as a fallback too. After a restart the reserve has a mark on each whole partition that has rows. A voter needs none, since its successors sync from it.
 
 ## Tests
 
-`reads_find_the_writes_that_a_node_held_while_it_took_its_name` is expected to fail.
+- `reads_find_the_writes_that_a_node_held_while_it_took_its_name` was expected to fail, and now passes.
+- `reads_find_a_write_that_two_old_disks_took_under_their_old_ring`
+
+Each has a planted bug. In 168 further timings, each write was read as soon as it was answered. It was missed only if the answer came within 40 ms of the end of the new nodes' cut,
+which [no store can avoid](../docs/known-defects.md#what-no-store-can-do).
 
 ## Cost
 
-None yet.
+The reserve has the bounds of the table of marks, which is about 2 MiB, and `cartwheel_reserved_marks` counts it. Beyond them, or after a restart, every read of a partition that is lost so asks its holder, for at least 30 s after that started.
+
+## Attempts that failed
+
+Marking whole partitions, when a node first has the member list or loses one without a vote, also passed both tests. But such marks have no dots, so every read asked their holders.
+That took the founding of 60 nodes under load to 2.6 times the steady packets, against a limit of 2. Waiting until some node had voted made that no better.

@@ -151,6 +151,7 @@ impl Page {
             ("awaiting_witness", "Decisions about dots that wait for a witness to confirm a step, and acknowledgements that wait for a timekeeper", status.awaiting_witness as u64),
             ("chains_witnessed", "Other nodes' chains that this node is the witness of", status.chains_witnessed as u64),
             ("marks", "Keys, or whole partitions, that this node knows to have degraded writes on fallbacks", status.marks as u64),
+            ("reserved_marks", "Keys, or whole partitions, that this node has stored as an owner with no vote", status.reserved_marks as u64),
             ("unconfirmed_records", "Writes whose idempotency records are not yet known to be safe on the owners", status.unconfirmed_records as u64),
             ("undelivered_partitions", "Partitions with idempotency records that this node must deliver", status.undelivered_partitions as u64),
             ("unsettled_records", "Idempotency records not known to be on a majority of their owners, which travel with their rows", status.unsettled_records as u64),

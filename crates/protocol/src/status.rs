@@ -63,6 +63,8 @@ pub struct Status {
     pub chains_witnessed: usize,
     /// How many keys, or whole partitions, this node knows to have degraded writes that are still on fallbacks.
     pub marks: usize,
+    /// The same, for what this node has stored as an owner with no vote.
+    pub reserved_marks: usize,
     /// Writes whose idempotency records are not yet known to be safe on the owners.
     pub unconfirmed_records: usize,
     /// Partitions with idempotency records that this node must deliver, whether their owners are in reach or not.
@@ -139,6 +141,7 @@ pub(crate) fn of(
         chains_witnessed: local.chains.witnessed(),
         outstanding_keys: local.chains.issuers().map(|it| it.outstanding_keys()).sum(),
         marks: local.marks.table.len(),
+        reserved_marks: local.marks.reserve.len(),
         unconfirmed_records: local.store.awaiting().len(),
         undelivered_partitions: local.store.overdue().len(),
         unsettled_records: local.store.unsettled_counts().0,

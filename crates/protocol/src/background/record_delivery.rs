@@ -141,7 +141,8 @@ struct Deliveries {
     members: Digest,
     /// Where the entries that an owner has not confirmed begin.
     delivered: Map<Route, Sequence>,
-    /// Where the last chunk ends that an owner confirmed while it did not vote. It counts toward no majority until all have that.
+    /// Where the last chunk ends that an owner confirmed while it did not vote, or on the small side of a cut, where it may have
+    /// been ousted unawares. It counts toward no majority until all have that.
     unvouched: Map<Route, Sequence>,
     shipments: BTreeMap<(Route, Source), Shipment>,
     receipts: BTreeMap<(Route, Source), Receipt>,
@@ -475,8 +476,9 @@ impl Deliveries {
             self.backoffs
                 .insert(route.owner, local.now + DELIVERY_BACKOFF);
         } else if shipment.held_back.is_empty() {
-            if !meeting.votes
-                && let Cargo::Log { end, .. } = shipment.cargo
+            let owners = local.view.ring().owners(route.partition);
+            if let Cargo::Log { end, .. } = shipment.cargo
+                && (!meeting.votes || local.has_lost_most(&owners))
             {
                 self.unvouched.insert(route, end);
             }

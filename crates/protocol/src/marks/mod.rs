@@ -15,9 +15,11 @@
 //! - An owner that has found another one unreachable does not know what marks that has for it. So from when the other is back until
 //!   it says that it has passed them all on, reads ask it as if it were a holder.
 //! - When the [table] is full, a mark is on a whole partition and has no dots. Every read there asks its holders.
+//! - An owner that does not vote yet may have a false ring, so it keeps marks in [reserve](mod@reserve).
 //!
 //! Nothing here is stored. A node that starts has each partition in which it has hints marked as a whole.
 
+mod reserve;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,6 +30,7 @@ use cartwheel_ring::{Key, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub(crate) use self::reserve::reserve;
 use self::table::Table;
 pub(crate) use self::table::{Mark, Nodes, Subject};
 use crate::health::Health;
@@ -115,6 +118,7 @@ struct Outbox {
 #[derive(Default)]
 pub(crate) struct Marks {
     pub table: Table,
+    pub reserve: Table,
     outboxes: BTreeMap<NodeId, Outbox>,
     /// When rows were last let go of, for the partitions in which that was lately.
     released: Map<Partition, Time>,
@@ -195,6 +199,7 @@ pub(crate) fn hold(local: &mut Local, key: &Key, delta: &Row) {
 
 /// A disk does not say which of its hints are of degraded writes.
 pub(crate) fn hold_every_hint(local: &mut Local) {
+    reserve::reserve_every_row(local);
     for stray in local.partitions.strays().clone() {
         let mark = Mark {
             subject: Subject::all_of(stray),
@@ -393,6 +398,9 @@ fn confirmed(local: &mut Local, from: NodeId, sent: Time, subjects: &[Subject]) 
 }
 
 pub(crate) fn beat(local: &mut Local) {
+    if local.view.founded {
+        reserve::review(local);
+    }
     let now = local.now;
     let is_due = |(owner, outbox): &(&NodeId, &Outbox)| {
         let round_trip = local.detector.round_trip(**owner).unwrap_or_default();

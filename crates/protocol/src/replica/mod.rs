@@ -262,6 +262,7 @@ impl Replica {
         let merged = local.keep(delta, &row)?;
         let (key, partition) = (&delta.key, local.partition_of(&delta.key));
         self.promises.stored(key, &row);
+        marks::reserve(local, key, partition, &row);
         local.note_write_for_leases(partition, delta);
         if from.node != local.me {
             self.windows.stored(local, key, &row);

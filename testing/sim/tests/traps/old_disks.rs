@@ -129,3 +129,33 @@ fn a_degraded_read_repairs_owners_that_may_not_answer() {
     cluster.run_for(seconds(5));
     assert!(cluster.holders(&key).contains(&c));
 }
+
+/// Both have had successors since their snapshots. They are cut off, so they take the write as owners.
+#[test]
+fn reads_find_a_write_that_two_old_disks_took_under_their_old_ring() {
+    for they_restart in [false, true] {
+        let mut cluster = cluster_of(3);
+        let key = cart_bound_for(&cluster, &["a4", "b4"]);
+        let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+        let snapshots = [a, b].map(|host| cluster.snapshot(host));
+        cluster.join(0);
+        cluster.join(1);
+        cluster.settle();
+        cluster.isolate(&[a, b]);
+        snapshots.into_iter().for_each(|it| cluster.roll_back(it));
+        [a, b].into_iter().for_each(|it| cluster.start(it));
+        cluster.run_for(seconds(2));
+        cluster.save(a, &key, add("mug", 1));
+        if they_restart {
+            [a, b].into_iter().for_each(|it| cluster.restart(it));
+        }
+        cluster.hold(may_bring_rows);
+        cluster.mend_all();
+        cluster.run_for(seconds(5));
+        assert_eq!(
+            cluster.shows(c, &key),
+            "1 mug",
+            "a read missed a saved write"
+        );
+    }
+}

@@ -3,7 +3,7 @@
 use cartwheel_checker::{Read, Request, Write};
 use cartwheel_protocol::Node;
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, remove, seconds};
+use cartwheel_sim::{Cluster, Host, Packet, Shape, add, cart, millis, remove, seconds};
 
 use crate::neighbours;
 
@@ -191,4 +191,68 @@ fn three_removed_owners_that_are_cut_off_together_give_no_stale_strict_read() {
     assert_eq!(answer, "saved");
     let shown = read_strictly(&mut cluster, owners[0], &key, 3);
     assert_ne!(shown, "1 pen", "a strict read missed a saved write");
+}
+
+/// Two new machines hear only each other as they take their names. From then on they reach all but the old ones and one member.
+#[test]
+fn reads_find_the_writes_that_a_node_held_while_it_took_its_name() {
+    let mut cluster = Cluster::settled(shape(3), 0);
+    let is_cut_off = |host| [A, B, 6].contains(&host);
+    let is_cut = move |it: &Packet| is_cut_off(it.from) != is_cut_off(it.to);
+    cluster.hold(is_cut);
+    cluster.run_for(seconds(4));
+    let new = [A, B].map(|host| cluster.replace(host));
+    cluster.run_for(millis(2400));
+    cluster.hold(move |it| is_cut(it) || new.contains(&it.from) != new.contains(&it.to));
+    let keys = Vec::from_iter((0..16).map(|it| cart(&format!("k{it}"))));
+    let writes = Vec::from_iter((keys.iter()).map(|key| cluster.begin(new[0], key, add("mug", 1))));
+    cluster.run_for(millis(400));
+    cluster.take_held();
+    cluster.hold(is_cut);
+    for write in writes {
+        cluster.wait(write);
+        assert!(cluster.says(write).starts_with("saved"));
+    }
+    cluster.run_for(seconds(3));
+    for key in &keys {
+        let shown = cluster.shows(C, key);
+        assert_ne!(shown, "nothing", "a read missed a saved write");
+    }
+}
+
+/// One attempt is stored by two replaced owners and a member that is cut off with them, and the other by the present owners.
+/// It takes a race at the heal, so the story is told with several seeds.
+#[test]
+fn a_read_does_not_count_a_retry_twice_just_after_replaced_owners_are_back() {
+    for seed in 0..16 {
+        let (key, mut cluster) = (cart("k0"), Cluster::settled(shape(3), seed));
+        let [a, b, _] = cluster.owners(&key).try_into().unwrap();
+        let [member, _, reader] = cluster.strangers(&key)[3..].try_into().unwrap();
+        let is_cut_off = move |host| [a, b, member].contains(&host);
+        cluster.hold(move |packet| is_cut_off(packet.to) != is_cut_off(packet.from));
+        [a, b].into_iter().for_each(|it| _ = cluster.replace(it));
+        cluster.run_for(seconds(5));
+        let add_once = || Write {
+            idempotency_key: Some(1),
+            ..add("mug", 1)
+        };
+        cluster.save(a, &key, add_once());
+        cluster.save(C, &key, add_once());
+        cluster.run_for(seconds(5));
+        cluster.take_held();
+        cluster.release();
+        let reads = Vec::from_iter((0..200).map(|_| {
+            let quorum = Read {
+                r: 2,
+                ..Read::default()
+            };
+            let read = cluster.submit(reader, &key, Request::Read(quorum));
+            cluster.run_for(millis(10));
+            read
+        }));
+        for read in reads {
+            cluster.wait(read);
+            assert_ne!(cluster.says(read), "2 mug", "a retry counts twice");
+        }
+    }
 }

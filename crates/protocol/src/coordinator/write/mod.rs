@@ -376,17 +376,15 @@ impl Writing {
                     || (sloppy_quorum::is_finished(&tally) && !storing.fanout.awaits_holders(local))
                 {
                     storing.fanout.call_off(replicas);
-                    let are_safe = self.records.are_safe(
-                        local.settings.layout.replicas(),
-                        tally.w,
-                        self.began,
-                        local.real_now,
-                    );
+                    let owners = local.owners_of(&self.convoy.route.key);
+                    let replicas = local.settings.layout.replicas();
+                    // Owners that are on the small side of a cut may have been ousted unawares.
+                    let are_safe = !local.has_lost_most(&owners)
+                        && (self.records).are_safe(replicas, tally.w, self.began, local.real_now);
                     let aliases = Some(self.records.aliases())
                         .filter(|it| are_safe && !it.is_empty())
                         .map(|it| Box::new((self.convoy.route.key.clone(), it)));
                     let reporters = self.records.reporters();
-                    let owners = local.owners_of(&self.convoy.route.key);
                     let absentee = owners.iter().copied().find(|it| !reporters.contains(it));
                     for &node in reporters {
                         local.send(

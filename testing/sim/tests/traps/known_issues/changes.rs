@@ -1,9 +1,9 @@
 //! A change counts twice, or shows too soon.
 
-use cartwheel_checker::{Change, Read, Request, Write};
-use cartwheel_sim::{Cluster, add, cart, millis, remove, seconds, set};
+use cartwheel_checker::{Change, Write};
+use cartwheel_sim::{add, cart, remove, seconds, set};
 
-use super::{A, B, C, add_once, cluster_of, in_the_end, on_every_owner, read_strictly, shape};
+use super::{A, B, C, add_once, cluster_of, in_the_end, on_every_owner, read_strictly};
 use crate::may_bring_rows;
 
 /// Every owner had the first attempt's record, so none kept it dormant. The retry reaches the two that have lost it since,
@@ -106,38 +106,4 @@ fn an_edit_does_not_show_before_the_request_that_it_built_on() {
     cluster.isolate(&[C]);
     let shown = cluster.shows(C, &key);
     assert_eq!(shown, "7 pen (degraded)", "the edit shows beside the mug");
-}
-
-/// One attempt is stored by two replaced owners and a member that is cut off with them, and the other by the present owners.
-/// It takes a race at the heal, so the story is told with several seeds.
-#[test]
-#[should_panic = "a retry counts twice"]
-fn a_read_does_not_count_a_retry_twice_just_after_replaced_owners_are_back() {
-    for seed in 0..16 {
-        let (key, mut cluster) = (cart("k0"), Cluster::settled(shape(3), seed));
-        let [a, b, _] = cluster.owners(&key).try_into().unwrap();
-        let [member, _, reader] = cluster.strangers(&key)[3..].try_into().unwrap();
-        let is_cut_off = move |host| [a, b, member].contains(&host);
-        cluster.hold(move |packet| is_cut_off(packet.to) != is_cut_off(packet.from));
-        [a, b].into_iter().for_each(|it| _ = cluster.replace(it));
-        cluster.run_for(seconds(5));
-        cluster.save(a, &key, add_once("mug"));
-        cluster.save(C, &key, add_once("mug"));
-        cluster.run_for(seconds(5));
-        cluster.take_held();
-        cluster.release();
-        let reads = Vec::from_iter((0..200).map(|_| {
-            let quorum = Read {
-                r: 2,
-                ..Read::default()
-            };
-            let read = cluster.submit(reader, &key, Request::Read(quorum));
-            cluster.run_for(millis(10));
-            read
-        }));
-        for read in reads {
-            cluster.wait(read);
-            assert_ne!(cluster.says(read), "2 mug", "a retry counts twice");
-        }
-    }
 }

@@ -1,6 +1,6 @@
 //! A read misses a saved write, although a node that has the write, or knows better, is in reach. A refusal would do.
 
-use cartwheel_sim::{Packet, Revert, SlowLink, add, cart, millis, remove, seconds};
+use cartwheel_sim::{Revert, SlowLink, add, cart, millis, remove, seconds};
 
 use super::{A, B, C, answer_to, at_snapshot, cluster_of, read_strictly};
 use crate::{may_bring_rows, neighbours};
@@ -102,32 +102,4 @@ fn a_node_that_is_put_back_by_a_second_waits_for_a_slow_witness_that_shares_no_p
     cluster.revert(first, at_snapshot(&key, 3), Revert::ClockRunsOn);
     let shown = read_strictly(&mut cluster, first, &key, 2);
     assert_ne!(shown, "1 pen", "a strict read showed a removed item");
-}
-
-/// Two new machines hear only each other as they take their names. From then on they reach all but the old ones and one member.
-#[test]
-#[should_panic = "a read missed a saved write"]
-fn reads_find_the_writes_that_a_node_held_while_it_took_its_name() {
-    let mut cluster = cluster_of(3);
-    let is_cut_off = |host| [A, B, 6].contains(&host);
-    let is_cut = move |it: &Packet| is_cut_off(it.from) != is_cut_off(it.to);
-    cluster.hold(is_cut);
-    cluster.run_for(seconds(4));
-    let new = [A, B].map(|host| cluster.replace(host));
-    cluster.run_for(millis(2400));
-    cluster.hold(move |it| is_cut(it) || new.contains(&it.from) != new.contains(&it.to));
-    let keys = Vec::from_iter((0..16).map(|it| cart(&format!("k{it}"))));
-    let writes = Vec::from_iter((keys.iter()).map(|key| cluster.begin(new[0], key, add("mug", 1))));
-    cluster.run_for(millis(400));
-    cluster.take_held();
-    cluster.hold(is_cut);
-    for write in writes {
-        cluster.wait(write);
-        assert!(cluster.says(write).starts_with("saved"));
-    }
-    cluster.run_for(seconds(3));
-    for key in &keys {
-        let shown = cluster.shows(C, key);
-        assert_ne!(shown, "nothing", "a read missed a saved write");
-    }
 }

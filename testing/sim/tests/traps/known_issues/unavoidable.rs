@@ -1,7 +1,7 @@
 //! What no store that always takes writes can do. `docs/known-defects.md` says why.
 
 use cartwheel_checker::Write;
-use cartwheel_sim::{Revert, add, cart, remove, seconds};
+use cartwheel_sim::{Revert, add, cart, millis, remove, seconds};
 
 use super::{
     A, B, C, add_once, answer_to, at_snapshot, cluster_of, fill, on_every_owner, only_member,
@@ -18,6 +18,28 @@ fn a_read_knows_of_a_write_whose_every_copy_is_out_of_reach() {
     cluster.isolate(&fallbacks);
     cluster.save(fallbacks[0], &key, add("mug", 1));
     let shown = read_strictly(&mut cluster, owner, &key, 3);
+    assert_ne!(shown, "nothing", "the read missed a saved write");
+}
+
+/// The write is answered before anything could have crossed the healed link and come back.
+#[test]
+#[should_panic = "the read missed a saved write"]
+fn a_read_knows_of_a_write_that_is_answered_just_as_a_cut_heals() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+    let member = neighbours(&cluster, a)[0];
+    let is_cut_off = move |host| [a, c, member].contains(&host);
+    cluster.hold(move |it| is_cut_off(it.to) != is_cut_off(it.from));
+    [a, c].into_iter().for_each(|it| _ = cluster.replace(it));
+    cluster.run_for(seconds(12));
+    let write = cluster.begin(member, &key, add("mug", 1));
+    cluster.run_for(millis(30));
+    assert_eq!(cluster.says(write), "waiting");
+    cluster.take_held();
+    cluster.release();
+    cluster.wait(write);
+    assert_eq!(cluster.says(write), "saved (degraded)");
+    let shown = cluster.shows(b, &key);
     assert_ne!(shown, "nothing", "the read missed a saved write");
 }
 

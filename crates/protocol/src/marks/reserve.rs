@@ -1,0 +1,55 @@
+//! Marks that a node keeps to itself, in case its ring turns out to be false.
+//!
+//! A write that W owners keep bears no mark. But a node on an empty or old disk may take itself for an owner under a ring that no
+//! voter has seen, and then no successor will sync from it. So until it votes in a partition it keeps a mark in **reserve** for
+//! each write there. If it learns that the partition is another's, it passes those on as any holder would.
+
+use cartwheel_causal::Row;
+use cartwheel_ring::{Key, Partition};
+
+use super::{Mark, Nodes, Subject, pass_on, subject_of};
+use crate::local::Local;
+use crate::readiness::Readiness;
+
+/// Call for each delta that is stored. Without the member list, a fallback does not know whom to tell either.
+pub(crate) fn reserve(local: &mut Local, key: &Key, partition: Partition, delta: &Row) {
+    let state = local.partitions.of(partition);
+    if state.readiness < Readiness::Quorum && (state.is_owner || !local.view.founded) {
+        keep(local, subject_of(local, key), Some(delta.nameless()));
+    }
+}
+
+/// A disk does not say which of its rows were stored without a vote.
+pub(super) fn reserve_every_row(local: &mut Local) {
+    for partition in local.settings.layout.all_partitions() {
+        if local.store.row_count(partition) > 0
+            && (local.partitions.of(partition).is_owner || !local.view.founded)
+        {
+            keep(local, Subject::all_of(partition), None);
+        }
+    }
+}
+
+fn keep(local: &mut Local, subject: Subject, token: Option<Row>) {
+    let holders = Nodes::from_iter([local.me]);
+    let mark = Mark {
+        subject,
+        holders,
+        token,
+    };
+    local.marks.reserve.set(mark, local.now);
+}
+
+/// Passes on the marks of the partitions that the node has lost, and drops those of the ones in which it has come to vote.
+pub(super) fn review(local: &mut Local) {
+    let is_decided = |it: &Partition| !local.partitions.catching_up().contains(it);
+    for partition in Vec::from_iter(local.marks.reserve.partitions().filter(is_decided)) {
+        if local.partitions.strays().contains(&partition) {
+            for mark in Vec::from_iter(local.marks.reserve.in_partition(partition).cloned()) {
+                let subject = local.marks.table.set(mark, local.now);
+                pass_on(local, subject);
+            }
+        }
+        local.marks.reserve.strike(partition, |_, _| true);
+    }
+}
