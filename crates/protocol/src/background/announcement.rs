@@ -3,6 +3,9 @@
 //! A node cannot tell a restart from a start on an older copy of its disk, and such a disk has lost hints for any partition.
 //! So each member that hears of a start makes a round of [settling](super::settling), and the node that started is not settled
 //! until all those in reach have heard. One that is out of reach is told when it is back.
+//!
+//! A full link drops nearly every datagram, and a member whose answers are lost would begin a round at each repeat. So some
+//! repeats go by stream, and their answers come back the same way.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,14 +21,21 @@ use crate::{Time, Traffic};
 /// So 600 members are told in 15 s, and a whole cluster may start at once.
 const TOLD_PER_BEAT: usize = 4;
 const TELL_AGAIN_AFTER: Duration = millis(1000);
+/// One try in so many goes by stream. The others do not, since some paths pass only datagrams.
+const TRIES_PER_STREAM: u32 = 3;
+
+#[derive(Default)]
+struct Untold {
+    due: Time,
+    tries: u32,
+}
 
 #[derive(Default)]
 pub(super) struct Announcement {
     /// The member list that `untold` was worked out from.
     members: Digest,
     told: BTreeSet<NodeId>,
-    /// With when each is next to be told.
-    untold: BTreeMap<NodeId, Time>,
+    untold: BTreeMap<NodeId, Untold>,
     /// The node has caught up, so a member that it does not list has joined since it started.
     lists_all: bool,
 }
@@ -45,15 +55,22 @@ impl Announcement {
             }
         }
         self.lists_all |= local.partitions.catching_up().is_empty() && self.untold.is_empty();
-        let is_due = |(node, due): &(&NodeId, &Time)| **due <= local.now && !local.is_down(**node);
+        let is_due =
+            |(node, it): &(&NodeId, &Untold)| it.due <= local.now && !local.is_down(**node);
         // Each node begins after its own id, so that they do not all call the same members.
-        let turn = |(node, due): (&NodeId, &Time)| (*due, node.0.wrapping_sub(local.me.0), *node);
+        let turn =
+            |(node, it): (&NodeId, &Untold)| (it.due, node.0.wrapping_sub(local.me.0), *node);
         let mut due = Vec::from_iter(self.untold.iter().filter(is_due).map(turn));
         due.sort_unstable();
         for (.., node) in due.into_iter().take(TOLD_PER_BEAT) {
-            self.untold.insert(node, local.now + TELL_AGAIN_AFTER);
-            let started = RepairMessage::Started { run: local.run };
-            local.ask(node, Traffic::Gossip, started);
+            let untold = self.untold.entry(node).or_default();
+            untold.due = local.now + TELL_AGAIN_AFTER;
+            untold.tries = (untold.tries + 1) % TRIES_PER_STREAM;
+            let traffic = match untold.tries {
+                0 => Traffic::Ordered,
+                _ => Traffic::Gossip,
+            };
+            local.ask(node, traffic, RepairMessage::Started { run: local.run });
         }
     }
 

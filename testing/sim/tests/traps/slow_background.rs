@@ -287,3 +287,37 @@ fn a_removed_node_can_hand_a_large_cart_over_a_thin_link_too() {
     cluster.finish_slowly();
     assert_eq!(cluster.shows(b, &key), format!("1 {item}"));
 }
+
+/// Pings alone are more than the link carries, so it drops nearly every answer that goes by datagram. Knocks cross by stream, so
+/// no peer stays down. A member that is told again and again begins a round of syncs each time.
+#[test]
+fn a_start_is_announced_for_good_across_a_link_that_gossip_fills() {
+    let shape = Shape {
+        nodes_per_dc: 8,
+        partitions: 16,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    let (near, far): (Vec<_>, Vec<_>) = cluster.hosts().partition(|it| cluster.dc(*it) == 0);
+    let link = SlowLink {
+        bottleneck: Some(Bottleneck {
+            bytes_per_second: 2000,
+            queue: seconds(1),
+        }),
+        ..SlowLink::default()
+    };
+    cluster.slow_link(&far, &near, link);
+    cluster.run_for(seconds(5));
+    near[..2].iter().for_each(|host| cluster.restart(*host));
+    let told = |cluster: &Cluster| -> u64 {
+        let sent = cluster.messages_sent().iter();
+        sent.filter(|it| it.kind == "started")
+            .map(|it| it.bytes)
+            .sum()
+    };
+    cluster.run_for(seconds(60));
+    let before = told(&cluster);
+    cluster.run_for(seconds(60));
+    assert_eq!(told(&cluster), before, "members are still being told");
+    cluster.finish_slowly();
+}
