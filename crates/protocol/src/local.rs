@@ -43,6 +43,11 @@ pub(crate) struct ReplyTo {
 }
 
 impl ReplyTo {
+    /// Whether a read has been sent before. Its first try never goes by stream.
+    pub fn is_repeated_read(self) -> bool {
+        matches!(self.traffic, Traffic::Hedge | Traffic::Ordered)
+    }
+
     /// For a short reply, which is not worth a stream of its own, nor a wait behind large messages.
     pub fn by_datagram(self) -> Self {
         match self.traffic {
@@ -823,8 +828,17 @@ impl Local {
     }
 
     pub fn send(&mut self, to: NodeId, traffic: Traffic, body: impl Into<Body>) {
+        let body = body.into();
+        let is_diverted = traffic == Traffic::Hedge
+            && body.may_be_diverted()
+            && self.detector.take_diversion(to, self.now);
+        let traffic = if is_diverted {
+            Traffic::Ordered
+        } else {
+            traffic
+        };
         let timekeeper = &mut self.leases.timekeeper;
-        if let Some(body) = timekeeper.withhold(to, traffic, body.into(), self.real_now) {
+        if let Some(body) = timekeeper.withhold(to, traffic, body, self.real_now) {
             self.send_at_once(to, traffic, body);
         }
     }

@@ -203,6 +203,22 @@ impl Body {
             ),
         }
     }
+
+    /// Whether a resend may go by stream, on a link that drops datagrams. It must be small, and draw no second copy of a large reply.
+    pub fn may_be_diverted(&self) -> bool {
+        match self {
+            Self::Request(ReplicaRequest::Store(store)) => {
+                Size::of(store.delta.bytes()) == Size::Small
+            }
+            Self::Request(
+                ReplicaRequest::Allocate { .. }
+                | ReplicaRequest::Confirm { .. }
+                | ReplicaRequest::Read { .. },
+            ) => true,
+            Self::Chain(message) => !message.is_reply(),
+            _ => false,
+        }
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

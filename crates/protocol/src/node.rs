@@ -19,7 +19,7 @@ use crate::gossip::{Dismissal, Gossip, RollCall};
 use crate::identity::{Claim, Departure, Gate, PauseDetector};
 use crate::local::{Local, ReplyTo};
 use crate::marks::MarkMessage;
-use crate::message::{Body, RepairMessage, ReplicaRequest};
+use crate::message::{Body, RepairMessage, ReplicaRequest, ReplicaResponse};
 use crate::parked::{Parked, Waiting};
 use crate::readiness::Readiness;
 use crate::replica::{self, Replica};
@@ -465,6 +465,15 @@ impl Node {
             body.is_reply(),
             local.now,
         );
+        match (&body, from.traffic) {
+            (Body::Response(ReplicaResponse::Knocked), _) => {
+                local.detector.knock_answered(from.node, local.now)
+            }
+            (_, Traffic::Gossip | Traffic::Request | Traffic::Hedge) if body.is_reply() => {
+                local.detector.answered_by_datagram(from.node)
+            }
+            _ => {}
+        }
         if let Some(urgency) = body.urgency() {
             return self.admit(Waiting {
                 from,

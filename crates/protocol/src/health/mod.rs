@@ -25,10 +25,13 @@ use self::peer::{Peer, Silence};
 use self::round_trips::Estimate;
 pub(crate) use self::round_trips::Wait;
 use crate::timing::health::{
-    CATCHING_UP_MEMORY, IN_TIME, KNOCK_PAUSE, LAG, LONGEST_PING_PAUSE, LONGEST_ROUND_TRIP,
-    PROMPTNESS_LIFE,
+    CATCHING_UP_MEMORY, GIVE_UP_SILENCE, IN_TIME, KNOCK_PAUSE, LAG, LONGEST_PING_PAUSE,
+    LONGEST_ROUND_TRIP, PROMPTNESS_LIFE,
 };
 use crate::{Map, Time};
+
+/// A stream drops nothing, so resends would pile up in it if they did not wait for the answers to knocks.
+const DIVERSIONS_PER_KNOCK: u8 = 2;
 
 /// How a peer is doing, best first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -110,6 +113,31 @@ impl FailureDetector {
             peer.last_round_trip = took.min(LONGEST_ROUND_TRIP);
             self.last_round_trip = peer.last_round_trip;
         }
+    }
+
+    pub fn answered_by_datagram(&mut self, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            (peer.datagrams_ignored_since, peer.diversions_left) = (None, 0);
+        }
+    }
+
+    /// That keeps the peer from being given up on. So if its datagrams have long been lost, requests must go as the knock did.
+    pub fn knock_answered(&mut self, node: NodeId, now: Time) {
+        if let Some(peer) = self.peers.get_mut(&node)
+            && (peer.datagrams_ignored_since).is_some_and(|it| now - it >= GIVE_UP_SILENCE)
+        {
+            peer.diversions_left = DIVERSIONS_PER_KNOCK;
+        }
+    }
+
+    /// A request is being sent again. Says whether it is to go by stream, which then counts as done.
+    pub fn take_diversion(&mut self, node: NodeId, now: Time) -> bool {
+        self.peers.get_mut(&node).is_some_and(|peer| {
+            peer.datagrams_ignored_since.get_or_insert(now);
+            let is_diverted = peer.diversions_left > 0;
+            peer.diversions_left -= u8::from(is_diverted);
+            is_diverted
+        })
     }
 
     pub fn found_catching_up(&mut self, node: NodeId, now: Time) {

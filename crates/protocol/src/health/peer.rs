@@ -36,6 +36,10 @@ pub(super) struct Peer {
     troubled_since: Option<Time>,
     pub pinged: Time,
     pub knocked: Time,
+    /// When a request was first sent to it again, unless it has since answered anything by datagram.
+    pub datagrams_ignored_since: Option<Time>,
+    /// How many more resends may go by stream before it answers another knock.
+    pub diversions_left: u8,
     /// Until then it is not expected to vote.
     pub catching_up_until: Time,
 }
@@ -78,6 +82,8 @@ impl Peer {
             troubled_since: None,
             pinged: Time::default(),
             knocked: Time::default(),
+            datagrams_ignored_since: None,
+            diversions_left: 0,
             catching_up_until: Time::default(),
         }
     }

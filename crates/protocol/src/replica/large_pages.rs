@@ -74,7 +74,7 @@ impl LargePages {
     /// Records that a page which is not large is being sent, and says whether copies of it may be piling up in a stream.
     fn note_copy(&mut self, to: ReplyTo, read: Id, size: Size, now: Time) -> bool {
         // A link that is full drops the copies of a small page.
-        if size == Size::Small || to.traffic != Traffic::Hedge {
+        if size == Size::Small || !to.is_repeated_read() {
             return false;
         }
         if self.repeated.len() < MAX_REMEMBERED {
@@ -91,7 +91,7 @@ impl LargePages {
     }
 
     pub fn was_sent(&self, to: ReplyTo, read: Id) -> bool {
-        to.traffic == Traffic::Hedge && self.sent.contains_key(&(to.node, read))
+        to.is_repeated_read() && self.sent.contains_key(&(to.node, read))
     }
 
     /// Sends the note, ever more seldom: notes can fill a slow stream too.

@@ -105,6 +105,10 @@ impl Replica {
                 }
                 allocate::allocate(local, self, from, request)
             }
+            // A small delta comes by stream only if datagrams are being lost.
+            ReplicaRequest::Store(ref request) if request.stamp.size == Size::Small => {
+                self.store(local, from, request)
+            }
             ReplicaRequest::Store(ref request) => self.store(local, from.by_datagram(), request),
             ReplicaRequest::Confirm {
                 id,

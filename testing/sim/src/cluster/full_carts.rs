@@ -176,7 +176,12 @@ impl Cluster {
 fn size_of_lines<'a>(changes: impl Iterator<Item = &'a Change>) -> usize {
     let mut lines = BTreeMap::<&Field, Vec<&Bytes>>::new();
     for change in changes {
-        if let Change::Add { field, .. } = change {
+        // A lowering that goes below zero keeps its line, even once the adds have gone.
+        if let Change::Add { field, .. }
+        | Change::Lower {
+            field, owed: 1.., ..
+        } = change
+        {
             lines.entry(field).or_default();
         } else if let Change::Set { field, value } = change {
             lines.entry(field).or_default().push(value);

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use cartwheel_checker::Read;
-use cartwheel_protocol::Status;
+use cartwheel_protocol::{Status, Traffic};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Host, Packet, Shape, add, cart, millis, seconds};
 
 use crate::{cart_bound_for, three};
 
@@ -539,4 +539,36 @@ fn new_owners_vote_although_their_guides_have_restarted_and_a_stranger_is_dead()
     cluster.run_for(seconds(120));
     let shown = cluster.shows(joiners[0], &key);
     assert_eq!(shown, "1 mug", "the new owners do not vote");
+}
+
+/// Under their ring of two, one is the only owner and the other a spare. The first may turn out to be an owner in earnest, and
+/// then has nothing to hand over.
+#[test]
+fn reads_find_the_writes_that_two_joiners_took_while_they_knew_only_each_other() {
+    let (mut cluster, [a, b, c]) = three();
+    let new = [cluster.join(0), cluster.join(0)];
+    // Repair and handoffs are slow, so only marks can lead a read to the writes.
+    let is_paced = |it: &Packet| it.traffic == Traffic::Background;
+    cluster.hold(move |it| new.contains(&it.from) != new.contains(&it.to));
+    cluster.run_for(millis(10));
+    let keys = Vec::from_iter((0..16).map(|it| cart(&format!("k{it}"))));
+    let writes = Vec::from_iter((keys.iter()).map(|key| cluster.begin(new[0], key, add("mug", 1))));
+    cluster.run_for(millis(30));
+    assert_eq!(cluster.node(new[0]).unwrap().members().present().count(), 2);
+    cluster.take_held();
+    cluster.hold(is_paced);
+    for write in writes {
+        cluster.wait(write);
+        assert!(cluster.says(write).starts_with("saved"));
+    }
+    for key in &keys {
+        for host in [a, b, c] {
+            assert_ne!(
+                cluster.shows(host, key),
+                "nothing",
+                "a read missed a saved write"
+            );
+        }
+    }
+    cluster.finish();
 }

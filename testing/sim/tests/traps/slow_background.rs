@@ -3,10 +3,10 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use cartwheel_checker::Write;
+use cartwheel_checker::{Read, Write};
 use cartwheel_protocol::Traffic;
 use cartwheel_sim::{
-    Bottleneck, Cluster, DiskSpeed, Host, Shape, SlowLink, add, cart, object, put, seconds,
+    Bottleneck, Cluster, DiskSpeed, Host, Shape, SlowLink, add, cart, millis, object, put, seconds,
 };
 
 use crate::{neighbours, nine, three};
@@ -320,4 +320,51 @@ fn a_start_is_announced_for_good_across_a_link_that_gossip_fills() {
     cluster.run_for(seconds(60));
     assert_eq!(told(&cluster), before, "members are still being told");
     cluster.finish_slowly();
+}
+
+/// The link's queue is shorter than one packet of a stream, and large values keep it busy for minutes. Knocks are answered, so
+/// nothing is refused.
+#[test]
+fn requests_cross_a_link_on_which_streams_leave_no_room_for_datagrams() {
+    for is_full_both_ways in [false, true] {
+        let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+        let link = SlowLink {
+            bottleneck: Some(Bottleneck {
+                bytes_per_second: 16_000,
+                queue: millis(20),
+            }),
+            ..SlowLink::default()
+        };
+        cluster.slow_links_of(&[a], link);
+        for host in if is_full_both_ways {
+            vec![a, b, c]
+        } else {
+            vec![a]
+        } {
+            let photo = Write {
+                w: 3,
+                ..put(None, &format!("large{host}"))
+            };
+            cluster.begin(host, &object(&format!("photo{host}")), photo);
+        }
+        cluster.run_for(seconds(5));
+        let write = cluster.begin(a, &key, add("mug", 1));
+        let is_answered = cluster.run_until(seconds(40), |it| it.outcome(write).is_some());
+        assert!(is_answered, "the write got no answer");
+        assert!(cluster.says(write).starts_with("saved"));
+
+        let (began, strict) = (cluster.now(), true);
+        let read = cluster.read_with(
+            a,
+            &key,
+            Read {
+                r: 2,
+                strict,
+                ..Read::default()
+            },
+        );
+        assert_eq!(cluster.says(read), "1 mug");
+        assert!(cluster.now() - began < seconds(40));
+        cluster.finish();
+    }
 }
