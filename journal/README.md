@@ -195,7 +195,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A read kept the votes of owners that had been replaced](bug-read-keeps-ousted-votes.md) (fixed): it now begins again when it hears of that.
 - [Reads missed a write that a node held while it took its name](bug-held-write-is-missed.md) (fixed): what a node stored under a false ring is now marked.
 - [A retry counted twice just after replaced owners were back](bug-retry-twice-beside-a-replaced-node.md) (fixed): the small side of a cut settles no record.
-- [A write can be late after its coordinator's clock has jumped](bug-late-write-after-a-clock-jump.md) (open).
+- [A write can be late after its coordinator's clock has jumped](bug-late-write-after-a-clock-jump.md) (explained): the node catches up, for which a starved one has no time.
 - [A link that has just become slow is taken for a cut](bug-slow-link-taken-for-a-cut.md) (fixed, from when anything has crossed it).
 - [A degraded write was answered before its mark had arrived](bug-answered-before-its-mark.md) (fixed): its replicas relay the mark, and it waits for that.
 - [A degraded read showed half of a request](bug-degraded-read-shows-half.md) (fixed): a later edit's context brought the removal without the add.
@@ -227,7 +227,9 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Large writes hung when TCP failed and UDP worked](bug-large-writes-hang-without-tcp.md) (fixed).
 - [Membership got stuck](bug-membership-gets-stuck.md) (fixed, except that the member list fills after eight years, and racing retries keep a cluster from being Settled).
 - [Nodes made each other catch up without end](bug-nodes-keep-doubting-each-other.md) (fixed): a late message began a new life, which made others doubt theirs.
-- [A cluster never settles across a link that its gossip fills](bug-saturated-link-never-settles.md) (open).
+- [A cluster never settles across a link that its gossip fills](bug-saturated-link-never-settles.md) (fixed): the news of a start is repeated by stream.
+- [Requests wait for ever on a link that passes only streams](bug-requests-wait-on-a-full-link.md) (fixed, but for sweeps): some resends follow the knocks.
+- [A replaced process that was given an order never stops](bug-order-to-a-replaced-process.md) (open): no member takes its word.
 - [A starved node may never catch up](bug-slow-node-never-catches-up.md) (open).
 - [A large row on a slow link holds up the repair of other keys](bug-large-row-holds-its-stream.md) (open): they share one ordered stream.
 - [Ctrl-C could fail an import that it was meant to finish](bug-ctrl-c-fails-an-import.md) (fixed): the signal interrupted a read from Redis.

@@ -21,8 +21,9 @@ A node that has no member list yet does so as a fallback too. After a restart th
 
 - `reads_find_the_writes_that_a_node_held_while_it_took_its_name` was expected to fail, and now passes.
 - `reads_find_a_write_that_two_old_disks_took_under_their_old_ring`
+- `reads_find_the_writes_that_two_joiners_took_while_they_knew_only_each_other`, from seed 41008352 at `a316d8b`, which had no cut and no replacement
 
-Each has a planted bug. In 168 further timings, each write was read as soon as it was answered. It was missed only if the answer came within 40 ms of the end of the new nodes' cut,
+The first two each have a planted bug. In 168 further timings, each write was read as soon as it was answered. It was missed only if the answer came within 40 ms of the end of the new nodes' cut,
 which [no store can avoid](../docs/known-defects.md#what-no-store-can-do).
 
 ## Cost

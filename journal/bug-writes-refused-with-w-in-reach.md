@@ -31,8 +31,7 @@ These are expected to fail:
 - `a_write_just_after_its_peers_start_waits_for_a_slow_link`
 - `a_node_that_takes_its_name_at_a_new_address_saves_a_write_in_time`
 - `a_write_is_saved_in_time_although_the_clock_steps_again_and_again_in_a_new_cut`
-
-No test yet shows a retry that is late because it had to be stored again.
+- `a_retry_that_must_be_stored_again_is_saved_in_time_although_datagrams_are_lost`
 
 ## Independent attack
 

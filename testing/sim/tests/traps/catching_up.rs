@@ -412,3 +412,26 @@ fn a_degraded_read_that_takes_any_copy_has_what_owners_that_are_catching_up_hold
     cluster.read_any_copy();
     assert_eq!(cluster.shows(a, &key), "1 mug (degraded)");
 }
+
+/// The peers have started within what looks like a pause of 45 days, so they cannot vouch for it, and the three nodes catch up.
+#[test]
+fn writes_are_saved_in_time_while_their_coordinators_catch_up_after_a_jump_of_the_clock() {
+    let mut cluster = Cluster::settled(Shape::default(), 0);
+    cluster.hosts().for_each(|host| cluster.restart(host));
+    cluster.settle();
+    let jumped = [0, 5, 6];
+    for host in jumped {
+        cluster.jump_clock(host, seconds(45 * 86_400));
+    }
+    let mut has_caught_up_again = false;
+    for number in 0..100 {
+        for host in jumped {
+            // The simulator panics at a write that takes over 2 s.
+            cluster.begin(host, &cart(&(number % 7).to_string()), add("mug", 1));
+        }
+        cluster.run_for(millis(50));
+        has_caught_up_again |= cluster.node(0).unwrap().status().catching_up > 0;
+    }
+    assert!(has_caught_up_again);
+    cluster.finish();
+}

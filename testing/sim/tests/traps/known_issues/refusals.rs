@@ -1,11 +1,16 @@
 //! A write is refused or waits, or a node never comes to vote, although enough nodes are in reach.
 
+use std::cell::Cell;
 use std::time::Duration;
 
-use cartwheel_checker::OperationId;
-use cartwheel_sim::{Cluster, Cpu, Shape, SlowLink, add, cart, millis, seconds};
+use cartwheel_checker::{OperationId, Write};
+use cartwheel_protocol::Traffic;
+use cartwheel_sim::{
+    Bottleneck, Cluster, Cpu, Packet, Shape, SlowLink, add, cart, expire, millis, object, put,
+    seconds,
+};
 
-use super::{A, B, C, answer_to, cluster_of, shape};
+use super::{A, B, C, add_alone, answer_to, cluster_of, shape};
 use crate::cart_bound_for;
 
 /// No message is lost.
@@ -175,4 +180,108 @@ fn the_read_before_a_removal_is_prompt_behind_a_cut_that_goes_one_way() {
     assert_eq!(cluster.shows(a, &key), "1 mug (degraded)");
     let took = cluster.now() - began;
     assert!(took < seconds(2), "the read before a removal took {took:?}");
+}
+
+/// The owners are slow, so the first round takes 1.2 s. A write that has no twin gets over the same four lost datagrams in time.
+#[test]
+#[should_panic = "the retry took over 2 s"]
+fn a_retry_that_must_be_stored_again_is_saved_in_time_although_datagrams_are_lost() {
+    let [control, retry] = [2, 1].map(|first_key| {
+        let shape = Shape {
+            round_trips: [40, 60, 80].map(millis),
+            ..shape(3)
+        };
+        let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+        let once = |w, idempotency_key| Write {
+            w,
+            idempotency_key: Some(idempotency_key),
+            ..add("mug", 1)
+        };
+        let strangers = cluster.strangers(&key);
+        let (coordinator, lossy, first) = (strangers[0], strangers[1], strangers[5]);
+        let is_paced = |it: &Packet| it.traffic == Traffic::Background;
+        cluster.isolate(&[first]);
+        cluster.save(first, &key, once(1, first_key));
+        cluster.hold(is_paced);
+        cluster.mend_all();
+        cluster.run_for(seconds(2));
+        let link = SlowLink {
+            delay: seconds(2),
+            ..SlowLink::default()
+        };
+        cluster.slow_links_of(&[coordinator, lossy, first], link);
+
+        let began = cluster.now();
+        let write = cluster.begin(coordinator, &key, once(3, 1));
+        let is_last_round =
+            |it: &Cluster| first_key == 2 || it.counters().get("twins_stored_again") > 0;
+        assert!(cluster.run_until(millis(1800), is_last_round));
+        let lost = Cell::new(0);
+        cluster.hold(move |it| {
+            let is_confirmation = (it.kind, it.from, it.to) == ("stored", lossy, coordinator);
+            is_paced(it) || (is_confirmation && lost.replace(lost.get() + 1) < 4)
+        });
+        cluster.wait(write);
+        assert!(cluster.says(write).starts_with("saved"));
+        cluster.now() - began
+    });
+    assert!(control <= seconds(2), "{control:?}");
+    assert!(retry <= seconds(2), "the retry took over 2 s: {retry:?}");
+}
+
+/// An operator removes an owner through a node that is cut off, and then replaces that node. The members take no order from it
+/// any more, so its ring stays unlike theirs.
+#[test]
+#[should_panic = "the replaced process never stops"]
+fn a_replaced_process_hands_over_and_stops_although_it_was_given_an_order() {
+    let [control, has_stopped] = [true, false].map(|is_order_repeated| {
+        let (key, mut cluster) = (cart("k"), cluster_of(3));
+        let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+        cluster.isolate(&[a]);
+        cluster.save(a, &key, add_alone("mug"));
+        cluster.crash(c);
+        cluster.repeat_removal(c, a, 1);
+        cluster.replace(a);
+        cluster.isolate(&[a]);
+        cluster.run_for(seconds(10));
+        cluster.mend_all();
+        if is_order_repeated {
+            cluster.repeat_removal(c, b, 2);
+        }
+        cluster.run_until(seconds(120), |it| it.node(a).is_none())
+            && cluster.shows(b, &key) == "1 mug"
+    });
+    assert!(control);
+    assert!(has_stopped, "the replaced process never stops");
+}
+
+/// Large values keep the link busy for minutes. Its queue is so short that it drops every datagram meanwhile, and a sweep needs pongs.
+#[test]
+#[should_panic = "the cart was not swept"]
+fn a_cart_is_swept_although_streams_leave_no_room_for_datagrams() {
+    let [control, swept] = [&[][..], &[A, B, C]].map(|uploaders| {
+        let (key, mut cluster) = (cart("k"), cluster_of(2));
+        cluster.save(A, &key, add("mug", 1));
+        let read = cluster.read_time(A, &key);
+        cluster.save(A, &key, expire(read, Some(seconds(10))));
+        let link = SlowLink {
+            bottleneck: Some(Bottleneck {
+                bytes_per_second: 16_000,
+                queue: millis(20),
+            }),
+            ..SlowLink::default()
+        };
+        cluster.slow_links_of(&[A, A + 3], link);
+        for &host in uploaders {
+            let photo = Write {
+                w: 3,
+                ..put(None, &format!("large{host}"))
+            };
+            cluster.begin(host, &object(&format!("photo{host}")), photo);
+        }
+        cluster.run_for(seconds(90));
+        cluster.counters().get("carts_swept")
+    });
+    assert!(control > 0);
+    assert!(swept > 0, "the cart was not swept");
 }
