@@ -133,8 +133,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A deadline from before a delete took later adds](bug-deadline-from-before-a-delete.md) (fixed): a write that empties a cart now says when.
 - [One machine's wrong clock expired carts](bug-one-machines-clock.md) (fixed): clocks and notes count by machine.
 - [A late clear hid that a cart had been emptied in time](bug-late-clear-hides-an-emptying.md) (fixed): a row keeps every time of emptying, or a stretch that has it.
-- [A removal undid a decrement that it had not seen](bug-removal-undoes-a-decrement.md) (fixed, unless its read had a `set` of the line).
-- [Concurrent decrements count as one](bug-concurrent-decrements.md) (fixed, but for a decrement that has missed ten rises of its line, which no bounded line can place exactly).
+- [A removal undid a decrement that it had not seen](bug-removal-undoes-a-decrement.md) (fixed, unless several sets have raced with the later decrements).
+- [Concurrent decrements count as one](bug-concurrent-decrements.md) (fixed, but for a decrement, removal or `set` that has missed ten rises of its line, which no bounded line can place exactly, and two rare cases with several old sets).
 - [An abandoned command removed a later add](bug-abandoned-command.md) (fixed): a node now looks at the connection between a request's read and its write.
 - [A close behind a full socket is not seen](bug-close-behind-a-full-socket.md): after a stall, a connection now reads ahead to find it.
 - [A handoff left fewer than W copies](bug-handoff-below-w.md) (fixed): stand-ins keep rows while the owners are too few.

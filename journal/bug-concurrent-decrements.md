@@ -1,6 +1,6 @@
 # Concurrent decrements count as one
 
-*2027-01-05. Status: fixed, but for the very old decrements under "What is left".*
+*2027-01-05. Status: fixed, but for the very old writes under "What is left".*
 
 ## How it showed
 
@@ -65,7 +65,7 @@ So this is by design. `concurrent_lowerings_that_overdraw_a_line_stop_at_zero` s
 ## Cost
 
 - A lowering asks an issuer for dots, as an add does. That is one more round trip if its coordinator is no owner.
-- A line that three issuers raise and lower a million times peaks at 554 bytes, where it had 59, so its test allows 554 where it allowed 199. Its context stays under 200.
+- A line that three issuers raise and lower a million times peaks at 523 bytes, where it had 59, so its test allows 554 where it allowed 199. Its context stays under 200.
   It has five runs for each issuer and one more, where it had four. Each concurrent lowering adds an
   account of 30 to 200 bytes until the next one folds them. Accounts do not count toward the size of a cart.
 - Reading such a line decodes its accounts and matches them. With a thousand different accounts that is quadratic at worst.
@@ -87,13 +87,19 @@ later add in the history where the tickets had no other units, so it must give t
 `an_old_checkout_that_saw_an_old_lowering_raises_no_quantity` is expected to fail. Once the lowering counts in full, the choice is between that and a checkout that loses adds.
 Letting it take nothing in both histories would avoid either, and lose a lowering that overdrew nothing.
 
-The proof does not cover the rest. An account keeps two spans of spent dots for each lane, or every `set` beside a lowering could add one for good. If the spent dots are more scattered, and a joined entry has missed a `set`, the
-older ones excuse tickets. `a_side_that_drains_scattered_units_and_sets_the_line_undoes_no_lowering_of_the_other` is expected to fail. The excuses stay all the same. Without them any old checkout of a rising line loses adds,
-and this takes a long cut, a drained line, scattered dots and a concurrent `set` together.
+The same histories show that an old removal or `set` cannot be exact. Let the other side remove what it read after add *i*. If lowering *i* came before the next add, it saw only removed units and takes nothing, and otherwise it
+takes one. So again no two histories may leave the same row. A bounded line must either take a later add or undo a lowering, and Cartwheel undoes at most one for each unit that is removed. It can then pick a lowering that never saw those units,
+if entries from two sides of a cut were joined: `an_old_set_undoes_no_lowering_that_never_saw_its_units` is expected to fail. The proof says that some histories must be wrong, and not that this one must.
 
-And a very old removal beside two concurrent sets can still raise the quantity. One cause is fixed, but a search with more sets found a history in which it rises by one, whose cause is not known.
-`several_old_removals_beside_two_concurrent_sets_raise_no_quantity` is expected to fail. So are two more from that search, of 2,400 histories:
-`a_set_beside_cuts_and_old_lowerings_undoes_no_lowering` and `a_lowering_after_many_old_sets_and_removals_takes_just_its_amount`.
+The proof does not cover these two, which are expected to fail too.
+
+- `a_side_that_drains_units_between_many_sets_undoes_no_lowering_of_the_other`. An account keeps two spans of spent dots in each run of superseded ones, or every `set` beside a lowering could add one for good. If sets have left more gaps,
+  and a joined entry has missed one, the older spent dots excuse tickets. The excuses stay all the same. Without them any old checkout of a rising line loses adds.
+- `an_old_removal_after_an_old_set_raises_no_quantity`. An old `set` leaves an excuse that no ticket can use. An old removal then leaves a ticket with no unit, which uses that excuse and not one of the removal's. Those all go
+  to a later joined entry, and the quantity rises. A row does not say which of two units ended first.
+
+Other seeds than the fixed one can meet such cases in the model. Of 24,000 histories, half of them with extra sets and removals, one did, by joining entries from two sides.
+With three entries in place of ten, 8 of 70,000 did: seven in that way, and one by a removal that raised the quantity.
 
 ## Attempts that failed
 
@@ -143,3 +149,20 @@ A third attack was on the excuses. The model had exempted two faults, by skippin
 - **A lowering with a fresh read could take nothing.** Excuses went to joined entries in their order, which it changed. They now go first to tickets that have no unit. `a_lowering_of_a_line_with_several_joined_entries_takes_its_amount`.
 
 The proof under "What is left" is sound. The README had claimed more: that no bounded line could avoid both of the faults that follow from it.
+
+## The three faults of unknown cause
+
+A search with more sets had left three histories that failed. They were shrunk, and the search was run again with three entries in place of ten, which meets such faults in far shorter histories. Each test failed before its fix.
+
+- **Spent dots were forgotten** beyond two spans in each lane, though live or unseen dots lay between them. Such a gap costs the row a run anyway, so the limit is now for each run of superseded dots.
+  `a_set_beside_cuts_and_old_lowerings_undoes_no_lowering` and `a_side_that_drains_scattered_units_and_sets_the_line_undoes_no_lowering_of_the_other`.
+- **A lowering dropped ended units that an excuse still depended on**, since it looked at the excuses of all assignments together, and not of the one that was shown. `a_lowering_after_many_old_sets_and_removals_takes_just_its_amount`.
+- **Entries that had missed a rival `set`, and entries that had seen it, were together excused more than the larger number**, once that was removed. Every number is now first taken to be gone, and the one that is counted
+  takes back the excuses of tickets that saw it. `several_old_removals_beside_two_concurrent_sets_raise_no_quantity`.
+- **A folding changed the excuses** in three more ways, so that a lowering with a fresh read took another amount. It gave an exact entry the mark of a joined one with the same units. A ticket that two accounts list
+  was in one entry for its excuse, and in the other for its unit. And among overdrawn entries, it changed which went without. The three tests begin with `a_lowering_that_folds`.
+
+Two versions of the third fix failed. Taking the better of two matchings, with and without the entries that saw the rival, let a removal of added units raise the quantity. Excusing only what the counted number could not cover
+let the joining of later entries change what the line showed.
+
+The property tests of `crates/causal` now all have a fixed seed. `PROPTEST_RNG_SEED` tries others.

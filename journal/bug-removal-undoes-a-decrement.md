@@ -1,6 +1,6 @@
 # A removal undid a decrement that it had not seen
 
-*2027-01-05. Status: fixed, unless the removal's read had a `set` of the line.*
+*2027-01-05. Status: fixed, unless several sets have raced with the later lowerings.*
 
 ## How it showed
 
@@ -14,17 +14,29 @@ But it kept the superseded account. So the removal ended the old account, and di
 
 ## Fix
 
-A context that leaves out an account also leaves out what is superseded in that line, unless the line has an assignment.
+A context that leaves out an account also leaves out what is superseded in that line. Beside an assignment, a superseded dot may be an older value, whose end the removal must pass on. So an account now lists
+the accounts that it has replaced, and those that they had, among what is **spent**. Beside an assignment the context leaves out only that.
+
+A search that gave a removal from any part of a history to an earlier copy found another way. The context left out units that later lowerings had used up, and kept a live account that had taken from them.
+Such an account is now left out too. That search failed 91 of 150,000 histories before, and fails 3.
 
 ## Tests
 
-`a_removal_that_sees_only_a_later_lowering_does_not_undo_an_earlier_one`, with a planted bug.
+- `a_removal_that_sees_only_a_later_lowering_does_not_undo_an_earlier_one`, with a planted bug.
+- `a_removal_that_sees_a_set_and_only_a_later_lowering_does_not_undo_an_earlier_one` was expected to fail, and now passes. It is also a story, with a planted bug.
+- `a_removal_that_spares_earlier_accounts_still_ends_what_a_set_replaced` and `a_removal_that_spares_used_up_units_spares_the_lowerings_that_took_them` failed before.
 
 ## Cost
 
-Such a removal does not pass on the end of units that lowerings had used up, or that an expiry had hidden. A copy that has those units and none of the lowerings shows them until it gets one.
+Such a removal does not pass on the end of units that lowerings had used up. Without an assignment, nor does it of those that an expiry had hidden. A copy that has those units and none of the lowerings shows them until it gets one.
+
+Making a context decodes each account twice. The longer lists took the busiest line's peak from 554 bytes to 645, so accounts have a shorter format, and it is now 523. Old accounts are still read, and name fewer of those that they replaced.
 
 ## What is left
 
-A superseded dot does not say what it was. Beside an assignment it may be an older value, whose end the removal must pass on.
-`a_removal_that_sees_a_set_and_only_a_later_lowering_does_not_undo_an_earlier_one` is expected to fail. An account that named those which it has replaced would end both this and the cost above. That was not built.
+An account keeps two spans of what is spent in each run of superseded dots, since every `set` beside a lowering could otherwise add one for good. After two such gaps the oldest accounts are no longer named, and the
+removal ends them as before. `a_removal_from_a_partial_copy_undoes_no_lowering_from_before_several_concurrent_sets` is expected to fail. Each dot of such a run may be an account, which the removal must spare,
+or an old value, which it must end. A row of bounded size cannot say that of every dot.
+
+In the three histories that the search still fails, a lowering had seen an earlier removal, and dropped the tickets whose units that one had ended. The copy lacked the earlier removal, and shows
+those units whole until it comes. The lowering does that by itself, with no removal from a partial copy: it is [an edit that shows before its cause](bug-edit-shows-before-its-cause.md).

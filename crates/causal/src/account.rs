@@ -1,19 +1,22 @@
 //! An account: which tickets may take which of a line's units (`lowering.rs`).
 //!
 //! ```text
-//! account = 0 lane-count lane-step* dots entry*     what is spent, and the entries
+//! account = 0 0 lane-count lane-step* dots entry*   what is spent, and the entries
 //! entry   = [0 number dots] counts span* span*      if it is joined, what was assigned; the tickets; and what they saw
 //! counts  = (tickets << 3 | seen) [more-seen]       how many spans each has; there are more if `seen` is 7
 //! dots    = count span*
-//! span    = (lane-index << 4 | short-end << 1 | has-start) [start] [end]
+//! span    = (index-step << 4 | short-end << 1 | has-start) [start] [end]
 //! ```
 //!
-//! An entry mostly has the same lanes as the one before, and counters close to its. So a counter is a zigzag step from
-//! the last span in that lane: from its end, but from its start if both are of what was seen. A start that takes no
-//! step is left out, and so is an end that is `short-end` - 1 dots further on, if `short-end` is not 0.
+//! A span names its lane by a step from the index of the span before it in its list. An entry mostly has the same lanes as
+//! the one before, and counters close to its. So a start is a zigzag step from the last span in that lane: from its end, but
+//! from its start if both are of what was seen. An end is a step from the start, or in what was seen from the lane's last end
+//! if that is further. A start that takes no step is left out, and so is an end that is `short-end` - 1 dots further on, if
+//! `short-end` is not 0.
 //!
-//! Earlier builds wrote no 0 in front, nothing that is spent, a count in front of each list of spans, and a plain index and
-//! a start in every span. Their accounts are still read.
+//! The accounts of earlier builds are still read. Those with one 0 in front have a whole index in each span, and step each end
+//! from the lane's last end. So do those with none, which also have nothing that is spent, a count in front of each list of
+//! spans, and a plain index and a start in every span.
 
 use serde::Serialize;
 
@@ -24,7 +27,7 @@ use crate::{Lane, Span};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize)]
 pub(crate) struct Account {
-    /// The tickets and units that have used each other up. The row shows them as superseded, like those that a `set` replaced.
+    /// The accounts that lowerings have replaced, and the tickets and units that have used each other up. The row shows them as superseded, like those that a `set` replaced.
     pub spent: Dots,
     pub entries: Vec<Entry>,
 }
@@ -59,7 +62,7 @@ pub(crate) fn encode(Account { spent, entries }: &Account) -> Vec<u8> {
     let mut lanes = Vec::from_iter(spans.chain(spent.spans()).map(|span| span.lane.0));
     lanes.sort_unstable();
     lanes.dedup();
-    let mut out = vec![0];
+    let mut out = vec![0, 0];
     put(&mut out, lanes.len() as u64);
     for (last, lane) in [0].iter().chain(&lanes).zip(&lanes) {
         put(&mut out, lane - last);
@@ -67,18 +70,21 @@ pub(crate) fn encode(Account { spent, entries }: &Account) -> Vec<u8> {
     let mut last = vec![(0, 0); lanes.len()];
     let count = |dots: &Dots| dots.spans().len() as u64;
     let mut put_spans = |out: &mut Vec<u8>, dots: &Dots, is_seen: bool| {
+        let mut last_index = 0;
         for span in dots.spans() {
             let index = lanes.partition_point(|lane| *lane < span.lane.0);
             let next_start = if is_seen { span.start } else { span.end };
             let (start, end) = std::mem::replace(&mut last[index], (next_start, span.end));
             let step = zigzag(if is_seen { start } else { end }, span.start);
+            let end = end_base(span.start, end, is_seen);
+            let index_step = index - std::mem::replace(&mut last_index, index);
             let short_end = (span.end + 1)
                 .checked_sub(end)
                 .filter(|it| *it < 8)
                 .unwrap_or(0);
             put(
                 out,
-                (index as u64) << 4 | short_end << 1 | u64::from(step != 0),
+                (index_step as u64) << 4 | short_end << 1 | u64::from(step != 0),
             );
             if step != 0 {
                 put(out, step);
@@ -114,6 +120,7 @@ pub(crate) fn encode(Account { spent, entries }: &Account) -> Vec<u8> {
 
 pub(crate) fn decode(mut bytes: &[u8]) -> Result<Account, Malformed> {
     let is_compact = take_zero(&mut bytes);
+    let is_newest = is_compact && take_zero(&mut bytes);
     let mut last = Vec::<Span>::new();
     for _ in 0..take(&mut bytes)? {
         let before = last.last().map_or(0, |span| span.lane.0);
@@ -123,15 +130,20 @@ pub(crate) fn decode(mut bytes: &[u8]) -> Result<Account, Malformed> {
     }
     let mut take_dots =
         |bytes: &mut &[u8], count: Option<u64>, is_seen: bool| -> Result<Dots, Malformed> {
-            let take_span = |bytes: &mut &[u8], last: &mut [Span]| {
+            let mut last_index = 0u64;
+            let mut take_span = |bytes: &mut &[u8], last: &mut [Span]| {
                 let (index, short_end, has_start) = match take(bytes)? {
                     head if is_compact => (head >> 4, head >> 1 & 7, head & 1 == 1),
                     index => (index, 0, true),
                 };
-                let index = usize::try_from(index).or(Err(Malformed))?;
+                last_index = index.saturating_add(if is_newest { last_index } else { 0 });
+                let index = usize::try_from(last_index).or(Err(Malformed))?;
                 let span = last.get_mut(index).ok_or(Malformed)?;
                 let step = if has_start { take(bytes)? } else { 0 };
                 span.start = unzigzag(if is_seen { span.start } else { span.end }, step);
+                if is_newest {
+                    span.end = end_base(span.start, span.end, is_seen);
+                }
                 span.end = match short_end {
                     0 => unzigzag(span.end, take(bytes)?),
                     short => span.end.saturating_add(short - 1),
@@ -171,6 +183,11 @@ pub(crate) fn decode(mut bytes: &[u8]) -> Result<Account, Malformed> {
         });
     }
     Ok(Account { spent, entries })
+}
+
+/// The counter from which a span's end is a step.
+fn end_base(start: u64, last_end: u64, is_seen: bool) -> u64 {
+    if is_seen { start.max(last_end) } else { start }
 }
 
 fn take_zero(bytes: &mut &[u8]) -> bool {
@@ -250,15 +267,17 @@ mod tests {
             seen: dots(5, 0, 10),
             joined: None,
         }];
-        let old = [2, 5, 2, 1, 1, 0, 4, 1, 0, 0, 20];
+        let oldest = [2, 5, 2, 1, 1, 0, 4, 1, 0, 0, 20];
+        let old = [0, 2, 5, 2, 0, 9, 22, 0, 20];
         let spent = Dots::default();
         let account = Account { spent, entries };
+        assert_eq!(decode(&oldest).as_ref(), Ok(&account));
         assert_eq!(decode(&old).as_ref(), Ok(&account));
         assert_eq!(decode(&encode(&account)), Ok(account));
     }
 
     proptest! {
-        #![proptest_config(ProptestConfig::with_cases(5000))]
+        #![proptest_config(crate::seed::fixed(ProptestConfig::with_cases(5000)))]
 
         #[test]
         fn an_account_is_read_as_it_was_written(lists in vec((span(), 0..10u64, vec(span(), 0..4)), 1..6)) {

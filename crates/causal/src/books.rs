@@ -15,7 +15,8 @@ use crate::{Row, Span, whole_number};
 
 /// An account has at most this many entries that saw the line's assignments and only live dots. See [`Books::join_oldest`].
 const MOST_ENTRIES: usize = 10;
-/// An account remembers this many spans of what is spent in each lane. Each `set` beside a lowering can leave a gap.
+/// An account remembers this many spans of what is spent in each run of superseded dots. Each `set` beside a lowering can leave a
+/// gap in such a run. Any other gap costs the row a run too.
 const MOST_SPENT_SPANS: usize = 2;
 
 /// The live dots of one field. Of twins only the first is here, whichever of them the row has.
@@ -28,6 +29,7 @@ pub(crate) struct Books<'a> {
     /// Those of them that take no added unit, whichever assignment is counted (`excuses.rs`).
     excused: Dots,
     accounts: Dots,
+    superseded: Dots,
     /// What the accounts say, as they say it.
     entries: Vec<Entry>,
     spent: Dots,
@@ -57,6 +59,7 @@ impl<'a> Books<'a> {
     pub fn of(row: &'a Row, runs: impl IntoIterator<Item = Run>) -> Self {
         let (mut units, mut tickets, mut accounts) = (Vec::new(), Vec::new(), Vec::new());
         let (mut assignments, mut entries, mut spent) = (Vec::new(), Vec::new(), Vec::new());
+        let mut superseded = Vec::new();
         for Run { span, state } in runs {
             let Some(label) = row.labels.get(state) else {
                 continue;
@@ -75,7 +78,8 @@ impl<'a> Books<'a> {
                     entries.extend(account.entries);
                     spent.extend(account.spent.spans());
                 }
-                Kind::Owed | Kind::Superseded => {}
+                Kind::Superseded => superseded.push(span),
+                Kind::Owed => {}
             }
         }
         for Entry {
@@ -90,6 +94,10 @@ impl<'a> Books<'a> {
                 *assignments = row.with_twins(assignments);
             }
         }
+        if entries.iter().any(|it| it.joined.is_some()) {
+            // A ticket that two accounts list must be in one and the same entry for its excuse and for its unit.
+            entries = tidy(&row.dots_from(Stage::Superseded), entries);
+        }
         let mut books = Self {
             row,
             units: row.first_twins(units.into_iter().collect()),
@@ -97,6 +105,7 @@ impl<'a> Books<'a> {
             tickets: row.first_twins(tickets.into_iter().collect()),
             excused: Dots::default(),
             accounts: accounts.into_iter().collect(),
+            superseded: superseded.into_iter().collect(),
             entries,
             spent: row.with_twins(&spent.into_iter().collect()),
         };
@@ -133,9 +142,7 @@ impl<'a> Books<'a> {
         if self.entries.iter().all(|it| it.joined.is_none()) {
             return Dots::default();
         }
-        let fates = self.fates();
-        let entries = tidy(&fates.ended, self.entries.iter().cloned());
-        fates.excuses(&entries, counted).tickets
+        self.fates().excuses(&self.entries, counted).tickets
     }
 
     /// The added units that tickets take, and how much more they would take from each of these assignments. Concurrent
@@ -212,7 +219,13 @@ impl<'a> Books<'a> {
             tidy(&fates.ended, self.entries.iter().cloned()),
             ended.without(&fates.gone),
         );
-        let involved = fates.excuses(&entries, &self.assigned()).involved;
+        // Each assignment has excuses of its own, and may be the one that is shown.
+        let counted = self.assignments.iter().map(|(dots, _)| dots.clone());
+        let counted = BTreeSet::from_iter(counted.chain([self.assigned()]));
+        let involved = counted
+            .iter()
+            .flat_map(|it| fates.excuses(&entries, it).involved);
+        let involved = BTreeSet::from_iter(involved);
         let mut entries = tidy(
             &fates.ended,
             entries.into_iter().enumerate().map(|(place, entry)| {
@@ -278,17 +291,14 @@ impl<'a> Books<'a> {
         for entry in &mut entries {
             entry.seen = self.row.with_twins(&entry.seen);
         }
-        let superseded = self.row.with_twins(&superseded);
+        let superseded = self.row.with_twins(&superseded).or(&self.accounts);
         let spent = (self.spent.or(&superseded)).without(&self.row.dots_from(Stage::Dead));
-        // Lanes change their purpose, so accounts would leave gaps.
-        let is_beside = |span: &Span| spent.spans().any(|it| it.lane == span.lane);
-        let spent = spent.or(&self.accounts.spans().filter(is_beside).collect());
         Folding {
             account: Account {
-                spent: spent.last_in_each_lane(MOST_SPENT_SPANS),
+                spent: spent.last_within_each(&spent.or(&self.superseded), MOST_SPENT_SPANS),
                 entries,
             },
-            superseded: superseded.or(&self.accounts),
+            superseded,
         }
     }
 
@@ -379,8 +389,8 @@ fn seen_alike(entries: &[Entry], dots: Dots) -> Vec<Dots> {
     parts
 }
 
-/// Puts the entries first that saw least of what has not `ended`, and joins those that saw the same. Concurrent accounts list the same earlier
-/// tickets, and each is left only in the first entry that has it.
+/// Puts the entries first that saw least of what has not `ended`, and joins those that saw the same, unless only one is marked as joined.
+/// Concurrent accounts list the same earlier tickets, and each is left only in the first entry that has it.
 fn tidy(ended: &Dots, entries: impl IntoIterator<Item = Entry>) -> Vec<Entry> {
     let mut by_sight = BTreeMap::<_, (Vec<Span>, Option<Joined>)>::new();
     for Entry {
@@ -390,12 +400,12 @@ fn tidy(ended: &Dots, entries: impl IntoIterator<Item = Entry>) -> Vec<Entry> {
     } in entries
     {
         let count = seen.without(ended).count();
-        let same = by_sight.entry((count, seen)).or_default();
+        let same = by_sight.entry((count, seen, joined.is_some())).or_default();
         same.0.extend(tickets.spans());
         same.1 = same.1.take().max(joined);
     }
     let mut listed = Dots::default();
-    let entry = |((_, seen), (tickets, joined))| {
+    let entry = |((_, seen, _), (tickets, joined))| {
         let tickets = Dots::from_iter(tickets).without(&listed);
         listed = listed.or(&tickets);
         (!tickets.is_empty()).then_some(Entry {
@@ -427,33 +437,40 @@ impl Row {
     /// has not arrived is put in if an account shows that, since its account will be gone when it does.
     ///
     /// An account that is left out takes with it what is superseded in its line, since the accounts that it replaced must
-    /// not end without it. Those cannot be told from what a `set` replaced, so this is not done beside an assignment.
+    /// not end without it. Beside an assignment it takes only what is spent, since a removal must pass on what a `set` replaced.
+    /// Units that are left out in this way count as not seen.
     pub(crate) fn for_context(&self) -> Option<Self> {
         if !self.labels.has(Kind::Tickets) && !self.labels.has(Kind::Account) {
             return None;
         }
         let known = self.with_twins(&self.dots_from(Stage::Live));
-        let (mut ahead, mut tickets, mut whole) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut parts, mut lines_ahead) = (Vec::new(), BTreeSet::new());
+        let lacks = |entry: &Entry| !entry.seen.without(&known).is_empty();
+        let labels = self
+            .labels
+            .iter()
+            .filter(|it| it.entries().iter().any(lacks));
+        let mut spared = Dots::default();
+        for field in BTreeSet::from_iter(labels.map(|label| label.field)) {
+            let books = self.books(field);
+            spared = spared.or(&match books.assignments.is_empty() {
+                true => books.superseded,
+                false => books.superseded.and(&books.spent),
+            });
+        }
+        let (mut ahead, mut tickets, mut whole) =
+            (Vec::from_iter(spared.spans()), Vec::new(), Vec::new());
+        let mut parts = Vec::new();
         for (label, span) in self.live_runs() {
             tickets.extend((label.kind == Kind::Tickets).then_some(span));
             for entry in label.entries() {
-                if entry.seen.without(&known).is_empty() {
+                if lacks(&entry) || entry.seen.meets(&spared) {
+                    ahead.push(span);
+                } else {
                     whole.extend(entry.tickets.spans());
                     let awaited = entry.tickets.without(&known);
                     let live = |span| Self::live_as(label.field, Kind::Tickets, &[], span);
                     parts.extend(awaited.spans().map(live));
-                } else {
-                    ahead.push(span);
-                    lines_ahead.insert(label.field);
                 }
-            }
-        }
-        for field in lines_ahead {
-            if self.assignments(field).next().is_none() {
-                let superseded = self.labels.state_of(Label::superseded(field));
-                let runs = self.runs.iter().filter(|it| Some(it.state) == superseded);
-                ahead.extend(runs.map(|run| run.span));
             }
         }
         let whole = self.with_twins(&whole.into_iter().collect());

@@ -72,12 +72,14 @@ impl Dots {
         Self(rest)
     }
 
-    /// Only the last `count` spans of each lane.
+    /// Only the last `count` spans within each span of `bounds`.
     #[must_use]
-    pub fn last_in_each_lane(&self, count: usize) -> Self {
-        let lanes = self.0.chunk_by(|a, b| a.lane == b.lane);
-        let last = lanes.flat_map(|spans| &spans[spans.len().saturating_sub(count)..]);
-        Self(last.copied().collect())
+    pub fn last_within_each(&self, bounds: &Self, count: usize) -> Self {
+        let last = |bound| {
+            let excess = self.within(bound).count().saturating_sub(count);
+            self.within(bound).skip(excess)
+        };
+        Self(bounds.spans().flat_map(last).collect())
     }
 
     /// The first `count` dots, or all if there are fewer.

@@ -48,6 +48,9 @@ mod matching;
 mod outlines;
 mod pages;
 mod row;
+#[cfg(test)]
+#[path = "../tests/seed/mod.rs"]
+mod seed;
 mod signing;
 mod size;
 

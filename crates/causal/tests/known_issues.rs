@@ -3,9 +3,9 @@
 #[expect(dead_code, reason = "the other tests use the rest")]
 mod cart;
 
-use cartwheel_causal::{Change, Lane, Plan, Row, Span};
+use cartwheel_causal::{Change, Plan, Row};
 
-use self::cart::{Cart, add, set};
+use self::cart::{Cart, add, remove, set};
 
 /// Ten mugs, of which `taken` are taken off, and then thirty times five more and one off. Returns the first ten too.
 fn ten_mugs_and_many_rises(taken: u32) -> (Cart, Row) {
@@ -47,32 +47,6 @@ fn an_old_checkout_that_saw_an_old_lowering_raises_no_quantity() {
     );
 }
 
-/// The first ten mugs have gaps between their dots, so the account of the side that uses them up remembers only two.
-#[test]
-#[should_panic = "a lowering is lost"]
-fn a_side_that_drains_scattered_units_and_sets_the_line_undoes_no_lowering_of_the_other() {
-    let dot = |it: u64| Span {
-        lane: Lane(1),
-        start: 2 * it,
-        end: 2 * it + 1,
-    };
-    let mut other = Row::merge_all(&mut Vec::from_iter(
-        (0..10).map(|it| Row::live(b"mug", dot(it))),
-    ));
-    let mut cart = Cart::default();
-    cart.row = other.clone();
-    for _ in 0..30 {
-        cart.write(1, &Row::default(), &[add("mug", 5)]);
-        let seen = cart.row.clone();
-        lower(&mut cart, 1, &seen, 1);
-    }
-    other = other.merge(&lower(&mut cart, 2, &other, 10));
-    other = other.merge(&cart.write(2, &Row::default(), &[add("mug", 1)]));
-    lower(&mut cart, 2, &other, 1);
-    cart.write(3, &Row::default(), &[set("mug", 0)]);
-    assert_eq!(cart.row.quantity(b"mug"), 120, "a lowering is lost");
-}
-
 #[test]
 #[should_panic = "the row grows with every merge"]
 fn a_cart_that_is_cleared_keeps_nothing_of_the_guests_that_were_merged_into_it() {
@@ -92,18 +66,49 @@ fn a_cart_that_is_cleared_keeps_nothing_of_the_guests_that_were_merged_into_it()
     );
 }
 
-/// The removal's read has a `set` and the second lowering, and lacks the mugs that both lowerings took from.
+/// Each `set` replaces an account that no lowering has read, which leaves a gap in what is spent. The removal's read has all but
+/// the first ten mugs.
 #[test]
 #[should_panic = "a saved lowering is lost"]
-fn a_removal_that_sees_a_set_and_only_a_later_lowering_does_not_undo_an_earlier_one() {
+fn a_removal_from_a_partial_copy_undoes_no_lowering_from_before_several_concurrent_sets() {
     let (mut cart, nothing) = (Cart::default(), Row::default());
-    let assigned = cart.write(1, &nothing, &[cart::set("mug", 1)]);
-    cart.write(1, &nothing, &[add("mug", 4)]);
-    let five = cart.row.clone();
-    lower(&mut cart, 1, &five, 1);
-    let four = cart.row.clone();
-    let partial = assigned.merge(&lower(&mut cart, 2, &four, 1));
-    let removal = cart.write(3, &partial, &[cart::remove("mug")]);
-    let left = four.merge(&removal).quantity(b"mug");
-    assert_eq!(left, 3, "a saved lowering is lost");
+    let ten_mugs = cart.write(1, &nothing, &[add("mug", 10)]);
+    let mut partial = lower(&mut cart, 2, &ten_mugs, 1);
+    let seen = cart.row.clone();
+    partial = partial.merge(&lower(&mut cart, 2, &seen, 1));
+    let eight_mugs = cart.row.clone();
+    for _ in 0..4 {
+        let mut side = cart.write(3, &nothing, &[add("mug", 2)]);
+        side = side.merge(&lower(&mut cart, 2, &side, 1));
+        partial = partial.merge(&lower(&mut cart, 2, &ten_mugs.merge(&partial), 1));
+        partial = partial.merge(&cart.write(3, &side, &[set("mug", 1)]));
+    }
+    let removal = cart.write(3, &partial, &[remove("mug")]);
+    let left = eight_mugs.merge(&removal).quantity(b"mug");
+    assert_eq!(left, 8, "a saved lowering is lost");
+}
+
+/// Each `set` replaces a mug between two that the other side uses up, so its account remembers only two of the ten.
+#[test]
+#[should_panic = "a lowering is lost"]
+fn a_side_that_drains_units_between_many_sets_undoes_no_lowering_of_the_other() {
+    let (mut cart, nothing) = (Cart::default(), Row::default());
+    for _ in 0..10 {
+        cart.write(1, &nothing, &[add("mug", 1)]);
+        let between = cart.write(1, &nothing, &[add("mug", 1)]);
+        cart.write(3, &between, &[set("mug", 0)]);
+    }
+    let mut other = cart.row.clone();
+    for _ in 0..30 {
+        cart.write(1, &nothing, &[add("mug", 5)]);
+        let seen = cart.row.clone();
+        lower(&mut cart, 1, &seen, 1);
+    }
+    let before = cart.row.quantity(b"mug");
+    let no_sets = other.without(&Row::killing(other.assignments(b"mug").map(|it| it.0)));
+    other = no_sets.merge(&lower(&mut cart, 2, &no_sets, 10));
+    other = other.merge(&cart.write(2, &nothing, &[add("mug", 1)]));
+    lower(&mut cart, 2, &other, 1);
+    cart.write(3, &nothing, &[set("mug", 0)]);
+    assert_eq!(cart.row.quantity(b"mug"), before - 10, "a lowering is lost");
 }

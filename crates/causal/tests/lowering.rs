@@ -5,7 +5,7 @@ mod cart;
 use cart::{Cart, add, remove, set};
 use cartwheel_causal::{CannotLower, Change, Context, Lane, Plan, Row, Span, Value};
 
-/// What a busy line may take, with the accounts of a few concurrent lowerings. The worst history here needs 554.
+/// What a busy line may take, with the accounts of a few concurrent lowerings. The worst history here needs 523.
 const MOST_BYTES: usize = 555;
 
 /// One step of a request.
@@ -232,6 +232,74 @@ fn a_removal_that_saw_a_lowering_and_not_its_units_leaves_it_standing() {
     let lowering = cart.send(2, &added, &[LowerMugs(1)]);
     cart.write(3, &lowering, &[Change::Clear]);
     assert_eq!(cart.row.quantity(b"mug"), 2);
+}
+
+/// The first ten mugs have gaps between their dots, and the account of the side that uses them up must remember them all.
+#[test]
+fn a_side_that_drains_scattered_units_and_sets_the_line_undoes_no_lowering_of_the_other() {
+    let dot = |it: u64| Span {
+        lane: Lane(1),
+        start: 2 * it,
+        end: 2 * it + 1,
+    };
+    let mut other = Row::merge_all(&mut Vec::from_iter(
+        (0..10).map(|it| Row::live(b"mug", dot(it))),
+    ));
+    let mut cart = Cart::default();
+    cart.row = other.clone();
+    for _ in 0..30 {
+        cart.write(1, &Row::default(), &[add("mug", 5)]);
+        let seen = cart.row.clone();
+        cart.send(1, &seen, &[LowerMugs(1)]);
+    }
+    other = other.merge(&cart.send(2, &other, &[LowerMugs(10)]));
+    other = other.merge(&cart.write(2, &Row::default(), &[add("mug", 1)]));
+    cart.send(2, &other, &[LowerMugs(1)]);
+    cart.write(3, &Row::default(), &[set("mug", 0)]);
+    assert_eq!(cart.row.quantity(b"mug"), 120, "a lowering is lost");
+}
+
+/// The removal's read has a `set` and the second lowering, and lacks the mugs that both lowerings took from.
+#[test]
+fn a_removal_that_sees_a_set_and_only_a_later_lowering_does_not_undo_an_earlier_one() {
+    let (mut cart, nothing) = (Cart::default(), Row::default());
+    let assigned = cart.write(1, &nothing, &[set("mug", 1)]);
+    cart.write(1, &nothing, &[add("mug", 4)]);
+    let five = cart.row.clone();
+    cart.send(1, &five, &[LowerMugs(1)]);
+    let four = cart.row.clone();
+    let partial = assigned.merge(&cart.send(2, &four, &[LowerMugs(1)]));
+    let removal = cart.write(3, &partial, &[remove("mug")]);
+    let left = four.merge(&removal).quantity(b"mug");
+    assert_eq!(left, 3, "a saved lowering is lost");
+}
+
+/// The removal's read has the two last lowerings, and the replica only the first, and not the `set` of 2.
+#[test]
+fn a_removal_that_spares_earlier_accounts_still_ends_what_a_set_replaced() {
+    let (mut cart, old_value) = Cart::after(&[set("mug", 9)]);
+    let mut partial = cart.write(1, &old_value, &[set("mug", 2)]);
+    let added = cart.write(1, &Row::default(), &[add("mug", 9)]);
+    let first = cart.send(1, &cart.row.clone(), &[LowerMugs(1)]);
+    for actor in [2, 3] {
+        partial = partial.merge(&cart.send(actor, &cart.row.clone(), &[LowerMugs(1)]));
+    }
+    let removal = cart.write(3, &partial, &[remove("mug")]);
+    let replica = Row::merge_all(&mut [old_value, added, first, removal]);
+    assert_eq!(replica.quantity(b"mug"), 8);
+}
+
+/// The removal's read shows the first three mugs as used up by lowerings, the last of which it cannot end.
+#[test]
+fn a_removal_that_spares_used_up_units_spares_the_lowerings_that_took_them() {
+    let (mut cart, _) = Cart::after(&[add("mug", 3)]);
+    cart.lower(2);
+    let one_mug = cart.row.clone();
+    cart.lower(1);
+    cart.write(1, &Row::default(), &[add("mug", 3)]);
+    let last = cart.send(2, &cart.row.clone(), &[LowerMugs(2)]);
+    let removal = cart.write(3, &one_mug.merge(&last), &[remove("mug")]);
+    assert!(one_mug.merge(&removal).quantity(b"mug") <= 1);
 }
 
 #[test]

@@ -2,12 +2,12 @@
 
 #[expect(dead_code, reason = "the other tests use the rest")]
 mod cart;
+mod seed;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cartwheel_causal::{Change, Plan, Row, Value};
 use proptest::prelude::*;
-use proptest::test_runner::RngSeed;
 
 use self::cart::{Cart, add, remove, set};
 
@@ -317,14 +317,6 @@ fn turns(is_cut: bool) -> impl Strategy<Value = Vec<Turn>> {
     )
 }
 
-fn with_a_seed() -> ProptestConfig {
-    let mut config = ProptestConfig::default();
-    if config.rng_seed == RngSeed::Random {
-        config.rng_seed = RngSeed::Fixed(0);
-    }
-    config
-}
-
 /// `check` is called with each write, and the quantity before it.
 fn play(turns: Vec<Turn>, check: impl Fn(&History, Action, u64)) {
     let (mut history, mut known) = (History::default(), [Writes::new(), Writes::new()]);
@@ -416,38 +408,77 @@ fn a_lowering_of_a_line_with_several_joined_entries_takes_its_amount() {
     play(story(words), |history, _, _| history.check_joined());
 }
 
+#[test]
+fn a_set_beside_cuts_and_old_lowerings_undoes_no_lowering() {
+    let words = "'4-4 '3-1 4-1 heal 3-2 '3-5 '4-2 4-2 heal 4-1 4-2 4-1 lower7@15 4-1 3-2 3-1 set15@0 4-1 '3-1 '3-3 \
+        3-2 '3-5 3-2 '4-3 4-2 3-1 4-1 4-1 4-1 3-2 3-7 4-1 4-1 4-1 heal 4-2 '3-5 '3-6 4-1 '4-1 '4-3 4-2 '6-6 \
+        4-1 '4-6 3-2 3-2 lower6@9 3-1 4-2";
+    play(story(words), |history, _, _| history.check_joined());
+}
+
+#[test]
+fn a_lowering_after_many_old_sets_and_removals_takes_just_its_amount() {
+    let words = "3-1 4-2 3-2 4-2 4-1 7-7 3-2 '3-5 4-2 set7@4 3-1 3-1 3-1 '4-1 2-6 set11@0 4-2 lower8@22 4-2 lower4@6 \
+        3-2 3-2 4-1 '4-3 lower2@0 '4-1 4-1 remove@16 4-2 4-2 '4-5 3-2 4-2 heal remove@14 4-2 7-5 3-2 heal \
+        '3-5 lower8@23 set13@2 '3-2 remove@11 4-2 3-2 lower8@8 4-2";
+    play(story(words), |history, _, _| history.check_joined());
+}
+
+#[test]
+fn several_old_removals_beside_two_concurrent_sets_raise_no_quantity() {
+    let words = "3-1 3-2 4-2 3-1 remove@3 set9@7 4-2 4-2 3-1 4-1 4-2 4-2 3-1 3-2 3-1 remove@4 3-2 3-1 set9@2 \
+        3-1 4-2 3-1 4-1 4-2 3-2 3-1 4-1 3-2 5-1 3-2 3-2 4-2 3-2 4-1 4-1 4-2 4-2 remove@9 \
+        4-1 3-2 3-6 7-5 3-1 3-1 3-2 4-1 3-1 4-2 3-2 remove@15";
+    play(story(words), check_without_a_cut);
+}
+
+/// What the `set` has ended leaves an exact entry and a joined one with the same units.
+#[test]
+fn a_lowering_that_folds_an_exact_and_a_joined_entry_takes_its_amount() {
+    let words = "3-1 4-1 3-1 2-1 '2-1 1-8 2-1 2-1 2-1 2-1 2-1 heal 2-1 2-1 'set0@3 2-1 2-1 lower3@9 '2-1 heal 2-1";
+    play(story(words), |history, _, _| history.check_joined());
+}
+
+/// Two accounts list the first ticket, one of them in a joined entry.
+#[test]
+fn a_lowering_that_folds_two_entries_with_a_ticket_in_common_takes_its_amount() {
+    let rises = "2-1 ".repeat(7);
+    let words = format!("2-1 heal 3-1 2-1 '3-3 {rises} 'set0@1 2-1 heal 2-1");
+    play(story(&words), |history, _, _| history.check_joined());
+}
+
+/// Three entries overdraw the same units, and the folding makes one of two of them.
+#[test]
+fn a_lowering_that_folds_overdrawn_entries_beside_a_joined_one_takes_its_amount() {
+    let rises = "2-1 ".repeat(10);
+    let words = format!("4-1 2-1 set1@0 heal 2-1 '1-9 {rises} 'set2@1 lower4@5 '2-1 heal 2-1");
+    play(story(&words), |history, _, _| history.check_joined());
+}
+
 mod known_issues {
+    use super::{check_without_a_cut, play, story};
+
+    /// The first entries of the two sides are joined. The `set` ends seven mugs that only one lowering before the heal saw.
     #[test]
     #[should_panic = "a lowering is lost"]
-    fn a_set_beside_cuts_and_old_lowerings_undoes_no_lowering() {
-        let words = "'4-4 '3-1 4-1 heal 3-2 '3-5 '4-2 4-2 heal 4-1 4-2 4-1 lower7@15 4-1 3-2 3-1 set15@0 4-1 '3-1 '3-3 \
-            3-2 '3-5 3-2 '4-3 4-2 3-1 4-1 4-1 4-1 3-2 3-7 4-1 4-1 4-1 heal 4-2 '3-5 '3-6 4-1 '4-1 '4-3 4-2 '6-6 \
-            4-1 '4-6 3-2 3-2 lower6@9 3-1 4-2";
-        super::play(super::story(words), |history, _, _| history.check_joined());
+    fn an_old_set_undoes_no_lowering_that_never_saw_its_units() {
+        let words = format!("'7-1 3-2 {} heal 2-1 set0@1", "2-1 ".repeat(9));
+        play(story(&words), |history, _, _| history.check_joined());
     }
 
-    #[test]
-    #[should_panic = "a lowering takes another amount"]
-    fn a_lowering_after_many_old_sets_and_removals_takes_just_its_amount() {
-        let words = "3-1 4-2 3-2 4-2 4-1 7-7 3-2 '3-5 4-2 set7@4 3-1 3-1 3-1 '4-1 2-6 set11@0 4-2 lower8@22 4-2 lower4@6 \
-            3-2 3-2 4-1 '4-3 lower2@0 '4-1 4-1 remove@16 4-2 4-2 '4-5 3-2 4-2 heal remove@14 4-2 7-5 3-2 heal \
-            '3-5 lower8@23 set13@2 '3-2 remove@11 4-2 3-2 lower8@8 4-2";
-        super::play(super::story(words), |history, _, _| history.check_joined());
-    }
-
+    /// The second `set` leaves an excuse unused. A ticket that the removal leaves with no unit uses that one, and a later
+    /// joined entry gets the removal's.
     #[test]
     #[should_panic = "a removal raises a quantity"]
-    fn several_old_removals_beside_two_concurrent_sets_raise_no_quantity() {
-        let words = "3-1 3-2 4-2 3-1 remove@3 set9@7 4-2 4-2 3-1 4-1 4-2 4-2 3-1 3-2 3-1 remove@4 3-2 3-1 set9@2 \
-            3-1 4-2 3-1 4-1 4-2 3-2 3-1 4-1 3-2 5-1 3-2 3-2 4-2 3-2 4-1 4-1 4-2 4-2 remove@9 \
-            4-1 3-2 3-6 7-5 3-1 3-1 3-2 4-1 3-1 4-2 3-2 remove@15";
-        super::play(super::story(words), super::check_without_a_cut);
+    fn an_old_removal_after_an_old_set_raises_no_quantity() {
+        let rises = "2-1 ".repeat(11);
+        let words = format!("4-1 4-1 2-1 1-5 set0@0 {rises} set0@1 {rises} remove@3");
+        play(story(&words), check_without_a_cut);
     }
 }
 
 proptest! {
-    // `PROPTEST_RNG_SEED` tries other histories.
-    #![proptest_config(with_a_seed())]
+    #![proptest_config(seed::fixed(ProptestConfig::default()))]
 
     #[test]
     fn an_old_removal_or_set_takes_no_later_add_from_a_line_that_keeps_rising(turns in turns(false)) {
@@ -458,9 +489,7 @@ proptest! {
     fn a_line_that_keeps_rising_on_both_sides_of_a_cut_loses_no_add(turns in turns(true)) {
         play(turns, |history, _, _| history.check_joined());
     }
-}
 
-proptest! {
     #[test]
     fn longer_histories_with_cuts_and_old_contexts_show_what_the_model_does(actions in actions()) {
         let mut history = History::default();

@@ -317,3 +317,24 @@ fn a_removal_that_sees_only_a_later_lowering_does_not_undo_an_earlier_one() {
     cluster.finish();
     assert_eq!(cluster.shows(a, &key), "2 mug");
 }
+
+#[test]
+fn a_removal_that_sees_a_set_and_only_a_later_lowering_does_not_undo_an_earlier_one() {
+    let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
+    let empty = cluster.read(a, &key);
+    cluster.save(a, &key, set(empty, "mug", 1));
+    cluster.finish();
+    cluster.isolate(&[c]);
+    cluster.save(a, &key, add("mug", 4));
+    let five = cluster.read(a, &key);
+    cluster.save(a, &key, lower(five, "mug", 1));
+    let four = cluster.read(a, &key);
+    cluster.save(c, &key, alone(lower(four, "mug", 1)));
+    let partial = cluster.read(c, &key);
+    assert_eq!(cluster.says(partial), "nothing (degraded)");
+    cluster.save(a, &key, remove(partial, "mug"));
+    assert_eq!(cluster.shows(a, &key), "3 mug", "a saved lowering is lost");
+    cluster.heal();
+    cluster.finish();
+    assert_eq!(cluster.shows(a, &key), "2 mug");
+}
