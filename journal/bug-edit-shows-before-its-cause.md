@@ -7,6 +7,10 @@
 Once edits [spread no other line's removal](bug-request-seen-in-part.md), the story `halves` (seed 320132) still had 15 findings, and 9 in a second run. All 9 were alike, and none was for good.
 One request removed a mug and added a pen. A shopper who was shown that pen set the pens to 7. A read then showed the mug and 7 pens.
 
+It needs no degraded read. In the recorder's `undead` with seed 340101, at `a316d8b`, write `58.233` removed two lines of `c2735-1`, set a third and added a fourth, on nodes that were cut off.
+Its shopper took the updated context to the other side, and removed the third and fourth lines. For 2 s, 19 reads there, `strict` ones too, lacked the third line and still showed one or both of the first two.
+The recorder took the missing line for a part of `58.233`.
+
 ## Cause
 
 The read's copies had the edit and lacked the request. Neither of the request's changes shows: the 7 pens are the edit's alone. Before burials, the edit took the mug's removal along.
@@ -22,7 +26,7 @@ its cart, up to a megabyte in each edit. That has not been tried.
 
 ## Tests
 
-`an_edit_does_not_show_before_the_request_that_it_built_on` is expected to fail. The story `halves` still counts these as findings, now under a name of their own.
+`an_edit_does_not_show_before_the_request_that_it_built_on` and `an_edit_with_an_updated_context_does_not_show_before_the_degraded_write_that_gave_it` are expected to fail. The story `halves` still counts these as findings, now under a name of their own.
 
 ## Cost
 
