@@ -131,6 +131,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Expiry destroyed carts whose renewal was saved](bug-renewals-were-lost.md) (fixed): a cart is now hidden at its deadline, and destroyed only when no renewal can turn up.
 - [An emptied cart or a plain `SET` took another write's deadline](bug-deadline-of-another-write.md) (fixed): a deadline counts only while something that was seen under it is left.
 - [A deadline from before a delete took later adds](bug-deadline-from-before-a-delete.md) (fixed): a write that empties a cart now says when.
+- [A lifetime that was counted late took later adds](bug-late-lifetime-takes-later-adds.md) (fixed): it now takes only what its writer saw.
 - [One machine's wrong clock expired carts](bug-one-machines-clock.md) (fixed): clocks and notes count by machine.
 - [A late clear hid that a cart had been emptied in time](bug-late-clear-hides-an-emptying.md) (fixed): a row keeps every time of emptying, or a stretch that has it.
 - [A removal undid a decrement that it had not seen](bug-removal-undoes-a-decrement.md) (fixed, unless several sets have raced with the later decrements).

@@ -51,7 +51,7 @@ Every command that sets a deadline reads its key first in any case. So that read
 reads carry one empty byte each way. If two clocks are over a second apart the read hears a third, so one fast clock does not make every deadline late. Over HTTP a deadline is therefore a request of its own, and not one of a write's
 changes. That also keeps it out of idempotency records, where a retry with a later time would have passed for a different request.
 
-A `SET … EX` must not be refused while any W nodes are in reach, so its read may find no second clock, even among the fallbacks. It then stores the lifetime alone, and the first sweep that reaches two clocks starts to count it.
+A `SET … EX` must not be refused while any W nodes are in reach, so its read may find no second clock, even among the fallbacks. It then stores the lifetime alone, and the first sweep that reaches two clocks starts to count it. Such a deadline [takes only what its writer saw](bug-late-lifetime-takes-later-adds.md).
 
 A node remembers one thing: the latest time that two clocks have been seen to reach. With that, a read of a cart that is due takes two round trips: one to read, and one to write. Without it, as for the first such cart in a while, it takes four.
 

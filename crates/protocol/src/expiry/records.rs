@@ -138,6 +138,9 @@ pub(super) struct Lifetime {
     /// It was written by a version that kept no [`Sighting`]s, so it holds for any string.
     #[serde(skip)]
     pub is_old: bool,
+    /// Its time comes from a [`Dating`], so the lifetime that its client asked for may have ended long before.
+    #[serde(skip)]
+    pub is_counted_late: bool,
 }
 
 impl Lifetime {
@@ -155,6 +158,7 @@ impl Lifetime {
                 let ends = times().map(|time| Deadline::counted_from(time, duration));
                 let end = ends.min_by_key(|end| (!has_lapsed(*end), *end));
                 lifetime.until = end.unwrap_or(lifetime.until);
+                lifetime.is_counted_late = true;
             }
             (dots, lifetime)
         })
@@ -190,6 +194,7 @@ impl Record for Lifetime {
                     given: Some(until.time().unwrap_or_default()),
                     is_ordered: false,
                     is_old: true,
+                    is_counted_late: false,
                 })
             }
             _ => None,

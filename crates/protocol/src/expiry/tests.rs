@@ -447,14 +447,37 @@ fn a_dating_that_turns_up_after_the_expiry_brings_no_line_back() {
     let untimed = expire_untimed(&add_line(&Row::default(), 1, "mug"), 2);
     // The first sweep's write reached only an owner that then went down.
     let stranded = dating(&untimed, 3);
+    // Only the lapse hides the pen, as an earlier version could leave it.
     let row = add_line(&untimed.merge(&dating(&untimed, 20)), 25, "pen");
-    let lapse = Timeline::at(&row, Timestamp(31), &|_| row.seen()).missing_lapse();
-    let expired = row.merge(&stored(&lapse.unwrap(), 31));
-    assert!(!super::unexpired(&expired).has_line(b"pen"));
-    let healed = super::unexpired(&expired.merge(&stranded));
-    assert!(!healed.has_line(b"pen"), "the pen is back");
-    let later = super::unexpired(&expired.merge(&dating(&untimed, 28)));
-    assert!(!later.has_line(b"pen"), "the pen is back");
+    let lapse = Lapse {
+        time: Timestamp(30),
+        hidden: row.only_fields([&b"pen"[..]].into_iter()).seen(),
+        overtaken_at: None,
+    };
+    let expired = row.merge(&stored(&lapse, 31));
+    for other in [Row::default(), stranded, dating(&untimed, 28)] {
+        let healed = expired.merge(&other);
+        assert!(
+            !super::unexpired(&healed).has_line(b"pen"),
+            "the pen is back"
+        );
+        assert_eq!(falls_due(&healed), [Timestamp(30)]);
+    }
+}
+
+#[test]
+fn a_lifetime_that_is_counted_late_takes_only_what_its_writer_saw() {
+    let untimed = expire_untimed(&add_line(&Row::default(), 1, "mug"), 2);
+    let sighted = write(&untimed, 15, |moment| {
+        vec![assign(b"hat", "1"), moment.sighting()]
+    });
+    let row = add_line(&sighted.merge(&dating(&untimed, 20)), 25, "pen");
+    assert_eq!(items(&row, 30), ["hat", "mug", "pen"]);
+    assert_eq!(items(&row, 31), ["hat", "pen"]);
+    assert_eq!(
+        items(&row.merge(&delete(&Row::default(), 22)), 31),
+        ["hat", "pen"]
+    );
 }
 
 #[test]

@@ -210,7 +210,7 @@ impl<'a> Timeline<'a> {
         let emptied = self.overtaken_at(spell)?;
         let is_left = |it: &&Sighting| {
             let knew = matches!(it.under, Under::AnyDespite(known) if known >= emptied);
-            (it.by).is_some_and(|by| by < emptied || (knew && Deadline::At(by) <= spell.until))
+            (it.by).is_some_and(|by| (by < emptied || knew) && spell.surely_lasts_until(by))
         };
         let sighted = (self.sightings_under(spell).filter(is_left)).map(|it| &it.covered);
         let seen = sighted.chain(spell.lifetimes.iter().map(|(_, it)| &it.hidden));
@@ -223,11 +223,12 @@ impl<'a> Timeline<'a> {
         if let Some(left) = self.left_by_emptying(spell) {
             return left.without(&records);
         }
-        let is_in_time = |it: &&Sighting| it.by.is_some_and(|by| by <= end);
+        let is_in_time = |it: &&Sighting| it.by.is_some_and(|by| spell.surely_lasts_until(by));
+        let noted = Some(noted).filter(|_| spell.surely_lasts_until(end));
         let sighted = self.sightings_under(spell).filter(is_in_time);
         let dated = (self.sightings.iter().map(|(_, sighting)| sighting))
             .filter(|it| it.under == Under::None && is_in_time(it));
-        let noted = union(dated.map(|it| it.covered.clone())).merge(&noted);
+        let noted = union(dated.map(|it| it.covered.clone())).merge(&noted.unwrap_or_default());
         let lapses = self.lapses.iter().filter(|(_, lapse)| lapse.time <= end);
         let known = (spell.lifetimes.iter().map(|(_, it)| &it.hidden))
             .chain(sighted.map(|sighting| &sighting.covered))
@@ -424,6 +425,12 @@ impl Spell {
 
     fn is_old(&self) -> bool {
         self.lifetimes.iter().any(|(_, lifetime)| lifetime.is_old)
+    }
+
+    /// Whether a write that was made at `time` was in time for a deadline as its client meant it.
+    fn surely_lasts_until(&self, time: Timestamp) -> bool {
+        let lasts = |it: &Lifetime| !it.is_counted_late && Deadline::At(time) <= it.until;
+        self.lifetimes.iter().any(|(_, lifetime)| lasts(lifetime))
     }
 
     /// Whether a sweep knows all the times that it needs.

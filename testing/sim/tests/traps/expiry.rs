@@ -9,7 +9,8 @@ use cartwheel_sim::{
     Cluster, DiskSpeed, Host, Packet, Shape, add, cart, expire, millis, remove, seconds,
 };
 
-use crate::{may_bring_rows, nine, three};
+use crate::known_issues::cluster_of;
+use crate::{may_bring_rows, neighbours, nine, three};
 
 const DAY: i64 = 86_400_000;
 
@@ -80,6 +81,29 @@ fn a_lifetime_that_only_one_clock_saw_begin_is_counted_from_when_two_do() {
     assert_eq!(cluster.shows(b, &key), "1 mug");
     cluster.run_for(seconds(40));
     assert_eq!(cluster.shows(b, &key), "nothing");
+    cluster.finish();
+}
+
+/// The cart is given a second by a node whose clock is out, and which reaches just one other. That is counted from the heal.
+#[test]
+fn a_lifetime_that_is_counted_late_takes_no_write_made_after_it_should_have_ended() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let [a, _, c] = cluster.owners(&key).try_into().unwrap();
+    let [d, _] = neighbours(&cluster, c);
+    cluster.save(a, &key, add("mug", 1));
+    cluster.run_for(millis(100));
+    cluster.set_wall_clock(d, 2000);
+    cluster.isolate(&[c, d]);
+    cluster.run_for(seconds(5));
+    let read = cluster.read_time(d, &key);
+    cluster.save(d, &key, expire(read, Some(seconds(1))));
+    cluster.run_for(seconds(10));
+    cluster.save(d, &key, add("pen", 1));
+    cluster.save(a, &key, add("hat", 1));
+    cluster.heal();
+    cluster.settle();
+    cluster.run_for(seconds(60));
+    assert_eq!(cluster.shows(a, &key), "1 hat, 1 pen");
     cluster.finish();
 }
 

@@ -27,6 +27,21 @@ fn an_add_on_nodes_that_know_of_no_deadline_expires_with_its_cart() {
     );
 }
 
+#[test]
+#[should_panic = "the pen has outlived its cart"]
+fn an_add_expires_with_a_lifetime_that_only_one_clock_saw_begin() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(0, &key, add("mug", 1));
+    cluster.isolate(&[0]);
+    let read = cluster.read_time(0, &key);
+    cluster.mend_all();
+    cluster.save(0, &key, expire(read, Some(seconds(20))));
+    cluster.save(0, &key, add("pen", 1));
+    cluster.run_for(seconds(60));
+    let shown = cluster.shows(0, &key);
+    assert_eq!(shown, "nothing", "the pen has outlived its cart");
+}
+
 /// Only the third owner is in reach of the removal, and the deadline was given without it.
 #[test]
 #[should_panic = "the pen is back"]
