@@ -1,7 +1,7 @@
 //! What a replica tells a writer of the fields that it added to, for `HINCRBY` to answer with.
 //!
-//! That answer is a read, so only a replica that is fit to answer reads has a say in it. An old disk would
-//! otherwise report units that were deleted long ago.
+//! That answer is a read, so only an owner that is fit to answer reads has a say in it. An old disk would
+//! otherwise report units that were deleted long ago, and a previous owner would lack all that has been added since the move began.
 
 use bytes::Bytes;
 use cartwheel_causal::{Field, KeyType, Row, STRING_FIELD};
@@ -44,9 +44,8 @@ pub(crate) fn report(
     delta: &Row,
 ) -> Result<Option<Row>, StoreUnavailable> {
     let partition = local.partition_of(key);
-    if local.partitions.of(partition).readiness == Readiness::WriteOnly
-        || local.has_holes_in(partition)
-    {
+    let state = local.partitions.of(partition);
+    if !state.is_owner || state.readiness == Readiness::WriteOnly || local.has_holes_in(partition) {
         return Ok(None);
     }
     // The deadline tells the writer whether these quantities may have expired.

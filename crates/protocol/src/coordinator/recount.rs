@@ -72,7 +72,10 @@ impl Recounts {
     fn answer(&mut self, local: &mut Local, recount: Recount, read: Option<Reply>) {
         self.adds -= recount.adds.len();
         let known = match read {
-            Some(Reply::Found(found)) => Some(Arc::new(recount.known.merge(&found.decoded))),
+            // A read in which no owner has voted may have heard only previous owners, and an add cannot say `degraded`.
+            Some(Reply::Found(found)) if !found.degraded || !found.voters.is_empty() => {
+                Some(Arc::new(recount.known.merge(&found.decoded)))
+            }
             _ => None,
         };
         for (ticket, add) in recount.adds {

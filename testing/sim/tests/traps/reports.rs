@@ -3,9 +3,9 @@
 use cartwheel_checker::Write;
 use cartwheel_protocol::Traffic;
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, SlowLink, add, cart, millis, remove, seconds};
+use cartwheel_sim::{Cluster, Host, Shape, SlowLink, add, cart, millis, remove, seconds};
 
-use crate::{nine, three};
+use crate::{cart_bound_for, nine, three};
 
 #[test]
 fn an_old_disk_has_no_say_in_the_quantity_that_an_add_reports() {
@@ -155,5 +155,34 @@ fn an_add_that_two_restarted_owners_confirm_is_told_its_quantity_by_the_third() 
     cluster.restart(c);
     let added = cluster.save(coordinator, &key, add("mug", 1));
     assert_eq!(cluster.operation(added).reported, Some(41));
+    cluster.finish();
+}
+
+/// Only the new owners get the adds, and only the previous ones are fit to be read. Some of those coordinate.
+#[test]
+fn an_add_is_not_told_its_quantity_by_previous_owners() {
+    let shape = Shape {
+        partitions: 64,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    let key = cart_bound_for(&cluster, &["a4", "b4", "c4"]);
+    cluster.save(0, &key, add("mug", 1));
+    cluster.hold(|packet| packet.kind == "fetched");
+    (0..3).for_each(|dc| _ = cluster.join(dc));
+    cluster.run_for(seconds(2));
+    let ways = cluster.hosts().flat_map(|host| [(host, 2), (host, 3)]);
+    for ((coordinator, w), quantity) in ways.zip(2..) {
+        let added = cluster.save(coordinator, &key, Write { w, ..add("mug", 1) });
+        let reported = cluster.operation(added).reported;
+        assert!(
+            reported.is_none_or(|it| it == quantity),
+            "{reported:?} of {quantity}"
+        );
+    }
+    cluster.release();
+    cluster.settle();
+    let added = cluster.save(0, &key, add("mug", 1));
+    assert_eq!(cluster.operation(added).reported, Some(26));
     cluster.finish();
 }

@@ -1,0 +1,30 @@
+# `HINCRBY` answered with the previous owners' quantity
+
+*2027-01-05. Status: fixed.*
+
+## How it showed
+
+In the recorder's `moves` (seed 410102) and `churn` (seed 410153), at `a316d8b`, an add was answered with 15,000 for 18,000, and with 31,000 for 32,000. Every node was in reach.
+Each came a few seconds after three mirrors had joined, and lacked just the one add that had been saved since. No add was lost.
+
+## Cause
+
+All three owners of the key were new. They had the adds, and were not yet fit to report. The previous owners were fit, and no longer got the adds.
+One of those reported if it was the coordinator. Otherwise the add read its line, and took the degraded answer that only previous owners had given.
+
+## Fix
+
+Only an owner reports (`report.rs`). An add that reads its line takes no quantity from a read in which no owner voted (`coordinator/recount.rs`). With neither, the answer is nil.
+
+## Tests
+
+`an_add_is_not_told_its_quantity_by_previous_owners` got 2 for 3 before the fix. Each of the two rules has a planted bug.
+
+## Cost
+
+Such adds are saved and answered with nil until one new owner has the partition, on which typed clients may throw. Redis reads of those keys failed meanwhile already.
+It takes a key whose owners all change at once. An add that is in doubt also gets nil if the only owner in reach has restarted and cannot vote yet.
+
+## Attempts that failed
+
+On paper: merge the new owners' copies with the previous ones'. That is right only with a quorum of each, which is what a new owner waits for before it votes.
