@@ -226,6 +226,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A write was refused without a try of a member that was back](bug-refused-without-a-try.md) (fixed).
 - [One dead member keeps new owners from voting](bug-dead-member-stops-new-owners.md) (fixed, unless the guides and the new owners all restart during the move): the last voters go on guiding.
 - [A bad sector and a restart stop two owners until an operator acts](bug-bad-sector-and-restart.md) (open): each waits for the other to vote.
+- [Reads waited for a disk that hung](bug-reads-wait-for-a-hung-disk.md) (fixed in part): a node now passes its own disk over, but not another owner's.
 - [Large writes hung when TCP failed and UDP worked](bug-large-writes-hang-without-tcp.md) (fixed).
 - [Membership got stuck](bug-membership-gets-stuck.md) (fixed, except that the member list fills after eight years, and racing retries keep a cluster from being Settled).
 - [Nodes made each other catch up without end](bug-nodes-keep-doubting-each-other.md) (fixed): a late message began a new life, which made others doubt theirs.

@@ -270,3 +270,44 @@ fn a_partition_moves_and_is_let_go_though_every_read_is_cold() {
     let released = cluster.node(0).unwrap().counters().rows_released;
     assert!(released > 100, "{released}");
 }
+
+/// How long it takes to read 200 carts at once, all of which the coordinator or its neighbour owns, as that owner's disk hangs.
+pub fn burst_of_reads_beside_a_hung_disk(is_the_coordinators: bool) -> Duration {
+    let mut cluster = uncached(2, 0);
+    let mut keys = filled_carts(&mut cluster, 600);
+    keys.retain(|key| cluster.owners(key).contains(&0));
+    let neighbour = (cluster.hosts().skip(1)).find(|host| cluster.dc(*host) == cluster.dc(0));
+    let via = if is_the_coordinators {
+        0
+    } else {
+        neighbour.unwrap()
+    };
+    cluster.hang_reads(0);
+    // An owner that knows its disk to be slow says so at once, and is not taken for dead.
+    if !is_the_coordinators {
+        cluster.shows(via, &keys[200]);
+        cluster.run_for(seconds(1));
+    }
+    time_to(&mut cluster, |cluster| {
+        let strict = || {
+            Request::Read(Read {
+                r: 2,
+                strict: true,
+                ..Read::default()
+            })
+        };
+        let reads = keys[..200]
+            .iter()
+            .map(|key| cluster.submit(via, key, strict()));
+        for read in Vec::from_iter(reads) {
+            cluster.wait(read);
+            assert_eq!(cluster.says(read), "1 mug");
+        }
+    })
+}
+
+#[test]
+fn a_burst_of_reads_does_not_wait_for_its_coordinators_hung_disk() {
+    let took = burst_of_reads_beside_a_hung_disk(true);
+    assert!(took < seconds(1), "{took:?}");
+}

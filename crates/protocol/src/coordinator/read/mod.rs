@@ -610,8 +610,12 @@ impl Reading {
     /// Asks more owners, nearest first, until enough have voted or can be expected to. To ask one in place of an owner
     /// that is merely late is a hedge, which the budget must pay for.
     fn ask_owners(&mut self, local: &mut Local, tally: &Tally) {
+        // A hedge for each read that waits for this node's own disk would soon empty the budget.
+        let is_stuck = |local: &Local, node| node == local.me && local.has_slow_disk();
         let is_promising = |local: &Local, node| {
-            !local.is_down(node) && !local.detector.is_catching_up(node, local.now)
+            !local.is_down(node)
+                && !local.detector.is_catching_up(node, local.now)
+                && !is_stuck(local, node)
         };
         let awaited = || {
             self.asked.iter().filter(|it| {
@@ -626,9 +630,13 @@ impl Reading {
                 .owners
                 .iter()
                 .filter(|owner| self.asked.iter().all(|asked| asked.node != **owner));
-            let Some(&owner) =
-                unasked.min_by_key(|owner| (local.health(**owner), local.distance(**owner)))
-            else {
+            let Some(&owner) = unasked.min_by_key(|it| {
+                (
+                    local.health(**it),
+                    is_stuck(local, **it),
+                    local.distance(**it),
+                )
+            }) else {
                 return;
             };
             let is_hedge = expected + late >= wanted;

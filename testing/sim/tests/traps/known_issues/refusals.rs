@@ -285,3 +285,10 @@ fn a_cart_is_swept_although_streams_leave_no_room_for_datagrams() {
     assert!(control > 0);
     assert!(swept > 0, "the cart was not swept");
 }
+
+#[test]
+#[should_panic = "the reads were late"]
+fn a_burst_of_reads_does_not_wait_for_another_owners_hung_disk() {
+    let took = crate::cold_reads::burst_of_reads_beside_a_hung_disk(false);
+    assert!(took < seconds(1), "the reads were late: {took:?}");
+}

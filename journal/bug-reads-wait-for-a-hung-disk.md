@@ -1,0 +1,33 @@
+# Reads waited for a disk that hung
+
+*2027-01-05. Status: fixed for the coordinator's own disk, and open for another owner's.*
+
+## How it showed
+
+In the first run of the story `hung-reads` (seed 410201, at `a316d8b`), 44 of 960 carts had a request that got no answer in 10 s. Those that we read were all reads. No answer was wrong.
+
+## Cause
+
+A read asks the two nearest owners. An owner whose disk hangs still answers pings, so it stays the nearest. To ask the third owner is then a hedge, which [the budget](../crates/protocol/src/budget.rs) must pay for.
+That earns an eighth of a hedge for each request, and a few more each second. The earlier tests made one read at a time, which it could afford.
+
+## Fix
+
+A node knows when its own disk is slow. It then asks itself last, and does not count on a question that it has already put to itself, so the third owner is asked for free (`ask_owners` in `coordinator/read/mod.rs`).
+The same seed then had 9 findings, and 13 when it was run again to see who owned their keys. All 13 were through one hung node, of keys that the other owned.
+
+**What is left.** Another node hears only that this one request will be late. Every owner says the same when all disks are merely overloaded, and that is what the budget is for.
+
+## Tests
+
+- `a_burst_of_reads_does_not_wait_for_its_coordinators_hung_disk` fails without the fix. A draft of it took 8.8 s.
+- `a_burst_of_reads_does_not_wait_for_another_owners_hung_disk` is expected to fail, and so does the story.
+
+## Cost
+
+While a node's disk has kept a client's read waiting for 200 ms, its reads of rows that are not in its memory go to both other data centers.
+
+## Attempts that failed
+
+On paper: count on no owner that has said that it will be late. With slow disks everywhere, each read would then go to three disks in place of two. To ask such an owner last would take a memory of
+its disk in the model of its health, and a way to find that it has recovered. That was not built.
