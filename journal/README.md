@@ -203,7 +203,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [An edit shows before the request that it built on](bug-edit-shows-before-its-cause.md) (open): to carry that request's removal would show half of it.
 - [A deleted cart can keep a hash of an item's name](bug-burial-outlasts-erasure.md) (open): a burial waits for dots that were lost. Keying the hash by the cart's name failed.
 - [`HINCRBY` answers nil with healthy owners in reach](bug-nil-with-owners-in-reach.md) (fixed): it reads its line for as long as its 2 s allow.
-- [`HINCRBY` answered with the previous owners' quantity](bug-previous-owners-give-a-quantity.md) (fixed): only owners have a say now, and the answer is otherwise nil.
+- [`HINCRBY` answered with the previous owners' quantity](bug-previous-owners-give-a-quantity.md) (fixed in part): only owners have a say now, and while all are new the answer is nil.
 - [A `DEL` left what an owner that was catching up held](bug-removal-passes-over-an-owner.md) (fixed): the read before it now takes such copies in.
 - [A degraded read counts a retry twice just after a heal](bug-settled-twin-travels-alone.md) (fixed in part): rows now wait for the records that a cut has stranded.
 - [A hot cart's writes took ten seconds with healthy nodes in reach](bug-hot-write-waits-for-its-first-fallbacks.md) (fixed): they now leave its first fallbacks in time.

@@ -1,6 +1,6 @@
 # `HINCRBY` answered with the previous owners' quantity
 
-*2027-01-05. Status: fixed.*
+*2027-01-05. Status: fixed, but the answer is now nil.*
 
 ## How it showed
 
@@ -23,8 +23,9 @@ Only an owner reports (`report.rs`). An add that reads its line takes no quantit
 ## Cost
 
 Such adds are saved and answered with nil until one new owner has the partition, on which typed clients may throw. Redis reads of those keys failed meanwhile already.
+The recorder counts those as findings too: the two seeds had 13 after the fix, and no wrong number. `an_add_is_told_its_quantity_while_all_owners_are_new` is expected to fail.
 It takes a key whose owners all change at once. An add that is in doubt also gets nil if the only owner in reach has restarted and cannot vote yet.
 
 ## Attempts that failed
 
-On paper: merge the new owners' copies with the previous ones'. That is right only with a quorum of each, which is what a new owner waits for before it votes.
+On paper: merge the new owners' copies with the previous ones'. That is right only with a quorum of each, and a read neither knows who all the previous owners are nor counts them. It was not built.

@@ -158,9 +158,8 @@ fn an_add_that_two_restarted_owners_confirm_is_told_its_quantity_by_the_third() 
     cluster.finish();
 }
 
-/// Only the new owners get the adds, and only the previous ones are fit to be read. Some of those coordinate.
-#[test]
-fn an_add_is_not_told_its_quantity_by_previous_owners() {
+/// Only the new owners get further adds, and only the previous ones are fit to be read, until the held packets are released.
+pub fn a_mug_and_three_new_owners() -> (Cluster, Key) {
     let shape = Shape {
         partitions: 64,
         ..Shape::default()
@@ -171,6 +170,12 @@ fn an_add_is_not_told_its_quantity_by_previous_owners() {
     cluster.hold(|packet| packet.kind == "fetched");
     (0..3).for_each(|dc| _ = cluster.join(dc));
     cluster.run_for(seconds(2));
+    (cluster, key)
+}
+
+#[test]
+fn an_add_is_not_told_its_quantity_by_previous_owners() {
+    let (mut cluster, key) = a_mug_and_three_new_owners();
     let ways = cluster.hosts().flat_map(|host| [(host, 2), (host, 3)]);
     for ((coordinator, w), quantity) in ways.zip(2..) {
         let added = cluster.save(coordinator, &key, Write { w, ..add("mug", 1) });

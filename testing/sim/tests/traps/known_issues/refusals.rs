@@ -292,3 +292,12 @@ fn a_burst_of_reads_does_not_wait_for_another_owners_hung_disk() {
     let took = crate::cold_reads::burst_of_reads_beside_a_hung_disk(false);
     assert!(took < seconds(1), "the reads were late: {took:?}");
 }
+
+#[test]
+#[should_panic = "the add has no quantity"]
+fn an_add_is_told_its_quantity_while_all_owners_are_new() {
+    let (mut cluster, key) = crate::reports::a_mug_and_three_new_owners();
+    let added = cluster.save(0, &key, add("mug", 1));
+    let reported = cluster.operation(added).reported;
+    assert_eq!(reported.expect("the add has no quantity"), 2);
+}
