@@ -22,6 +22,7 @@ The same seed then had 9 findings, and 13 when it was run again to see who owned
 
 - `a_burst_of_reads_does_not_wait_for_its_coordinators_hung_disk` fails without the fix. A draft of it took 8.8 s.
 - `a_burst_of_reads_does_not_wait_for_another_owners_hung_disk` is expected to fail, and so does the story.
+- `a_node_whose_reads_hang_goes_on_serving_its_clients` took 100 waiting requests as proof that its rows were cold, and reads no longer leave so many. It now first asks the node for its own copy of each object, and most may not come. To ask that of all was tried, but one was in memory.
 
 ## Cost
 

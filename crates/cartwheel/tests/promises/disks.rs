@@ -66,6 +66,23 @@ fn a_node_whose_reads_hang_goes_on_serving_its_clients() -> Result<()> {
     let mut east = cluster.client("east-1");
     assert_eq!(east.get("/health/ready")?.status, 200);
     east.status()?;
+    // Reads soon pass the disk over, so it is asked for each object in particular.
+    let cold = std::thread::scope(|scope| {
+        let is_cold = |key| {
+            let mut east = cluster.client("east-1");
+            scope.spawn(move || {
+                let copies = east.replicas(&format!("objects/{key}")).unwrap();
+                copies.contains(&("east-1".into(), json!(null)))
+            })
+        };
+        let asked = Vec::from_iter(keys(100).map(is_cold));
+        asked
+            .into_iter()
+            .map(|it| it.join().unwrap())
+            .filter(|is_cold| *is_cold)
+            .count()
+    });
+    assert!(cold > 50, "only {cold} objects were cold");
     assert!(
         east.metric("cartwheel_parked_requests", &[])? >= 100.0,
         "the rows were not cold"
