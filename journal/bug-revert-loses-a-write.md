@@ -34,6 +34,7 @@ Dots are then issued twice, and a last defence makes that harmless where it can.
 dots that are hashed from its old ones and its label, so all replicas agree on them. A handoff offers a hash of what a row's live dots stand for, and an owner that has another asks for the row.
 
 - **Neither write keeps the old dots.** A context, a deadline or a record of an expiry that names them may mean either, and so now takes neither. The dots are superseded in a reserved field, so a third write that has them moves too.
+- **The alias of a retry's twins moves with them**, so they count once wherever each has moved.
 - **Deadlines move like any other write**, and the later counts. So a renewal or a `PERSIST` holds.
 - **Tickets and accounts move too.** An account that names dots which have moved in its field is replaced by one that names the new ones.
 - **The label of an object's version has a keyed hash of its value**, of 32 bits. The store moves each value with its dot, and a read that finds two values for a dot takes the one that the merged label means.
@@ -123,6 +124,22 @@ Every simulation that audits dots now fails if a node has counted a collision. T
 - **A context from before the collision named the old dots.** A removal with it left the item that it saw, and took the other.
 
 [The fix](#fix) now covers those three.
+
+## A third independent attack
+
+This one was on moving both writes, and looked first for harm where nothing is reverted. It found none.
+
+- Six real nodes of the build before wrote objects of 1 to 300 versions, with retries, and carts with decrements and deadlines. They were restarted on this build, and took more through a cut, a wipe and a join.
+  Every value was there once, on every page, no collision was counted, and repair came to rest.
+- 150 simulations took an object back and forth over 128 versions among cuts, restarts and cold reads, and all settled.
+  `copies_of_an_object_come_to_agree_although_only_some_have_dropped_their_hashes` keeps the case that only background repair mends.
+- In 200 simulations of puts around a revert, a put was lost only where the object came to over 128 versions. `two_puts_with_one_dot_are_both_kept_when_their_values_are_cold` is one of the others.
+- By reading: a hash is made once and then only copied, so a restore or a new secret cannot make two of one put, and it goes with its version's label when that is deleted.
+- The ledger's check that no dot is issued twice has lost nothing. All versions had one label before, so it could not fail for an object.
+- **A twin counted twice if it moved on a copy that lacked its alias.** A copy that had the alias moved it to the new dots of the first twin instead. Now every twin that the copy knows of moves to its own, and the alias moves too.
+  `a_twin_that_moves_before_its_alias_is_known_counts_once` failed before. Moving only the twin that had collided lost a lowering, which `a_lowering_follows_twins_whichever_of_them_has_collided` shows. If only some of a write's dots move, the new alias stays in the row for good.
+- **That does not cure every order.** An alias that arrives by itself after the move ends both old dots and is dropped. A copy that has only the other twin then moves it, and nothing joins the two.
+  The row would have to keep such aliases for good, or to know which write each was about. `a_twin_that_comes_after_its_alias_has_been_dropped_counts_once` is expected to fail.
 
 ## A stalled witness cost actors
 

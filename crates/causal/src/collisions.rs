@@ -44,9 +44,10 @@ impl Row {
         for (span, mine, theirs) in self.differences(other) {
             for (row, label, rival) in [(self, mine, theirs), (other, theirs, mine)] {
                 if must_move(label, rival) {
-                    // Twins move to the same dots, where they still count once.
-                    let dots = row.first_twins(Dots::from_iter([span]));
+                    // Its twins end with it, so they move too. An account may name any of them.
+                    let dots = row.with_twins(&Dots::from_iter([span]));
                     parts.extend(dots.spans().map(|span| moved(label, span)));
+                    parts.extend(row.moved_aliases(label, span));
                     parts.push(match rival.kind {
                         // These dots keep their field, so that the write which they stood for does not come back.
                         Kind::Superseded if rival.field != COLLIDED => {
@@ -60,13 +61,24 @@ impl Row {
         Self::merge_all(&mut parts)
     }
 
-    /// The old dot and the new one of each of this object's versions that a merge with `other` moves.
+    /// Makes the new dots of a write twins of those that its twins get, on whichever copy those move.
+    fn moved_aliases(&self, label: Label, span: Span) -> impl Iterator<Item = Self> {
+        let meets = move |it: &Span| it.within(span.first(), Some(span.bound())).is_some();
+        let aliases = self.aliases().filter(move |it| it.iter().any(meets));
+        aliases.map(move |alias| {
+            let images = Vec::from_iter(alias.iter().map(|it| image(label, *it)));
+            Self::aliasing(&Vec::from_iter(images.chunks(1)))
+        })
+    }
+
+    /// The old dot of each of this object's versions that a merge with `other` moves, with each new dot that needs its value.
     pub fn versions_moved_by(&self, other: &Self) -> Vec<(Dot, Dot)> {
         let mut moves = Vec::new();
         for (span, mine, _) in (self.differences(other)).filter(|it| must_move(it.1, it.2)) {
             for dot in span.dots() {
-                let first = self.first_twins(Dots::from_iter([span_of(dot)]));
-                moves.extend(first.spans().map(|span| (dot, image(mine, span).first())));
+                let twins = self.with_twins(&Dots::from_iter([span_of(dot)]));
+                let images = twins.spans().flat_map(|span| image(mine, span).dots());
+                moves.extend(images.map(|image| (dot, image)));
             }
         }
         moves
@@ -302,5 +314,40 @@ mod tests {
             Row::superseding(b"\xFFb", dots(0, 1)),
         );
         assert!(deadline.displaced_by_merge(&destroyed).is_empty());
+    }
+
+    /// Two attempts at adding a mug, of which the later has the dot of a tv, and the row that says that they are twins.
+    fn twins_and_a_tv() -> [Row; 4] {
+        let (first, second) = (dots(0, 1), dots(5, 6));
+        [
+            Row::live(b"mug", first),
+            Row::live(b"mug", second),
+            Row::aliasing(&[&[first], &[second]]),
+            Row::live(b"tv", second),
+        ]
+    }
+
+    fn assert_one_of_each(row: &Row) {
+        let items = Vec::from_iter(row.items());
+        assert_eq!(items, [(&b"mug"[..], 1), (b"tv", 1)], "a twin counts twice");
+    }
+
+    #[test]
+    fn a_twin_that_moves_before_its_alias_is_known_counts_once() {
+        let [first, second, alias, tv] = twins_and_a_tv();
+        let knowing = first.merge(&second).merge(&alias);
+        assert_one_of_each(&keep(&keep(&second, &tv), &knowing));
+    }
+
+    mod known_issues {
+        use super::*;
+
+        /// The alias ends both old dots, and is dropped. The row no longer says which write it was about.
+        #[test]
+        #[should_panic = "a twin counts twice"]
+        fn a_twin_that_comes_after_its_alias_has_been_dropped_counts_once() {
+            let [first, second, alias, tv] = twins_and_a_tv();
+            assert_one_of_each(&keep(&keep(&keep(&second, &tv), &alias), &first));
+        }
     }
 }

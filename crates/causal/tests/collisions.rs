@@ -146,6 +146,25 @@ fn twins_count_once_after_one_of_them_has_collided() {
 }
 
 #[test]
+fn a_lowering_follows_twins_whichever_of_them_has_collided() {
+    let [first, second] = [0, 5].map(|start| Span {
+        end: start + 3,
+        ..dot(start)
+    });
+    let mut mugs = Cart::default();
+    let read = Row::live(b"mug", first);
+    mugs.row = read.clone();
+    mugs.write(9, &read, lower(&read, "mug", 2).as_slice());
+    let twin = Row::live(b"mug", second).merge(&Row::aliasing(&[&[first], &[second]]));
+    let lowered = mugs.row.merge(&twin);
+    for span in [first, second, dot(1), dot(6)] {
+        let both = keep(&lowered, &Row::live(b"tv", span));
+        let items = [(&b"mug"[..], 1), (b"tv", span.units())];
+        assert_eq!(Vec::from_iter(both.items()), items);
+    }
+}
+
+#[test]
 fn a_removal_of_a_line_that_has_moved_takes_it_from_a_copy_in_which_it_has_not() {
     let (mug, tv) = (Row::live(b"mug", dot(0)), Row::live(b"tv", dot(0)));
     let read = keep(&mug, &tv);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use cartwheel_checker::{Read, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{
-    Cluster, Host, Revert, add, cart, expire, lower, object, put, remove, seconds,
+    Cluster, Host, Revert, Shape, add, cart, expire, lower, object, put, remove, seconds,
 };
 
 use crate::unseen_reverts::{at_snapshot, in_the_end, on_every_owner};
@@ -195,4 +195,58 @@ fn a_removal_whose_read_is_from_before_a_revert_takes_no_other_item() {
         cart.ends_with("1 pen, 1 tv"),
         "a removal takes the wrong item: {cart}"
     );
+}
+
+/// Moving a version reads its value, which may have to come from the device.
+#[test]
+fn two_puts_with_one_dot_are_both_kept_when_their_values_are_cold() {
+    let key = object("k");
+    let snapshot = || {
+        let shape = Shape {
+            nodes_per_dc: 1,
+            percent_cold: 100,
+            audit: false,
+            ..Shape::default()
+        };
+        let mut cluster = Cluster::settled(shape, 0);
+        cluster.save(A, &key, put(None, "first"));
+        cluster.run_for(seconds(1));
+        assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
+        cluster
+    };
+    let mut cluster = snapshot();
+    for value in ["a", "b", "c"] {
+        cluster.save(A, &key, put(None, value));
+    }
+    revert_with_the_witness(&mut cluster, snapshot);
+    for value in ["x", "y", "z"] {
+        cluster.save(A, &key, put(None, value));
+    }
+    let versions = in_the_end(&mut cluster, &key);
+    assert_eq!(versions, "1 a, 1 b, 1 c, 1 first, 1 x, 1 y, 1 z");
+    assert!(cluster.counters().get("dot_collisions") > 0);
+}
+
+/// Two owners drop their hashes, and are then left with the very versions that the third has with hashes. No read helps.
+#[test]
+fn copies_of_an_object_come_to_agree_although_only_some_have_dropped_their_hashes() {
+    let key = object("k");
+    let shape = Shape {
+        nodes_per_dc: 1,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    let fill = |cluster: &mut Cluster, numbers: std::ops::Range<u32>| {
+        numbers.for_each(|it| _ = cluster.save(A, &key, put(None, &format!("v{it}"))));
+    };
+    fill(&mut cluster, 0..2);
+    let read = cluster.read(A, &key);
+    fill(&mut cluster, 2..128);
+    cluster.settle();
+    cluster.isolate(&[C]);
+    cluster.save(A, &key, put(None, "one too many"));
+    cluster.save(A, &key, put(Some(read), "in place of two"));
+    cluster.run_for(seconds(1));
+    assert!(cluster.stored(A, &key).encode().len() < cluster.stored(C, &key).encode().len());
+    cluster.finish();
 }
