@@ -207,10 +207,11 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A `DEL` left what an owner that was catching up held](bug-removal-passes-over-an-owner.md) (fixed): the read before it now takes such copies in.
 - [A degraded read counts a retry twice just after a heal](bug-settled-twin-travels-alone.md) (fixed in part): rows now wait for the records that a cut has stranded.
 - [A hot cart's writes took ten seconds with healthy nodes in reach](bug-hot-write-waits-for-its-first-fallbacks.md) (fixed): they now leave its first fallbacks in time.
-- [A read asked any number of holders](bug-reads-ask-every-holder.md) (fixed in part): beyond sixteen it is degraded, but founding 600 nodes under load still runs away.
+- [A read asked any number of holders](bug-reads-ask-every-holder.md) (fixed): beyond sixteen it is degraded.
+- [Founding 600 nodes under load ran away](bug-founding-runs-away.md) (fixed, but slow): marks went round while rings differed, and reads asked the previous owners of each.
 - [A strict read never ended on a very slow stream](bug-reread-pages-pile-up.md) (fixed): copies of a reply piled up ahead of it.
 - [Slow disks drew a burst of resends](bug-slow-disks-draw-resends.md) (fixed): it made a storm's test pass or fail by chance.
-- [300 nodes with a hot cart stop answering](bug-collapse-at-300-nodes.md) (open): three causes are mended, and they still do on a busy machine.
+- [300 nodes with a hot cart stop answering](bug-collapse-at-300-nodes.md) (open): four causes are mended, but 300 real nodes have not been run since the last.
 - [A line's details could make its cart unreadable](bug-unparsable-details.md) (fixed): they are now refused if a strict JSON parser would refuse them.
 
 ### Hangs, crashes and refusals

@@ -1,6 +1,6 @@
 # 300 nodes with a hot cart stop answering
 
-*2027-01-05. Status: open. Three causes are mended, and the cluster still collapses when it is short of processors.*
+*2027-01-05. Status: open. Four causes are mended. The 300 nodes collapsed with the first three, and have not been run with the fourth.*
 
 ## How it showed
 
@@ -17,17 +17,21 @@ No answer was wrong, and the audit found the 100,000 carts right. The hot cart's
 
 ## Cause
 
-There were three, and each fed the next.
+There were four, and each fed the others.
 
 1. **On a hot cart 95% of reads sent their whole row** to the owners in their second round (`coordinator/read/sharing.rs`). That doubled the steady traffic, and left the machine no time to spare.
 2. **Under overload each coordinator stored its writes on whichever fallback looked prompt**, so dozens became holders. Every read then asked them all, and each sent a row full of gaps.
 3. **Overload [grew the row](bug-overload-grows-a-hot-cart.md)**, to over 20 KB.
+4. **A hot cart's [mark](bug-reads-miss-degraded-writes.md) lost its dots.** They are scattered among those of other writes, and beyond 1,024 runs a mark went without. In the simulator that took ten seconds of a fault. From then on no read could tell
+   that it had the degraded writes. Each asked every holder for its whole row, and each add made such a read too, until the last holder had handed off, long after the fault.
 
 ## Fix
 
 1. A voter that has shown its row is sent only what that lacks. The other owners get the whole row only if those are late. A voter that has restarted may have lost what it showed, so it keeps no such part until
    it votes again, and a read that is 2 s old sends the whole.
 2. A hot key's write takes the first fallbacks of its data center that are in reach, and no more than N. It takes them when an owner is out of reach, or when it is 1 s old.
+3. See [its own entry](bug-overload-grows-a-hot-cart.md).
+4. Dots that have grown too scattered take in those of the node's own copy, which fill the gaps. A read that has all of these has the mark's own, so it misses nothing. This is no rule for hot keys: it holds for any mark.
 
 A reply that was timed now also counts as a pong, which saves a sixth of the pings when disks are slow.
 
@@ -35,9 +39,18 @@ A reply that was timed now also counts as a pong, which saves a sixth of the pin
 
 - `a_read_shares_only_what_the_owners_that_it_heard_lack`
 - `an_owner_that_restarts_in_the_middle_of_a_read_is_not_left_with_half_of_a_request`
+- `a_busy_carts_holders_are_asked_only_until_its_owners_have_the_degraded_writes`, and `a_token_that_takes_in_a_copy_asks_for_no_less_and_can_be_met`
 - `overload_leaves_a_hot_cart_on_few_fallbacks`: 12 of 60 nodes get a copy, where all did. With every processor starved instead it is 18, where it was 35.
 
 With the first fix, 30 real nodes exchange 36 MB/s for a hot cart, where they had 66, and `9648f46` had 35.
+
+The fourth shows in the simulated storms, in the worst 5 s and as a multiple of the steady rate:
+
+| Storm | Packets before | After | Bytes before | After |
+|---|--:|--:|--:|--:|
+| `hot-cart`, 120 nodes | 4.4, and ran away | 1.9 | 9.5 | 3.4 |
+| `hot-cart`, 600 nodes | 11 | 3.3, and came to rest | | 4.6 |
+| `combined`, 150 nodes, after the heal | 2.0 | 1.6 | 2.3 | 1.6 |
 
 ## What is left
 
@@ -51,9 +64,20 @@ The 300 nodes were run three more times, on sixteen cores of a machine that was 
 
 In the second run the nodes got about nine cores. Most of the bytes were replies to reads, and the hot cart's page had grown enough to need the bulk stream. Its owners had been starved for over five seconds at a time, which looks like a cut.
 
+`a316d8b`, which has the first three fixes, was then run on a quiet machine. It failed too, though less badly. The nodes exchanged 33 MB/s before the faults, up to 92 in the cut, and 53 to 122 in the minute after the heal.
+The other load kept its rate, with 86 requests unanswered and none wrong, but a read p99 of 6.9 s. The hot cart fell from 10,000 requests a second to about 2,000 after the heal, and its audit got no answer.
+
+That fits the fourth cause, but does not prove it. 60 real nodes were put through the same faults, once with `a316d8b` and once with the fourth fix, on eight cores of a busy machine. With 2,000 requests a second to the hot cart the two were alike, and answered everything.
+With 7,000 both were overloaded, and neither had recovered a minute after the heal. In that minute reads asked 135,000 holders without the fix, and 14,000 with it. But the run with the fix fell behind before the cut, while the machine was also compiling,
+and left 60,543 requests unanswered where the other left none. So those runs show that the multiplier is gone, and not that the collapse is.
+
+A mark still goes without dots if they have over 8,192 runs with the copy's, or if that copy is not in memory. The `hot-cart` storms still break their limits: at 600 nodes 4,865 requests go unanswered while the owners limp, and just after.
+
 ## Cost
 
 A hot cart's writes take a second when two of its owners are slow or have just fallen silent. If most other nodes are slow as well, they wait up to 8.8 s before they look further.
+
+A busy cart's mark can take about 32 KB, where it took 4.
 
 ## Attempts that failed
 

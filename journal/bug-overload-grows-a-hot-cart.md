@@ -30,7 +30,7 @@ too, if that is prompt. `a_write_to_a_hot_cart_is_saved_within_two_seconds_if_on
 
 `overload_does_not_grow_a_hot_cart` failed before. Its row now ends with 466 bytes and 6 actors. `writes_to_a_hot_cart_are_saved_within_two_seconds_whoever_falls_silent` guards the cost.
 In the `hot-cart` storm of 120 nodes the row had 8,187 bytes and 41 actors after 12 s. It now stays under 4 KiB, though that storm still fails its other limits.
-At 600 nodes its reads swamp the links for so long that nodes are given up on, and the row still reaches 6,381 bytes and 19 actors.
+At 600 nodes its reads swamped the links for so long that nodes were given up on, and the row still reached 6,381 bytes and 19 actors. Since [they ask fewer holders](bug-collapse-at-300-nodes.md) it ends with 1,975 bytes and 11.
 
 30 real nodes on four busy cores took two overloads, with 2,000 requests a second to the hot cart. In three runs its context went from 800 bytes to between 3,157 and 4,534 at rest, with 4 or 5 actors.
 Those clusters stayed saturated until the load stopped, and dots that have been given back are closed only by later writes. With 6,000 requests a second, the cluster never recovered, and the context passed 13 KB.

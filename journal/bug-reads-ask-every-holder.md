@@ -1,6 +1,6 @@
 # A read asked any number of holders
 
-*2027-01-05. Status: the read is bounded, but that founding still runs away.*
+*2027-01-05. Status: fixed. The founding ran away for [other reasons](bug-founding-runs-away.md).*
 
 ## How it showed
 
@@ -24,9 +24,9 @@ Marks were also sent again in bursts of 32 messages, so an owner that was too bu
 
 Until enough of those hints are delivered, such a read can lack writes that are in reach, and says so. Redis reads of the key fail meanwhile. With 38 of 40 holders dead, that lasted about 20 s.
 
-## What is left
+## Attempts that failed
 
-The founding had 38 times steady packets in its first five seconds with both bounds, so they are not its cure. `six_hundred_nodes_keep_the_promise_once_they_have_founded_a_cluster_under_load` is expected to fail.
+These bounds were meant to cure the founding. It still had 38 times steady packets in its first five seconds with both.
 
 ## Independent attack
 

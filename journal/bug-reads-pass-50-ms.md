@@ -22,7 +22,7 @@ These are expected to fail:
 - `reads_keep_their_p99_through_a_data_centers_outage`
 - `a_hot_cart_whose_owners_limp_starts_no_storm`
 - `six_hundred_nodes_keep_the_promise_through_a_data_centers_outage`: read p99 is 21 ms with no fault, 193 as the cut begins, 74 in the 5 s after the heal, and about 30 for 20 s more.
-- `six_hundred_nodes_keep_the_promise_once_they_have_founded_a_cluster_under_load`: it runs away within 4 s. Most of the simulator's time goes into the holders that marks name to reads.
-- `six_hundred_nodes_keep_the_promise_while_a_hot_carts_owners_limp`: packets reach 11 times steady, most of them reads.
+- `six_hundred_nodes_keep_the_promise_once_they_have_founded_a_cluster_under_load`: they are [not all ready after 30 s](bug-founding-runs-away.md#what-is-left), and read p99 is 554 ms in the next five.
+- `six_hundred_nodes_keep_the_promise_while_a_hot_carts_owners_limp`: packets reach 3.6 times steady, most of them pings, and the hot cart's read p99 is 3.6 s just after the fault.
 
-The last three take 5, 8 and 5 minutes of one core, side by side, and 3 to 6 GB each.
+The last three stop at the first window that breaks a limit, so they check the answers only up to there. They take about 1.5, 7 and 2 minutes of one core, side by side.

@@ -345,6 +345,17 @@ impl Row {
         }
     }
 
+    /// A nameless `token` with this row's dots added. A row that covers the result covers the token.
+    #[must_use]
+    pub fn nameless_with(&self, token: &Self) -> Self {
+        // Only the names say which dots a burial ends.
+        let burials = Self {
+            burials: token.burials.clone(),
+            ..Self::default()
+        };
+        self.merge(&burials).nameless().merge(token)
+    }
+
     /// A nameless row, from sorted and disjoint spans.
     pub(crate) fn of_stages(spans: impl Iterator<Item = (Span, Stage)>) -> Self {
         let labels = Labels::of_sorted([Label::units(b""), Label::superseded(b"")].into_iter());

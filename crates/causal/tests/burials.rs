@@ -96,6 +96,16 @@ proptest! {
     }
 
     #[test]
+    fn a_token_that_takes_in_a_copy_asks_for_no_less_and_can_be_met(writes in history(), x: u16, y: u16, z: u16) {
+        let (token, reader) = (copy(&writes, x).nameless(), copy(&writes, z));
+        let filled = copy(&writes, y).nameless_with(&token);
+        for reader in [copy(&writes, y | z), reader] {
+            prop_assert!(reader.covers(&token) || !reader.covers(&filled));
+        }
+        prop_assert!(copy(&writes, x | y).covers(&filled));
+    }
+
+    #[test]
     fn only_the_one_form_of_a_burial_decodes(writes in history(), bits: u16, at: prop::sample::Index, byte: u8) {
         let mut bytes = copy(&writes, bits).encode();
         bytes.push(byte);

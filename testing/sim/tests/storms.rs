@@ -102,11 +102,12 @@ mod known_issues {
 
     const PROMISED_READ_P99_MS: u64 = 50;
 
-    /// In a process of its own, for the limit on memory.
+    /// In a process of its own, for the limit on memory. The storm stops once it has failed, since the rest takes minutes.
     fn assert_keeps_the_promise(storm: &[&str]) {
         let mut simulator = Command::new(env!("CARGO_BIN_EXE_cartwheel-sim"));
         simulator
             .args(["storm", "--nodes", "600", "--quorum-reads"])
+            .args(["--fail-fast", &PROMISED_READ_P99_MS.to_string()])
             .args(storm);
         let said = String::from_utf8(simulator.output().unwrap().stdout).unwrap();
         println!("{said}");

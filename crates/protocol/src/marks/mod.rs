@@ -14,6 +14,8 @@
 //!   off: the owner asks, and spares the marks that have been set since it asked. So messages may come in any order.
 //! - An owner that has found another one unreachable does not know what marks that has for it. So from when the other is back until
 //!   it says that it has passed them all on, reads ask it as if it were a holder.
+//! - A node that is told by any but the write's coordinator asks nobody else to pass the mark on. While rings differ, each would
+//!   take others for the owners, and marks would go round without end.
 //! - When the [table] is full, a mark is on a whole partition and has no dots. Every read there asks its holders.
 //! - An owner that does not vote yet may have a false ring, so it keeps marks in [reserve](mod@reserve).
 //!
@@ -23,10 +25,11 @@ mod reserve;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use cartwheel_causal::Row;
-use cartwheel_ring::{Key, NodeId, Partition};
+use cartwheel_ring::{Key, Layout, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -37,6 +40,7 @@ use crate::health::Health;
 use crate::local::Local;
 use crate::message::Id;
 use crate::steps::Steps;
+use crate::store::Store;
 use crate::timing::marks::{LONGEST_RETURN, ROUND, SUSPICION, TELL_AGAIN_AFTER, TURN};
 use crate::{Map, Time, Traffic};
 
@@ -103,11 +107,18 @@ pub(crate) struct Custody {
     pub is_doubtful: bool,
 }
 
+/// A mark that an owner has yet to confirm.
+#[derive(Clone, Copy)]
+struct Unconfirmed {
+    changed: Time,
+    /// This node holds the hints, or has the mark from their coordinator. If it is no owner, one owner is to tell the others.
+    is_first_hand: bool,
+}
+
 /// The marks that one owner has yet to confirm.
 #[derive(Default)]
 struct Outbox {
-    /// Each with the time at which it last changed.
-    subjects: BTreeMap<Subject, Time>,
+    subjects: BTreeMap<Subject, Unconfirmed>,
     last_sent: Option<Time>,
     /// How many messages of that sending have had no reply. Until they all have, the owner is sent only one at a time.
     unanswered: usize,
@@ -194,7 +205,17 @@ pub(crate) fn hold(local: &mut Local, key: &Key, delta: &Row) {
         holders: Nodes::from_iter([local.me]),
         token: Some(delta.nameless()),
     };
-    local.marks.table.set(mark, local.now);
+    set(local, mark);
+}
+
+fn set(local: &mut Local, mark: Mark) -> Subject {
+    let subject = mark.subject;
+    let own_row = || own_row(&mut local.store, &local.settings.layout, subject);
+    local.marks.table.set(mark, local.now, own_row)
+}
+
+fn own_row(store: &mut Store, layout: &Layout, subject: Subject) -> Option<Arc<Row>> {
+    store.cached_row(&layout.key_at(subject.partition, subject.key?))
 }
 
 /// A disk does not say which of its hints are of degraded writes.
@@ -206,8 +227,8 @@ pub(crate) fn hold_every_hint(local: &mut Local) {
             holders: Nodes::from_iter([local.me]),
             token: None,
         };
-        let subject = local.marks.table.set(mark, local.now);
-        pass_on(local, subject);
+        let subject = set(local, mark);
+        pass_on(local, subject, true);
     }
 }
 
@@ -224,16 +245,27 @@ pub(crate) fn take(local: &mut Local, mut mark: Mark) -> Option<Subject> {
     let partition = mark.subject.partition;
     let has_hints = local.partitions.strays().contains(&partition);
     mark.holders.retain(|it| *it != local.me || has_hints);
-    (local.partitions.has(partition) && !mark.holders.is_empty())
-        .then(|| local.marks.table.set(mark, local.now))
+    (local.partitions.has(partition) && !mark.holders.is_empty()).then(|| set(local, mark))
 }
 
-fn pass_on(local: &mut Local, subject: Subject) {
+fn pass_on(local: &mut Local, subject: Subject, is_first_hand: bool) {
     let owners = local.view.ring().owners(subject.partition);
     for &owner in owners.iter().filter(|owner| **owner != local.me) {
         let outbox = local.marks.outboxes.entry(owner).or_default();
-        outbox.subjects.insert(subject, local.now);
+        let was_first_hand = (outbox.subjects.get(&subject)).is_some_and(|it| it.is_first_hand);
+        let unconfirmed = Unconfirmed {
+            changed: local.now,
+            is_first_hand: is_first_hand || was_first_hand,
+        };
+        outbox.subjects.insert(subject, unconfirmed);
     }
+}
+
+/// Whether `owner` is to see this mark to the other owners.
+fn is_left_to(local: &Local, owner: NodeId, subject: &Subject) -> bool {
+    let unconfirmed = (local.marks.outboxes.get(&owner)).and_then(|it| it.subjects.get(subject));
+    unconfirmed.is_some_and(|it| it.is_first_hand)
+        && !local.partitions.of(subject.partition).is_owner
 }
 
 /// A write is waiting, whose coordinator may believe in other owners, or be unable to reach them.
@@ -275,7 +307,7 @@ pub(crate) fn receive(local: &mut Local, from: NodeId, message: MarkMessage) {
             let subjects = marks.iter().map(|mark| mark.subject).collect();
             for mark in marks {
                 if let Some(subject) = take(local, mark).filter(|_| is_passed_on) {
-                    pass_on(local, subject);
+                    pass_on(local, subject, write.is_some());
                     if write.is_some() && !local.partitions.of(subject.partition).is_owner {
                         tell_owners_now(local, subject);
                     }
@@ -296,7 +328,7 @@ pub(crate) fn receive(local: &mut Local, from: NodeId, message: MarkMessage) {
             mut to,
         } => {
             let news = if to.contains(&local.me) {
-                take(local, mark).inspect(|subject| pass_on(local, *subject));
+                take(local, mark).inspect(|subject| pass_on(local, *subject, true));
                 RelayNews::Taken(local.me)
             } else {
                 let layout = &local.settings.layout;
@@ -377,12 +409,11 @@ fn confirmed(local: &mut Local, from: NodeId, sent: Time, subjects: &[Subject]) 
         .iter()
         .filter(|it| local.partitions.has(it.partition))
     {
-        // An owner that a holder has told tells the others.
-        let is_holder = !local.partitions.of(subject.partition).is_owner;
+        let tells_others = is_left_to(local, from, subject);
         let owners = local.view.ring().owners(subject.partition);
-        for owner in (owners.iter().filter(|_| is_holder)).chain([&from]) {
+        for owner in (owners.iter().filter(|_| tells_others)).chain([&from]) {
             if let Some(Outbox { subjects, .. }) = local.marks.outboxes.get_mut(owner)
-                && subjects.get(subject).is_some_and(|changed| *changed < sent)
+                && subjects.get(subject).is_some_and(|it| it.changed < sent)
             {
                 subjects.remove(subject);
             }
@@ -433,24 +464,34 @@ fn send_outbox(local: &mut Local, owner: NodeId) {
     let Some(outbox) = local.marks.outboxes.get(&owner) else {
         return;
     };
-    let marks = (outbox.subjects.keys()).filter_map(|it| local.marks.table.get(*it));
-    let messages = pack(marks, outbox.unanswered == 0 && !local.is_down(owner));
+    let marks = |is_passed_on: bool| {
+        let local = &*local;
+        let subjects = outbox.subjects.keys();
+        let subjects = subjects.filter(move |it| is_left_to(local, owner, it) == is_passed_on);
+        subjects.filter_map(|it| local.marks.table.get(*it))
+    };
+    let most = most_messages(outbox.unanswered == 0 && !local.is_down(owner));
+    let mut messages = pack(marks(true), most);
+    let passed_on = messages.len();
+    messages.extend(pack(marks(false), most - passed_on));
     let packed = messages.iter().map(Vec::len).sum::<usize>();
     if let Some(outbox) = local.marks.outboxes.get_mut(&owner) {
         outbox.last_sent = Some(local.now);
         outbox.unanswered = messages.len();
         outbox.has_more = packed < outbox.subjects.len();
     }
-    for marks in messages {
-        let is_holder = |mark: &Mark| !local.partitions.of(mark.subject.partition).is_owner;
-        let is_passed_on = marks.iter().any(is_holder);
-        send(local, owner, marks, is_passed_on);
+    for (index, marks) in messages.into_iter().enumerate() {
+        send(local, owner, marks, index < passed_on);
     }
 }
 
-/// As many of the marks as may be sent at once. An owner that is not prompt may be overloaded, and more would keep it so.
-fn pack<'a>(marks: impl Iterator<Item = &'a Mark>, is_prompt: bool) -> Vec<Vec<Mark>> {
-    let most = if is_prompt { MESSAGES_AT_ONCE } else { 1 };
+/// An owner that is not prompt may be overloaded, and more would keep it so.
+fn most_messages(is_prompt: bool) -> usize {
+    if is_prompt { MESSAGES_AT_ONCE } else { 1 }
+}
+
+/// As many of the marks as fit in `most` messages.
+fn pack<'a>(marks: impl Iterator<Item = &'a Mark>, most: usize) -> Vec<Vec<Mark>> {
     let (mut messages, mut bytes) = (Vec::<Vec<Mark>>::new(), MESSAGE_BYTES);
     for mark in marks {
         if bytes + mark.bytes() > MESSAGE_BYTES {
@@ -537,7 +578,7 @@ fn take_turns(local: &mut Local) {
             local.rng.shuffle(&mut marks);
             let marks = marks.iter().filter_map(|it| local.marks.table.get(*it));
             let is_prompt = local.health(owner) == Health::Healthy && !local.pacer.is_strained();
-            for marks in pack(marks, is_prompt) {
+            for marks in pack(marks, most_messages(is_prompt)) {
                 send(local, owner, marks, false);
             }
             break;

@@ -7,7 +7,7 @@
 use cartwheel_causal::Row;
 use cartwheel_ring::{Key, Partition};
 
-use super::{Mark, Nodes, Subject, pass_on, subject_of};
+use super::{Mark, Nodes, Subject, own_row, pass_on, set, subject_of};
 use crate::local::Local;
 use crate::readiness::Readiness;
 
@@ -37,7 +37,8 @@ fn keep(local: &mut Local, subject: Subject, token: Option<Row>) {
         holders,
         token,
     };
-    local.marks.reserve.set(mark, local.now);
+    let own_row = || own_row(&mut local.store, &local.settings.layout, subject);
+    local.marks.reserve.set(mark, local.now, own_row);
 }
 
 /// Passes on the marks of the partitions that the node has lost, and drops those of the ones in which it has come to vote.
@@ -46,8 +47,8 @@ pub(super) fn review(local: &mut Local) {
     for partition in Vec::from_iter(local.marks.reserve.partitions().filter(is_decided)) {
         if local.partitions.strays().contains(&partition) {
             for mark in Vec::from_iter(local.marks.reserve.in_partition(partition).cloned()) {
-                let subject = local.marks.table.set(mark, local.now);
-                pass_on(local, subject);
+                let subject = set(local, mark);
+                pass_on(local, subject, true);
             }
         }
         local.marks.reserve.strike(partition, |_, _| true);

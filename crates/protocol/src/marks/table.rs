@@ -1,6 +1,7 @@
 //! The marks that one node knows of.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use cartwheel_causal::Row;
 use cartwheel_ring::{KeyHash, NodeId, Partition};
@@ -12,8 +13,10 @@ use crate::Time;
 /// Beyond either of these, a further mark is on its whole partition. There is at most one such for each partition.
 const MAX_KEYS_IN_PARTITION: usize = 256;
 const MAX_BYTES: usize = 1 << 20;
-/// A mark whose token would have more runs and burials goes without one.
+/// A token with more runs and burials takes in this node's copy of the row, whose dots fill most of its gaps.
 const MAX_TOKEN_RUNS: usize = 1024;
+/// If there is no such copy in memory, or the token still has more than this, the mark goes without one.
+const MAX_FILLED_RUNS: usize = 8 * MAX_TOKEN_RUNS;
 
 /// A few members.
 pub(crate) type Nodes = SmallVec<[NodeId; 3]>;
@@ -40,7 +43,7 @@ impl Subject {
 pub(crate) struct Mark {
     pub subject: Subject,
     pub holders: Nodes,
-    /// The dots of those writes, if they are known. A read that has them all need not ask the holders.
+    /// The dots of those writes, if they are known, and perhaps others. A read that has them all need not ask the holders.
     pub token: Option<Row>,
 }
 
@@ -106,7 +109,12 @@ impl Table {
     }
 
     /// Joins a mark to those that are known, and says which one has taken it in.
-    pub fn set(&mut self, mut mark: Mark, now: Time) -> Subject {
+    pub fn set(
+        &mut self,
+        mut mark: Mark,
+        now: Time,
+        own_row: impl FnOnce() -> Option<Arc<Row>>,
+    ) -> Subject {
         let entries = self.partitions.entry(mark.subject.partition).or_default();
         let is_full = entries.len() >= MAX_KEYS_IN_PARTITION || self.bytes >= MAX_BYTES;
         if mark.subject.key.is_none() || (is_full && !entries.contains_key(&mark.subject.key)) {
@@ -121,8 +129,7 @@ impl Table {
         mark.holders.sort_unstable();
         mark.holders.dedup();
         let has_room = self.bytes < 2 * MAX_BYTES;
-        let is_small = |token: &Row| token.run_count() + token.burial_count() <= MAX_TOKEN_RUNS;
-        mark.token = (mark.token).filter(|token| has_room && is_small(token));
+        mark.token = (mark.token.filter(|_| has_room)).and_then(|it| bounded(it, own_row));
         self.bytes += mark.bytes();
         let (subject, last_set) = (mark.subject, now);
         entries.insert(subject.key, Entry { mark, last_set });
@@ -150,6 +157,15 @@ impl Table {
     }
 }
 
+/// A hot key's token grows with its degraded writes. Without one, every read would ask every holder until the last had handed off.
+fn bounded(token: Row, own_row: impl FnOnce() -> Option<Arc<Row>>) -> Option<Row> {
+    let size = |row: &Row| row.run_count() + row.burial_count();
+    if size(&token) <= MAX_TOKEN_RUNS {
+        return Some(token);
+    }
+    Some(own_row()?.nameless_with(&token)).filter(|filled| size(filled) <= MAX_FILLED_RUNS)
+}
+
 #[cfg(test)]
 mod tests {
     use cartwheel_causal::{Context, Lane, Span};
@@ -171,7 +187,7 @@ mod tests {
                 holders: Nodes::from_iter([NodeId(1)]),
                 token: Some(context.burying([&item.to_le_bytes()[..]].into_iter())),
             };
-            let subject = table.set(mark, now);
+            let subject = table.set(mark, now, || None);
             let mark = table.get(subject).unwrap();
             let encoded = mark.token.as_ref().map_or(0, |it| it.encode().len());
             assert!(encoded <= mark.bytes() && mark.bytes() < 5 * MAX_TOKEN_RUNS);
@@ -194,7 +210,7 @@ mod tests {
                 holders: Nodes::from_iter([holder]),
                 token: Some(Row::default()),
             };
-            let taken = table.set(mark, now);
+            let taken = table.set(mark, now, || None);
             assert!(taken == subject || taken == Subject::all_of(subject.partition));
             assert!(table.get(taken).unwrap().holders.contains(&holder));
         }

@@ -1,5 +1,9 @@
 //! A read finds a degraded write whose holder is in reach, however long its hints wait.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
 use cartwheel_checker::{Read, Request, Write};
 use cartwheel_protocol::{List, Place, Reads, Traffic};
 use cartwheel_ring::{Key, Member, Members, NodeId, Partition, Ring, Space};
@@ -638,6 +642,92 @@ fn a_read_is_degraded_rather_than_ask_dozens_of_holders() {
     assert!(shown.ends_with("(degraded)"), "{shown}");
     cluster.finish();
     assert_eq!(cluster.shows(owner, &key), "20 mug");
+}
+
+/// Every other write is marked, so the mark's dots are as scattered as a hot cart's.
+#[test]
+fn a_busy_carts_holders_are_asked_only_until_its_owners_have_the_degraded_writes() {
+    let shape = Shape {
+        audit: false,
+        watches_disks: false,
+        ..Shape::default()
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    let [a, _, c] = cluster.owners(&key).try_into().unwrap();
+    let side = data_center_of(&cluster, c);
+    cluster.run_for(seconds(30));
+    cluster.isolate(&side);
+    cluster.run_for(seconds(10));
+    for w in [1, 2].repeat(1100) {
+        cluster.save(c, &key, Write { w, ..add("mug", 1) });
+    }
+    cluster.hold(may_bring_rows);
+    cluster.mend_all();
+    cluster.run_for(seconds(5));
+    assert_eq!(read_strictly(&mut cluster, a, &key, 2), "2200 mug");
+
+    cluster.hold(|packet| packet.traffic == Traffic::Background);
+    cluster.read_with(a, &key, strictly(3));
+    cluster.run_for(seconds(1));
+    let asked = cluster.counters().get("holders_asked");
+    assert_eq!(read_strictly(&mut cluster, a, &key, 2), "2200 mug");
+    assert_eq!(cluster.counters().get("holders_asked"), asked);
+    assert!(asked > 0 && marks(&cluster) > 0);
+}
+
+/// Ninety founders, which have just started and so each believe in a ring of their own.
+fn founders() -> Cluster {
+    let shape = Shape {
+        nodes_per_dc: 30,
+        audit: false,
+        watches_disks: false,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::unstarted(shape, 0);
+    for host in cluster.hosts() {
+        cluster.start(host);
+        cluster.run_for(millis(3));
+    }
+    cluster
+}
+
+#[test]
+fn marks_do_not_go_round_for_as_long_as_rings_differ() {
+    let sent = |cluster: &Cluster| {
+        let mut kinds = cluster.messages_sent().iter();
+        kinds.find(|it| it.kind == "mark").unwrap().messages
+    };
+    let mut cluster = founders();
+    cluster.hold(|packet| packet.kind == "records");
+    for host in cluster.hosts() {
+        cluster.begin(host, &cart(&format!("k{}", host % 10)), add("mug", 1));
+    }
+    cluster.run_for(seconds(2));
+    let before = sent(&cluster);
+    cluster.run_for(seconds(1));
+    let later = sent(&cluster) - before;
+    // Each node may remind five owners a second.
+    assert!(before > 0 && later <= 5 * 90, "{later} in a second");
+}
+
+#[test]
+fn a_read_does_not_ask_the_previous_owners_of_every_ring_that_it_hears_of() {
+    let mut cluster = founders();
+    let asked = Rc::new(RefCell::new(BTreeSet::new()));
+    let seen = asked.clone();
+    cluster.hold(move |packet| {
+        if packet.kind == "read" {
+            seen.borrow_mut().insert((packet.from, packet.to));
+        }
+        false
+    });
+    for host in cluster.hosts() {
+        cluster.submit(host, &cart("k"), Request::Read(strictly(2)));
+    }
+    cluster.run_for(seconds(2));
+    let asked_by = |host| asked.borrow().iter().filter(|it| it.0 == host).count();
+    let most = cluster.hosts().map(asked_by).max().unwrap();
+    assert!((4..=3 + 15).contains(&most), "a read asked {most} nodes");
 }
 
 /// They may be overloaded, and whole bursts would keep them so.

@@ -105,6 +105,7 @@ pub(super) struct Reading {
     leased_votes: usize,
     marks: SmallVec<[Mark; 0]>,
     has_too_many_holders: bool,
+    previous_owners_asked: usize,
     /// An owner must answer this round, and no earlier one will do.
     round: u16,
     /// The latest round that an owner has been asked for at once. Further tries are paced, as for any question.
@@ -150,6 +151,7 @@ impl Reading {
             leased_votes: 0,
             marks,
             has_too_many_holders: false,
+            previous_owners_asked: 0,
             round: 0,
             round_begun: 0,
             round_began: now,
@@ -670,12 +672,14 @@ impl Reading {
     }
 
     /// When every owner of a partition is new at once, only those they took over from can answer. The same
-    /// nodes are its first fallbacks.
+    /// nodes are its first fallbacks. Each new ring names others, so a read asks no more than one ring would.
     fn ask_previous_owners(&mut self, local: &mut Local) {
         let (partition, ring) = (local.partition_of(&self.read.key), local.view.ring());
         let depth = local.settings.layout.replicas_per_dc + PREVIOUS_OWNERS_ASKED;
-        let likely = (0..local.settings.layout.datacenters.len())
-            .flat_map(|dc| ring.preference_list(dc, partition).take(depth));
+        let datacenters = local.settings.layout.datacenters.len();
+        let most = datacenters * depth + usize::from(self.read.or_any_copy);
+        let likely =
+            (0..datacenters).flat_map(|dc| ring.preference_list(dc, partition).take(depth));
         // This node may have been a fallback of last resort.
         let likely = likely
             .filter(|node| !self.read.or_any_copy || *node != local.me)
@@ -684,7 +688,9 @@ impl Reading {
         let nodes: Vec<_> = likely
             .filter(is_unasked)
             .filter(|node| !local.is_down(*node))
+            .take(most - self.previous_owners_asked)
             .collect();
+        self.previous_owners_asked += nodes.len();
         for node in &nodes {
             self.ask(local, *node, Traffic::Request);
         }

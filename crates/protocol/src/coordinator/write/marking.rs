@@ -201,7 +201,7 @@ impl Marking {
             self.is_passed_on = true;
             let message = MarkMessage::Mark {
                 sent: now,
-                write: None,
+                write: Some(write),
                 is_passed_on: true,
                 marks: vec![self.mark.clone()],
             };
