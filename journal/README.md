@@ -137,7 +137,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A removal undid a decrement that it had not seen](bug-removal-undoes-a-decrement.md) (fixed, unless several sets have raced with the later decrements).
 - [Concurrent decrements count as one](bug-concurrent-decrements.md) (fixed, but for a decrement, removal or `set` that has missed ten rises of its line, which no bounded line can place exactly, and two rare cases with several old sets).
 - [An abandoned command removed a later add](bug-abandoned-command.md) (fixed): a node now looks at the connection between a request's read and its write.
-- [A close behind a full socket is not seen](bug-close-behind-a-full-socket.md): after a stall, a connection now reads ahead to find it.
+- [A close behind a full socket is not seen](bug-close-behind-a-full-socket.md) (fixed): after a stall, a connection now reads ahead to find it.
 - [A handoff left fewer than W copies](bug-handoff-below-w.md) (fixed): stand-ins keep rows while the owners are too few.
 - [The cluster was "Settled" while a saved write had one copy](bug-settled-with-one-copy.md) (fixed): owners now compare after a disk is lost, and after any start.
 - [A memory snapshot can lose a saved write](bug-revert-loses-a-write.md) (fixed, unless the node's witness is put back too: then writes that look alike, which no bounded row can tell apart, can be lost, and an older removal can miss its item).
@@ -157,8 +157,9 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A revoked machine stopped the cluster through a joiner](bug-revoked-machine-through-a-joiner.md) (fixed in part): a node asks what is revoked before it believes callers, and before it takes one peer's word for a removal.
 - [A removed machine's last message was believed](bug-last-word-of-a-removed-machine.md) (fixed): a removed member's word dismisses nobody.
 - [A stand-in kept a row to itself](bug-stand-in-misses-a-row.md) (fixed): its handoff began before the row was on its disk.
-- [A removal left a credential valid](bug-removal-leaves-a-credential.md) (fixed): a removal closes the name, and only its number opens it again.
-- [One token can slow the others, and a readable credential is accepted](bug-one-token-stalls-others.md): fixed, but for floods of handshakes.
+- [A removal left a credential valid](bug-removal-leaves-a-credential.md) (fixed, but for two removals that are dated by wrong clocks): a removal closes the name, and only its number opens it again.
+- [One token can slow the others, and a readable credential is accepted](bug-one-token-stalls-others.md) (fixed, but for floods of handshakes).
+- [Recorded packets can be replayed just after a revert](bug-replay-after-a-revert.md) (open): the node has forgotten that it took them.
 - [A flood of `/metrics` slowed every other token](bug-metrics-flood.md) (fixed): requests that wait together share one page.
 - [A salvage kept deleted objects for good](bug-values-without-rows.md) (fixed): values whose rows were lost are now deleted.
 - [Expired carts outstayed `--erase-within`](bug-sweep-outlasts-erasure.md) (fixed): a sweep that is late leaves its pace behind.
@@ -169,13 +170,13 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A degraded Redis read answered anyway](bug-redis-reads-were-stale-in-silence.md) (fixed): it now waits, and then fails with `-TRYAGAIN`.
 - [A suspended machine read stale data](bug-suspended-machine-reads-stale.md) (fixed): quorum reads are now the default.
 - [Local reads can be stale without saying so](bug-leases-read-stale.md) (fixed, but for a data center of one machine and some late writes): a holder asks a second machine the time, and a grantor checks that its holders have each write.
-- [One Redis connection can lose its own order](bug-connection-loses-its-order.md): it now remembers its writes, and merges them into its reads.
+- [One Redis connection can lose its own order](bug-connection-loses-its-order.md) (fixed): it now remembers its writes, and merges them into its reads.
 - [Two owners on old or empty disks answer before they have caught up](bug-owners-answer-before-catching-up.md) (fixed): only an owner that votes can vouch for another.
 - [With six owners, the default quorums did not overlap](bug-six-owners-read-stale.md) (fixed): `init` now chooses R + W > N.
 - [Replaced, removed or reverted owners give stale reads that are not flagged](bug-ousted-owners-read-stale.md) (fixed in part): the small side of a cut flags its reads, and a node that wakes waits or catches up.
 - [A lone node shows carts as empty while their rows read wrong](bug-lone-node-shows-lost-rows-as-empty.md) (fixed): it refuses reads until the rows are back, or are given up.
 - [Merging a guest's cart revived, doubled and dropped lines](bug-merge-of-a-guests-cart.md) (fixed): a merge now reads every owner, and claims the lines first.
-- [A merge can miss a removal, or be refused for good](bug-merge-misses-or-blocks.md): attempts now agree on a winner. A removal that is out of reach is still missed.
+- [A merge can miss a removal, or be refused for good](bug-merge-misses-or-blocks.md) (fixed in part): attempts now agree on a winner. A removal that is out of reach is still missed.
 - [A retry counted twice, or brought a removed item back](bug-retry-counts-twice.md) (fixed in part): dots no longer travel ahead of their records, and an owner catches up on records. Two narrow cases with lost disks are left.
 - [A write that was stored again travelled without its record](bug-stored-again-without-its-record.md) (fixed): a third attempt could count too.
 - [A read showed a retry before its aliases had come](bug-leased-read-before-the-aliases.md) (fixed): they now come with the word that its record is safe.
@@ -187,16 +188,16 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A cluster was not Settled while retries kept racing](bug-racing-retries-never-settle.md) (fixed): a record that every owner has is not delivered, twins or not.
 - [Marks doubled what a move sends](bug-marks-in-every-sync.md) (fixed): only a sync that needs marks now gets them.
 - [An add to text can be saved and never show](bug-add-to-text-in-a-cut.md) (open).
-- [`HINCRBY` can give a wrong answer](bug-hincrby-answers-wrongly.md): it is now refused on text, answered in turn, and nil when the quantity is not known.
+- [`HINCRBY` can give a wrong answer](bug-hincrby-answers-wrongly.md) (fixed): it is now refused on text, answered in turn, and nil when the quantity is not known.
 - [Expired sessions came back, and overwritten strings showed again](bug-sessions-came-back.md) (fixed): a Redis write now carries the time of two clocks.
-- [A line can outlive its cart's deadline](bug-line-outlives-its-cart.md): fixed, but for writes that cannot read the deadline, and deadlines from before an upgrade.
-- [An `EXPIRE` that answers 0 can still give a deadline](bug-expire-answers-zero.md): after a degraded read it now says `-UNCONFIRMED`.
+- [A line can outlive its cart's deadline](bug-line-outlives-its-cart.md) (fixed, but for writes that cannot read the deadline, and deadlines from before an upgrade).
+- [An `EXPIRE` that answers 0 can still give a deadline](bug-expire-answers-zero.md) (fixed): after a degraded read it now says `-UNCONFIRMED`.
 - [A read gives up on slow owners](bug-read-gives-up-on-slow-owners.md) (fixed).
 - [A read's second round never ends behind a narrow stream](bug-second-round-never-ends.md) (fixed).
 - [A read kept the votes of owners that had been replaced](bug-read-keeps-ousted-votes.md) (fixed): it now begins again when it hears of that.
 - [Reads missed a write that a node held while it took its name](bug-held-write-is-missed.md) (fixed): what a node stored under a false ring is now marked.
 - [A retry counted twice just after replaced owners were back](bug-retry-twice-beside-a-replaced-node.md) (fixed): the small side of a cut settles no record.
-- [A write can be late after its coordinator's clock has jumped](bug-late-write-after-a-clock-jump.md) (explained): the node catches up, for which a starved one has no time.
+- [A write can be late after its coordinator's clock has jumped](bug-late-write-after-a-clock-jump.md) (not fixed): the node catches up, for which a starved one has no time.
 - [A link that has just become slow is taken for a cut](bug-slow-link-taken-for-a-cut.md) (fixed, from when anything has crossed it).
 - [A degraded write was answered before its mark had arrived](bug-answered-before-its-mark.md) (fixed): its replicas relay the mark, and it waits for that.
 - [A degraded read showed half of a request](bug-degraded-read-shows-half.md) (fixed): a later edit's context brought the removal without the add.
@@ -222,14 +223,14 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A transaction of 40 KB took gigabytes](bug-keepttl-takes-gigabytes.md) (fixed): each `SET` with `KEEPTTL` removed every field of the cart again.
 - [Some writes are refused or late with W nodes in reach](bug-writes-refused-with-w-in-reach.md) (open).
 - [A write to a hot cart waited for a witness that was behind a queue](bug-hot-write-waits-for-its-witness.md) (fixed).
-- [`HDEL` and `DEL` were refused for a whole outage](bug-removals-refused-after-a-restart.md): they now take their context from a restarted owner's disk.
+- [`HDEL` and `DEL` were refused for a whole outage](bug-removals-refused-after-a-restart.md) (fixed): they now take their context from a restarted owner's disk.
 - [A node that was cut off refused late](bug-late-refusal.md) (fixed): a node that hears nobody asks everybody.
 - [A write was refused without a try of a member that was back](bug-refused-without-a-try.md) (fixed).
 - [One dead member keeps new owners from voting](bug-dead-member-stops-new-owners.md) (fixed, unless the guides and the new owners all restart during the move): the last voters go on guiding.
 - [A bad sector and a restart stop two owners until an operator acts](bug-bad-sector-and-restart.md) (open): each waits for the other to vote.
 - [Reads waited for a disk that hung](bug-reads-wait-for-a-hung-disk.md) (fixed in part): a node now passes its own disk over, but not another owner's.
 - [Large writes hung when TCP failed and UDP worked](bug-large-writes-hang-without-tcp.md) (fixed).
-- [Membership got stuck](bug-membership-gets-stuck.md) (fixed, except that the member list fills after eight years, and racing retries keep a cluster from being Settled).
+- [Membership got stuck](bug-membership-gets-stuck.md) (fixed, except that the member list fills after eight years).
 - [Nodes made each other catch up without end](bug-nodes-keep-doubting-each-other.md) (fixed): a late message began a new life, which made others doubt theirs.
 - [A cluster never settles across a link that its gossip fills](bug-saturated-link-never-settles.md) (fixed): the news of a start is repeated by stream.
 - [Requests wait for ever on a link that passes only streams](bug-requests-wait-on-a-full-link.md) (fixed, but for sweeps): some resends follow the knocks.
@@ -243,7 +244,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 - [Read p99 passes 50 ms](bug-reads-pass-50-ms.md) (open).
 - [A cart's metadata can grow without bound](bug-metadata-grows.md) (open).
-- [Overload grew a hot cart for good](bug-overload-grows-a-hot-cart.md) (fixed).
+- [Overload grew a hot cart for good](bug-overload-grows-a-hot-cart.md) (fixed, unless nodes give up on each other).
 - [Adds grew a large cart without end](bug-large-cart-runs-out-of-lanes.md) (fixed).
 - [Requests and hints outlasted an overload](bug-overload-outlasts-its-clients.md) (fixed).
 - [Values that replaced nothing grew a row without bound](bug-values-pile-up.md) (fixed): their number has a bound of its own.

@@ -25,3 +25,7 @@ The rows outside the sector need not wait. The store would have to stay open aro
 This is expected to fail:
 
 - `an_owner_that_has_restarted_comes_to_vote_although_another_has_a_bad_sector`
+
+## Cost
+
+None yet.

@@ -20,3 +20,7 @@ None has been made yet. Large rows need a stream of their own, or to be sent in 
 This is expected to fail:
 
 - `repair_goes_on_while_a_large_row_crosses_a_slow_link`
+
+## Cost
+
+None yet.

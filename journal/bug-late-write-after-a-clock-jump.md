@@ -1,6 +1,6 @@
 # A write can be late after its coordinator's clock has jumped
 
-*2027-01-05. Status: explained. It takes a node that is starved of processor time.*
+*2027-01-05. Status: not fixed. It takes a node that is starved of processor time, of which 2 s are not promised.*
 
 ## How it showed
 

@@ -24,3 +24,7 @@ These are expected to fail:
 - `a_cart_does_not_grow_with_retries_that_were_stored_twice`
 - `a_cart_that_is_cleared_keeps_nothing_of_the_guests_that_were_merged_into_it`
 - `a_guest_does_not_grow_with_the_logins_that_have_merged_it`
+
+## Cost
+
+None yet.

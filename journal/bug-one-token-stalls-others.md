@@ -28,7 +28,7 @@ the last had done (`protocol/src/background/settling.rs`). Nothing looks at the 
 - `a_round_of_settling_ends_although_another_client_keeps_asking_for_a_new_one`
 - `a_credential_file_that_every_user_can_read_is_refused`
 
-No test yet shows the floods, whose effect depends on the machine's speed.
+`a_flood_of_recorded_hellos_keeps_no_joiner_waiting` and `a_flood_of_tls_hellos_keeps_no_new_client_waiting` are expected to fail.
 
 ## Cost
 

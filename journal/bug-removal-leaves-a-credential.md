@@ -1,6 +1,6 @@
 # A removal left a credential valid
 
-*2027-01-05. Status: fixed.*
+*2027-01-05. Status: fixed, but for two removals of one name that are dated by wrong clocks.*
 
 ## How it showed
 

@@ -24,3 +24,7 @@ This is expected to fail:
 - `a_rejoin_after_a_rolling_restart_replays_no_more_than_any_other`
 
 No test yet shows churn during an outage.
+
+## Cost
+
+None yet.

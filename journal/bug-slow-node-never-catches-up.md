@@ -20,6 +20,10 @@ This is expected to fail:
 
 - `a_node_on_which_an_event_takes_two_seconds_catches_up`
 
+## Cost
+
+None yet.
+
 ## Attempts that failed
 
 A tick is itself taken for a pause, so the node never has a beat, and begins no sync. We gave it one each time that its gate opened. It then sent 1,386 comparisons in two hours, and began to fetch once.

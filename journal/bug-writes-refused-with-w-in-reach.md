@@ -33,6 +33,10 @@ These are expected to fail:
 - `a_write_is_saved_in_time_although_the_clock_steps_again_and_again_in_a_new_cut`
 - `a_retry_that_must_be_stored_again_is_saved_in_time_although_datagrams_are_lost`
 
+## Cost
+
+None yet.
+
 ## Independent attack
 
 Three of 19,000 fresh seeds failed at `15b8eee` and `508621e`. None lost a write or gave a wrong answer, and none has a story yet.
