@@ -25,7 +25,7 @@ These are expected to fail:
 - `six_hundred_nodes_keep_the_promise_once_they_have_founded_a_cluster_under_load`: they are [not all ready after 30 s](bug-founding-runs-away.md#what-is-left), and read p99 is 554 ms in the next five.
 - `six_hundred_nodes_keep_the_promise_while_a_hot_carts_owners_limp`: packets reach 3.6 times steady, most of them pings, and the hot cart's read p99 is 3.6 s just after the fault.
 
-The last three stop at the first window that breaks a limit, so they check the answers only up to there. They take about 1.5, 7 and 2 minutes of one core, side by side.
+The founding stops at the first window that breaks a limit, which is at 35 s, and checks the answers up to there. The other two run to their ends.
 
 ## Cost
 

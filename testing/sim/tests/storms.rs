@@ -102,12 +102,11 @@ mod known_issues {
 
     const PROMISED_READ_P99_MS: u64 = 50;
 
-    /// In a process of its own, for the limit on memory. The storm stops once it has failed, since the rest takes minutes.
+    /// In a process of its own, for the limit on memory.
     fn assert_keeps_the_promise(storm: &[&str]) {
         let mut simulator = Command::new(env!("CARGO_BIN_EXE_cartwheel-sim"));
         simulator
             .args(["storm", "--nodes", "600", "--quorum-reads"])
-            .args(["--fail-fast", &PROMISED_READ_P99_MS.to_string()])
             .args(storm);
         let said = String::from_utf8(simulator.output().unwrap().stdout).unwrap();
         println!("{said}");
@@ -138,7 +137,9 @@ mod known_issues {
     #[test]
     #[should_panic = "the storm has passed its limits"]
     fn six_hundred_nodes_keep_the_promise_once_they_have_founded_a_cluster_under_load() {
-        assert_keeps_the_promise(&["founding"]);
+        // Its first 30 s are not judged, so it runs for at least 35.
+        let p99 = PROMISED_READ_P99_MS.to_string();
+        assert_keeps_the_promise(&["founding", "--fail-fast", &p99]);
     }
 
     #[test]
