@@ -90,6 +90,7 @@ Letting it take nothing in both histories would avoid either, and lose a lowerin
 The same histories show that an old removal or `set` cannot be exact. Let the other side remove what it read after add *i*. If lowering *i* came before the next add, it saw only removed units and takes nothing, and otherwise it
 takes one. So again no two histories may leave the same row. A bounded line must either take a later add or undo a lowering, and Cartwheel undoes at most one for each unit that is removed. It can then pick a lowering that never saw those units,
 if entries from two sides of a cut were joined: `an_old_set_undoes_no_lowering_that_never_saw_its_units` is expected to fail. The proof says that some histories must be wrong, and not that this one must.
+A concurrent `set` is like an old one, since its number takes the place of a rival's that the oldest lowerings may have used up: `a_set_that_missed_another_and_many_rises_undoes_no_lowering` is expected to fail.
 
 The proof does not cover these two, which are expected to fail too.
 
@@ -111,6 +112,10 @@ These three were worked out by hand, and not built.
   nothing, where 4 of the 5 must stay. It is now a planted bug.
 - **End the lowest units as before, and move a ticket on only when two have taken the same.** A removal that buries one of the two accounts lets the other ticket
   fall back on a dead unit, and the quantity rises.
+
+One was built, for `an_old_removal_after_an_old_set_raises_no_quantity`. Tickets that are gone or have no unit first used up the excuses that the later joined entry shares, and left the `set`'s unused. That test
+passed, and so did the other stories. But an entry can lack a unit for two reasons: it had ended, or it was added across a cut. In the second case the entry needs every excuse that it has, and without them takes later adds.
+Of 288 such histories 120 lost adds, where none does now, so the change was dropped. `an_old_removal_of_units_that_two_sides_have_used_up_takes_no_later_add` is one of them. A fix needs accounts to say what had ended when an entry was joined.
 
 The model refuted four versions of the excuses. Excusing exact entries too made a lowering take more than its amount. Counting only the joined entry's own ended tickets let a removal raise the quantity. So did forgetting the number of
 an assignment that had ended. And joining entries that had missed a concurrent `set` changed what the line showed.
@@ -165,4 +170,11 @@ A search with more sets had left three histories that failed. They were shrunk, 
 Two versions of the third fix failed. Taking the better of two matchings, with and without the entries that saw the rival, let a removal of added units raise the quantity. Excusing only what the counted number could not cover
 let the joining of later entries change what the line showed.
 
-The property tests of `crates/causal` now all have a fixed seed. `PROPTEST_RNG_SEED` tries others.
+## Independent attack on those fixes
+
+- **A lowering could take one more than it answered**, if its read had accounts from before and after a removal or `set`, and lacked that write. A ticket that both listed was in one entry for a reader, and in the other
+  for the folding. Now both choose alike whenever a line has two accounts. About one seed in a thousand of `no_removal_raises_a_quantity_whatever_it_has_missed` met this, which a fixed seed had hidden.
+  `a_lowering_that_folds_accounts_from_before_and_after_a_removal_takes_its_amount` failed before. Only the two properties of lines that keep rising have a fixed seed, as they had before.
+- Six real nodes answered 28,800 commands as a model of Redis does: `HINCRBY` both ways, also three at once, `HSET`, `HDEL`, checkouts, merges and expiry. The build with the previous format of accounts served the first 4,800.
+- 2,500 histories of 120 writes, with reads up to four writes old or one cut of up to ten, showed just what the model does. Where the small side started with no copy, 5 of 1,583 showed more. The three that were traced had the concurrent `set` under "What is left".
+- With nine issuers and reads up to four writes old, a line levels off at 2 KB and its context at 220 bytes. With three it is about 1 KB and 90 bytes. Accounts with damaged bytes made nothing panic.

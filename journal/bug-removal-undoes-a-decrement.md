@@ -1,6 +1,6 @@
 # A removal undid a decrement that it had not seen
 
-*2027-01-05. Status: fixed, unless several sets have raced with the later lowerings.*
+*2027-01-05. Status: fixed, unless several sets have raced with the later lowerings, or its dots were issued twice.*
 
 ## How it showed
 
@@ -40,3 +40,13 @@ or an old value, which it must end. A row of bounded size cannot say that of eve
 
 In the three histories that the search still fails, a lowering had seen an earlier removal, and dropped the tickets whose units that one had ended. The copy lacked the earlier removal, and shows
 those units whole until it comes. The lowering does that by itself, with no removal from a partial copy: it is [an edit that shows before its cause](bug-edit-shows-before-its-cause.md).
+
+## Independent attack
+
+When dots that were issued twice move, an account that names them is replaced by one that names the new dots. That one did not list the old as spent, so beside an assignment a removal ended the old account and
+spared the new. It now does: `a_removal_that_spares_a_moved_account_spares_the_one_that_it_replaced` failed before.
+
+If the tickets themselves have moved, the removal still ends their old dots and spares the new. A context counts all dots that were issued twice as dead, since the row no longer says whose they were. A copy that has not moved
+the tickets lacks the lowering until it gets the moved ones. `a_removal_that_spares_moved_tickets_spares_them_where_they_have_not_moved` is expected to fail.
+
+A fix was built and dropped: a context that leaves out an account left out all dots that were issued twice. That test passed, but a removal of any line whose units had moved then left them on such a copy.

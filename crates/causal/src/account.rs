@@ -277,7 +277,7 @@ mod tests {
     }
 
     proptest! {
-        #![proptest_config(crate::seed::fixed(ProptestConfig::with_cases(5000)))]
+        #![proptest_config(ProptestConfig::with_cases(5000))]
 
         #[test]
         fn an_account_is_read_as_it_was_written(lists in vec((span(), 0..10u64, vec(span(), 0..4)), 1..6)) {

@@ -94,8 +94,8 @@ impl<'a> Books<'a> {
                 *assignments = row.with_twins(assignments);
             }
         }
-        if entries.iter().any(|it| it.joined.is_some()) {
-            // A ticket that two accounts list must be in one and the same entry for its excuse and for its unit.
+        if accounts.len() > 1 || entries.iter().any(|it| it.joined.is_some()) {
+            // A ticket that two accounts list must be in one and the same entry for its excuse, its unit and the next account.
             entries = tidy(&row.dots_from(Stage::Superseded), entries);
         }
         let mut books = Self {

@@ -126,6 +126,7 @@ impl Row {
                 }
             }
             if account != label.account() {
+                account.spent = account.spent.or(&Dots::from_iter([span]));
                 let (account, lane, counter) = (account::encode(&account), Lane(0), 0);
                 let label = Label::of_kind(field, Kind::Account, &account);
                 parts.push(moved(label, span_of(Dot { lane, counter })));

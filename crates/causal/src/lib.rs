@@ -48,9 +48,6 @@ mod matching;
 mod outlines;
 mod pages;
 mod row;
-#[cfg(test)]
-#[path = "../tests/seed/mod.rs"]
-mod seed;
 mod signing;
 mod size;
 

@@ -1,8 +1,6 @@
 //! Histories of edits against what they stand for: a write ends what its context knew of in the fields that it replaces, and
 //! nothing else, whichever other writes a copy has.
 
-mod seed;
-
 use std::collections::BTreeSet;
 
 use cartwheel_causal::{Allocation, Change, Context, Dot, Lane, Outlines, Plan, Row, Span};
@@ -74,7 +72,7 @@ fn copy(writes: &[Write], bits: u16) -> Row {
 }
 
 proptest! {
-    #![proptest_config(seed::fixed(ProptestConfig::with_cases(5000)))]
+    #![proptest_config(ProptestConfig::with_cases(5000))]
 
     #[test]
     fn a_copy_lacks_just_what_its_own_writes_have_replaced(writes in history(), bits: u16) {

@@ -193,3 +193,38 @@ fn a_pile_of_versions_is_one_run() {
     let put = |row: Row, it| keep(&row, &Row::version(dot(it), it as u32)).bounding_hashes();
     assert_eq!((0..1000).fold(Row::default(), put).run_count(), 1);
 }
+
+/// Five mugs are lowered by three. A removal's read has a `set` and the lowering, but only the first mug. A tv has the dots of that
+/// mug, or of the tickets. Returns what the removal leaves of a copy that has all the mugs, and has not met the tv.
+fn mugs_left_by_a_removal_from_a_partial_copy(have_tickets_moved: bool) -> u64 {
+    let (mut cart, nothing) = (Cart::default(), Row::default());
+    let assigned = cart.write(3, &nothing, &[set("mug", 0)]);
+    let first = cart.write(1, &nothing, &[add("mug", 1)]);
+    cart.write(1, &nothing, &[add("mug", 4)]);
+    let read = cart.row.clone();
+    let lowering = cart.write(2, &read, lower(&read, "mug", 3).as_slice());
+    let two_mugs = cart.row.clone();
+    let moved = if have_tickets_moved {
+        &lowering
+    } else {
+        &first
+    };
+    let tv = Row::live(b"tv", moved.live_spans().next().unwrap());
+    let partial = keep(&assigned.merge(&first).merge(&lowering), &tv);
+    let removal = cart.write(3, &partial, &[remove("mug")]);
+    keep(&two_mugs, &removal).quantity(b"mug")
+}
+
+#[test]
+fn a_removal_that_spares_a_moved_account_spares_the_one_that_it_replaced() {
+    assert_eq!(mugs_left_by_a_removal_from_a_partial_copy(false), 1);
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic = "a saved lowering is lost"]
+    fn a_removal_that_spares_moved_tickets_spares_them_where_they_have_not_moved() {
+        let left = super::mugs_left_by_a_removal_from_a_partial_copy(true);
+        assert_eq!(left, 1, "a saved lowering is lost");
+    }
+}

@@ -1,7 +1,6 @@
 //! Grafts: the same units never count twice, whichever states of the source they were made from.
 
 mod cart;
-mod seed;
 
 use cartwheel_causal::{Change, Row, Span, Value};
 use proptest::prelude::*;
@@ -132,8 +131,6 @@ fn a_merge_leaves_few_bytes_behind() {
 }
 
 proptest! {
-    #![proptest_config(seed::fixed(ProptestConfig::default()))]
-
     /// Each graft has seen some of the guest's adds, as one made from a lagging replica has.
     #[test]
     fn grafts_together_count_once_each_unit_that_any_of_them_saw(

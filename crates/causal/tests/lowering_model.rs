@@ -2,12 +2,12 @@
 
 #[expect(dead_code, reason = "the other tests use the rest")]
 mod cart;
-mod seed;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cartwheel_causal::{Change, Plan, Row, Value};
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 
 use self::cart::{Cart, add, remove, set};
 
@@ -317,6 +317,14 @@ fn turns(is_cut: bool) -> impl Strategy<Value = Vec<Turn>> {
     )
 }
 
+fn with_a_seed() -> ProptestConfig {
+    let mut config = ProptestConfig::default();
+    if config.rng_seed == RngSeed::Random {
+        config.rng_seed = RngSeed::Fixed(0);
+    }
+    config
+}
+
 /// `check` is called with each write, and the quantity before it.
 fn play(turns: Vec<Turn>, check: impl Fn(&History, Action, u64)) {
     let (mut history, mut known) = (History::default(), [Writes::new(), Writes::new()]);
@@ -455,8 +463,48 @@ fn a_lowering_that_folds_overdrawn_entries_beside_a_joined_one_takes_its_amount(
     play(story(&words), |history, _, _| history.check_joined());
 }
 
+/// The last lowering's read lacks the removal. It has the first ticket in an account from before that, and in one from after.
+#[test]
+fn a_lowering_that_folds_accounts_from_before_and_after_a_removal_takes_its_amount() {
+    let mut history = History::default();
+    for (action, saw) in [
+        (Set(0), &[][..]),
+        (Add(2), &[]),
+        (Lower(1), &[0, 1]),
+        (Add(3), &[]),
+        (Remove, &[1]),
+        (Lower(2), &[0, 1, 2, 3, 4]),
+        (Lower(2), &[0, 1, 2, 3, 4, 5]),
+        (Lower(1), &[1, 2, 6]),
+    ] {
+        history.push(action, saw.iter().copied().collect());
+    }
+}
+
+/// Each side has used up an add, and the removal ends both. The other side saw only the first, and needs all of its excuses.
+#[test]
+fn an_old_removal_of_units_that_two_sides_have_used_up_takes_no_later_add() {
+    let (near, far) = ("2-1 ".repeat(11), "'2-1 ".repeat(20));
+    let words = format!("8-0 heal 8-8 {near} '1-8 {far} remove@4");
+    play(story(&words), |history, _, _| {
+        let shown = number(&history.cart.row).unwrap_or(0);
+        assert!(shown >= history.expected(), "an add is lost");
+    });
+}
+
 mod known_issues {
-    use super::{check_without_a_cut, play, story};
+    use super::{check_without_a_cut, number, play, story};
+
+    /// The second `set` has read nothing. It counts in full, since the oldest lowerings may have used up the first.
+    #[test]
+    #[should_panic = "concurrent sets add up"]
+    fn a_set_that_missed_another_and_many_rises_undoes_no_lowering() {
+        let words = format!("set8@0 {} set6@0", "3-1 ".repeat(20));
+        play(story(&words), |history, _, _| {
+            let shown = number(&history.cart.row);
+            assert_eq!(shown, Some(history.expected()), "concurrent sets add up");
+        });
+    }
 
     /// The first entries of the two sides are joined. The `set` ends seven mugs that only one lowering before the heal saw.
     #[test]
@@ -478,7 +526,8 @@ mod known_issues {
 }
 
 proptest! {
-    #![proptest_config(seed::fixed(ProptestConfig::default()))]
+    // `PROPTEST_RNG_SEED` tries other histories.
+    #![proptest_config(with_a_seed())]
 
     #[test]
     fn an_old_removal_or_set_takes_no_later_add_from_a_line_that_keeps_rising(turns in turns(false)) {
@@ -489,7 +538,9 @@ proptest! {
     fn a_line_that_keeps_rising_on_both_sides_of_a_cut_loses_no_add(turns in turns(true)) {
         play(turns, |history, _, _| history.check_joined());
     }
+}
 
+proptest! {
     #[test]
     fn longer_histories_with_cuts_and_old_contexts_show_what_the_model_does(actions in actions()) {
         let mut history = History::default();

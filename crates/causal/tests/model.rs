@@ -1,7 +1,5 @@
 //! Rows against the naive thing they stand for: a map from each dot to its state.
 
-mod seed;
-
 use std::collections::{BTreeMap, BTreeSet};
 
 use cartwheel_causal::{
@@ -202,8 +200,6 @@ fn naive() -> impl Strategy<Value = Naive> {
 }
 
 proptest! {
-    #![proptest_config(seed::fixed(ProptestConfig::default()))]
-
     #[test]
     fn a_merge_takes_the_further_state_of_each_dot(a in naive(), b in naive()) {
         let (merged, expected) = (row_of(&a).merge(&row_of(&b)), merge(&a, &b));
