@@ -1,6 +1,6 @@
 # Reads missed a write that a node held while it took its name
 
-*2027-01-05. Status: fixed.*
+*2027-01-05. Status: fixed in part.*
 
 ## How it showed
 
@@ -34,3 +34,12 @@ The reserve has the bounds of the table of marks, which is about 2 MiB, and `car
 
 Marking whole partitions, when a node first has the member list or loses one without a vote, also passed both tests. But such marks have no dots, so every read asked their holders.
 That took the founding of 60 nodes under load to 2.6 times the steady packets, against a limit of 2. Waiting until some node had voted made that no better.
+
+## What is left
+
+If all three former owners are on old disks, they catch up from each other and vote. So they keep no reserve, although their successors synced from them long ago.
+`reads_find_a_write_that_three_old_disks_took_under_their_old_ring` is expected to fail. No fix has been tried. The panel could not end such a reserve, since it agrees only on who has been ousted, and not on the ring.
+
+## Independent attack
+
+Reads found the write of two old disks after a cut of 80 s, and while four more nodes joined. With three old disks they missed it, as above, and so they did if old fallbacks had first taken it.

@@ -44,3 +44,9 @@ The first fix saved the time in the lapse, which a read writes before it shows a
 
 Leaving the last gap open as well would make it take two late deletes to keep a line too long. That was built, but the second run broke the limit on a row's runs in
 `nor_does_a_coordinator_that_is_cut_off_from_the_owners`.
+
+## Independent attack
+
+On three real nodes with no fault, 300 random histories of 45 steps gave the same answers, lines and deadlines before and after the fix. They mixed adds, `DEL`, `HDEL`, transactions, deadlines that passed or were moved,
+and clears and removals with fresh, old and updated contexts. Over 150 rounds of each way to empty a cart, with no deadline, a running one and a past one, no context grew by more than 20 characters,
+except by [what merges always left](grafts.md). Nothing was found.

@@ -48,7 +48,7 @@ The order is still lost if the node restarts before that, or if it was the first
 
 **Two slow clocks.** Giving an order again had a cost of the same kind. If a later removal was also numbered by a slow clock, it looked like an earlier one, and a node that was readmitted after it was removed.
 An order through a right clock would have outranked it too. The fault was in the later number, and that cannot be mended once it has been printed, since a credential may follow it.
-So a removal is now dated no earlier than the last time that two machines agreed on, plus what the node has run since. That only ever raises a number toward the right one, and costs nothing.
+So a removal is now dated no earlier than the last time that two machines agreed on, plus what the node has run since. That raises a number toward the right one, unless two machines agree on a fast time: a node that has just heard both then numbers an order as they would.
 `a_first_removal_leaves_what_followed_the_second_although_both_clocks_are_slow` fails without it, and `a_second_removal_revokes_what_followed_the_first_although_both_clocks_are_slow` shows that the thief stays out.
 These stories used to make their numbers up. They now slow the node's clock, and ask it for the date as the admin API does.
 

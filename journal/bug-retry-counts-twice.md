@@ -30,7 +30,7 @@ Now an owner keeps such a record **dormant**, filed under the owner that lacks i
 dormant records are delivered to every owner, and the log is sent to that node again. It does not vote until it has them. Nothing has to tell an old disk from a restart, and the owner that was away is sent nothing more at its rejoin.
 
 **After two lost disks.** A record that was on every owner is dormant on none, so two wipes left it on one. Now an owner that has yet to move into a partition says so when it syncs. If its name has had
-another disk, or it has no predecessor among the members, each other owner **refills** it: it sends every record of the partition, page by page from its table. The owner does not vote until it has them.
+another disk, or it has no predecessor among the members, or one that has had another disk, each other owner **refills** it: it sends every record of the partition, page by page from its table. The owner does not vote until it has them.
 A refill goes on through changes of ring, and begins again if the owner restarts. An ordinary join needs none, since the predecessor hands its records on.
 
 **After a degraded read.** Such a read cannot take a record to a majority, so a removal that built on it ended dots on nodes that never got their record. The retry's copy then stayed, for good if that disk was lost.
@@ -38,7 +38,7 @@ Now the context of a degraded read carries the unsettled records of what it show
 
 **What is left.** Both cases need a lost disk.
 
-- An old or salvaged disk is not refilled, and nor is a new owner whose predecessor is wiped before it has handed its records on. After two such losses a record is on one owner. The retry's record still goes to every owner,
+- An old or salvaged disk is not refilled. After two such losses a record is on one owner. The retry's record still goes to every owner,
   and reads count both until it has. An old disk looks like any other, so a cure would fetch hours of records at every start.
 - A replica shows a read only sixteen records, and a context holds a kilobyte of them. A removal of a further attempt can still end dots on nodes that never get their record, and the history checker still allows for that.
 
@@ -87,3 +87,7 @@ The context of a degraded read is about 60 characters longer for each record, up
   (`a_record_that_a_read_has_shared_outlives_the_disk_that_it_came_from`). A voter now keeps those dormant too. It cannot tell which owner lacks them, so any owner that catches up wakes them,
   even one that is back from an outage.
 - **Contexts and cursors from clients**, by reading the code. Records are under the context's signature. A cursor is not signed, but a forged one only leaves versions out of its own page and of that page's context.
+- **A predecessor that was wiped during the move** was still counted on, and after two of those a strict read counted a retry twice (`a_strict_read_does_not_count_a_retry_twice_after_two_predecessors_are_wiped`).
+  Its successor is now refilled. The member list does not say when a disk was lost, so that costs a refill for every move from a name that has ever lost one.
+- **Refills under steady keyed load**, on nine simulated nodes, all ended: after one, two and three wipes at once, restarts of an owner that was sending, and a removal, alone, beside joins, or with another owner down.
+  A removal alone degraded no read. With another owner down, reads were degraded until that was back. Large clusters were not tried.

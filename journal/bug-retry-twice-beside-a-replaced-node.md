@@ -1,6 +1,6 @@
 # A retry counted twice just after replaced owners were back
 
-*2027-01-05. Status: fixed.*
+*2027-01-05. Status: fixed in part.*
 
 ## How it showed
 
@@ -15,7 +15,7 @@ After the heal it handed the dots to the new owners with no record. Both attempt
 ## Fix
 
 Owners on the small side of a cut may have been ousted unawares. Reads and the replies to writes already allowed for that, and now records do. A coordinator that has lost most of the cluster calls no record safe.
-And what an owner confirms to such a node counts toward no majority until every owner has it. So the record stays unsettled, and travels with its dots.
+And what an owner confirms to such a node counts toward no majority until every owner has it, or the panel has agreed that nobody was ousted. So the record stays unsettled, and travels with its dots.
 
 ## Tests
 
@@ -24,3 +24,17 @@ And what an owner confirms to such a node counts toward no majority until every 
 ## Cost
 
 Where a small side has two of a key's three owners, its records are delivered to the third after the heal, as those of keys with one owner there always were.
+
+## What is left
+
+An attempt that is saved before its side knows of the cut has a settled record. If it is on only two owners, and both are replaced, its dots can reach the new owners before its record.
+Reads then counted both attempts after 10 heals of 12, in up to 31 reads that were 10 ms apart. `a_read_does_not_count_a_retry_twice_whose_first_record_was_settled_on_two_replaced_owners` is expected to fail.
+No fix has been tried. A replaced process would have to hold back its rows until it had handed over all its records, and reads would miss those rows meanwhile.
+
+## Independent attack
+
+- **The fix kept a small side's records unsettled for as long as any owner was down.** After the heal, strict reads of a cart with over 8,192 of them were refused until that owner was back. A node now counts what was
+  confirmed in the cut as soon as its panel agrees on who has been ousted. `the_records_of_a_small_side_settle_after_the_heal_although_an_owner_stays_down` has a planted bug.
+- Objects, and attempts whose coordinator restarted before it answered, counted once in 12 seeds each. An attempt at the start of the cut did not, as above.
+- The recorder's `undead` with seed 340101, on a very busy machine, had no avoidable double count in a read that was not degraded, and no avoidable miss. One degraded read counted a retry twice, two writes took 2.3 s,
+  and four retries were refused as too large after an attempt through a node that was replaced or removed while it ran. Those were not traced.

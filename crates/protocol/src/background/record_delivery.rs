@@ -10,8 +10,8 @@
 //! An owner that is catching up may have lost what it had confirmed. So it is **reminded**: it is sent the log again, with the
 //! dormant entries woken (`store/dormant.rs`), and is told not to vote until it has all that was there before its run.
 //!
-//! An owner on an empty disk has lost even the records that every owner had, and so has one whose predecessor is gone. It is
-//! **refilled**: it is sent all of the partition's records, straight from their table, and does not vote until it has them.
+//! An owner on an empty disk has lost even the records that every owner had, and so has one whose predecessor is gone or has lost a disk.
+//! It is **refilled**: it is sent all of the partition's records, straight from their table, and does not vote until it has them.
 //!
 //! A large chunk is sent only after the owner has accepted an empty one, so an owner that is busy or not ready yet does
 //! not have the same records sent to it again and again.
@@ -141,9 +141,12 @@ struct Deliveries {
     members: Digest,
     /// Where the entries that an owner has not confirmed begin.
     delivered: Map<Route, Sequence>,
-    /// Where the last chunk ends that an owner confirmed while it did not vote, or on the small side of a cut, where it may have
-    /// been ousted unawares. It counts toward no majority until all have that.
+    /// Where the last chunk ends that an owner confirmed while it did not vote. It counts toward no majority until all have that.
     unvouched: Map<Route, Sequence>,
+    /// The same on the small side of a cut, where the owner may have been ousted unawares. These also count once the panel has
+    /// denied that, since the last of them, because an owner that is missing may be down for long.
+    doubted: Map<Route, Sequence>,
+    last_doubt: Time,
     shipments: BTreeMap<(Route, Source), Shipment>,
     receipts: BTreeMap<(Route, Source), Receipt>,
     /// The owners that turned a chunk down or are stalled on one, and when to try them again.
@@ -288,6 +291,9 @@ impl Deliveries {
     fn beat(&mut self, local: &mut Local) {
         local.store.mark_overdue(local.now);
         self.backoffs.retain(|_, until| local.now < *until);
+        if !self.doubted.is_empty() && local.is_backed_since(self.last_doubt) {
+            self.doubted = Map::default();
+        }
         self.considerations_left = CONSIDERED_PER_BEAT.min(local.store.overdue().len());
         if self.bequest.is_none() {
             self.bequest = given_up(local).next().map(|partition| Bequest {
@@ -477,10 +483,13 @@ impl Deliveries {
                 .insert(route.owner, local.now + DELIVERY_BACKOFF);
         } else if shipment.held_back.is_empty() {
             let owners = local.view.ring().owners(route.partition);
-            if let Cargo::Log { end, .. } = shipment.cargo
-                && (!meeting.votes || local.has_lost_most(&owners))
-            {
-                self.unvouched.insert(route, end);
+            if let Cargo::Log { end, .. } = shipment.cargo {
+                if !meeting.votes {
+                    self.unvouched.insert(route, end);
+                } else if local.has_lost_most(&owners) {
+                    self.doubted.insert(route, end);
+                    self.last_doubt = local.now;
+                }
             }
             let aliases = meeting.aliases;
             self.receipts.insert(slot, Receipt { shipment, aliases });
@@ -609,7 +618,10 @@ impl Deliveries {
         let routes = || owners.iter().map(|&owner| Route { owner, ..route });
         let everywhere = routes().map(|it| self.cursor(it)).fold(end, Ord::min);
 
-        let is_vouched = |it: &Route| self.unvouched.get(it).is_none_or(|end| *end <= everywhere);
+        let is_vouched = |it: &Route| {
+            let end = self.unvouched.get(it).max(self.doubted.get(it));
+            end.is_none_or(|end| *end <= everywhere)
+        };
         let mut cursors = Vec::from_iter(routes().filter(is_vouched).map(|it| self.cursor(it)));
         cursors.sort_unstable_by(|a, b| b.cmp(a));
         let on_majority = cursors.get(owners.len() / 2).copied();
@@ -676,20 +688,22 @@ fn is_between_owners(local: &Local, Route { partition, owner }: Route) -> bool {
 /// Whether an owner that is moving in may lack records that this node has, and that no predecessor will give it.
 fn needs_refill(local: &Local, route: Route) -> bool {
     let Route { partition, owner } = route;
-    let record = local.view.members().get(owner);
-    let has_lost_a_disk = record.is_some_and(|it| it.incarnation.term > 1);
+    let has_lost_a_disk =
+        |node| (local.view.members().get(node)).is_some_and(|it| it.incarnation.term > 1);
     let is_predecessor = |node: &NodeId| {
         *node != owner
             && local.view.is_present(*node)
             && local.view.dc_of(*node) == local.view.dc_of(owner)
     };
+    // The member list does not say when a disk was lost, so it may have been during the move.
     let has_predecessor = || {
         let previous = local.partitions.previous_owners(partition);
-        previous.names().iter().any(is_predecessor)
+        let mut predecessors = previous.names().iter().copied().filter(is_predecessor);
+        predecessors.clone().next().is_some() && !predecessors.any(has_lost_a_disk)
     };
     is_between_owners(local, route)
         && local.store.has_held_records(partition)
-        && (has_lost_a_disk
+        && (has_lost_a_disk(owner)
             || (local.partitions.of(partition).has_moved_in() && !has_predecessor()))
 }
 

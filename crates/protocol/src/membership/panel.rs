@@ -135,8 +135,7 @@ impl Local {
 
     /// Whether so much of the panel is down that it could back no request to these owners. It asks nobody.
     pub fn has_lost_most(&self, owners: &[NodeId]) -> bool {
-        let is_up = |seat: &Seat| seat.node == self.me || !self.is_down(seat.node);
-        self.may_be_cut_off(owners) && !self.panel.is_most(is_up)
+        self.may_be_cut_off(owners) && !self.is_most_of_panel_up()
     }
 
     /// For a request that `began` at some time, and may do without some of these owners. It asks the panel if need be.
@@ -162,6 +161,18 @@ impl Local {
         } else {
             Backing::Lacking
         }
+    }
+
+    /// Whether most of the panel has agreed since then on who has been ousted. It asks the panel, if that is in reach.
+    pub fn is_backed_since(&mut self, since: Time) -> bool {
+        if self.is_most_of_panel_up() {
+            self.ask_panel();
+        }
+        self.panel.agreed >= Some(since)
+    }
+
+    fn is_most_of_panel_up(&self) -> bool {
+        (self.panel).is_most(|seat| seat.node == self.me || !self.is_down(seat.node))
     }
 
     /// Before the answers run out, so that a steady flow of reads never waits for them.

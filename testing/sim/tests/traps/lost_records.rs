@@ -4,7 +4,7 @@ use cartwheel_checker::{Read, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Packet, Shape, add, cart, millis, remove, seconds};
 
-use crate::may_bring_rows;
+use crate::{cart_bound_for, may_bring_rows};
 
 const A: Host = 0;
 const B: Host = 1;
@@ -105,6 +105,32 @@ fn a_strict_read_does_not_count_a_retry_twice_after_two_owners_are_removed() {
     cluster.save(heir, &key, add_once("mug"));
     assert_eq!(read_strictly(&mut cluster, heir, &key, 3), "1 mug");
     cluster.finish();
+}
+
+/// Each loses its disk before its successor has its records.
+#[test]
+fn a_strict_read_does_not_count_a_retry_twice_after_two_predecessors_are_wiped() {
+    for wiped_after in [seconds(1), seconds(10)] {
+        let mut cluster = cluster_of(2);
+        let key = cart_bound_for(&cluster, &["a3", "b3"]);
+        save_on_every_owner(&mut cluster, &key);
+        let [a, b, kept] = cluster.owners(&key).try_into().unwrap();
+        let [heir, _] = [a, b].map(|predecessor| {
+            cluster.hold(move |it| it.from == predecessor && it.kind == "deliver");
+            let heir = cluster.join(cluster.dc(predecessor));
+            cluster.run_for(wiped_after);
+            cluster.wipe(predecessor);
+            cluster.take_held();
+            cluster.release();
+            cluster.start(predecessor);
+            cluster.settle();
+            heir
+        });
+        cluster.hold(move |packet| packet.to == kept && may_bring_rows(packet));
+        cluster.save(heir, &key, add_once("mug"));
+        assert_eq!(read_strictly(&mut cluster, heir, &key, 3), "1 mug");
+        cluster.finish();
+    }
 }
 
 #[test]

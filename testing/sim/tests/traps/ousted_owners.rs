@@ -256,3 +256,30 @@ fn a_read_does_not_count_a_retry_twice_just_after_replaced_owners_are_back() {
         }
     }
 }
+
+/// The cart has too many records for its row to travel before they are settled.
+#[test]
+fn the_records_of_a_small_side_settle_after_the_heal_although_an_owner_stays_down() {
+    let unwatched = Shape {
+        audit: false,
+        ..shape(3)
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(unwatched, 0));
+    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+    let fallback = cluster.strangers(&key)[0];
+    cluster.crash(c);
+    cluster.isolate(&[a, fallback]);
+    cluster.run_for(seconds(10));
+    for number in 0..8300 {
+        let write = Write {
+            idempotency_key: Some(number),
+            ..add("mug", 1)
+        };
+        cluster.begin(a, &key, write);
+        cluster.run_for(millis(1));
+    }
+    cluster.run_for(seconds(5));
+    cluster.mend_all();
+    cluster.run_for(seconds(15));
+    assert_eq!(read_strictly(&mut cluster, b, &key, 2), "8300 mug");
+}
