@@ -131,7 +131,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Expiry destroyed carts whose renewal was saved](bug-renewals-were-lost.md) (fixed): a cart is now hidden at its deadline, and destroyed only when no renewal can turn up.
 - [An emptied cart or a plain `SET` took another write's deadline](bug-deadline-of-another-write.md) (fixed): a deadline counts only while something that was seen under it is left.
 - [A deadline from before a delete took later adds](bug-deadline-from-before-a-delete.md) (fixed): a write that empties a cart now says when.
-- [A lifetime that was counted late took later adds](bug-late-lifetime-takes-later-adds.md) (fixed): it now takes only what its writer saw.
+- [A lifetime that was counted late took later adds](bug-late-lifetime-takes-later-adds.md) (fixed): it now takes only what its writer saw, or what surely came in time.
+- [A wrong clock and a slow owner left a lifetime without a time](bug-third-clock-is-late.md) (fixed): another machine is now asked.
 - [One machine's wrong clock expired carts](bug-one-machines-clock.md) (fixed): clocks and notes count by machine.
 - [A late clear hid that a cart had been emptied in time](bug-late-clear-hides-an-emptying.md) (fixed): a row keeps every time of emptying, or a stretch that has it.
 - [A removal undid a decrement that it had not seen](bug-removal-undoes-a-decrement.md) (fixed, unless several sets have raced with the later decrements, or its dots were issued twice).
@@ -205,6 +206,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A deleted cart can keep a hash of an item's name](bug-burial-outlasts-erasure.md) (open): a burial waits for dots that were lost. Keying the hash by the cart's name failed.
 - [`HINCRBY` answers nil with healthy owners in reach](bug-nil-with-owners-in-reach.md) (fixed): it reads its line for as long as its 2 s allow.
 - [`HINCRBY` answered with the previous owners' quantity](bug-previous-owners-give-a-quantity.md) (fixed in part): only owners have a say now, and while all are new the answer is nil.
+- [`HINCRBY` answers with one owner's quantity](bug-one-owners-quantity.md) (open): a degraded add cannot say that it is one.
 - [A `DEL` left what an owner that was catching up held](bug-removal-passes-over-an-owner.md) (fixed): the read before it now takes such copies in.
 - [A degraded read counts a retry twice just after a heal](bug-settled-twin-travels-alone.md) (fixed in part): rows now wait for the records that a cut has stranded.
 - [A hot cart's writes took ten seconds with healthy nodes in reach](bug-hot-write-waits-for-its-first-fallbacks.md) (fixed): they now leave its first fallbacks in time.

@@ -31,3 +31,13 @@ Lines that are added after such a lifetime was given [outlive their cart](bug-li
 ## Attempts that failed
 
 On paper: spare only the lines that the cart has when the counting begins. A hint can arrive after that, and a line that is added after it can still be past the lifetime.
+
+## Independent attack
+
+We read the rules for a way to lose an add beside a timed deadline, an emptying or a string, and for a sweep that never ends, and found none. With right clocks, lifetimes got their time beside one or two paused owners, and over links
+that were 1.5 s slow. But [one wrong clock and one slow owner](bug-third-clock-is-late.md) were enough to leave one without, which is fixed.
+
+The rule also spared too much: a login that was changed with `KEEPTTL` never expired, however much of its lifetime was left. A lifetime's `since` had truly come when it was given, so it lasted at least its length from then.
+It now also takes the writes whose own time is no later than that (`Lifetime::earliest_end`), as `a_login_whose_lifetime_is_counted_late_expires_if_it_was_surely_changed_in_time` shows. That does not help a writer that had one clock.
+
+`a_dating_that_turns_up_after_the_expiry_brings_no_line_back` still fails if a late dating may move a deadline that has lapsed.

@@ -29,3 +29,8 @@ It takes a key whose owners all change at once. An add that is in doubt also get
 ## Attempts that failed
 
 On paper: merge the new owners' copies with the previous ones'. That is right only with a quorum of each, and a read neither knows who all the previous owners are nor counts them. It was not built.
+
+## Independent attack
+
+In the simulator, 500 adds ran through each of a join, a leave, a restart, a rolling restart that waits for "settled", and a restart beside a paused node, with two seeds. None got nil or a wrong number.
+Restarting six nodes in under two seconds gave nil to 93 of 500. A wrong number [remains possible](bug-one-owners-quantity.md) for a degraded add.

@@ -32,3 +32,7 @@ While a node's disk has kept a client's read waiting for 200 ms, its reads of ro
 
 On paper: count on no owner that has said that it will be late. With slow disks everywhere, each read would then go to three disks in place of two. To ask such an owner last would take a memory of
 its disk in the model of its health, and a way to find that it has recovered. That was not built.
+
+## Independent attack
+
+The changed test had come to ask for readiness and the status before its 100 requests were waiting. It asks after them again. In three runs 99 objects were cold, and over 800 requests waited.

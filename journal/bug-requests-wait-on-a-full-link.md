@@ -37,3 +37,8 @@ Up to two more small messages on a stream for each knock. No format has changed.
 ## Attempts that failed
 
 At first only `Local::ask` diverted resends. Stores to a slow disk and steps do not go through it, so the story's write still had no answer.
+
+## Independent attack
+
+By reading only. An answered knock sets the allowance to two and does not add to it, so a stream that has stalled gets no more resends, and one that moves gets two for each knock that it has carried.
+Resends are paid for as before, and only their path changes. A diverted one has the id and stamp of the datagram that it replaces, so to its receiver it is a late copy, as any datagram may be.

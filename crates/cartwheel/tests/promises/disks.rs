@@ -64,8 +64,6 @@ fn a_node_whose_reads_hang_goes_on_serving_its_clients() -> Result<()> {
         }
     }
     let mut east = cluster.client("east-1");
-    assert_eq!(east.get("/health/ready")?.status, 200);
-    east.status()?;
     // Reads soon pass the disk over, so it is asked for each object in particular.
     let cold = std::thread::scope(|scope| {
         let is_cold = |key| {
@@ -83,6 +81,8 @@ fn a_node_whose_reads_hang_goes_on_serving_its_clients() -> Result<()> {
             .count()
     });
     assert!(cold > 50, "only {cold} objects were cold");
+    assert_eq!(east.get("/health/ready")?.status, 200);
+    east.status()?;
     assert!(
         east.metric("cartwheel_parked_requests", &[])? >= 100.0,
         "the rows were not cold"

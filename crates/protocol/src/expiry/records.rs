@@ -138,9 +138,9 @@ pub(super) struct Lifetime {
     /// It was written by a version that kept no [`Sighting`]s, so it holds for any string.
     #[serde(skip)]
     pub is_old: bool,
-    /// Its time comes from a [`Dating`], so the lifetime that its client asked for may have ended long before.
+    /// The earliest that the lifetime which its client asked for can have ended, if `until` comes from a [`Dating`].
     #[serde(skip)]
-    pub is_counted_late: bool,
+    pub earliest_end: Option<Deadline>,
 }
 
 impl Lifetime {
@@ -158,7 +158,7 @@ impl Lifetime {
                 let ends = times().map(|time| Deadline::counted_from(time, duration));
                 let end = ends.min_by_key(|end| (!has_lapsed(*end), *end));
                 lifetime.until = end.unwrap_or(lifetime.until);
-                lifetime.is_counted_late = true;
+                lifetime.earliest_end = Some(Deadline::counted_from(lifetime.since, duration));
             }
             (dots, lifetime)
         })
@@ -194,7 +194,7 @@ impl Record for Lifetime {
                     given: Some(until.time().unwrap_or_default()),
                     is_ordered: false,
                     is_old: true,
-                    is_counted_late: false,
+                    earliest_end: None,
                 })
             }
             _ => None,

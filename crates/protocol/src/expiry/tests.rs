@@ -465,6 +465,27 @@ fn a_dating_that_turns_up_after_the_expiry_brings_no_line_back() {
     }
 }
 
+/// Of its writer's two clocks one was right, so it was given at 100 at the earliest, and lasted until 110 at least.
+#[test]
+fn a_login_whose_lifetime_is_counted_late_expires_if_it_was_surely_changed_in_time() {
+    let login = write(&Row::default(), 102, |moment| {
+        let mut moment = moment.clone();
+        moment.clocks = Some(Clocks {
+            earliest: Timestamp(100),
+            latest: Timestamp(5000),
+            agree: false,
+        });
+        let lifetime = moment.assigning(Deadline::After(Duration::from_millis(10)));
+        vec![assign(STRING_FIELD, "ada"), lifetime]
+    });
+    let dated = login.merge(&dating(&login, 105));
+    for (changed_at, left) in [(110, None), (111, Some("admin"))] {
+        let row = set_keeping_deadline(&dated, changed_at, "admin");
+        assert_eq!(get(&row, 115, &row).as_deref(), Some("admin"));
+        assert_eq!(get(&row, 116, &row).as_deref(), left);
+    }
+}
+
 #[test]
 fn a_lifetime_that_is_counted_late_takes_only_what_its_writer_saw() {
     let untimed = expire_untimed(&add_line(&Row::default(), 1, "mug"), 2);

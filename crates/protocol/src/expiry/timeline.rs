@@ -429,7 +429,8 @@ impl Spell {
 
     /// Whether a write that was made at `time` was in time for a deadline as its client meant it.
     fn surely_lasts_until(&self, time: Timestamp) -> bool {
-        let lasts = |it: &Lifetime| !it.is_counted_late && Deadline::At(time) <= it.until;
+        let lasts =
+            |it: &Lifetime| Deadline::At(time) <= it.until.min(it.earliest_end.unwrap_or(it.until));
         self.lifetimes.iter().any(|(_, lifetime)| lasts(lifetime))
     }
 

@@ -75,7 +75,7 @@ impl Moment {
             given: agreed.map(|clocks| clocks.latest.max(emptied.unwrap_or_default())),
             is_ordered: agreed.is_some(),
             is_old: false,
-            is_counted_late: false,
+            earliest_end: None,
         }
         .assigning()
     }

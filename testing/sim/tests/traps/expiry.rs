@@ -84,6 +84,19 @@ fn a_lifetime_that_only_one_clock_saw_begin_is_counted_from_when_two_do() {
     cluster.finish();
 }
 
+/// The slow owner answers pings, so its clock is expected for as long as the read may wait.
+#[test]
+fn a_lifetime_gets_its_time_although_one_owners_clock_is_wrong_and_another_owner_is_slow() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+    cluster.set_wall_clock(b, -30_000);
+    cluster.hold(move |packet| packet.to == c && is_read(packet));
+    mug_for(seconds(20), &mut cluster, a, &key);
+    let deadline = Deadline::of(&cluster.stored(a, &key));
+    assert!(matches!(deadline, Some(Deadline::At(_))), "{deadline:?}");
+    cluster.finish();
+}
+
 /// The cart is given a second by a node whose clock is out, and which reaches just one other. That is counted from the heal.
 #[test]
 fn a_lifetime_that_is_counted_late_takes_no_write_made_after_it_should_have_ended() {

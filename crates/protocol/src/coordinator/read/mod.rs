@@ -429,7 +429,9 @@ impl Reading {
         self.ask_holders(local);
         if !tally.has_copy && !self.expects_reply(local) {
             self.ask_previous_owners(local);
-        } else if self.wants_clock(local) && !self.expects_reply(local) {
+        } else if self.wants_clock(local)
+            && (!self.expects_reply(local) || self.third_clock_is_late(local, &tally))
+        {
             self.ask_for_clock(local);
         }
         tally.expects_reply = self.expects_reply(local);
@@ -575,6 +577,15 @@ impl Reading {
         let age = local.now - self.began;
         self.read.evidence != Evidence::None
             && (self.witnesses.clocks(age)).is_none_or(|clocks| !clocks.are_close(age))
+    }
+
+    /// Whether the read has its votes and two clocks of which one is wrong, and every other reply is overdue. If it ended
+    /// so, a lifetime that follows it would have no time.
+    fn third_clock_is_late(&self, local: &Local, tally: &Tally) -> bool {
+        let clocks = self.witnesses.clocks(tally.age);
+        clocks.is_some_and(|clocks| !clocks.agree)
+            && tally.votes >= quorum::votes_needed(tally)
+            && (self.asked.iter()).all(|it| it.is_late || !it.is_expected(local))
     }
 
     fn wants_note(&self, local: &Local) -> bool {
