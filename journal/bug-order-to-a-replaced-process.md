@@ -1,6 +1,6 @@
 # A replaced process that was given an order never stops
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: fixed.*
 
 ## How it showed
 
@@ -9,19 +9,27 @@ At `602b82f`, seeds 7313839 and 7319964 never settled. In each, one process kept
 ## Cause
 
 An operator's removal of a third member was given to a process that then lost its name, or that had been removed itself. The members [take no dismissal from such a process](bug-last-word-of-a-removed-machine.md), since it may be a thief's.
-But the process cannot take the order back, because a member list only ever merges. It exits only when a member holds the same list, so it never does. If the order changed the ring, owners also turn down its handoffs
-in the partitions that moved. The rows stay on its disk, and reads miss any write that only it has. The order was answered as accepted, and has no effect.
+But the process could not take the order back, because a member list only ever merged. It exits only when a member holds the same list, so it never did. If the order changed the ring, owners also turned down its handoffs
+in the partitions that moved. The rows stayed on its disk, and reads missed any write that only it had.
 
 ## Fix
 
-None. The process would have to forget a revocation on its peers' word, or the members would have to take a thief's, and either needs more care than a hang is worth. To let it exit without an agreed list would not bring its rows over.
+Such a process now gives way (`protocol/src/gossip/outvoted.rs`). Once more than half of the active members have shown it one list, and its own differs from that only by dismissals of others, it takes theirs, on disk too.
+Its transport admits those members again. It is then like a process that never heard of the order, and releases a row only when all of its real owners have it.
 
-Give the same order to a member. The lists then agree, and the process hands over and exits.
+No member believes anything that it did not believe before. Nor can a thief have the process forget a removal that most members know of.
 
 ## Tests
 
-`a_replaced_process_hands_over_and_stops_although_it_was_given_an_order` is expected to fail. Its control repeats the order.
+- `a_replaced_process_hands_over_and_stops_although_it_was_given_an_order`, with the planted bug `an-ousted-process-keeps-its-own-orders`
+- `a_replaced_process_forgets_no_removal_on_the_word_of_half_of_the_members`, with `an-ousted-process-gives-way-to-a-minority`
+- `a_removed_process_stops_although_it_was_given_an_order`
+- `a_link_is_made_again_once_the_revocation_is_forgotten`, for the transport. No test runs the whole story on real processes.
+
+The first was expected to fail in another form, in which the process had to exit while the owner that it had removed stayed dead. That owner is still a member, so the process must keep its rows for it.
+The story now asks that the other owners get the write meanwhile, and that the process exits once the dead one is back or has really been removed.
 
 ## Cost
 
-None yet.
+The order still has no effect, and must be given again, to a member. The process learns the members' lists from its ordinary pings, and starts again whenever its own changes. Among 600 nodes that should take about two minutes.
+It waits for as long as it reaches only half of the members that it lists. No format or message has changed.

@@ -196,6 +196,8 @@ counters! {
     members_ignored,
     /// Member records ignored because this node had yet to find out whether their sender's credential is revoked
     members_doubted,
+    /// Times that a removed or replaced process forgot dismissals which the members would not take from it
+    member_lists_taken_back,
     /// Times that a member was found unreachable
     members_found_unreachable,
     /// Times that the process found that it had stood still

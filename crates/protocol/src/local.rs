@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use cartwheel_causal::{Row, Timestamp};
-use cartwheel_ring::{Key, Member, NodeId, Owners, Partition, Phase};
+use cartwheel_ring::{Key, Member, Members, NodeId, Owners, Partition, Phase};
 use smallvec::SmallVec;
 
 use crate::budget::{Budget, Purpose};
@@ -395,6 +395,17 @@ impl Local {
         }
         self.counters.member_changes += news.len() as u64;
         news
+    }
+
+    /// Puts an earlier member list in the place of this node's. Only a node that owns nothing may.
+    pub fn go_back_to(&mut self, list: &Members) {
+        let later = std::mem::replace(&mut self.view, View::new(&self.settings.layout));
+        self.view.founded = later.founded;
+        for (id, _) in later.members().all() {
+            self.store.delete_member(id);
+        }
+        self.accept(list.all().map(|(_, record)| record.clone()));
+        self.counters.member_lists_taken_back += 1;
     }
 
     /// Runs a step that reads the store. If it fails because reads were cold, `hold` waits for them, and the

@@ -128,7 +128,11 @@ impl Directory {
                 ..
             } = &**member;
             tracing::info!(member = name, dc, ?phase, peer_addr, "heard of a member");
-            self.introduced.insert(id, member.clone());
+            let before = self.introduced.insert(id, member.clone());
+            // Only a process that is no member takes a removal back, so that it can hand its rows to every owner.
+            if before.is_some_and(|before| before.revoked_until > *revoked_until) {
+                peers.forget_revocation(name);
+            }
             if let Some(until) = revoked_until {
                 peers.revoke(name, *until);
             }

@@ -14,6 +14,7 @@ mod inquest;
 #[cfg(test)]
 mod known_issues;
 mod late_orders;
+mod outvoted;
 mod roll;
 #[cfg(test)]
 mod tests;
@@ -27,6 +28,7 @@ use cartwheel_ring::{Member, NodeId, Phase};
 use self::hearing::{Hearing, Orders, is_dismissal, is_new_process};
 use self::inquest::{Finding, Inquest, is_revocation_news};
 use self::late_orders::UncheckedOrders;
+use self::outvoted::Votes;
 pub use self::roll::RollCall;
 use crate::expiry::Asked;
 use crate::local::{Local, ReplyTo};
@@ -81,6 +83,7 @@ pub(crate) struct Gossip {
     hearing: Option<Hearing>,
     orders: Orders,
     unchecked: UncheckedOrders,
+    votes: Votes,
     /// When any peer was last heard from, on the driver's clock.
     last_heard: Time,
     /// Records wait here when they come faster than a large ring is worth redrawing.
@@ -108,6 +111,7 @@ impl Gossip {
             hearing: None,
             orders: Orders::default(),
             unchecked: UncheckedOrders::default(),
+            votes: Votes::default(),
             last_heard: local.real_now,
             inbox: Vec::new(),
             rumour: vec![local.me],
@@ -344,7 +348,14 @@ impl Gossip {
                         Seed::Reached
                     };
                 }
-                if !agrees && !reconciliation::send_missed_changes(local, from, theirs.members) {
+                if is_believed && theirs.founded && sent >= self.changed {
+                    self.votes.note(local, from, theirs.members);
+                }
+                // A node that is outvoted needs their records, even if it knows what they lack.
+                if !agrees
+                    && (!reconciliation::send_missed_changes(local, from, theirs.members)
+                        || self.votes.majority_with(local, from).is_some())
+                {
                     reconcile(local, reply_to);
                 }
             }
@@ -353,6 +364,10 @@ impl Gossip {
             }
             GossipMessage::Records { records, wanted } => {
                 self.hear(local, from, records.iter().cloned());
+                if let Some(list) = self.votes.list_to_go_back_to(local, from, &records, wanted) {
+                    local.go_back_to(&list);
+                    self.note_change(local);
+                }
                 reconciliation::answer_records(local, reply_to, records, wanted);
             }
             question @ GossipMessage::Question { .. } => {
@@ -561,7 +576,12 @@ impl Gossip {
         let correction = local.reconcile_name();
         let news = local.accept(with_replaced(local, Vec::from_iter(correction)));
         self.rumour.extend(news.iter().map(|record| record.id()));
+        self.note_change(local);
+    }
+
+    fn note_change(&mut self, local: &Local) {
         (self.changed, self.is_echoed) = (local.now, false);
+        self.votes = Votes::default();
     }
 
     /// The node is part of the real cluster, which lists it. Only now does it claim its number: with a list that

@@ -32,7 +32,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cartwheel_causal::{Dot, Row, Timestamp};
 use cartwheel_disk::{Batch, DiskError, FinishedRead, Read, Urgency};
-use cartwheel_ring::{Key, Layout, Member, Partition, Space};
+use cartwheel_ring::{Key, Layout, Member, NodeId, Partition, Space};
 
 pub use self::bulk::StoredCarts;
 pub(crate) use self::cold::{Hold, read_all};
@@ -387,6 +387,10 @@ impl Store {
         let encoded = postcard::to_stdvec(record).expect("a record can be written to memory");
         self.staging
             .set(layout::member(record.id()), Some(encoded.into()));
+    }
+
+    pub fn delete_member(&mut self, id: NodeId) {
+        self.staging.set(layout::member(id), None);
     }
 
     pub fn put_name(&mut self, name: &StoredName) {

@@ -40,6 +40,11 @@ impl Peers {
         });
     }
 
+    /// Undoes every [`Self::revoke`] of `name`.
+    pub fn forget_revocation(&mut self, name: &str) {
+        self.revoked_until.remove(name);
+    }
+
     /// The refusals of this node's own credential, by peers that are not known to be revoked themselves.
     pub fn notices(&self) -> impl Iterator<Item = &Notice> {
         let notices = self.notices.values();

@@ -39,6 +39,19 @@ async fn revoking_a_credential_ends_its_link_and_no_new_one_is_made() {
 }
 
 #[tokio::test]
+async fn a_link_is_made_again_once_the_revocation_is_forgotten() {
+    let (mut member, mut revoked) = pair().await;
+    member.peers.revoke("east-2", REMOVAL);
+    expect_nothing_to_pass(&mut member, &mut revoked).await;
+    member.peers.forget_revocation("east-2");
+    // What was sent meanwhile may come first.
+    member.send(revoked.id, Traffic::Gossip, b"hello");
+    member
+        .run_with(&mut revoked, |it| !it.received.is_empty())
+        .await;
+}
+
+#[tokio::test]
 async fn a_revoked_node_is_told_why_whichever_end_calls() {
     for does_member_call in [true, false] {
         let (mut member, mut revoked) = pair().await;

@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
+use cartwheel_checker::Write;
 use cartwheel_protocol::Traffic;
-use cartwheel_ring::{NodeId, Phase};
+use cartwheel_ring::{Key, NodeId, Phase};
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
 
 /// The first five of nine hosts are everybody's seeds.
@@ -368,6 +369,83 @@ fn a_minority_comes_to_agree_although_its_two_orders_have_different_numbers() {
             );
         }
     }
+}
+
+/// An operator removes an owner through a node that is cut off, and then replaces that node, which has a write's only copy.
+/// Gives the key's owners. The members take no order from the first any more.
+fn with_a_stranded_order(key: &Key) -> (Cluster, [Host; 3]) {
+    let mut cluster = nine();
+    let [a, b, c] = cluster.owners(key).try_into().unwrap();
+    cluster.isolate(&[a]);
+    let alone = Write {
+        w: 1,
+        ..add("mug", 1)
+    };
+    cluster.save(a, key, alone);
+    cluster.crash(c);
+    cluster.repeat_removal(c, a, 1);
+    cluster.replace(a);
+    cluster.isolate(&[a]);
+    cluster.run_for(seconds(10));
+    cluster.mend_all();
+    (cluster, [a, b, c])
+}
+
+/// It waits for an owner that is down, as any node that hands over does, until that is back or has really been removed.
+#[test]
+fn a_replaced_process_hands_over_and_stops_although_it_was_given_an_order() {
+    for (is_order_repeated, is_restarted) in [(false, false), (false, true), (true, false)] {
+        let key = cart("k");
+        let (mut cluster, [a, b, c]) = with_a_stranded_order(&key);
+        let has_the_mug = |it: &Cluster| it.stored(b, &key).quantity(b"mug") == 1;
+        assert!(
+            cluster.run_until(seconds(60), has_the_mug),
+            "it keeps its rows"
+        );
+        cluster.run_for(seconds(10));
+        assert!(lists(&cluster, a, c, Phase::Active) && lists(&cluster, b, c, Phase::Active));
+        assert!(has_the_mug(&cluster) && cluster.stored(a, &key).quantity(b"mug") == 1);
+        if is_restarted {
+            cluster.restart(a);
+        }
+        match is_order_repeated {
+            true => cluster.repeat_removal(c, b, 2),
+            false => cluster.start(c),
+        }
+        let has_stopped = cluster.run_until(seconds(50), |it| it.node(a).is_none());
+        assert!(has_stopped, "the replaced process never stops");
+        cluster.settle();
+        assert_eq!(cluster.shows(b, &key), "1 mug");
+        assert_eq!(lists(&cluster, b, c, Phase::Active), !is_order_repeated);
+    }
+}
+
+/// Those four may be thieves, or cut off with one.
+#[test]
+fn a_replaced_process_forgets_no_removal_on_the_word_of_half_of_the_members() {
+    let (mut cluster, [a, _, c]) = with_a_stranded_order(&cart("k"));
+    let members = all_but(&cluster, &[a, c]);
+    assert_eq!(members.len(), 8);
+    // It reaches three seeds and its successor.
+    let cuts = separate(&mut cluster, &[a], &members[3..7]);
+    cluster.run_for(seconds(60));
+    assert!(cluster.node(a).unwrap().is_informed());
+    assert!(lists(&cluster, a, c, Phase::Removed));
+    cuts.into_iter().for_each(|cut| cluster.mend(cut));
+    assert!(cluster.run_until(seconds(30), |it| lists(it, a, c, Phase::Active)));
+}
+
+#[test]
+fn a_removed_process_stops_although_it_was_given_an_order() {
+    let (mut cluster, removed) = (nine(), 8);
+    cluster.isolate(&[removed]);
+    cluster.forge_removal(VICTIM, removed);
+    assert!(cluster.remove_alive(removed, 0));
+    cluster.run_for(seconds(10));
+    cluster.mend_all();
+    assert!(cluster.run_until(seconds(60), |it| it.node(removed).is_none()));
+    assert!(lists(&cluster, 0, VICTIM, Phase::Active));
+    cluster.finish();
 }
 
 /// The others would take the made-up member for an owner that is down.

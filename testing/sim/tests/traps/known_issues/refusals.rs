@@ -10,7 +10,7 @@ use cartwheel_sim::{
     seconds,
 };
 
-use super::{A, B, C, add_alone, answer_to, cluster_of, shape};
+use super::{A, B, C, answer_to, cluster_of, shape};
 use crate::cart_bound_for;
 
 /// No message is lost.
@@ -227,32 +227,6 @@ fn a_retry_that_must_be_stored_again_is_saved_in_time_although_datagrams_are_los
     });
     assert!(control <= seconds(2), "{control:?}");
     assert!(retry <= seconds(2), "the retry took over 2 s: {retry:?}");
-}
-
-/// An operator removes an owner through a node that is cut off, and then replaces that node. The members take no order from it
-/// any more, so its ring stays unlike theirs.
-#[test]
-#[should_panic = "the replaced process never stops"]
-fn a_replaced_process_hands_over_and_stops_although_it_was_given_an_order() {
-    let [control, has_stopped] = [true, false].map(|is_order_repeated| {
-        let (key, mut cluster) = (cart("k"), cluster_of(3));
-        let [a, b, c] = cluster.owners(&key).try_into().unwrap();
-        cluster.isolate(&[a]);
-        cluster.save(a, &key, add_alone("mug"));
-        cluster.crash(c);
-        cluster.repeat_removal(c, a, 1);
-        cluster.replace(a);
-        cluster.isolate(&[a]);
-        cluster.run_for(seconds(10));
-        cluster.mend_all();
-        if is_order_repeated {
-            cluster.repeat_removal(c, b, 2);
-        }
-        cluster.run_until(seconds(120), |it| it.node(a).is_none())
-            && cluster.shows(b, &key) == "1 mug"
-    });
-    assert!(control);
-    assert!(has_stopped, "the replaced process never stops");
 }
 
 /// Large values keep the link busy for minutes. Its queue is so short that it drops every datagram meanwhile, and a sweep needs pongs.
