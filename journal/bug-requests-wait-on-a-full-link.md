@@ -30,6 +30,10 @@ repeated five and ten times a second, then keep the link full by themselves. We 
 The seeds were run again with a draft of the change switched on only after 100 s of waiting, so that it could not alter how they got there. 41009241 then passes, and 4500041000076 answers every request and settles, but fails for its sweep.
 41009301 passes too, but so it does without the change once [starts are announced by stream](bug-saturated-link-never-settles.md).
 
+Two more seeds had a `strict` read that was unanswered after an hour, at a node that took 16 ms over each event: 6577 at `f0b6c72`, and 7710002515 at `1afc2da`. In the first, that node heard 2 answers to 121 inquiries about marks.
+Both were run again at those commits, with this change switched on only after 200 s. The reads had waited until then, and were refused as degraded 23 and 15 s later. Both clusters then settled. So the change cures their cause,
+though such a node goes on repeating its inquiries.
+
 ## Cost
 
 Up to two more small messages on a stream for each knock. No format has changed.

@@ -171,7 +171,7 @@ successor](twins.md).
 
 | The mistake | Found by | The fix |
 |---|---|---|
-| A full cart's refusal was called needless, because only adds and sets were taken to make lines. The cart had a line of −1, from a decrement whose adds had been cleared. | Simulator, seed 2000041003792 | A decrement that goes below zero counts as a line. |
+| A full cart's refusal was called needless, because only adds and sets were taken to make lines. The cart had a line of −1, from a decrement whose adds had been cleared. | Simulator, seed 2000041003792 | A decrement that goes below zero counts as a line, until no replica can show it. An independent review replayed the seed: the cart would have had 80 bytes, with a limit of 60. |
 | Two checks accused a node wrongly. One reported a stale page when the cursor had rightly left out the twin of a version already shown. The other reported that a node had given up its name, when it had been replaced and had then obeyed an order to leave. | Simulator, 2 seeds in 384,000 | The ledger records which twins the pages have shown. A name counts as taken whatever its old holder did next. |
 | When a paused node exited on waking, the simulator passed its clients' waiting requests to its next process, which answered requests that had already ended. | Simulator, seed 109269 | Requests end with the process, as their connections would. |
 | A starved node that spent over 6 s on one event, and so answered nothing, counted as reachable. | Simulator, seed 259017 | An event of 4.8 s or more, which is when peers give up on a silent node, is recorded as a pause. |
