@@ -211,6 +211,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A degraded read counts a retry twice just after a heal](bug-settled-twin-travels-alone.md) (fixed in part): rows now wait for the records that a cut has stranded.
 - [A hot cart's writes took ten seconds with healthy nodes in reach](bug-hot-write-waits-for-its-first-fallbacks.md) (fixed): they now leave its first fallbacks in time.
 - [A read asked any number of holders](bug-reads-ask-every-holder.md) (fixed): beyond sixteen it is degraded.
+- [A strict read missed a removal, when two tokens had been merged](bug-merged-tokens-lose-a-removal.md) (fixed): the merge dropped a burial, for want of the dot's field.
 - [Founding 600 nodes under load ran away](bug-founding-runs-away.md) (fixed, but slow): marks went round while rings differed, and reads asked the previous owners of each.
 - [A strict read never ended on a very slow stream](bug-reread-pages-pile-up.md) (fixed): copies of a reply piled up ahead of it.
 - [Slow disks drew a burst of resends](bug-slow-disks-draw-resends.md) (fixed): it made a storm's test pass or fail by chance.

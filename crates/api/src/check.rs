@@ -91,7 +91,7 @@ impl Checker {
                 .keys
                 .signer()
                 .verify_token(key.as_bytes(), token.as_ref());
-            Ok(all.merge(&row.map_err(Wrong::Token)?))
+            Ok(all.and_token(&row.map_err(Wrong::Token)?))
         })
     }
 
@@ -264,5 +264,43 @@ pub fn decode_page(text: &[u8]) -> Result<PageCursor, Wrong> {
             })
         }
         _ => Err(Wrong::Page),
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use cartwheel_causal::{Allocation, Context, Lane, Plan};
+    use cartwheel_ring::Space;
+
+    use super::*;
+
+    /// The deltas of an add, and of a removal whose context has the item gone already. That is only a burial.
+    pub fn add_and_second_removal() -> [Row; 2] {
+        let edit = |change, seen: &Row, spans: &[Span]| {
+            let mut allocation = Allocation::default();
+            allocation.spans.extend(spans.iter().copied());
+            Plan::of(vec![change]).delta(Some(&Context::of(seen)), &allocation)
+        };
+        let (field, quantity) = (b"mug"[..].into(), 1);
+        let (lane, start, end) = (Lane(1), 0, 1);
+        let dots = [Span { lane, start, end }];
+        let added = edit(Change::Add { field, quantity }, &Row::default(), &dots);
+        let remove = |seen: &Row| {
+            let field = b"mug"[..].into();
+            edit(Change::Remove { field }, seen, &[])
+        };
+        let removed = remove(&remove(&added));
+        [added, removed]
+    }
+
+    #[test]
+    fn a_read_after_two_tokens_needs_both_writes() {
+        let (checker, key) = (crate::fuzz::checker(), Key::new(Space::Cart, b"k").unwrap());
+        let [added, removed] = add_and_second_removal();
+        let sign = |it: &Row| (checker.keys.signer()).sign_token(key.as_bytes(), &it.nameless());
+        let after = checker
+            .after(&key, &[sign(&added), sign(&removed)])
+            .unwrap();
+        assert!(!added.covers(&after) && added.merge(&removed).covers(&after));
     }
 }

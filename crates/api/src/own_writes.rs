@@ -246,7 +246,7 @@ impl Memory {
         own.is_only_dots |=
             own.row.cart_bytes_at_most() + saved.delta.cart_bytes_at_most() > SMALL_ROW_BYTES;
         own.row = match own.is_only_dots {
-            true => own.row.nameless().merge(&saved.token),
+            true => own.row.nameless().and_token(&saved.token),
             false => own.row.merge(&saved.delta),
         };
         own.is_degraded |= !saved.is_on_quorum;
@@ -312,6 +312,7 @@ mod tests {
     use cartwheel_protocol::{Moment, Source};
 
     use super::*;
+    use crate::check::tests::add_and_second_removal;
 
     const NEAR: NodeId = NodeId(0);
     const DOWN: NodeId = NodeId(1);
@@ -320,19 +321,22 @@ mod tests {
         Key::new(Space::Cart, number.to_string().as_bytes()).unwrap()
     }
 
-    /// Saves a write, which these owners never confirm. The near one does so only after the answer.
-    fn write(memory: &mut Memory, key: &Key, missed_by: &[NodeId]) {
-        let laggards = Laggards::new(missed_by.iter().copied().chain([NEAR]));
-        let saved = Saved {
-            token: Row::default(),
-            delta: Row::default(),
+    fn saved(delta: Row, laggards: Laggards) -> Saved {
+        Saved {
+            token: delta.nameless(),
+            delta,
             is_on_quorum: true,
-            laggards: laggards.clone(),
+            laggards,
             context: None,
             known: None,
             degraded: false,
-        };
-        memory.add(key, &saved);
+        }
+    }
+
+    /// Saves a write, which these owners never confirm. The near one does so only after the answer.
+    fn write(memory: &mut Memory, key: &Key, missed_by: &[NodeId]) {
+        let laggards = Laggards::new(missed_by.iter().copied().chain([NEAR]));
+        memory.add(key, &saved(Row::default(), laggards.clone()));
         if memory.bytes > MOST_BYTES {
             memory.forget_down_to(MOST_BYTES / 2);
         }
@@ -365,6 +369,17 @@ mod tests {
         let needs_better = |voters| memory.needs_better_than(&key(0), &degraded_read(voters));
         assert!(needs_better(&[]) && needs_better(&[DOWN]));
         assert!(!needs_better(&[NEAR]) && !needs_better(&[DOWN, NEAR]));
+    }
+
+    #[test]
+    fn a_read_that_lacks_a_removal_is_not_trusted_when_only_dots_are_kept() {
+        let [added, removed] = add_and_second_removal();
+        let mut memory = Memory::default();
+        memory.keys.entry(key(0)).or_default().is_only_dots = true;
+        for delta in [added.clone(), removed] {
+            memory.add(&key(0), &saved(delta, Laggards::new([DOWN])));
+        }
+        assert!(!added.covers(&memory.keys[&key(0)].row));
     }
 
     #[test]

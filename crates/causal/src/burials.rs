@@ -207,6 +207,18 @@ impl Row {
         self.burials.0.iter().map(size).sum()
     }
 
+    /// One nameless token for two: a row that covers it covers both. A merge would drop a burial of a dot that the other has, since
+    /// that has no field here. So such a dot is taken for dead, which it is in some context.
+    #[must_use]
+    pub fn and_token(&self, other: &Self) -> Self {
+        let merged = self.merge(other);
+        if self.burials.is_empty() && other.burials.is_empty() {
+            return merged;
+        }
+        let buried = self.burials.dots().or(&other.burials.dots());
+        merged.merge(&Self::of_dead(&buried.without(&merged.burials.dots())))
+    }
+
     /// This row as a replica stores it: if it has too many burials, their dots are dead instead.
     #[must_use]
     pub fn bounding_burials(self) -> Self {

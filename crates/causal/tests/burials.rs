@@ -104,6 +104,16 @@ proptest! {
     }
 
     #[test]
+    fn one_token_for_two_asks_for_no_less_and_is_met_by_every_write(writes in history(), x: u16, y: u16, z: u16) {
+        let (a, b) = (copy(&writes, x).nameless(), copy(&writes, y).nameless());
+        let both = a.and_token(&b);
+        for reader in [copy(&writes, x | z), copy(&writes, y | z), copy(&writes, z)] {
+            prop_assert!((reader.covers(&a) && reader.covers(&b)) || !reader.covers(&both));
+        }
+        prop_assert!(copy(&writes, u16::MAX).covers(&both));
+    }
+
+    #[test]
     fn only_the_one_form_of_a_burial_decodes(writes in history(), bits: u16, at: prop::sample::Index, byte: u8) {
         let mut bytes = copy(&writes, bits).encode();
         bytes.push(byte);

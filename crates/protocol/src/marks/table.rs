@@ -123,7 +123,7 @@ impl Table {
         if let Some(Entry { mark: known, .. }) = entries.remove(&mark.subject.key) {
             self.bytes -= known.bytes();
             let tokens = mark.token.zip(known.token);
-            mark.token = tokens.map(|(new, known)| known.merge(&new));
+            mark.token = tokens.map(|(new, known)| known.and_token(&new));
             mark.holders.extend(known.holders);
         }
         mark.holders.sort_unstable();

@@ -247,7 +247,7 @@ impl Cluster {
             history::Request::Read(read) => {
                 let mut after = Row::default();
                 for id in &read.after {
-                    after = after.merge(
+                    after = after.and_token(
                         &signer
                             .verify_token(key.as_bytes(), &signed(&call(*id).token))
                             .ok()?,

@@ -8,7 +8,7 @@ use cartwheel_checker::{Read, Request, Write};
 use cartwheel_protocol::{List, Place, Reads, Traffic};
 use cartwheel_ring::{Key, Member, Members, NodeId, Partition, Ring, Space};
 use cartwheel_sim::{
-    Bottleneck, Cluster, Host, Packet, Shape, SlowLink, add, cart, millis, seconds,
+    Bottleneck, Cluster, Host, Packet, Shape, SlowLink, add, cart, millis, remove, seconds,
 };
 
 use crate::{beside, cart_bound_for, may_bring_rows, neighbours, nine, three};
@@ -673,6 +673,43 @@ fn a_busy_carts_holders_are_asked_only_until_its_owners_have_the_degraded_writes
     assert_eq!(read_strictly(&mut cluster, a, &key, 2), "2200 mug");
     assert_eq!(cluster.counters().get("holders_asked"), asked);
     assert!(asked > 0 && marks(&cluster) > 0);
+}
+
+/// The context has the mug as a dead dot, from a removal that is on one owner alone. So the second removal is only a burial, and
+/// a mark's dots have no names by which to tell that it ends the mug.
+#[test]
+fn a_strict_read_finds_a_degraded_removal_of_an_item_that_its_context_took_for_gone() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    let side = data_center_of(&cluster, c);
+    let fallbacks = &side[..2];
+    cluster.save(a, &key, add("hat", 1));
+    save_in_a_cut(&mut cluster, &side, &key);
+    cluster.hold(|packet| packet.traffic == Traffic::Background);
+    heal(&mut cluster);
+    assert_eq!(read_strictly(&mut cluster, a, &key, 3), "1 hat, 1 mug");
+    let with_mug = cluster.read(a, &key);
+
+    cluster.isolate(&[c]);
+    cluster.run_for(seconds(10));
+    let first = remove(with_mug, "mug");
+    cluster.save(c, &key, Write { w: 1, ..first });
+    let without_mug = cluster.read(c, &key);
+    assert_eq!(cluster.says(without_mug), "1 hat (degraded)");
+    cluster.crash(c);
+
+    cluster.mend_all();
+    cluster.isolate(fallbacks);
+    cluster.run_for(seconds(10));
+    let second = remove(without_mug, "mug");
+    assert_eq!(
+        answer_to(&mut cluster, fallbacks[0], &key, second),
+        "saved (degraded)"
+    );
+    cluster.hold(may_bring_rows);
+    heal(&mut cluster);
+    cluster.run_for(seconds(5));
+    assert_eq!(read_strictly(&mut cluster, a, &key, 2), "1 hat");
 }
 
 /// Ninety founders, which have just started and so each believe in a ring of their own.
