@@ -23,9 +23,9 @@ These are expected to fail:
 - `a_hot_cart_whose_owners_limp_starts_no_storm`
 - `six_hundred_nodes_keep_the_promise_through_a_data_centers_outage`: read p99 is 21 ms with no fault, 193 as the cut begins, 74 in the 5 s after the heal, and about 30 for 20 s more.
 - `six_hundred_nodes_keep_the_promise_once_they_have_founded_a_cluster_under_load`: they are [not all ready after 30 s](bug-founding-runs-away.md#what-is-left), and read p99 is 554 ms in the next five.
-- `six_hundred_nodes_keep_the_promise_while_a_hot_carts_owners_limp`: packets reach 3.6 times steady, most of them pings, and the hot cart's read p99 is 3.6 s just after the fault.
+- `six_hundred_nodes_keep_the_promise_while_a_hot_carts_owners_limp`: packets reach 3.8 times steady, and some 4,000 requests go unanswered.
 
-The founding stops at the first window that breaks a limit, which is at 35 s, and checks the answers up to there. The other two run to their ends.
+The last three take 5, 10 and 5 minutes of one core, side by side. The hot cart's is stopped for its cost after 28 of its 35 s. The founding is not at rest a minute after its load has stopped. So only the outage has its final copies checked.
 
 ## Cost
 

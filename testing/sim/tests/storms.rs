@@ -137,9 +137,7 @@ mod known_issues {
     #[test]
     #[should_panic = "the storm has passed its limits"]
     fn six_hundred_nodes_keep_the_promise_once_they_have_founded_a_cluster_under_load() {
-        // Its first 30 s are not judged, so it runs for at least 35.
-        let p99 = PROMISED_READ_P99_MS.to_string();
-        assert_keeps_the_promise(&["founding", "--fail-fast", &p99]);
+        assert_keeps_the_promise(&["founding"]);
     }
 
     #[test]

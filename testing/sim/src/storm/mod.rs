@@ -95,9 +95,6 @@ pub struct Storm {
     /// Stop a storm once this process holds this many GiB of memory
     #[arg(long, default_value_t = 4.0)]
     pub memory: f64,
-    /// Stop as soon as a window has passed the limit on packets, or a read p99 of this many milliseconds
-    #[arg(long, value_name = "MS")]
-    pub fail_fast: Option<u128>,
     /// How many kinds of message to name in each window
     #[arg(long, default_value_t = 4)]
     pub kinds: usize,
@@ -148,9 +145,8 @@ impl Storm {
             report.has_run_away = is_too_costly && !is_last;
             if second.is_multiple_of(WINDOW.as_secs()) || is_last || report.has_run_away {
                 print(&report.add(run.close_window()));
-                report.has_failed_fast = self.fail_fast.is_some_and(|ms| report.has_passed(ms));
             }
-            if report.was_stopped() {
+            if report.has_run_away {
                 break;
             }
         }
@@ -340,7 +336,7 @@ impl Run {
     fn finish(mut self, report: &mut Report) {
         self.load.stop();
         let deadline = self.cluster.now() + TIME_TO_CONVERGE;
-        while !report.was_stopped() && !report.has_converged && self.cluster.now() < deadline {
+        while !report.has_run_away && !report.has_converged && self.cluster.now() < deadline {
             self.run_for(seconds(2));
             report.has_converged = self.cluster.has_converged();
         }

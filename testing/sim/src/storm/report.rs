@@ -28,8 +28,6 @@ pub struct Report {
     windows: Vec<Window>,
     /// It was stopped early, for costing too much time or memory.
     pub(super) has_run_away: bool,
-    /// It was stopped early, for [`Storm::fail_fast`].
-    pub(super) has_failed_fast: bool,
     pub(super) has_converged: bool,
     pub(super) ready_after: Option<Duration>,
     /// Those that came after the last window.
@@ -67,7 +65,6 @@ impl Report {
             steady,
             windows: Vec::new(),
             has_run_away: false,
-            has_failed_fast: false,
             has_converged: false,
             ready_after: None,
             last_answers: Answers::default(),
@@ -125,18 +122,6 @@ impl Report {
         );
         self.windows.push(window);
         line
-    }
-
-    pub(super) fn was_stopped(&self) -> bool {
-        self.has_run_away || self.has_failed_fast
-    }
-
-    /// Whether the windows so far have passed the limit on packets, or this read p99. No later one could undo that.
-    pub(super) fn has_passed(&self, read_p99_ms: u128) -> bool {
-        let windows = self.judged_windows();
-        !windows.is_empty()
-            && (self.peak_packets(windows) > MOST_PACKETS
-                || self.worst_read_p99(windows).as_millis() > read_p99_ms)
     }
 
     pub fn passed(&self) -> bool {
@@ -199,12 +184,6 @@ impl Report {
                     self.watched().as_secs()
                 )
             }
-            (false, _) if self.has_failed_fast => {
-                format!(
-                    "stopped after {} s (see --fail-fast)",
-                    self.watched().as_secs()
-                )
-            }
             (false, false) => "not at rest a minute after the load stopped".into(),
             (false, true) => "the owners agree, and no hints are left".into(),
         };
@@ -259,7 +238,11 @@ impl Report {
         ] {
             add(name, count == 0, count.to_string());
         }
-        let slowest = self.worst_read_p99(windows);
+        let slowest = with_steady()
+            .filter(|window| !window.has_pause)
+            .map(|window| p99(&window.answers.reads).max(p99(&window.answers.hot_reads)))
+            .max()
+            .unwrap_or_default();
         add(
             "read p99 under 100 ms",
             slowest < READ_P99,
@@ -289,14 +272,6 @@ impl Report {
         };
         self.windows
             .get((excused.as_secs() / WINDOW.as_secs()) as usize..)
-            .unwrap_or_default()
-    }
-
-    fn worst_read_p99(&self, windows: &[Window]) -> Duration {
-        (windows.iter().chain([&self.steady]))
-            .filter(|window| !window.has_pause)
-            .map(|window| p99(&window.answers.reads).max(p99(&window.answers.hot_reads)))
-            .max()
             .unwrap_or_default()
     }
 
