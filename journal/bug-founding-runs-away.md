@@ -48,7 +48,7 @@ So `six_hundred_nodes_keep_the_promise_once_they_have_founded_a_cluster_under_lo
 ## Independent attack
 
 - **The storms of 600 nodes had been made to stop at their first broken limit**, so the outage no longer reached its heal. They run in full again, and the option is gone. No answer in them is wrong. The full founding
-  showed that its nodes are ready after 37 s, and not at rest a minute after the load has stopped.
+  showed that its nodes are ready after 37 s, and not at rest a minute after the load has stopped. Watched for longer, once, the last four nodes settled after about 100 s, and all 142,299 final copies were right.
 - **Joining two tokens could drop a removal**, and a strict read then missed it. [That is fixed](bug-merged-tokens-lose-a-removal.md). It is older than the filling of a mark's gaps, which widened it.
 - The rest was only read, and no story was found against it. A filled token with dots that nobody will ever have costs what a mark with no token did, since holders are struck off whatever the token says. The limit on previous
   owners leaves room for one whole ring, and for the coordinator. A mark that is larger than a datagram goes by the stream, as smaller ones already did. A mark that has passed through three nodes with wrong rings still waits for a reminder, as the cost above says.
