@@ -196,7 +196,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A read gives up on slow owners](bug-read-gives-up-on-slow-owners.md) (fixed).
 - [A read's second round never ends behind a narrow stream](bug-second-round-never-ends.md) (fixed).
 - [A read kept the votes of owners that had been replaced](bug-read-keeps-ousted-votes.md) (fixed): it now begins again when it hears of that.
-- [Reads missed a write that a node held while it took its name](bug-held-write-is-missed.md) (fixed in part): what a node stored under a false ring is now marked, unless three old disks share that ring.
+- [Reads missed a write that a node held while it took its name](bug-held-write-is-missed.md) (fixed, unless most of a cluster is on old disks): what a node stored under a false ring is now marked.
 - [A retry counted twice just after replaced owners were back](bug-retry-twice-beside-a-replaced-node.md) (fixed in part): the small side of a cut settles no record, once it knows of the cut.
 - [A write can be late after its coordinator's clock has jumped](bug-late-write-after-a-clock-jump.md) (not fixed): the node catches up, for which a starved one has no time.
 - [A link that has just become slow is taken for a cut](bug-slow-link-taken-for-a-cut.md) (fixed, from when anything has crossed it).
@@ -206,7 +206,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A deleted cart can keep a hash of an item's name](bug-burial-outlasts-erasure.md) (open): a burial waits for dots that were lost. Keying the hash by the cart's name failed.
 - [`HINCRBY` answers nil with healthy owners in reach](bug-nil-with-owners-in-reach.md) (fixed): it reads its line for as long as its 2 s allow.
 - [`HINCRBY` answered with the previous owners' quantity](bug-previous-owners-give-a-quantity.md) (fixed in part): only owners have a say now, and while all are new the answer is nil.
-- [`HINCRBY` answers with one owner's quantity](bug-one-owners-quantity.md) (open): a degraded add cannot say that it is one.
+- [`HINCRBY` answered with one owner's quantity](bug-one-owners-quantity.md) (fixed): it answers nil if an owner that is catching up has more.
 - [A `DEL` left what an owner that was catching up held](bug-removal-passes-over-an-owner.md) (fixed): the read before it now takes such copies in.
 - [A degraded read counts a retry twice just after a heal](bug-settled-twin-travels-alone.md) (fixed in part): rows now wait for the records that a cut has stranded.
 - [A hot cart's writes took ten seconds with healthy nodes in reach](bug-hot-write-waits-for-its-first-fallbacks.md) (fixed): they now leave its first fallbacks in time.

@@ -1,6 +1,6 @@
 # Reads missed a write that a node held while it took its name
 
-*2027-01-05. Status: fixed in part.*
+*2027-01-05. Status: fixed, unless most of a cluster is on old disks.*
 
 ## How it showed
 
@@ -15,15 +15,17 @@ When the real member list came, the rows became hints that no owner knew of. Two
 ## Fix
 
 Until an owner votes in a partition, it keeps a mark in reserve for each write there (`marks/reserve.rs`). If it turns out that the partition is another's, it passes those marks on, as any holder would.
-A node that has no member list yet does so as a fallback too. After a restart the reserve has a mark on each whole partition that has rows. A voter needs none, since its successors sync from it.
+A node that has no member list yet does so as a fallback too. After a restart the reserve has a mark on each whole partition that has rows. A voter needs none, since its successors sync from it,
+unless it has been cut off from most members in the last 30 s: owners on old disks catch up from each other, and then vote under their old ring.
 
 ## Tests
 
 - `reads_find_the_writes_that_a_node_held_while_it_took_its_name` was expected to fail, and now passes.
-- `reads_find_a_write_that_two_old_disks_took_under_their_old_ring`
+- `reads_find_a_write_that_two_old_disks_took_under_their_old_ring`, and the same with `three_old_disks`
+- `reads_find_a_write_that_was_handed_to_three_old_disks`
 - `reads_find_the_writes_that_two_joiners_took_while_they_knew_only_each_other`, from seed 41008352 at `a316d8b`, which had no cut and no replacement
 
-The first two each have a planted bug. In 168 further timings, each write was read as soon as it was answered. It was missed only if the answer came within 40 ms of the end of the new nodes' cut,
+Each rule has a planted bug. In 168 further timings, each write was read as soon as it was answered. It was missed only if the answer came within 40 ms of the end of the new nodes' cut,
 which [no store can avoid](../docs/known-defects.md#what-no-store-can-do).
 
 ## Cost
@@ -37,9 +39,9 @@ That took the founding of 60 nodes under load to 2.6 times the steady packets, a
 
 ## What is left
 
-If all three former owners are on old disks, they catch up from each other and vote. So they keep no reserve, although their successors synced from them long ago.
-`reads_find_a_write_that_three_old_disks_took_under_their_old_ring` is expected to fail. No fix has been tried. The panel could not end such a reserve, since it agrees only on who has been ousted, and not on the ring.
+Nodes on old disks that are most of their own member list do not know that they are cut off. They vote, and keep no reserve. `reads_find_a_write_that_most_of_an_old_cluster_took_on_old_disks` is expected to fail.
+They see just what a healthy cluster sees, so every voter would have to mark each partition that it loses. That would repeat the attempt which failed, at every join.
 
 ## Independent attack
 
-Reads found the write of two old disks after a cut of 80 s, and while four more nodes joined. With three old disks they missed it, as above, and so they did if old fallbacks had first taken it.
+Reads found the write of two old disks after a cut of 80 s, and while four more nodes joined. With three old disks they missed it, and so they did if old fallbacks had first taken it. That led to the rule for voters that are cut off.

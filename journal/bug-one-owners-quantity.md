@@ -1,25 +1,27 @@
-# `HINCRBY` answers with one owner's quantity
+# `HINCRBY` answered with one owner's quantity
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: fixed, if an owner that has the earlier add confirms this one.*
 
 ## How it showed
 
-In a story. Two owners save an add of 40, which the third misses. One of the two dies and the other restarts. The next add of 1 is answered with 1.
+In a story. Two owners save an add of 40, which the third misses. One of the two dies and the other restarts. The next add of 1 was answered with 1.
 
 ## Cause
 
-The restarted owner may not report until it has synced, since its disk may be old. The third is fit, so its word is taken. The add is degraded, and Redis's reply has no room to say so.
-While the first owner is only slow, and not taken for dead, the add reads its line and gets 41.
+The restarted owner may not report until it has synced, since its disk may be old. The third is fit, so its word was taken. The add is degraded, and Redis's reply has no room to say so.
 
 ## Fix
 
-None, and no code was tried. The restarted owner's copy cannot be merged in, since an old disk would bring back units that were removed. To answer nil only while it is in reach would cure little, since the
-answer is the same when it is down too. To answer nil to every add that one owner confirms would be right, but typed clients throw on nil, and every add on the small side of a cut would get it.
+The restarted owner's copy cannot be merged in, since an old disk would bring back units that were removed. But it can object. It sends the dots that it has of the line, and if a degraded add's
+report lacks any, the add reads its line. If that read is degraded and lacks them too, the answer is nil.
+
+If both owners that have the earlier add are out of reach, the answer is still short. That is [a write whose every copy is out of reach](../docs/known-defects.md#what-no-store-can-do).
+To answer nil to every degraded add would hide it, but typed clients throw on nil, and every add on the small side of a cut would get it.
 
 ## Tests
 
-`an_add_is_not_told_a_short_quantity_by_its_only_fit_owner` is expected to fail.
+`an_add_is_not_told_a_short_quantity_by_its_only_fit_owner` was expected to fail, and now passes. It has a planted bug.
 
 ## Cost
 
-None.
+Such an add takes up to 1.6 s, and gets nil. So it does if the owner that is catching up only knows of a removal from another line that the others lack. The confirmation of a write has one more field.

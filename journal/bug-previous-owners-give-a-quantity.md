@@ -33,4 +33,4 @@ On paper: merge the new owners' copies with the previous ones'. That is right on
 ## Independent attack
 
 In the simulator, 500 adds ran through each of a join, a leave, a restart, a rolling restart that waits for "settled", and a restart beside a paused node, with two seeds. None got nil or a wrong number.
-Restarting six nodes in under two seconds gave nil to 93 of 500. A wrong number [remains possible](bug-one-owners-quantity.md) for a degraded add.
+Restarting six nodes in under two seconds gave nil to 93 of 500. A degraded add could still get [a wrong number](bug-one-owners-quantity.md), which has been fixed since.

@@ -29,7 +29,7 @@ Where a small side has two of a key's three owners, its records are delivered to
 
 An attempt that is saved before its side knows of the cut has a settled record. If it is on only two owners, and both are replaced, its dots can reach the new owners before its record.
 Reads then counted both attempts after 10 heals of 12, in up to 31 reads that were 10 ms apart. `a_read_does_not_count_a_retry_twice_whose_first_record_was_settled_on_two_replaced_owners` is expected to fail.
-No fix has been tried. A replaced process would have to hold back its rows until it had handed over all its records, and reads would miss those rows meanwhile.
+No fix has been tried on this story. Settling a record only once every owner has it should cure it, but that [was built, and did more harm](bug-settled-twin-travels-alone.md). Otherwise a replaced process would have to hold back its rows until it had handed over all its records, and reads would miss those rows meanwhile.
 
 ## Independent attack
 

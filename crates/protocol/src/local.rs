@@ -539,6 +539,9 @@ impl Local {
             .merge(parcel, row, || self.wall_clock.at(self.real_now))?;
         self.counters.dot_collisions += u64::from(merged.had_collision);
         let partition = self.partition_of(&parcel.key);
+        if merged.changed {
+            marks::reserve_if_cut_off(self, &parcel.key, partition, row);
+        }
         self.partitions.note_rows(partition);
         if self.partitions.of(partition).is_owner {
             for issuer in self.chains.issuers_mut() {

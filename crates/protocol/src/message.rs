@@ -495,6 +495,8 @@ pub(crate) enum ReplicaResponse {
         row: Option<Bytes>,
         /// A report was asked for, and the replica has a [mark](crate::marks) for a write that it may lack.
         is_marked: bool,
+        /// As [`ReportWanted::objection`].
+        objection: Option<Box<Row>>,
         records: Option<RecordReport>,
         /// Those of the issuer's dead dots that are not dead here.
         not_dead: Row,

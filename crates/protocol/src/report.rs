@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use cartwheel_causal::{Field, KeyType, Row, STRING_FIELD};
-use cartwheel_ring::Key;
+use cartwheel_ring::{Key, Partition};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -69,6 +69,19 @@ pub(crate) fn report(
 }
 
 impl ReportWanted {
+    /// What an owner that is not fit to report has of the fields. That can show a quantity to be in doubt, though it adds nothing to one.
+    pub(crate) fn objection(
+        &self,
+        local: &Local,
+        partition: Partition,
+        row: &Row,
+    ) -> Option<Box<Row>> {
+        let own = local.partitions.of(partition);
+        let fields = self.fields.iter().map(|field| &field[..]);
+        (own.is_owner && own.readiness < Readiness::DegradedOnly)
+            .then(|| row.only_fields(fields).nameless().into())
+    }
+
     /// The report to send, if the node is fit to make one. It has no bytes if the coordinator knows as much.
     pub(crate) fn news(
         &self,

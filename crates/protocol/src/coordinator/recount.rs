@@ -1,7 +1,8 @@
 //! The quantity that an add is answered with, when the replicas that saved it may not know the whole line.
 //!
 //! That is so if one of them has a [mark](crate::marks) for a write that it lacks. It is also so if an owner that is only slow
-//! has yet to confirm, and the add is degraded or none of the others was fit to report. The add is saved, and its answer waits
+//! has yet to confirm, and the add is degraded or none of the others was fit to report. And it is so if the add is degraded,
+//! and an owner that is catching up has more of the line than was reported. The add is saved, and its answer waits
 //! for a read. If that would make it late the quantity is left unknown, because a client that times out sends the add again.
 
 use std::sync::Arc;
@@ -21,6 +22,8 @@ pub(super) struct Recount {
     pub adds: Vec<(Ticket, Saved)>,
     /// What they added, and what replicas have reported.
     pub known: Arc<Row>,
+    /// A degraded read must account for these dots, which owners that are catching up have shown.
+    pub objections: Row,
     /// When the first of their clients asked.
     pub since: Time,
 }
@@ -74,7 +77,8 @@ impl Recounts {
         let known = match read {
             // A read in which no owner has voted may have heard only previous owners, and an add cannot say `degraded`.
             Some(Reply::Found(found)) if !found.degraded || !found.voters.is_empty() => {
-                Some(Arc::new(recount.known.merge(&found.decoded)))
+                let known = recount.known.merge(&found.decoded);
+                (!found.degraded || known.covers(&recount.objections)).then(|| Arc::new(known))
             }
             _ => None,
         };

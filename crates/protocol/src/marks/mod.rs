@@ -33,7 +33,7 @@ use cartwheel_ring::{Key, Layout, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-pub(crate) use self::reserve::reserve;
+pub(crate) use self::reserve::{reserve, reserve_if_cut_off};
 use self::table::Table;
 pub(crate) use self::table::{Mark, Nodes, Subject};
 use crate::health::Health;
@@ -130,6 +130,8 @@ struct Outbox {
 pub(crate) struct Marks {
     pub table: Table,
     pub reserve: Table,
+    /// When most members were last out of reach.
+    last_cut_off: Option<Time>,
     outboxes: BTreeMap<NodeId, Outbox>,
     /// When rows were last let go of, for the partitions in which that was lately.
     released: Map<Partition, Time>,

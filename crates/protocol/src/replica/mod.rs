@@ -281,6 +281,8 @@ impl Replica {
 
         let is_marked = news.is_some()
             && (marks::on_key(local, key).iter()).any(|mark| mark.is_news_to(&merged.row));
+        let objection =
+            (report.as_ref()).and_then(|report| report.objection(local, partition, &merged.row));
         let has_long_memory = local.partitions.of(partition).readiness == Readiness::Quorum
             && local
                 .memory_begins
@@ -300,6 +302,7 @@ impl Replica {
                 acknowledgement,
                 row: news,
                 is_marked,
+                objection,
                 records,
                 not_dead,
             },

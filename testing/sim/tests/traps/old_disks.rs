@@ -159,3 +159,56 @@ fn reads_find_a_write_that_two_old_disks_took_under_their_old_ring() {
         );
     }
 }
+
+/// All three have had successors since their snapshots. They catch up from each other, and so come to vote under their old ring.
+#[test]
+fn reads_find_a_write_that_three_old_disks_took_under_their_old_ring() {
+    let mut cluster = cluster_of(3);
+    let key = cart_bound_for(&cluster, &["a4", "b4", "c4"]);
+    let (old, reader) = (cluster.owners(&key), cluster.strangers(&key)[0]);
+    let snapshots = Vec::from_iter(old.iter().map(|host| cluster.snapshot(*host)));
+    (0..3).for_each(|dc| _ = cluster.join(dc));
+    cluster.settle();
+    cluster.isolate(&old);
+    snapshots.into_iter().for_each(|it| cluster.roll_back(it));
+    old.iter().for_each(|it| cluster.start(*it));
+    cluster.run_for(seconds(20));
+    cluster.save(old[0], &key, add("mug", 1));
+    cluster.hold(may_bring_rows);
+    cluster.mend_all();
+    cluster.run_for(seconds(5));
+    let shown = cluster.shows(reader, &key);
+    assert_ne!(shown, "nothing", "a read missed a saved write");
+}
+
+#[test]
+fn reads_find_a_write_that_was_handed_to_three_old_disks() {
+    hand_a_write_to_three_old_disks(4, ["a5", "b5", "c5"]);
+}
+
+/// Two fallbacks are on old disks too, and hand the write to the former owners before the heal.
+pub fn hand_a_write_to_three_old_disks(nodes_per_dc: usize, successors: [&str; 3]) {
+    let mut cluster = cluster_of(nodes_per_dc);
+    let key = cart_bound_for(&cluster, &successors);
+    let old = cluster.owners(&key);
+    let strangers = cluster.strangers(&key);
+    let (fallbacks, reader) = ([strangers[0], strangers[1]], strangers[2]);
+    let side = [&old[..], &fallbacks].concat();
+    let snapshots = Vec::from_iter(side.iter().map(|host| cluster.snapshot(*host)));
+    (0..3).for_each(|dc| _ = cluster.join(dc));
+    cluster.settle();
+    cluster.isolate(&side);
+    let inner_cuts = cluster.isolate(&fallbacks);
+    snapshots.into_iter().for_each(|it| cluster.roll_back(it));
+    side.iter().for_each(|it| cluster.start(*it));
+    cluster.run_for(seconds(10));
+    cluster.save(fallbacks[0], &key, add("mug", 1));
+    inner_cuts.into_iter().for_each(|it| cluster.mend(it));
+    cluster.run_for(seconds(60));
+    assert!(cluster.stored(fallbacks[0], &key).is_empty());
+    cluster.hold(may_bring_rows);
+    cluster.mend_all();
+    cluster.run_for(seconds(5));
+    let shown = cluster.shows(reader, &key);
+    assert_ne!(shown, "nothing", "a read missed a saved write");
+}

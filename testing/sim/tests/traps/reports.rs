@@ -191,3 +191,19 @@ fn an_add_is_not_told_its_quantity_by_previous_owners() {
     assert_eq!(cluster.operation(added).reported, Some(26));
     cluster.finish();
 }
+
+/// `b` confirms both adds, but has just restarted and may not say what it has. `c` has missed the first.
+#[test]
+fn an_add_is_not_told_a_short_quantity_by_its_only_fit_owner() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    cluster.hold(move |packet| packet.to == c && crate::may_bring_rows(packet));
+    cluster.save(a, &key, add("mug", 40));
+    cluster.crash(a);
+    cluster.take_held();
+    cluster.hold(|packet| packet.traffic == Traffic::Background);
+    cluster.restart(b);
+    let added = cluster.save(c, &key, add("mug", 1));
+    let reported = cluster.operation(added).reported;
+    assert!(reported.is_none_or(|it| it == 41), "the quantity is short");
+}

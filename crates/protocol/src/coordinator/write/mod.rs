@@ -238,6 +238,7 @@ impl Writing {
                     acknowledgement,
                     row,
                     is_marked,
+                    objection,
                     records,
                     not_dead,
                     ..
@@ -254,6 +255,9 @@ impl Writing {
                     storing.not_dead = storing.not_dead.merge(&not_dead.dead());
                 }
                 storing.is_marked |= is_marked;
+                if let Some(objection) = objection {
+                    storing.objections = storing.objections.merge(&objection);
+                }
             }
             (
                 Stage::Storing(storing),
@@ -505,8 +509,12 @@ fn answer_writers(
     let known = storing.take_known();
     let has_usual_w = convoy.route.w >= local.settings.w;
     let may_lack_units = (has_usual_w && degraded) || !storing.has_a_report;
-    let is_in_doubt = known.is_some()
-        && (storing.is_marked || (may_lack_units && storing.fanout.has_passed_a_slow_owner(local)));
+    let objections = std::mem::take(&mut storing.objections);
+    let is_in_doubt = known.as_ref().is_some_and(|known| {
+        let is_disputed = storing.has_a_report && !known.covers(&objections);
+        storing.is_marked
+            || (may_lack_units && (is_disputed || storing.fanout.has_passed_a_slow_owner(local)))
+    });
     let reported = known.as_ref().filter(|_| storing.has_a_report);
     let (mut twins, mut adds) = (SmallVec::new(), Vec::new());
     for mut writer in convoy.riders.drain(..) {
@@ -534,6 +542,7 @@ fn answer_writers(
     if let Some(known) = known.filter(|_| !adds.is_empty()) {
         let (key, since) = (convoy.route.key.clone(), convoy.since);
         recounts.arriving.push(Recount {
+            objections,
             key,
             adds,
             known,

@@ -32,6 +32,8 @@ pub(super) struct Storing {
     pub has_a_report: bool,
     /// A replica that has reported knows of a write that it lacks.
     pub is_marked: bool,
+    /// What the owners that were not fit to report have of those fields.
+    pub objections: Row,
 }
 
 impl Storing {
@@ -88,6 +90,7 @@ impl Storing {
             report,
             has_a_report,
             is_marked: false,
+            objections: Row::default(),
         }
     }
 

@@ -275,20 +275,3 @@ fn an_add_is_told_its_quantity_while_all_owners_are_new() {
     let reported = cluster.operation(added).reported;
     assert_eq!(reported.expect("the add has no quantity"), 2);
 }
-
-/// `b` confirms both adds, but has just restarted and may not say what it has. `c` has missed the first.
-#[test]
-#[should_panic = "the quantity is short"]
-fn an_add_is_not_told_a_short_quantity_by_its_only_fit_owner() {
-    let key = cart("k");
-    let (mut cluster, [a, b, c]) = crate::nine(&key);
-    cluster.hold(move |packet| packet.to == c && crate::may_bring_rows(packet));
-    cluster.save(a, &key, add("mug", 40));
-    cluster.crash(a);
-    cluster.take_held();
-    cluster.hold(|packet| packet.traffic == Traffic::Background);
-    cluster.restart(b);
-    let added = cluster.save(c, &key, add("mug", 1));
-    let reported = cluster.operation(added).reported;
-    assert!(reported.is_none_or(|it| it == 41), "the quantity is short");
-}

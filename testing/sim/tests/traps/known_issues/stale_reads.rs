@@ -3,7 +3,7 @@
 use cartwheel_sim::{Revert, SlowLink, add, cart, millis, remove, seconds};
 
 use super::{A, B, C, answer_to, at_snapshot, cluster_of, read_strictly};
-use crate::{cart_bound_for, may_bring_rows, neighbours};
+use crate::{may_bring_rows, neighbours};
 
 /// Nothing is cut or down. A's peers have been silent for half a second, and their answers are on the way.
 #[test]
@@ -104,24 +104,9 @@ fn a_node_that_is_put_back_by_a_second_waits_for_a_slow_witness_that_shares_no_p
     assert_ne!(shown, "1 pen", "a strict read showed a removed item");
 }
 
-/// All three have had successors since their snapshots. They catch up from each other, and so come to vote under their old ring.
+/// Five of nine are on old disks, so by their own list they are the large side.
 #[test]
 #[should_panic = "a read missed a saved write"]
-fn reads_find_a_write_that_three_old_disks_took_under_their_old_ring() {
-    let mut cluster = cluster_of(3);
-    let key = cart_bound_for(&cluster, &["a4", "b4", "c4"]);
-    let (old, reader) = (cluster.owners(&key), cluster.strangers(&key)[0]);
-    let snapshots = Vec::from_iter(old.iter().map(|host| cluster.snapshot(*host)));
-    (0..3).for_each(|dc| _ = cluster.join(dc));
-    cluster.settle();
-    cluster.isolate(&old);
-    snapshots.into_iter().for_each(|it| cluster.roll_back(it));
-    old.iter().for_each(|it| cluster.start(*it));
-    cluster.run_for(seconds(20));
-    cluster.save(old[0], &key, add("mug", 1));
-    cluster.hold(may_bring_rows);
-    cluster.mend_all();
-    cluster.run_for(seconds(5));
-    let shown = cluster.shows(reader, &key);
-    assert_ne!(shown, "nothing", "a read missed a saved write");
+fn reads_find_a_write_that_most_of_an_old_cluster_took_on_old_disks() {
+    crate::old_disks::hand_a_write_to_three_old_disks(3, ["a4", "b4", "c4"]);
 }
