@@ -120,9 +120,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Saved data is lost, or a node is stuck
 
+- [A memory snapshot can lose a saved write](bug-revert-loses-a-write.md) (fixed, unless the node's witness is put back too: then writes that look alike, which no bounded row can tell apart, can be lost, and an older removal can miss its item).
 - [One large cart stopped a node from ever catching up](bug-large-row-never-travels.md) (fixed): a row of any size now travels, and goes last.
-- [Equal details counted once towards a cart's size](bug-equal-details-count-once.md) (fixed): each copy is stored, so each counts.
-- [Concurrent and keyed writes passed the limit on a cart without bound](bug-writes-pass-the-limit.md) (fixed): issuers count what is on its way, and doubt has a ceiling.
 - [Paying for a large row stopped the repair of other keys](bug-arrears-stop-repair.md) (fixed): a sync steps aside while it waits, and hints are paid by instalments too.
 - [Failing reads made a node erase a healthy disk](bug-failing-reads.md) (fixed): a failed read is no longer damage, and a sector is given up only if the other owners are sound.
 - [Wrong bytes for a while cost a node its rows for good](bug-wrong-bytes-for-a-while.md) (fixed): what a salvage cannot read is kept, and taken back when it can be.
@@ -140,9 +139,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [An abandoned command removed a later add](bug-abandoned-command.md) (fixed): a node now looks at the connection between a request's read and its write.
 - [A close behind a full socket is not seen](bug-close-behind-a-full-socket.md) (fixed): after a stall, a connection now reads ahead to find it.
 - [A handoff left fewer than W copies](bug-handoff-below-w.md) (fixed): stand-ins keep rows while the owners are too few.
+- [A stand-in kept a row to itself](bug-stand-in-misses-a-row.md) (fixed): its handoff began before the row was on its disk.
 - [The cluster was "Settled" while a saved write had one copy](bug-settled-with-one-copy.md) (fixed): owners now compare after a disk is lost, and after any start.
-- [A memory snapshot can lose a saved write](bug-revert-loses-a-write.md) (fixed, unless the node's witness is put back too: then writes that look alike, which no bounded row can tell apart, can be lost, and an older removal can miss its item).
-- [A replaced node started again with a retired secret](bug-retired-secret.md) (fixed): each run of a node begins with the secrets that were read last.
 - [An export left out saved carts, and said that all matched](bug-export-omits-carts.md) (fixed): it now waits until no member can hold a write that reads would miss.
 - [An import brought back carts that had been checked out](bug-import-revives-carts.md) (fixed): its own degraded writes surfaced after its deletes.
 - [An import missed a failover, `SWAPDB` and the deadlines of fields](bug-import-misses-changes.md) (fixed): it exited with 0 in each case, and now fails and says what to do.
@@ -157,13 +155,13 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 - [A revoked machine stopped the cluster through a joiner](bug-revoked-machine-through-a-joiner.md) (fixed in part): a node asks what is revoked before it believes callers, and before it takes one peer's word for a removal.
 - [A removed machine's last message was believed](bug-last-word-of-a-removed-machine.md) (fixed): a removed member's word dismisses nobody.
-- [A stand-in kept a row to itself](bug-stand-in-misses-a-row.md) (fixed): its handoff began before the row was on its disk.
 - [A removal left a credential valid](bug-removal-leaves-a-credential.md) (fixed, but for two removals that are dated by wrong clocks): a removal closes the name, and only its number opens it again.
 - [One token can slow the others, and a readable credential is accepted](bug-one-token-stalls-others.md) (fixed, but for floods of handshakes).
 - [Recorded packets can be replayed just after a revert](bug-replay-after-a-revert.md) (open): the node has forgotten that it took them.
 - [A flood of `/metrics` slowed every other token](bug-metrics-flood.md) (fixed): requests that wait together share one page.
 - [A salvage kept deleted objects for good](bug-values-without-rows.md) (fixed): values whose rows were lost are now deleted.
 - [Expired carts outstayed `--erase-within`](bug-sweep-outlasts-erasure.md) (fixed): a sweep that is late leaves its pace behind.
+- [A deleted cart can keep a hash of an item's name](bug-burial-outlasts-erasure.md) (open): a burial waits for dots that were lost. Keying the hash by the cart's name failed.
 
 ### Wrong answers
 
@@ -184,39 +182,25 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [One dot stands for a whole record](bug-one-dot-stands-for-a-record.md) (fixed): after an edit of one of a retried request's lines, a strict read could count the others twice.
 - [A failing Redis read made clients repeat the adds beside it](bug-tryagain-repeats-adds.md) (fixed): it gets `-TRYAGAIN` only where a resend is harmless, and fails before the client times out.
 - [A request was seen in part](bug-request-seen-in-part.md) (fixed, but for a copy that is very far behind): an edit repeats removals only in the lines that it replaces.
-- [A full cart refused wrongly](bug-full-cart-refuses-wrongly.md) (fixed): a degraded read holds a cart only to four times the limit.
 - [A retried put showed on two pages](bug-twins-on-two-pages.md) (fixed): a cursor carries the dots that its pages showed.
-- [A cluster was not Settled while retries kept racing](bug-racing-retries-never-settle.md) (fixed): a record that every owner has is not delivered, twins or not.
-- [Marks doubled what a move sends](bug-marks-in-every-sync.md) (fixed): only a sync that needs marks now gets them.
 - [An add to text can be saved and never show](bug-add-to-text-in-a-cut.md) (open).
 - [`HINCRBY` can give a wrong answer](bug-hincrby-answers-wrongly.md) (fixed): it is now refused on text, answered in turn, and nil when the quantity is not known.
 - [Expired sessions came back, and overwritten strings showed again](bug-sessions-came-back.md) (fixed): a Redis write now carries the time of two clocks.
 - [A line can outlive its cart's deadline](bug-line-outlives-its-cart.md) (fixed, but for writes that cannot read the deadline, and deadlines from before an upgrade).
 - [An `EXPIRE` that answers 0 can still give a deadline](bug-expire-answers-zero.md) (fixed): after a degraded read it now says `-UNCONFIRMED`.
 - [A read gives up on slow owners](bug-read-gives-up-on-slow-owners.md) (fixed).
-- [A read's second round never ends behind a narrow stream](bug-second-round-never-ends.md) (fixed).
 - [A read kept the votes of owners that had been replaced](bug-read-keeps-ousted-votes.md) (fixed): it now begins again when it hears of that.
 - [Reads missed a write that a node held while it took its name](bug-held-write-is-missed.md) (fixed, unless most of a cluster is on old disks): what a node stored under a false ring is now marked.
 - [A retry counted twice just after replaced owners were back](bug-retry-twice-beside-a-replaced-node.md) (fixed in part): the small side of a cut settles no record, once it knows of the cut.
-- [A write can be late after its coordinator's clock has jumped](bug-late-write-after-a-clock-jump.md) (not fixed): the node catches up, for which a starved one has no time.
 - [A link that has just become slow is taken for a cut](bug-slow-link-taken-for-a-cut.md) (fixed, from when anything has crossed it).
 - [A degraded write was answered before its mark had arrived](bug-answered-before-its-mark.md) (fixed): its replicas relay the mark, and it waits for that.
 - [A degraded read showed half of a request](bug-degraded-read-shows-half.md) (fixed): a later edit's context brought the removal without the add.
 - [An edit shows before the request that it built on](bug-edit-shows-before-its-cause.md) (open): to carry that request's removal would show half of it.
-- [A deleted cart can keep a hash of an item's name](bug-burial-outlasts-erasure.md) (open): a burial waits for dots that were lost. Keying the hash by the cart's name failed.
-- [`HINCRBY` answers nil with healthy owners in reach](bug-nil-with-owners-in-reach.md) (fixed): it reads its line for as long as its 2 s allow.
 - [`HINCRBY` answered with the previous owners' quantity](bug-previous-owners-give-a-quantity.md) (fixed in part): only owners have a say now, and while all are new the answer is nil.
-- [`HINCRBY` answered with one owner's quantity](bug-one-owners-quantity.md) (fixed): it answers nil if an owner that is catching up has more.
+- [`HINCRBY` answered with one owner's quantity](bug-one-owners-quantity.md) (fixed, unless every copy of the earlier add is out of reach): it answers nil if an owner that is catching up has more.
 - [A `DEL` left what an owner that was catching up held](bug-removal-passes-over-an-owner.md) (fixed): the read before it now takes such copies in.
 - [A degraded read counts a retry twice just after a heal](bug-settled-twin-travels-alone.md) (fixed in part): rows now wait for the records that a cut has stranded.
-- [A hot cart's writes took ten seconds with healthy nodes in reach](bug-hot-write-waits-for-its-first-fallbacks.md) (fixed): they now leave its first fallbacks in time.
-- [A read asked any number of holders](bug-reads-ask-every-holder.md) (fixed): beyond sixteen it is degraded.
 - [A strict read missed a removal, when two tokens had been merged](bug-merged-tokens-lose-a-removal.md) (fixed): the merge dropped a burial, for want of the dot's field.
-- [Founding 600 nodes under load ran away](bug-founding-runs-away.md) (fixed, but slow): marks went round while rings differed, and reads asked the previous owners of each.
-- [A strict read never ended on a very slow stream](bug-reread-pages-pile-up.md) (fixed): copies of a reply piled up ahead of it.
-- [Slow disks drew a burst of resends](bug-slow-disks-draw-resends.md) (fixed): it made a storm's test pass or fail by chance.
-- [300 nodes with a hot cart stop answering](bug-collapse-at-300-nodes.md) (open): four causes are mended, but 300 real nodes have not been run since the last.
-- [A line's details could make its cart unreadable](bug-unparsable-details.md) (fixed): they are now refused if a strict JSON parser would refuse them.
 
 ### Hangs, crashes and refusals
 
@@ -226,6 +210,15 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A transaction of 40 KB took gigabytes](bug-keepttl-takes-gigabytes.md) (fixed): each `SET` with `KEEPTTL` removed every field of the cart again.
 - [Some writes are refused or late with W nodes in reach](bug-writes-refused-with-w-in-reach.md) (open).
 - [A write to a hot cart waited for a witness that was behind a queue](bug-hot-write-waits-for-its-witness.md) (fixed).
+- [A hot cart's writes took ten seconds with healthy nodes in reach](bug-hot-write-waits-for-its-first-fallbacks.md) (fixed): they now leave its first fallbacks in time.
+- [A write can be late after its coordinator's clock has jumped](bug-late-write-after-a-clock-jump.md) (not fixed): the node catches up, for which a starved one has no time.
+- [300 nodes with a hot cart stop answering](bug-collapse-at-300-nodes.md) (open): four causes are mended, but 300 real nodes have not been run since the last.
+- [Founding 600 nodes under load ran away](bug-founding-runs-away.md) (fixed, but slow): marks went round while rings differed, and reads asked the previous owners of each.
+- [A read's second round never ends behind a narrow stream](bug-second-round-never-ends.md) (fixed).
+- [A strict read never ended on a very slow stream](bug-reread-pages-pile-up.md) (fixed): copies of a reply piled up ahead of it.
+- [A full cart refused wrongly](bug-full-cart-refuses-wrongly.md) (fixed): a degraded read holds a cart only to four times the limit.
+- [`HINCRBY` answers nil with healthy owners in reach](bug-nil-with-owners-in-reach.md) (fixed): it reads its line for as long as its 2 s allow.
+- [A line's details could make its cart unreadable](bug-unparsable-details.md) (fixed): they are now refused if a strict JSON parser would refuse them.
 - [`HDEL` and `DEL` were refused for a whole outage](bug-removals-refused-after-a-restart.md) (fixed): they now take their context from a restarted owner's disk.
 - [A node that was cut off refused late](bug-late-refusal.md) (fixed): a node that hears nobody asks everybody.
 - [A write was refused without a try of a member that was back](bug-refused-without-a-try.md) (fixed).
@@ -234,6 +227,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Reads waited for a disk that hung](bug-reads-wait-for-a-hung-disk.md) (fixed in part): a node now passes its own disk over, but not another owner's.
 - [Large writes hung when TCP failed and UDP worked](bug-large-writes-hang-without-tcp.md) (fixed).
 - [Membership got stuck](bug-membership-gets-stuck.md) (fixed, except that the member list fills after eight years).
+- [A cluster was not Settled while retries kept racing](bug-racing-retries-never-settle.md) (fixed): a record that every owner has is not delivered, twins or not.
+- [A replaced node started again with a retired secret](bug-retired-secret.md) (fixed): each run of a node begins with the secrets that were read last.
 - [Nodes made each other catch up without end](bug-nodes-keep-doubting-each-other.md) (fixed): a late message began a new life, which made others doubt theirs.
 - [A cluster never settles across a link that its gossip fills](bug-saturated-link-never-settles.md) (fixed): the news of a start is repeated by stream.
 - [Requests wait for ever on a link that passes only streams](bug-requests-wait-on-a-full-link.md) (fixed, but for sweeps): some resends follow the knocks.
@@ -251,7 +246,12 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Adds grew a large cart without end](bug-large-cart-runs-out-of-lanes.md) (fixed).
 - [Requests and hints outlasted an overload](bug-overload-outlasts-its-clients.md) (fixed).
 - [Values that replaced nothing grew a row without bound](bug-values-pile-up.md) (fixed): their number has a bound of its own.
+- [Concurrent and keyed writes passed the limit on a cart without bound](bug-writes-pass-the-limit.md) (fixed): issuers count what is on its way, and doubt has a ceiling.
+- [Equal details counted once towards a cart's size](bug-equal-details-count-once.md) (fixed): each copy is stored, so each counts.
+- [A read asked any number of holders](bug-reads-ask-every-holder.md) (fixed): beyond sixteen it is degraded.
 - [Replay and repair can move far more than differs](bug-repair-moves-too-much.md) (open).
+- [Marks doubled what a move sends](bug-marks-in-every-sync.md) (fixed): only a sync that needs marks now gets them.
+- [Slow disks drew a burst of resends](bug-slow-disks-draw-resends.md) (fixed): it made a storm's test pass or fail by chance.
 - [A slightly slower fsync caused a burst of resends](bug-slower-fsync-resends.md) (fixed): a slow disk's time is kept until a write has waited a quarter longer.
 
 ### Tests and examples
