@@ -41,3 +41,5 @@ The rule also spared too much: a login that was changed with `KEEPTTL` never exp
 It now also takes the writes whose own time is no later than that (`Lifetime::earliest_end`), as `a_login_whose_lifetime_is_counted_late_expires_if_it_was_surely_changed_in_time` shows. That does not help a writer that had one clock.
 
 `a_dating_that_turns_up_after_the_expiry_brings_no_line_back` still fails if a late dating may move a deadline that has lapsed.
+
+A second reading found that `earliest_end` can take a late add only if `since` is in the future, which needs both of the writer's clocks to be fast. Two fast clocks that agree end a cart early in any case.

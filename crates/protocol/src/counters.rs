@@ -192,7 +192,7 @@ counters! {
     pace_cuts,
     /// Changes to the member list
     member_changes,
-    /// Member records ignored because the list was full or their data center unknown
+    /// Member records ignored because the list was full, their data center unknown or their name no member's
     members_ignored,
     /// Member records ignored because this node had yet to find out whether their sender's credential is revoked
     members_doubted,

@@ -1,10 +1,11 @@
 //! A name is one process's at a time, and a node that has gone stays gone.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use cartwheel_harness::{Cluster, Spec, wait_for};
+use cartwheel_harness::{Cluster, Replaced, Spec, wait_for};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::json;
@@ -126,6 +127,46 @@ fn a_replaced_node_hands_over_under_a_secret_that_came_after_its_start() -> Resu
     )
 }
 
+/// East-1 takes a write and an order to remove west-1, tells nobody, and is paused and replaced. Also gives its log.
+fn with_a_stranded_order() -> Result<(Cluster, Replaced, PathBuf)> {
+    let mut cluster = Cluster::start(spec(1))?;
+    cluster.kill_all(&["central-1", "west-1"])?;
+    let mut client = cluster.client("east-1");
+    let order = "/v1/admin/members/west-1/remove";
+    client.send("POST", order, &[], b"")?.json()?;
+    // The order is on its disk by the time that this is.
+    client.add("alone?w=1", "pen", 1)?.json()?;
+    cluster.pause("east-1")?;
+    let log = cluster.node("east-1").log.clone();
+    cluster.restart_all(&["central-1", "west-1"])?;
+    let original = cluster.replace("east-1")?;
+    cluster.settle()?;
+    Ok((cluster, original, log))
+}
+
+/// It must admit the owner that it had shut out, or it could never give up its rows.
+#[test]
+fn a_replaced_node_that_was_given_an_order_hands_over_to_the_member_that_it_had_removed()
+-> Result<()> {
+    let (mut cluster, mut original, log) = with_a_stranded_order()?;
+    cluster.kill("west-1")?;
+    original.resume()?;
+    cluster.wait_for("the original to forget the order", |_| {
+        let log = fs::read_to_string(&log)?;
+        let last = log.lines().rfind(|it| it.contains("member=\"west-1\""));
+        ensure!(log.contains("is no member") && last.is_some_and(|it| it.contains("Active")));
+        Ok(())
+    })?;
+    cluster.restart("west-1")?;
+    let patience = spec(1).patience;
+    let status = wait_for("the original to exit", patience, || original.exit_status())?;
+    assert_eq!(status.code(), Some(3));
+    expect_on_all_owners(
+        &mut cluster,
+        each_cart(["alone".to_owned()], json!({"pen": 1})),
+    )
+}
+
 #[test]
 fn a_node_keeps_its_name_at_new_addresses_on_its_own_an_old_or_an_empty_disk() -> Result<()> {
     let mut cluster = Cluster::start(spec(1))?;
@@ -216,4 +257,19 @@ fn a_node_that_has_left_or_been_removed_stays_out_when_it_is_started_again() -> 
         expect_to_stay_out(&removed, "has been removed")?;
     }
     cluster.settle()
+}
+
+mod known_issues {
+    use super::*;
+
+    /// With central-1 down the original is not outvoted, so it goes on refusing west-1, which every member still lists.
+    #[test]
+    #[should_panic = "the member stopped"]
+    fn a_member_does_not_stop_on_an_order_that_only_a_replaced_process_has() {
+        let (mut cluster, original, _) = with_a_stranded_order().unwrap();
+        cluster.kill("central-1").unwrap();
+        original.resume().unwrap();
+        let departure = cluster.expect_departure("west-1");
+        assert!(departure.is_err(), "the member stopped");
+    }
 }

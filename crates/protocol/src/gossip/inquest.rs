@@ -330,9 +330,8 @@ pub(super) fn harmless_part(
     // Merged with such a removal, a sender's own record is a removed member's. On an empty disk the node does not
     // know whether its own name has a revoked credential.
     if record.id() == sender && (sender != local.me || local.view.founded) {
-        let is_harmless = is_same_generation
-            && !is_revocation_news(members, record)
-            && (!has_suffix(record) || record.phase == Phase::Removed);
+        let is_harmless =
+            is_same_generation && !is_revocation_news(members, record) && !is_made_up(record);
         return is_harmless.then(|| record.clone());
     }
 
@@ -354,6 +353,11 @@ pub(super) fn harmless_part(
 
 pub(super) fn has_suffix(record: &Member) -> bool {
     record.name.contains('~')
+}
+
+/// One credential admits any number of names with a suffix. Those are for replaced processes, which are never members.
+pub(super) fn is_made_up(record: &Member) -> bool {
+    has_suffix(record) && record.phase != Phase::Removed
 }
 
 pub(super) fn is_revocation_news(members: &Members, record: &Member) -> bool {

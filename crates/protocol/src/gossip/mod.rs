@@ -26,7 +26,7 @@ use cartwheel_causal::Timestamp;
 use cartwheel_ring::{Member, NodeId, Phase};
 
 use self::hearing::{Hearing, Orders, is_dismissal, is_new_process};
-use self::inquest::{Finding, Inquest, is_revocation_news};
+use self::inquest::{Finding, Inquest, is_made_up, is_revocation_news};
 use self::late_orders::UncheckedOrders;
 use self::outvoted::Votes;
 pub use self::roll::RollCall;
@@ -542,6 +542,7 @@ impl Gossip {
                 continue;
             } else if local.settings.layout.dc_index(&record.dc).is_none()
                 || is_full && listed.is_none()
+                || is_made_up(&record)
             {
                 local.counters.members_ignored += 1;
             } else if self.inbox.len() < MAX_NAMES {

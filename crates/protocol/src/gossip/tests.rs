@@ -81,3 +81,64 @@ fn a_process_learns_of_its_successor_from_a_sender_that_it_refuses() {
         "the news of the successor was dropped"
     );
 }
+
+/// Whether east-1 takes back its removal of east-9 once `voters` have shown it a list without that. There are two other members.
+fn is_outvoted(phase: Phase, voters: &[&str]) -> bool {
+    let (mut gossip, mut local) = east_1();
+    let me = Member {
+        phase,
+        ..Member::clone(&local.own_record())
+    };
+    local.accept([Arc::new(me)]);
+    local.name.mark_known();
+    (local.view.founded, gossip.inquest) = (true, None);
+    for name in ["east-2", "east-3", "east-9"].iter().chain(voters) {
+        let record = Arc::new(Member::new(name, "east"));
+        gossip.hear(&mut local, record.id(), [record]);
+        local.now += std::time::Duration::from_secs(1);
+        gossip.learn(&mut local, []);
+    }
+    let (theirs, digest) = (local.view.members().clone(), local.view.digest());
+    let order = Dismissal::Remove { revoked_until: 1 };
+    gossip.move_member(&mut local, "east-9", order).unwrap();
+
+    for name in voters {
+        gossip.votes.note(&local, NodeId::of(name), digest);
+    }
+    let records = Vec::from_iter(theirs.all().map(|(_, record)| record.clone()));
+    let from = NodeId::of(voters[0]);
+    (gossip.votes.list_to_go_back_to(&local, from, &records, !0)).is_some()
+}
+
+#[test]
+fn only_a_process_that_has_been_removed_is_outvoted() {
+    for phase in [Phase::Active, Phase::Leaving, Phase::Left, Phase::Removed] {
+        let gives_way = is_outvoted(phase, &["east-2", "east-3"]);
+        assert_eq!(gives_way, phase == Phase::Removed, "{phase:?}");
+    }
+}
+
+/// One credential admits any number of names with a suffix.
+#[test]
+fn a_thief_outvotes_nobody_under_many_names() {
+    let names = ["east-2", "east-2~1", "east-2~2", "east-2~3"];
+    assert!(!is_outvoted(Phase::Removed, &names), "one thief was many");
+}
+
+/// The node would vouch for it to the others, and it would own partitions long after the thief had been shut out.
+#[test]
+fn a_thief_joins_under_no_name_with_a_suffix() {
+    for phase in [Phase::Active, Phase::Leaving, Phase::Removed] {
+        let (mut gossip, mut local) = east_1();
+        (local.view.founded, gossip.inquest) = (true, None);
+        local.now += std::time::Duration::from_secs(1);
+        let record = Member {
+            phase,
+            ..Member::new("east-2~0badcafe", "east")
+        };
+        let id = record.id();
+        gossip.hear(&mut local, id, [Arc::new(record)]);
+        let is_listed = local.view.members().get(id).is_some();
+        assert_eq!(is_listed, phase == Phase::Removed, "{phase:?}");
+    }
+}
