@@ -45,3 +45,6 @@ They see just what a healthy cluster sees, so every voter would have to mark eac
 ## Independent attack
 
 Reads found the write of two old disks after a cut of 80 s, and while four more nodes joined. With three old disks they missed it, and so they did if old fallbacks had first taken it. That led to the rule for voters that are cut off.
+
+That rule was then tried on twelve nodes, with 5,000 writes in a data center that was cut off, and a join or leave there 15 s after the heal. It made no read degraded.
+If the data center was cut off again within 20 s of that change, up to 8 of 40 reads on the large side were degraded, against none without the rule. A leave during the first cut gave 14 against 9. None was 8 s later, and none missed its write.

@@ -29,3 +29,10 @@ All three use `Row::and_token`. Where a merge would drop a burial, that asks for
 
 The dot may have been another item's after all. Then the token also asks for the write that had ended it, which the context had seen. If that write is out of reach, a read asks a mark's holders for nothing.
 A read with both tokens, or on that connection, is then degraded or refused, and stays so if the write was lost.
+
+## Independent attack
+
+The fix takes a context's dead dots to be dead on some copy. An expired line does no harm, since a context has it as superseded: a strict read with its token and a later removal's was answered at once.
+
+But a context also has a dot that was [issued twice](bug-revert-loses-a-write.md) as dead, and copies keep that as superseded. So after such a revert, the token of one of the two writes, joined with that of a
+later removal or `set`, asks for what no copy has. That is open, and `two_tokens_are_met_although_the_dot_of_one_was_issued_twice` is expected to fail. No fix was tried. The fix above stays, since it refuses where the old code gave a wrong answer.

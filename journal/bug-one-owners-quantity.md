@@ -25,3 +25,8 @@ To answer nil to every degraded add would hide it, but typed clients throw on ni
 ## Cost
 
 Such an add takes up to 1.6 s, and gets nil. So it does if the owner that is catching up only knows of a removal from another line that the others lack. The confirmation of a write has one more field.
+
+## Independent attack
+
+In the simulator, six coordinators added to one line 100 times a second, through a restart, a rolling restart, a data center's outage, and a restart while another owner was down or cut off.
+None of the 4,800 adds in each got nil, and as many took over half a second as without the fix. The story above gave nil and never a short number, through each of eight nodes, with the restarted owner late by up to 400 ms.

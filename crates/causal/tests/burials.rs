@@ -185,6 +185,22 @@ fn a_removal_ends_the_twin_of_an_older_version_of_its_line() {
 mod known_issues {
     use super::*;
 
+    /// A context has a dot that was issued twice as dead, where every copy keeps it as superseded.
+    #[test]
+    #[should_panic = "a copy with every write does not cover their tokens"]
+    fn two_tokens_are_met_although_the_dot_of_one_was_issued_twice() {
+        let mug = Row::live(b"mug", dot(1));
+        let (both, _) = mug.merge_keeping_both(&Row::live(b"pen", dot(1)));
+        let removal = removal_of(b"hat", &both);
+        let (row, _) = both.merge_keeping_both(&removal);
+        let (first, second) = (mug.nameless(), removal.nameless());
+        assert!(row.covers(&first) && row.covers(&second));
+        assert!(
+            row.covers(&first.and_token(&second)),
+            "a copy with every write does not cover their tokens"
+        );
+    }
+
     /// The dead dot was only ever on a disk that is lost, so no copy can learn which line it was in.
     #[test]
     #[should_panic = "the cleared cart has a hash of an item's name"]
