@@ -244,6 +244,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 - [Read p99 passes 50 ms](bug-reads-pass-50-ms.md) (open).
 - [A cart's metadata can grow without bound](bug-metadata-grows.md) (open).
+- [Three fixes have passed limits that were promised](bug-fixes-pass-three-limits.md) (open): on the cost of a pause, the runs of a line, and what a deleted cart leaves.
 - [Overload grew a hot cart for good](bug-overload-grows-a-hot-cart.md) (fixed, unless nodes give up on each other).
 - [Adds grew a large cart without end](bug-large-cart-runs-out-of-lanes.md) (fixed).
 - [Requests and hints outlasted an overload](bug-overload-outlasts-its-clients.md) (fixed).

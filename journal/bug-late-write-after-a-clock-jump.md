@@ -29,7 +29,9 @@ None. The node cannot tell such a jump from a revert, so it must catch up. Give 
 
 ## Tests
 
-`writes_are_saved_in_time_while_their_coordinators_catch_up_after_a_jump_of_the_clock` passes. The simulator charges for events and bytes, and not for the work on each partition, so it cannot show the starved case.
+`writes_are_saved_in_time_while_their_coordinators_catch_up_after_a_jump_of_the_clock` passes.
+`a_starved_node_saves_writes_in_time_after_a_jump_of_its_clock` is expected to fail. At 10 ms an event its slowest write takes 1.0 s, and 2.7 s after a jump.
+The simulator charges for events and bytes, and not for the work on each partition, so that is only part of the real cost.
 
 ## Cost
 

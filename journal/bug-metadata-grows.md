@@ -24,6 +24,10 @@ These are expected to fail:
 - `a_cart_does_not_grow_with_retries_that_were_stored_twice`
 - `a_cart_that_is_cleared_keeps_nothing_of_the_guests_that_were_merged_into_it`
 - `a_guest_does_not_grow_with_the_logins_that_have_merged_it`
+- `an_overload_in_which_nodes_give_up_on_each_other_does_not_grow_a_hot_cart`
+- `the_context_of_a_large_busy_cart_fits_a_request_after_restarts`
+
+The overload's test ends with 16 actors, where the bound is 9. Its row has under 1 KiB, so only real nodes have shown one of over 4 KiB. The large cart's context has 9.3 million characters after eight runs of an issuer.
 
 ## Cost
 

@@ -19,11 +19,12 @@ Comparing records with the other owners at each start would only move the same r
 
 ## Tests
 
-This is expected to fail:
+These are expected to fail:
 
 - `a_rejoin_after_a_rolling_restart_replays_no_more_than_any_other`
+- `churn_during_an_outage_moves_no_more_than_twice_what_the_two_do_apart`
 
-No test yet shows churn during an outage.
+In the second, a join and a leave move 576 copies. With no outage 582 rows are fetched, and during one 12,633. In all, nine times the bytes move that the outage and the churn move apart.
 
 ## Cost
 

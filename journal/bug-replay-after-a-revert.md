@@ -17,7 +17,8 @@ Both end at the first packet that acknowledges something which the node has not 
 
 ## Tests
 
-None.
+`a_node_that_was_put_back_to_a_snapshot_takes_no_packet_again` is expected to fail. It puts one end of a real link back to an earlier state, and plays a datagram to it again.
+It shows only datagrams, and not the records of a stream.
 
 ## Cost
 

@@ -25,7 +25,8 @@ repeated five and ten times a second, then keep the link full by themselves. We 
 ## Tests
 
 - `requests_cross_a_link_on_which_streams_leave_no_room_for_datagrams`, with the planted bug `resends-never-go-by-stream`. Its write had no answer in 300 s, and now takes about 10.
-- `a_cart_is_swept_although_streams_leave_no_room_for_datagrams` is expected to fail.
+- `a_cart_is_swept_although_streams_leave_no_room_for_datagrams` is expected to fail. So are `a_listing_is_answered_although_streams_leave_no_room_for_datagrams` and
+  `a_read_ends_its_second_round_although_streams_leave_no_room_for_datagrams`, whose requests have no answer after a minute.
 
 The seeds were run again with a draft of the change switched on only after 100 s of waiting, so that it could not alter how they got there. 41009241 then passes, and 4500041000076 answers every request and settles, but fails for its sweep.
 41009301 passes too, but so it does without the change once [starts are announced by stream](bug-saturated-link-never-settles.md).

@@ -22,6 +22,7 @@ const MAX_SERIAL: u32 = (1 << 31) - (1 << 24);
 /// More missing in a row than this is an outage or a full queue, which second copies would not survive.
 const LONGEST_GAP: u32 = 16;
 
+#[cfg_attr(test, derive(Clone))]
 pub(crate) struct Session {
     id: SessionId,
     keys: Arc<SessionKeys>,
@@ -149,6 +150,7 @@ pub(crate) fn is_sealed_with(keys: &SessionKeys, packet: &[u8]) -> bool {
 /// Which first copies and which second copies have come, of the 128 serials before `end`. Anything older counts as
 /// having come.
 #[derive(Default)]
+#[cfg_attr(test, derive(Clone))]
 struct Window {
     end: u32,
     seen: [u128; 2],

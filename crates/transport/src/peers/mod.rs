@@ -537,4 +537,65 @@ mod tests {
         nodes[0].send(To::Seed(addr), Traffic::Request, b"after");
         run(&mut nodes, |messages, _| messages == 1).await;
     }
+
+    /// An open bug of `docs/known-defects.md`. The test asks for the right answer, and is expected to fail.
+    mod known_issues {
+        use std::net::UdpSocket;
+
+        use super::*;
+        use crate::session::Remarks;
+
+        /// The datagram that `sender` would send next on its only link.
+        fn datagram(sender: &mut Peers, message: &[u8]) -> Vec<u8> {
+            let (mut parcel, mut datagram) = (Vec::new(), Vec::new());
+            crate::parcel::append(&mut parcel, Traffic::Request, message);
+            let session = &mut sender.links.values_mut().next().unwrap().session;
+            session.seal(Remarks::default(), &parcel, &mut datagram, None);
+            datagram
+        }
+
+        /// Plays a recorded order to the second node, and then a new datagram. Says whether the order was delivered.
+        /// Neither node is flushed, so no acknowledgement can give a revert away.
+        async fn is_taken(order: &[u8], [sender, receiver]: &mut [Peers; 2]) -> bool {
+            let on_the_path = UdpSocket::bind("127.0.0.1:0").unwrap();
+            for packet in [order, &datagram(sender, b"end")] {
+                on_the_path
+                    .send_to(packet, receiver.identity.card.addr)
+                    .unwrap();
+            }
+            let (mut is_taken, mut has_ended) = (false, false);
+            let deadline = Instant::now() + Duration::from_secs(60);
+            while !has_ended {
+                assert!(Instant::now() < deadline, "the new datagram never came");
+                tokio::time::sleep(Duration::from_millis(1)).await;
+                let mut note = |event: Event| {
+                    if let Event::Message { bytes, .. } = event {
+                        is_taken |= bytes == b"order";
+                        has_ended |= bytes == b"end";
+                    }
+                };
+                _ = poll_fn(|cx| Poll::Ready(receiver.poll_receive(cx, &mut note))).await;
+            }
+            is_taken
+        }
+
+        #[tokio::test]
+        #[should_panic = "a recorded packet was taken again"]
+        async fn a_node_that_was_put_back_to_a_snapshot_takes_no_packet_again() {
+            let mut nodes = [start("a"), start("bb")];
+            let [sender, receiver] = nodes.each_ref().map(|node| node.identity.card.addr);
+            nodes[0].send(To::Seed(receiver), Traffic::Request, b"before");
+            run(&mut nodes, |messages, _| messages == 1).await;
+
+            let snapshot = nodes[1].links[&sender].session.clone();
+            let order = datagram(&mut nodes[0], b"order");
+            assert!(is_taken(&order, &mut nodes).await);
+            assert!(!is_taken(&order, &mut nodes).await);
+            nodes[1].links.get_mut(&sender).unwrap().session = snapshot;
+            assert!(
+                !is_taken(&order, &mut nodes).await,
+                "a recorded packet was taken again"
+            );
+        }
+    }
 }

@@ -2,10 +2,11 @@
 
 use cartwheel_checker::Write;
 use cartwheel_sim::storm::{Scenario, Storm};
-use cartwheel_sim::{add, cart, remove, seconds};
+use cartwheel_sim::{Cluster, Cpu, Shape, add, cart, expire, millis, remove, seconds};
 
-use super::{A, B, C, add_alone, cluster_of};
+use super::{A, B, C, add_alone, cluster_of, on_every_owner, shape};
 use crate::beside;
+use crate::renewals::clear;
 
 #[test]
 #[should_panic = "the row grows with every restart"]
@@ -125,5 +126,119 @@ fn a_cart_does_not_grow_with_the_writes_of_a_node_that_has_no_witness() {
     assert!(
         sizes[1] < sizes[0] + 100,
         "the row grows with every write: {sizes:?} bytes"
+    );
+}
+
+/// One process numbers every write. The row keeps the times at which the cart was emptied, as it does after a `DEL`.
+#[test]
+#[should_panic = "the cart has left over 40 bytes"]
+fn a_cart_that_is_emptied_again_and_again_leaves_at_most_forty_bytes() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    let [first, _, third] = [(); 3].map(|()| {
+        for item in ["a", "b", "c", "d", "e"] {
+            cluster.save(A, &key, add(item, 2));
+        }
+        let read = cluster.read_time(A, &key);
+        cluster.save(A, &key, expire(read, Some(seconds(1000))));
+        let read = cluster.read_time(A, &key);
+        cluster.save(A, &key, clear(read));
+        cluster.run_for(seconds(60));
+        cluster.settle();
+        cluster.bytes_in_entries_with(B, &cluster.layout().hash_of(&key))
+    });
+    assert!((1..=40).contains(&first), "{first}");
+    assert!(third <= 40, "the cart has left over 40 bytes: {third}");
+}
+
+/// The hot cart takes 500 writes a second through 30 nodes, and swamps each node that comes to have a copy.
+#[test]
+#[should_panic = "the hot cart has grown for good"]
+fn an_overload_in_which_nodes_give_up_on_each_other_does_not_grow_a_hot_cart() {
+    let shape = Shape {
+        watches_disks: false,
+        ..shape(10)
+    };
+    let (key, mut cluster) = (cart("hot"), Cluster::settled(shape, 0));
+    let write_for = |cluster: &mut Cluster, length: usize| {
+        for number in 0..500 * length {
+            cluster.begin(
+                number % 30,
+                &key,
+                add(&format!("item{}", number / 7 % 10), 1),
+            );
+            cluster.run_for(millis(2));
+        }
+    };
+    write_for(&mut cluster, 2);
+    for _ in 0..4 {
+        for host in cluster.hosts() {
+            if !cluster.row_on_disk(host, &key).is_empty() {
+                cluster.starve(
+                    host,
+                    Cpu {
+                        per_event: seconds(1),
+                        ..Cpu::default()
+                    },
+                );
+            }
+        }
+        write_for(&mut cluster, 8);
+    }
+    cluster.hosts().for_each(|host| cluster.mend_cpu(host));
+    write_for(&mut cluster, 5);
+    cluster.run_for(seconds(60));
+    let row = cluster.row_on_disk(cluster.owners(&key)[0], &key);
+    let (bytes, actors) = (row.encode().len(), row.actor_count());
+    assert!(
+        actors <= 9 && bytes < 4096,
+        "the hot cart has grown for good: {bytes} bytes, from {actors} actors"
+    );
+}
+
+/// The bytes that replay and repair move for 1,000 carts, which take ten writes a second for two minutes.
+/// In an outage the third data center is cut off meanwhile. In churn a node joins the first, and one leaves the second.
+fn bytes_moved(has_outage: bool, has_churn: bool) -> u64 {
+    let mut cluster = Cluster::settled(
+        Shape {
+            partitions: 64,
+            ..shape(3)
+        },
+        0,
+    );
+    let keys = Vec::from_iter((0..1000).map(|number| cart(&number.to_string())));
+    for key in &keys {
+        cluster.save(A, key, on_every_owner("mug"));
+    }
+    cluster.settle();
+    let moved = |cluster: &Cluster| {
+        let counters = cluster.counters();
+        counters.get("handoff_sent_bytes") + counters.get("fetched_bytes")
+    };
+    let before = moved(&cluster);
+    if has_outage {
+        cluster.isolate(&[C, C + 3, C + 6]);
+    }
+    cluster.run_for(seconds(10));
+    if has_churn {
+        cluster.join(0);
+        assert!(cluster.leave(B + 3, A));
+    }
+    for key in keys.iter().cycle().take(1200) {
+        cluster.begin(A, key, add("pen", 1));
+        cluster.run_for(millis(100));
+    }
+    cluster.heal();
+    cluster.settle();
+    moved(&cluster) - before
+}
+
+#[test]
+#[should_panic = "far more has moved than differs"]
+fn churn_during_an_outage_moves_no_more_than_twice_what_the_two_do_apart() {
+    let apart = bytes_moved(true, false) + bytes_moved(false, true);
+    let together = bytes_moved(true, true);
+    assert!(
+        together <= 2 * apart,
+        "far more has moved than differs: {together} bytes, against {apart}"
     );
 }

@@ -3,15 +3,16 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use cartwheel_checker::{OperationId, Write};
-use cartwheel_protocol::Traffic;
+use cartwheel_checker::{OperationId, Read, Request, Write};
+use cartwheel_protocol::{List, Place, Traffic};
+use cartwheel_ring::{Partition, Space};
 use cartwheel_sim::{
-    Bottleneck, Cluster, Cpu, Packet, Shape, SlowLink, add, cart, expire, millis, object, put,
-    seconds,
+    Bottleneck, Cluster, Cpu, Host, Packet, Shape, SlowLink, add, cart, expire, millis, object,
+    put, seconds,
 };
 
-use super::{A, B, C, answer_to, cluster_of, shape};
-use crate::cart_bound_for;
+use super::{A, B, C, add_once, answer_to, at_snapshot, cluster_of, read_strictly, shape};
+use crate::{cart_bound_for, may_bring_rows};
 
 /// No message is lost.
 #[test]
@@ -274,4 +275,135 @@ fn an_add_is_told_its_quantity_while_all_owners_are_new() {
     let added = cluster.save(0, &key, add("mug", 1));
     let reported = cluster.operation(added).reported;
     assert_eq!(reported.expect("the add has no quantity"), 2);
+}
+
+/// The sleeper cannot tell the dead owner from a slow witness of a revert.
+#[test]
+#[should_panic = "the pause cost more than a round trip"]
+fn a_pause_costs_a_read_only_a_round_trip_although_an_owner_dies_meanwhile() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 1);
+    cluster.pause(A);
+    cluster.crash(B);
+    cluster.run_for(seconds(5));
+    cluster.resume(A);
+    let began = cluster.now();
+    assert_eq!(read_strictly(&mut cluster, A, &key, 2), "1 pen");
+    let took = cluster.now() - began;
+    assert!(
+        took < millis(700),
+        "the pause cost more than a round trip: {took:?}"
+    );
+}
+
+/// Makes the links of `A` thin, with a short queue. Each of `uploaders` then keeps them full for minutes.
+fn fill_links(cluster: &mut Cluster, uploaders: &[Host]) {
+    let link = SlowLink {
+        bottleneck: Some(Bottleneck {
+            bytes_per_second: 16_000,
+            queue: millis(20),
+        }),
+        ..SlowLink::default()
+    };
+    cluster.slow_links_of(&[A], link);
+    for &host in uploaders {
+        let photo = Write {
+            w: 3,
+            ..put(None, &format!("large{host}"))
+        };
+        cluster.begin(host, &object(&format!("photo{host}")), photo);
+    }
+    cluster.run_for(seconds(5));
+}
+
+/// The simulator waits a minute for a listing.
+#[test]
+#[should_panic = "was answered with None"]
+fn a_listing_is_answered_although_streams_leave_no_room_for_datagrams() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(A, &key, add("mug", 1));
+    fill_links(&mut cluster, &[A, B, C]);
+    let partition = cluster.layout().partition_of(&key);
+    let list = List {
+        space: Space::Cart,
+        from: Place::start_of(partition),
+        until: Partition(partition.0 + 1),
+        limit: 10,
+        strict: true,
+    };
+    assert_eq!(cluster.list(A, list).unwrap().keys.len(), 1);
+}
+
+/// Only the reader's node has the add and its idempotency record, so the read must share them with another owner.
+#[test]
+#[should_panic = "the second round got no answer"]
+fn a_read_ends_its_second_round_although_streams_leave_no_room_for_datagrams() {
+    let read_after = |has_add: bool, uploaders: &[Host]| {
+        let (key, mut cluster) = (cart("k"), cluster_of(1));
+        let is_photo = |packet: &Packet| packet.bytes.len() > 1000;
+        cluster.hold(move |packet| may_bring_rows(packet) && !is_photo(packet));
+        if has_add {
+            cluster.save(
+                A,
+                &key,
+                Write {
+                    w: 1,
+                    ..add_once("mug")
+                },
+            );
+        }
+        fill_links(&mut cluster, uploaders);
+        let read = Read {
+            r: 2,
+            strict: true,
+            ..Read::default()
+        };
+        let read = cluster.submit(A, &key, Request::Read(read));
+        cluster.run_until(seconds(60), |it| it.outcome(read).is_some());
+        cluster.says(read)
+    };
+    assert_eq!(read_after(true, &[]), "1 mug");
+    assert_eq!(read_after(false, &[A, B, C]), "nothing");
+    assert_eq!(
+        read_after(true, &[A, B, C]),
+        "1 mug",
+        "the second round got no answer"
+    );
+}
+
+/// The peers have started within what looks like a pause of 45 days, so the node catches up. Only those processors count
+/// that are fast enough without the jump.
+#[test]
+#[should_panic = "the jump made a write late"]
+fn a_starved_node_saves_writes_in_time_after_a_jump_of_its_clock() {
+    let slowest_write = |per_event: Duration, has_jump: bool| {
+        let mut cluster = cluster_of(3);
+        cluster.hosts().for_each(|host| cluster.restart(host));
+        cluster.settle();
+        cluster.starve(
+            A,
+            Cpu {
+                per_event,
+                ..Cpu::default()
+            },
+        );
+        cluster.run_for(seconds(5));
+        if has_jump {
+            cluster.jump_clock(A, seconds(45 * 86_400));
+        }
+        let times = (0..50).map(|number| {
+            cluster.run_for(millis(100));
+            let began = cluster.now();
+            cluster.save(A, &cart(&(number % 7).to_string()), add("mug", 1));
+            cluster.now() - began
+        });
+        times.max().unwrap()
+    };
+    for per_event in (7..=12).map(millis) {
+        let [usual, took] = [false, true].map(|has_jump| slowest_write(per_event, has_jump));
+        assert!(
+            usual > seconds(2) || took <= seconds(2),
+            "the jump made a write late: {took:?}, against {usual:?}"
+        );
+    }
 }
