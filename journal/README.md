@@ -212,7 +212,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A write to a hot cart waited for a witness that was behind a queue](bug-hot-write-waits-for-its-witness.md) (fixed).
 - [A hot cart's writes took ten seconds with healthy nodes in reach](bug-hot-write-waits-for-its-first-fallbacks.md) (fixed): they now leave its first fallbacks in time.
 - [A write can be late after its coordinator's clock has jumped](bug-late-write-after-a-clock-jump.md) (not fixed): the node catches up, for which a starved one has no time.
-- [300 nodes with a hot cart stop answering](bug-collapse-at-300-nodes.md) (open): four causes are mended, but 300 real nodes have not been run since the last.
+- [300 nodes with a hot cart stop answering](bug-collapse-at-300-nodes.md) (open): four causes are mended, but traffic between 300 real nodes still grows after a heal.
 - [Founding 600 nodes under load ran away](bug-founding-runs-away.md) (fixed, but slow): marks went round while rings differed, and reads asked the previous owners of each.
 - [A read's second round never ends behind a narrow stream](bug-second-round-never-ends.md) (fixed).
 - [A strict read never ended on a very slow stream](bug-reread-pages-pile-up.md) (fixed): copies of a reply piled up ahead of it.
@@ -220,7 +220,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [`HINCRBY` answers nil with healthy owners in reach](bug-nil-with-owners-in-reach.md) (fixed): it reads its line for as long as its 2 s allow.
 - [A line's details could make its cart unreadable](bug-unparsable-details.md) (fixed): they are now refused if a strict JSON parser would refuse them.
 - [`HDEL` and `DEL` were refused for a whole outage](bug-removals-refused-after-a-restart.md) (fixed): they now take their context from a restarted owner's disk.
-- [A node that was cut off refused late](bug-late-refusal.md) (fixed): a node that hears nobody asks everybody.
+- [A node that was cut off refused late](bug-late-refusal.md) (fixed in part): a node that hears nobody asks everybody, but waits longer after a slow pong.
+- [Reads are degraded just after an owner's clock has jumped](bug-degraded-after-a-clock-jump.md) (open): the cause is not known.
 - [A write was refused without a try of a member that was back](bug-refused-without-a-try.md) (fixed).
 - [One dead member keeps new owners from voting](bug-dead-member-stops-new-owners.md) (fixed, unless the guides and the new owners all restart during the move): the last voters go on guiding.
 - [A bad sector and a restart stop two owners until an operator acts](bug-bad-sector-and-restart.md) (open): each waits for the other to vote.

@@ -1,6 +1,6 @@
 # 300 nodes with a hot cart stop answering
 
-*2027-01-05. Status: open. Four causes are mended. The 300 nodes collapsed with the first three, and have not been run with the fourth.*
+*2027-01-05. Status: open. Four causes are mended. With all four, traffic between the 300 nodes still grows after the heal.*
 
 ## How it showed
 
@@ -72,6 +72,18 @@ With 7,000 both were overloaded, and neither had recovered a minute after the he
 and left 60,543 requests unanswered where the other left none. So those runs show that the multiplier is gone, and not that the collapse is.
 
 A mark still goes without dots if they have over 8,192 runs with the copy's, or if that copy is not in memory. The `hot-cart` storms still break their limits: at 600 nodes 4,865 requests go unanswered while the owners limp, and just after.
+
+## With all four fixes
+
+The 300 nodes were run once at `f8152a8`, on sixteen cores of a machine that did nothing else. Its load average was 3 at the start, and the nodes themselves took it to 289. **The test failed.** `a316d8b` was then run once in the same way.
+
+| Commit | Before the faults, MB/s | In the cut | In the minute after the heal | Bytes at its end (limit 1.25) | Peak of packets (limit 2) |
+|---|--:|--:|--:|--:|--:|
+| `f8152a8` | 83 to 109 | 92 to 169 | 148 to 386 | **3.6** times steady | 1.7 times |
+| `a316d8b` | 77 to 106 | 135 to 220 | 246 to 538 | **5.6** times | 1.5 times |
+
+In both runs both loads ended with no wrong answer. Their reports were not kept, so how many requests went unanswered is not known. The cores were full for most of the run of `f8152a8`, and its traffic was still rising at the end.
+So the fourth fix may help, but it is no cure. One run of each says little: the earlier run of `a316d8b` had 33 MB/s before the faults, and we do not know why these had nearly three times that.
 
 ## Cost
 

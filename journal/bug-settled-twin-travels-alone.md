@@ -47,3 +47,16 @@ After a heal, a partition's repair and hints can wait for up to a minute on an o
 **Settling a record only once every owner has it**, so that repair brings it to the owner that was away. That cured the case that is left, and broke six other stories. In one a wiped owner did not catch up while a cart was hot,
 and in another an owner that had restarted did not catch up while deliveries were late. A rejoin also replayed the records of its outage. And the list of unsettled records holds 131,072, so any long outage of one owner would fill it, and degrade the reads of healthy carts.
 That is worse than a degraded read which is wrong until the heal, so it was undone. An index on the disk would lift that limit, and has not been built.
+
+## Seen again at `f8152a8`
+
+The recorder found five degraded reads that counted a retry twice. No read that was not degraded did, and every cart ended right. Only the first fits the cause above on its face, and none has been traced.
+
+| Run | Reads | The read went through |
+|---|--:|---|
+| `unreadable`, 420111 | 1 | The owner on the small side, 0.06 s after the heal. Each side had taken an attempt |
+| `all,hot`, 420147 | 2 | An owner, within 0.05 s of the second attempt. A data center was cut off, and so were random pairs. Both attempts were degraded |
+| `all,hot`, 420147 | 1 | No owner, 1.1 s after that heal, while the second attempt was under way |
+| `links,long`, 420148 | 1 | No owner, 1 s after the last attempt. It could reach two owners, which could not reach each other. The third was cut off |
+
+The last was told in the simulator, with 180 retries and 2,160 reads. None counted twice.

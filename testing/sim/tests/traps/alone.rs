@@ -49,6 +49,28 @@ fn two_nodes_that_were_idle_while_they_were_cut_off_refuse_their_first_write_in_
     );
 }
 
+/// A known issue. The node gives each member twice the last round trip that it measured, on top of the usual time.
+#[test]
+#[should_panic = "its client has had to send it again"]
+fn a_node_whose_last_pong_was_slow_refuses_its_first_write_in_time() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let link = SlowLink {
+        delay: millis(1500),
+        ..SlowLink::default()
+    };
+    cluster.slow_links_of(&[LONER], link);
+    cluster.run_for(seconds(6));
+    cluster.isolate(&[LONER]);
+    cluster.run_for(seconds(10));
+    let write = cluster.begin(LONER, &key, add("mug", 1));
+    cluster.run_for(seconds(2));
+    assert_eq!(
+        cluster.says(write),
+        "refused",
+        "its client has had to send it again"
+    );
+}
+
 /// The node has given every member up, and has lately searched them all for an earlier write. Then one is back.
 #[test]
 fn a_write_is_not_refused_without_a_try_of_every_member() {
