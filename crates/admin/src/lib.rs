@@ -42,6 +42,8 @@ pub struct Options {
     /// For how long a few sectors must fail to be read before the node does without them, if the other owners vote
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     pub bad_sector_after: u64,
+    // Gains cuts and delays without root; there is nothing to measure. Off because one admin request could then cut a
+    // node off. Turn it on for tests, and never in production. See journal/fault-runs.md.
     /// Let the admin API delay, drop and cut what this node sends to its peers. For tests only
     #[arg(long)]
     pub allow_faults: bool,

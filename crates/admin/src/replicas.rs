@@ -28,6 +28,8 @@ const SMALL_COPY_BYTES: usize = 32 << 10;
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct Scope {
+    // Gains a look at a fallback's copy, with no other node asked (not measured). Off because owners are what one
+    // compares. Turn it on to see what one node holds. It has no journal entry.
     /// Show only this node's copy, even if it is a fallback's.
     #[serde(default)]
     local: bool,

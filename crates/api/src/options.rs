@@ -11,10 +11,15 @@ pub struct Options {
     #[arg(long, value_name = "IP:PORT")]
     pub http_addr: SocketAddr,
 
+    // Gains stock Redis clients; there is nothing to measure. Off so that no port is open unasked. Turn it on if any
+    // client speaks Redis. See journal/stock-clients.md.
     /// Where to listen for the Redis protocol
     #[arg(long, value_name = "IP:PORT")]
     pub redis_addr: Option<SocketAddr>,
 
+    // Gains Redis reads in an outage. Without it they all fail in a data center that is cut off, and 106 of 300 failed
+    // with one of nine nodes down and another restarted. Off because a Redis reply cannot say that it is stale. Turn it
+    // on if every client would rather show an old cart than none. See journal/bug-redis-reads-were-stale-in-silence.md.
     /// Let Redis's own reads, such as HGETALL, answer from whatever is in reach when they cannot be sure to be up to date.
     /// Otherwise they wait, and then fail with TRYAGAIN, unless their connection has sent READONLY
     #[arg(long)]
@@ -28,10 +33,15 @@ pub struct Options {
     #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port, requires = "redis_addr")]
     pub advertise_redis: Option<String>,
 
+    // Gains roles for clients; its cost was not measured. Off so that a node on loopback needs no set-up. Turn it on
+    // for any node that listens beyond loopback. See journal/tokens-file.md.
     /// Require the tokens in this file, which `cartwheel token` writes. Changes take effect by themselves
     #[arg(long, value_name = "FILE")]
     pub tokens_file: Option<PathBuf>,
 
+    // Gains a node that needs no tokens; any gain in speed was not measured. Off because whoever can connect can then
+    // read every cart and remove members. Turn it on only where the network itself admits nobody else. It has no
+    // journal entry of its own; journal/strangers.md has the limits that such a node goes without.
     /// Listen beyond loopback with no tokens: whoever can connect can do anything
     #[arg(long, conflicts_with = "tokens_file")]
     pub allow_unauthenticated: bool,
@@ -40,6 +50,9 @@ pub struct Options {
     #[arg(long, value_name = "HOST")]
     pub allowed_host: Vec<String>,
 
+    // Gains secrecy for carts and tokens on their way to clients. Its cost in speed was not measured; 2,000 clients
+    // that read no replies took 202 MiB with it and 163 without. Off because it needs a certificate. Turn it on unless
+    // the network to the clients is trusted. See journal/client-memory.md and journal/sharing.md.
     /// Speak only TLS to clients, with this PEM certificate chain. Changes take effect by themselves
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     pub tls_cert: Option<PathBuf>,

@@ -21,6 +21,8 @@ pub struct Options {
     #[command(flatten)]
     pub load: Load,
 
+    // Gains output that a program can parse; there is nothing to measure. Off because people read tables. Turn it on in
+    // scripts, and for shards. See journal/load-generator.md.
     /// Print the report as JSON, with the histograms that --merge needs.
     #[arg(long)]
     pub json: bool,
@@ -73,10 +75,16 @@ pub struct Load {
     #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true)]
     pub seed: u64,
 
+    // Gains reads that show the shopper's own add where quorums do not overlap: none missed it, against 0.35%, and read
+    // p99 was 42 ms against 14 (docs/results/speed.md). Off because the standard workload sends no tokens. Turn it on
+    // to model a shop that does. See journal/load-generator.md.
     /// Send each read with the token of that shopper's latest add.
     #[arg(long)]
     pub after: bool,
 
+    // Gains exact checks of writes that are sent again. Off because keys cost 36% of the throughput
+    // (docs/results/cost.md). Turn it on for runs with faults, or to model a shop that sends keys. See
+    // journal/load-generator.md and journal/idempotency.md.
     /// Send each write with an idempotency key.
     #[arg(long)]
     pub idempotency_keys: bool,

@@ -32,6 +32,8 @@ pub struct Shape {
     /// How many nodes a write waits for [default: a majority of the N replicas; with -r, enough that R + W > N, and at least 2]
     #[arg(short, long, value_name = "COUNT")]
     w: Option<usize>,
+    // `local` gains faster reads, and is off because they can be stale in silence. `Reads::Local` has the figures, and
+    // says when to turn it on. See journal/leases.md.
     /// `quorum`: every read asks R owners. `local`: an owner answers reads alone, under leases. Give each data center
     /// two machines: one that is alone, and is suspended with its clocks or put back to a snapshot, reads stale data
     /// without saying so

@@ -148,9 +148,14 @@ pub struct Restore {
     /// A name for the new cluster, the same on every machine [default: the backup's own id]
     #[arg(long = "as", value_name = "NAME")]
     name: Option<String>,
+    // Gains a node that rejoins production with most of its rows; the time saved was not measured. Off because a
+    // restore drill once took over production's names. Turn it on to put back a node of the live cluster whose disk is
+    // gone. See journal/restoring.md.
     /// Make no new cluster: the node will call its old peers, and a process that still runs on this disk loses its name
     #[arg(long, conflicts_with = "name")]
     same_cluster: bool,
+    // Gains whatever can still be read of a damaged copy; how much was not measured. Off because the restored cluster
+    // may then lack saved writes. Turn it on when there is no sound backup. See journal/bug-restore-checks-nothing.md.
     /// Restore a copy that is damaged all the same. The node keeps what it can read of it
     #[arg(long)]
     salvage: bool,

@@ -34,6 +34,8 @@ pub struct Connection {
     /// Use TLS, and trust the PEM certificates in this file rather than the system's
     #[arg(long, global = true, env = "CARTWHEEL_TLS_CA", value_name = "FILE")]
     tls_ca: Option<PathBuf>,
+    // Gains output that a program can parse; there is nothing to measure. Off because people read tables. Turn it on in
+    // scripts. It has no journal entry.
     /// Print JSON, for scripts
     #[arg(long, global = true)]
     pub json: bool,

@@ -24,6 +24,8 @@ struct Quorums {
     /// How many nodes a write waits for [default: the cluster's W]
     #[arg(short, global = true)]
     w: Option<usize>,
+    // Gains an error in place of a degraded answer (not measured). Off so that a cart can be looked at in an outage.
+    // Turn it on before acting on the answer. See journal/bug-reads-miss-degraded-writes.md.
     /// Fail rather than read a degraded answer
     #[arg(long, global = true)]
     strict: bool,
@@ -250,6 +252,8 @@ enum ObjectAction {
     /// Show its versions
     Get {
         key: String,
+        // Gains the exact bytes; there is nothing to measure. Off because it cannot show siblings. Turn it on to save a
+        // value to a file. It has no journal entry.
         /// Write the bytes of its one version, and fail if it has more or none
         #[arg(long)]
         raw: bool,
@@ -259,6 +263,8 @@ enum ObjectAction {
         key: String,
         /// [default: standard input]
         value: Option<String>,
+        // Saves the read before the put (not measured). Off because the old versions then stay as siblings. Turn it on
+        // for a new key, or to make siblings on purpose. It has no journal entry.
         /// Do not read first: put a sibling beside whatever is there
         #[arg(long)]
         blind: bool,

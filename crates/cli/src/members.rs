@@ -20,6 +20,8 @@ pub struct Join {
     /// Its data center
     #[arg(long)]
     dc: String,
+    // Gains a preview that changes nothing; there is nothing to measure. Off because the command is for making the
+    // change. Turn it on to plan one. See journal/operating.md.
     /// Only show what would move
     #[arg(long)]
     dry_run: bool,
@@ -82,12 +84,19 @@ impl Join {
 pub struct Dismiss {
     /// The node's name
     name: String,
+    // Gains a preview that changes nothing; there is nothing to measure. Off because the command is for making the
+    // change. Turn it on to plan one. See journal/operating.md.
     /// Only show what would move
     #[arg(long)]
     dry_run: bool,
+    // Gains a run with no terminal; there is nothing to measure. Off because a wrong name takes out a healthy node.
+    // Turn it on in scripts. It has no journal entry.
     /// Do not ask first
     #[arg(short, long)]
     yes: bool,
+    // Gains a command that returns at once (not measured). Off because success then means only that the order was
+    // taken. Turn it on in a script that goes on to `status --wait`. See
+    // journal/bug-revoked-machine-through-a-joiner.md.
     /// Do not wait for the partitions to move
     #[arg(long)]
     no_wait: bool,

@@ -16,6 +16,8 @@ const EARLY_LOOKS: usize = 2;
 
 #[derive(clap::Args)]
 pub struct Repair {
+    // Gains a command that returns at once (not measured). Off because success then means only that the order was
+    // taken. Turn it on in a script that goes on to `status --wait`. It has no journal entry.
     /// Only start it
     #[arg(long)]
     no_wait: bool,
@@ -89,6 +91,9 @@ impl Repair {
     after_help = "A rate is in bytes a second, such as 20MiB. A change lasts until a node restarts."
 )]
 pub struct Pace {
+    // The node's `--no-pacing`, while it runs. It gained a catch-up in 23 s against 35, and is off because read p99 was
+    // then 69 ms against 48. Turn it on when catching up matters more than latency, and undo it with `--on`. See
+    // journal/pacing.md.
     /// Let background work go as fast as it can, whatever that does to requests
     #[arg(long)]
     off: bool,

@@ -106,6 +106,12 @@ pub enum Reads {
     /// It asks R owners, so each read crosses a link between data centers.
     #[default]
     Quorum,
+    // Gains reads that stay in their data center. On the holiday workload, read p99 was 4.3 ms against 56.6, and a
+    // CPU-second did 28,780 operations against 23,410, but write p99 was 71.7 ms against 44.5. Those two builds
+    // differed in other fixes too, and later ones have made leases dearer (docs/results/cost-of-the-fixes.md). Off
+    // because a read can then be stale without saying so. Turn it on if reads must meet 50 ms, each data center has two
+    // machines or more, and none is ever suspended or put back to a snapshot. See journal/leases.md and
+    // journal/bug-suspended-machine-reads-stale.md.
     /// It holds leases from other owners, and answers alone while they last. Writes wait for every holder.
     /// A data center's only machine, if its clock stops while it is suspended, takes an old lease for a running one, and reads stale data.
     Local,

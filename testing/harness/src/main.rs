@@ -38,6 +38,8 @@ struct RunArgs {
     /// `quorum` or `local`, as for `cartwheel init --reads`
     #[arg(long, default_value = "quorum")]
     cluster_reads: String,
+    // Gains a run at loopback's speed (not measured). Off because real links are slow, and races need that. Turn it on
+    // to tell a fault's effect from the links'. See journal/fault-runs.md.
     /// Leave out the delay and loss of regional links
     #[arg(long)]
     no_delay: bool,

@@ -50,12 +50,16 @@ pub struct Workload {
     /// Decides what the shoppers do and, in a run, the faults
     #[arg(long, default_value_t = Self::default().seed)]
     pub seed: u64,
+    // Gains a test of convoys: without it, only 7 of 366,000 requests shared one. Off because shoppers do not behave
+    // so. Turn it on after a change to convoys. See journal/fault-runs.md.
     /// Have them all ask about one key at the same instant, again and again, so that requests share convoys
     #[arg(long)]
     pub rush: bool,
     /// The share of them that use the Redis protocol
     #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
     pub redis: f64,
+    // Gains fewer writes whose outcome is unknown (not measured). Off because real clients give up. Turn it on to check
+    // what slow writes do in the end. It has no journal entry.
     /// Have them wait for every write that they will not send again, even a Redis command that reads first
     #[arg(long)]
     pub patient: bool,

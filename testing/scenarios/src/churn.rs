@@ -56,6 +56,8 @@ pub struct Args {
     /// Rounds of two overlapping changes, before a burst of ten
     #[arg(long, default_value_t = 3)]
     rounds: usize,
+    // Gains a shorter run (not measured). Off because the burst is the hardest part. Turn it on to study steady churn
+    // alone. It has no journal entry.
     /// Leave the burst out
     #[arg(long)]
     no_burst: bool,

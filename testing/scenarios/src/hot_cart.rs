@@ -15,9 +15,13 @@ const MOST_METADATA_BYTES: f64 = 4096.0;
 #[derive(clap::Args)]
 #[group(id = "hot-cart")]
 pub struct Args {
+    // Gains a test of what removed lines leave behind (docs/results/hot-cart-new-items.md). Off because the standard
+    // case has twenty items. Turn it on after a change to a cart's metadata. See journal/hot-carts.md.
     /// Add ever-new items and remove the old ones, instead of keeping to twenty
     #[arg(long)]
     new_items: bool,
+    // Gains one exact number to check for each line. Off because keys cost throughput, 36% on the holiday workload.
+    // Turn it on after a change to retries. See journal/load-generator.md.
     /// Give its writes idempotency keys, so that those sent again must count once
     #[arg(long)]
     idempotency_keys: bool,

@@ -21,12 +21,17 @@ const CAP_SECONDS: f64 = 5.0;
 #[derive(clap::Args)]
 #[group(id = "rejoin")]
 pub struct Args {
+    // `--cut` and `--new-keys` gain harder cases: writes on both sides, and the most hints. docs/results/scenarios.md
+    // has a run of each. They are off because the standard case is a power cut. Turn them on after a change to replay.
+    // See journal/background-bytes.md.
     /// Leave the data center running and serving its shoppers, instead of powering it off
     #[arg(long)]
     cut: bool,
     /// The worst case: every write goes to a new cart, so no hints merge
     #[arg(long)]
     new_keys: bool,
+    // Gains a faster rejoin, 23 s against 35. Off, as on a node, because read p99 was then 69 ms against 48. Turn it on
+    // to see what pacing costs. See journal/pacing.md.
     #[arg(long)]
     no_pacing: bool,
     /// The most background traffic between two data centers, in MB a second

@@ -49,6 +49,8 @@ pub struct Stage {
     #[arg(long, requires = "node_cores")]
     load_cores: Option<String>,
 
+    // Gains a run with more nodes than cores (not measured). Off because nodes that share cores disturb the timings.
+    // Turn it on when only counts matter. It has no journal entry.
     /// Let everything run on any core
     #[arg(long, conflicts_with = "node_cores")]
     unpinned: bool,

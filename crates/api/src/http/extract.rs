@@ -52,6 +52,9 @@ pub fn key_in(space: Space, path: &str) -> Result<Key, Wrong> {
 pub struct Query {
     r: Option<usize>,
     pub w: Option<usize>,
+    // Gains an error in place of an answer that may lack saved writes; how many more reads then fail was not measured.
+    // Off because reads then fail in a data center that is cut off. Turn it on where a wrong cart costs more than none,
+    // as at checkout. See journal/bug-reads-miss-degraded-writes.md.
     pub strict: Option<bool>,
     after: Vec<String>,
     page: Option<PageCursor>,

@@ -29,6 +29,8 @@ struct ListQuery {
     /// About how many keys to list. 100 if absent.
     #[param(minimum = 1, maximum = 1000)]
     count: Option<u64>,
+    // Gains an error in place of a page that may lack keys (not measured). Off so that a listing goes on in an outage.
+    // Turn it on when every key must be seen. See journal/listing.md.
     /// Answer 503 rather than give a degraded page.
     strict: Option<bool>,
 }

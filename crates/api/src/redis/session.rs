@@ -26,6 +26,8 @@ pub struct Session<'a> {
     name: Option<Vec<u8>>,
     protocol: Protocol,
     proof: Option<Proof>,
+    // What `--redis-stale-reads` gains, for one connection, and off for the same reason. Turn it on for connections
+    // that only display carts. See journal/bug-redis-reads-were-stale-in-silence.md.
     /// From `READONLY` until `READWRITE`.
     takes_stale_reads: bool,
     /// From `MULTI` until `EXEC` or `DISCARD`.

@@ -58,6 +58,9 @@ pub struct Args {
     pub log_level: tracing::Level,
     #[arg(long, value_name = "FORMAT", default_value = "text")]
     pub log_format: LogFormat,
+    // Gains that a launcher which dies leaves no nodes behind; there is nothing to measure. Off because a service's
+    // standard input is closed from the start. Turn it on when another program starts the node and holds that pipe. It
+    // has no journal entry.
     /// Stop when standard input is closed, so as not to outlive whoever started the node
     #[arg(long)]
     pub stop_with_stdin: bool,
@@ -100,6 +103,9 @@ pub struct Memory {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Background work")]
 struct Background {
+    // Gains a faster catch-up: 23 s against 35 after an outage of 40 s, in one run of each (docs/results/scenarios.md).
+    // Off because the worst read p99 after the heal was then 69 ms against 48, where the limit is 50. Turn it on while
+    // no shoppers are served, as after a restore. See journal/pacing.md.
     /// Let handoff, repair and moves go as fast as they can, whatever that does to requests
     #[arg(long)]
     no_pacing: bool,

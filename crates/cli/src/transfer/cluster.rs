@@ -39,6 +39,10 @@ pub struct ClusterOptions {
     /// How many requests to have under way at once. Lower it to spare a busy cluster
     #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=1000))]
     parallel: u16,
+    // Gains a transfer with two or more members away, which otherwise fails; any gain in time was not measured. Off
+    // because saved writes may then be missing from an export, or revive a cart after an import. Turn it on when an
+    // incomplete copy now is better than none. See journal/bug-export-omits-carts.md and
+    // journal/bug-import-revives-carts.md.
     /// Go on however many members are away. Writes that only they have are missed, and may appear later
     #[arg(long)]
     pub allow_unsettled: bool,

@@ -38,12 +38,17 @@ const KEEP_FAILING: &str = "writes to Cartwheel keep being degraded or unanswere
 #[derive(Default, PartialEq, Eq, clap::Args)]
 #[command(next_help_heading = "From Redis")]
 pub struct RedisOptions {
+    // Gains a move with the shop open: its writers pause for about a second, for any number of keys. Off because the
+    // import then never ends by itself. Turn it on if Redis is still being written to. See journal/import.md.
     /// Keep copying Redis's changes, until Ctrl-C or SIGTERM says that its writers have stopped
     #[arg(long)]
     follow: bool,
     /// Import only the keys that begin with this. It may be repeated
     #[arg(long)]
     prefix: Vec<String>,
+    // Gains an exact copy, without the keys that Redis has dropped since an earlier import; there is nothing to
+    // measure. Off because it also deletes carts that only Cartwheel ever had. Turn it on to repeat an import before
+    // any shopper writes to Cartwheel. It has no journal entry of its own; journal/import.md has the design.
     /// Delete the keys that Cartwheel has and Redis lacks. Only keys with one of the prefixes, if any are given
     #[arg(long)]
     delete_extra: bool,

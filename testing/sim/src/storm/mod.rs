@@ -62,9 +62,14 @@ pub struct Storm {
     /// They share fifteen machines, so a multiple of 15 is best
     #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u16).range(15..))]
     pub nodes: u16,
+    // Gains a test of a fault and a hot cart at once; what that adds was not measured. Off so that each storm has one
+    // cause. Turn it on after a change to hot carts. See journal/simulating-storms.md.
     /// Add the hot cart to a scenario that has none
     #[arg(long)]
     pub hot_cart: bool,
+    // Gains a storm with the reads that a cluster has by default; the difference was not measured here. Off because the
+    // storms' limits date from when leases were the default. Turn it on after a change to reads. See
+    // journal/simulating-storms.md.
     /// Have the nodes hold no leases, so that every read asks R owners
     #[arg(long)]
     pub quorum_reads: bool,
