@@ -107,40 +107,40 @@ impl Expiries {
         }
     }
 
-    /// Goes on with the node's own requests that have ended.
-    pub fn take_replies(
+    /// Goes on after a sweep's read, or a write that readers wait for.
+    pub fn take_reply(
         &mut self,
         local: &mut Local,
         convoys: &mut ReadConvoys,
         checks: &mut SizeChecks,
+        ticket: Ticket,
+        reply: Option<Reply>,
     ) {
-        while let Some((ticket, reply)) = local.own_replies.pop() {
-            if let Some(key) = self.sweeps.remove(&ticket) {
-                self.swept_keys.remove(&key);
-            }
-            let Some(Held {
-                question,
-                readers,
-                found,
-                survivors,
-            }) = self.saving.remove(&ticket)
-            else {
-                continue;
-            };
-            self.readers -= readers.len();
-            if let (Some(Reply::Saved(_)), Some(survivors)) = (&reply, survivors) {
-                local.counters.expiries += 1;
-                local.counters.partial_expiries += u64::from(survivors);
-            }
-            // Unless a majority of the owners has the write, a later read may miss it.
-            let degraded = !matches!(reply, Some(Reply::Saved(saved)) if !saved.degraded);
-            let outcome = if degraded && question.strict {
-                Err(Refusal::OnlyDegraded)
-            } else {
-                Ok(Found { degraded, ..found })
-            };
-            answer_all(local, convoys, checks, &question, readers, outcome);
+        if let Some(key) = self.sweeps.remove(&ticket) {
+            self.swept_keys.remove(&key);
         }
+        let Some(Held {
+            question,
+            readers,
+            found,
+            survivors,
+        }) = self.saving.remove(&ticket)
+        else {
+            return;
+        };
+        self.readers -= readers.len();
+        if let (Some(Reply::Saved(_)), Some(survivors)) = (&reply, survivors) {
+            local.counters.expiries += 1;
+            local.counters.partial_expiries += u64::from(survivors);
+        }
+        // Unless a majority of the owners has the write, a later read may miss it.
+        let degraded = !matches!(reply, Some(Reply::Saved(saved)) if !saved.degraded);
+        let outcome = if degraded && question.strict {
+            Err(Refusal::OnlyDegraded)
+        } else {
+            Ok(Found { degraded, ..found })
+        };
+        answer_all(local, convoys, checks, &question, readers, outcome);
     }
 
     pub fn waiting_readers(&self) -> usize {

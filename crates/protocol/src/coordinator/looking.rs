@@ -60,13 +60,7 @@ impl Looks {
         }
     }
 
-    /// Begins the reads, and takes the replies to earlier ones.
-    pub fn advance(
-        &mut self,
-        local: &mut Local,
-        reads: &mut ReadConvoys,
-        writes: &mut WriteConvoys,
-    ) {
+    pub fn begin_reads(&mut self, local: &mut Local, reads: &mut ReadConvoys) {
         for waiting in std::mem::take(&mut self.arriving) {
             let ticket = begin(local, reads, &waiting.destination.key);
             self.waiting.insert(ticket, (waiting, local.real_now));
@@ -78,36 +72,42 @@ impl Looks {
                 local.counters.looks_given_up += 1;
             }
         }
-        if self.waiting.is_empty() && self.dating.is_empty() {
-            return;
-        }
-        for (ticket, reply) in std::mem::take(&mut local.own_replies) {
-            let found = match &reply {
-                Some(Reply::Found(found)) => Some(found),
-                _ => None,
-            };
-            if let Some((mut waiting, began)) = self.waiting.remove(&ticket) {
-                match found.filter(|found| found.source == Source::FitCopy) {
-                    Some(found) => {
-                        let look = look_at(found, local.real_now - began);
-                        waiting.writer.correct(local, &look);
-                    }
-                    None => local.counters.looks_given_up += 1,
+    }
+
+    pub fn awaits(&self, ticket: Ticket) -> bool {
+        self.waiting.contains_key(&ticket) || self.dating.contains_key(&ticket)
+    }
+
+    pub fn take_reply(
+        &mut self,
+        local: &mut Local,
+        writes: &mut WriteConvoys,
+        ticket: Ticket,
+        reply: Option<Reply>,
+    ) {
+        let found = match &reply {
+            Some(Reply::Found(found)) => Some(found),
+            _ => None,
+        };
+        if let Some((mut waiting, began)) = self.waiting.remove(&ticket) {
+            match found.filter(|found| found.source == Source::FitCopy) {
+                Some(found) => {
+                    let look = look_at(found, local.real_now - began);
+                    waiting.writer.correct(local, &look);
                 }
+                None => local.counters.looks_given_up += 1,
+            }
+            waiting.go_on(local, writes);
+        } else if let Some((key, made)) = self.dating.remove(&ticket) {
+            let look = found.map(|found| look_at(found, Duration::ZERO));
+            if let Some(escort) = look.and_then(|look| look.dating(&made)) {
+                let (w, since) = (local.settings.w, local.now);
+                let waiting = Waiting {
+                    destination: Destination { key, w },
+                    writer: Writer::of_escort(local, escort),
+                    since,
+                };
                 waiting.go_on(local, writes);
-            } else if let Some((key, made)) = self.dating.remove(&ticket) {
-                let look = found.map(|found| look_at(found, Duration::ZERO));
-                if let Some(escort) = look.and_then(|look| look.dating(&made)) {
-                    let (w, since) = (local.settings.w, local.now);
-                    let waiting = Waiting {
-                        destination: Destination { key, w },
-                        writer: Writer::of_escort(local, escort),
-                        since,
-                    };
-                    waiting.go_on(local, writes);
-                }
-            } else {
-                local.own_replies.push((ticket, reply));
             }
         }
     }

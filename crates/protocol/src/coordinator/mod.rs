@@ -122,10 +122,11 @@ impl Coordinator {
 
     /// Whatever happens may send some on their way.
     fn start_convoys(&mut self, local: &mut Local) {
-        (self.replicas.recounts).advance(local, &mut self.read_convoys);
-        (self.replicas.looks).advance(local, &mut self.read_convoys, &mut self.write_convoys);
-        self.expiries
-            .take_replies(local, &mut self.read_convoys, &mut self.size_checks);
+        (self.replicas.recounts).begin_reads(local, &mut self.read_convoys);
+        (self.replicas.looks).begin_reads(local, &mut self.read_convoys);
+        while let Some((ticket, reply)) = local.own_replies.pop() {
+            self.take_own_reply(local, ticket, reply);
+        }
         self.size_checks
             .start(local, &mut self.read_convoys, &mut self.write_convoys);
         while let Some(convoy) = self.read_convoys.next_to_leave() {
@@ -153,6 +154,21 @@ impl Coordinator {
             || self.replicas.looks.has_arrivals()
         {
             self.start_convoys(local);
+        }
+    }
+
+    /// Gives the reply to one of the node's own requests to whoever still waits for it. That may answer further ones.
+    fn take_own_reply(&mut self, local: &mut Local, ticket: Ticket, reply: Option<Reply>) {
+        let Replicas {
+            recounts, looks, ..
+        } = &mut self.replicas;
+        if recounts.awaits(ticket) {
+            recounts.take_reply(local, ticket, reply);
+        } else if looks.awaits(ticket) {
+            looks.take_reply(local, &mut self.write_convoys, ticket, reply);
+        } else {
+            let (convoys, checks) = (&mut self.read_convoys, &mut self.size_checks);
+            (self.expiries).take_reply(local, convoys, checks, ticket, reply);
         }
     }
 

@@ -42,8 +42,7 @@ impl Recounts {
         self.adds
     }
 
-    /// Begins the reads, and takes the replies to earlier ones.
-    pub fn advance(&mut self, local: &mut Local, convoys: &mut ReadConvoys) {
+    pub fn begin_reads(&mut self, local: &mut Local, convoys: &mut ReadConvoys) {
         for recount in std::mem::take(&mut self.arriving) {
             local.counters.recounts += 1;
             let (ticket, read) = (own_ticket(local), Read::of(recount.key.clone()));
@@ -51,14 +50,15 @@ impl Recounts {
             self.reading.insert(ticket, recount);
             Readers::join(local, convoys, Asker::Client(ticket), read);
         }
-        if self.reading.is_empty() {
-            return;
-        }
-        for (ticket, reply) in std::mem::take(&mut local.own_replies) {
-            match self.reading.remove(&ticket) {
-                Some(recount) => self.answer(local, recount, reply),
-                None => local.own_replies.push((ticket, reply)),
-            }
+    }
+
+    pub fn awaits(&self, ticket: Ticket) -> bool {
+        self.reading.contains_key(&ticket)
+    }
+
+    pub fn take_reply(&mut self, local: &mut Local, ticket: Ticket, reply: Option<Reply>) {
+        if let Some(recount) = self.reading.remove(&ticket) {
+            self.answer(local, recount, reply);
         }
     }
 

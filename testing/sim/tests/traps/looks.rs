@@ -52,6 +52,27 @@ fn a_clear_with_a_context_from_before_the_deadline_brings_no_line_back() {
     assert_eq!(cluster.shows(0, &key), "nothing", "the pen is back");
 }
 
+/// Nobody has read the cart since its deadline, so the removal's own look must first save the expiry.
+#[test]
+fn a_removal_that_is_the_first_request_after_the_deadline_brings_no_line_back() {
+    for removal in [clear, |read| remove(read, "mug")] {
+        let key = cart("k");
+        let (mut cluster, [a, ..]) = nine(&key);
+        mug_for(seconds(1), &mut cluster, a, &key);
+        let old = cluster.read(a, &key);
+        cluster.save(a, &key, add("pen", 1));
+        cluster.run_for(seconds(1));
+        let began = cluster.now();
+        cluster.save(a, &key, removal(old));
+        let took = cluster.now() - began;
+        assert_eq!(cluster.shows(a, &key), "nothing", "the pen is back");
+        assert!(took < millis(500), "its look was given up");
+        cluster.run_for(seconds(30));
+        assert_eq!(cluster.shows(a, &key), "nothing");
+        cluster.finish();
+    }
+}
+
 /// Nothing fails, and the cart is never empty. The mug was the only line when the first context was read.
 #[test]
 fn removing_the_only_line_of_an_old_context_leaves_the_deadline_over_later_lines() {
