@@ -129,6 +129,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A log with no readable record passed as whole](bug-blank-log.md) (fixed): each file now keeps a record that no commit writes over.
 - [Expiry destroyed carts whose renewal was saved](bug-renewals-were-lost.md) (fixed): a cart is now hidden at its deadline, and destroyed only when no renewal can turn up.
 - [An emptied cart or a plain `SET` took another write's deadline](bug-deadline-of-another-write.md) (fixed): a deadline counts only while something that was seen under it is left.
+- [The retry of a deadline deleted a later add](bug-deadline-ignores-its-key.md) (fixed): its idempotency key was ignored, and is now refused.
 - [A deadline from before a delete took later adds](bug-deadline-from-before-a-delete.md) (fixed): a write that empties a cart now says when.
 - [A lifetime that was counted late took later adds](bug-late-lifetime-takes-later-adds.md) (fixed): it now takes only what its writer saw, or what surely came in time.
 - [A wrong clock and a slow owner left a lifetime without a time](bug-third-clock-is-late.md) (fixed): another machine is now asked.
@@ -144,6 +145,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [An export left out saved carts, and said that all matched](bug-export-omits-carts.md) (fixed): it now waits until no member can hold a write that reads would miss.
 - [An import brought back carts that had been checked out](bug-import-revives-carts.md) (fixed): its own degraded writes surfaced after its deletes.
 - [An import missed a failover, `SWAPDB` and the deadlines of fields](bug-import-misses-changes.md) (fixed): it exited with 0 in each case, and now fails and says what to do.
+- [A full cart could be exported and not imported](bug-full-cart-cannot-be-imported.md) (fixed): its quantities are now added if they do not fit as values.
 - [An import forgot the carts that it could not copy](bug-import-forgets-a-refusal.md) (fixed): a refusal that came just before "Ready to switch" was wiped.
 - [An import dropped live sessions on the word of its own clock](bug-import-believes-its-clock.md) (fixed): deadlines are now judged by the cluster's clocks.
 - [A backup counted an empty node as a copy](bug-backup-counts-empty-nodes.md) (fixed): it now counts the voters of each partition.
@@ -187,6 +189,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [`HINCRBY` can give a wrong answer](bug-hincrby-answers-wrongly.md) (fixed): it is now refused on text, answered in turn, and nil when the quantity is not known.
 - [Expired sessions came back, and overwritten strings showed again](bug-sessions-came-back.md) (fixed): a Redis write now carries the time of two clocks.
 - [A line can outlive its cart's deadline](bug-line-outlives-its-cart.md) (fixed, but for writes that cannot read the deadline, and deadlines from before an upgrade).
+- [A removal just after the deadline brought the cart back](bug-removal-revives-an-expired-cart.md) (fixed): the answer to its look was thrown away.
+- [`DBSIZE` estimated far below its limit](bug-dbsize-estimates-too-soon.md) (fixed): its ranges now share their budget.
 - [An `EXPIRE` that answers 0 can still give a deadline](bug-expire-answers-zero.md) (fixed): after a degraded read it now says `-UNCONFIRMED`.
 - [A read gives up on slow owners](bug-read-gives-up-on-slow-owners.md) (fixed).
 - [A read kept the votes of owners that had been replaced](bug-read-keeps-ousted-votes.md) (fixed): it now begins again when it hears of that.

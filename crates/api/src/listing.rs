@@ -5,6 +5,8 @@
 //! keys found so far suggest, so a nearly empty cluster takes few round trips.
 
 use std::ops::Range;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use cartwheel_causal::KeyType;
@@ -28,9 +30,24 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// A count divides the partitions into this many ranges, and counts them at once.
 const COUNTED_RANGES: u16 = 16;
-/// After this many keys or pages of a range, the rest of it is estimated.
+/// The rest of a range is estimated once it has had this many keys or pages, and so have the ranges on average.
 const MAX_COUNTED_KEYS: usize = 8192;
 const MAX_COUNTED_PAGES: usize = 128;
+
+/// What all the ranges of one count have gone through. Keys that share a hash tag are all in one range.
+#[derive(Default)]
+struct Effort {
+    keys: AtomicUsize,
+    pages: AtomicUsize,
+}
+
+impl Effort {
+    fn is_spent(&self) -> bool {
+        let ranges = usize::from(COUNTED_RANGES);
+        self.keys.load(Relaxed) >= ranges * MAX_COUNTED_KEYS
+            || self.pages.load(Relaxed) >= ranges * MAX_COUNTED_PAGES
+    }
+}
 
 /// Some keys that exist, and where the next page begins.
 pub struct Page {
@@ -123,24 +140,27 @@ impl<M: ReplyMemory + Sync> Lister<'_, M> {
     pub async fn count(&self) -> Result<u64, Failure> {
         let partitions = self.all_partitions();
         let width = (partitions.end / COUNTED_RANGES).max(1);
+        let effort = Effort::default();
         let counts = partitions
             .step_by(width.into())
-            .map(|first| self.count_range(first..first + width));
+            .map(|first| self.count_range(first..first + width, &effort));
         Ok(futures_util::future::try_join_all(counts)
             .await?
             .into_iter()
             .sum())
     }
 
-    async fn count_range(&self, partitions: Range<u16>) -> Result<u64, Failure> {
+    async fn count_range(&self, partitions: Range<u16>, effort: &Effort) -> Result<u64, Failure> {
         let [start, end] =
             [partitions.start, partitions.end].map(|it| Place::start_of(Partition(it)));
         let (mut keys, mut pages, mut cursor) = (0, 0, start);
-        while keys < MAX_COUNTED_KEYS && pages < MAX_COUNTED_PAGES {
+        while (keys < MAX_COUNTED_KEYS && pages < MAX_COUNTED_PAGES) || !effort.is_spent() {
             let page = self
                 .page(partitions.clone(), cursor, List::MAX_LIMIT)
                 .await?;
             (keys, pages) = (keys + page.keys.len(), pages + 1);
+            effort.keys.fetch_add(page.keys.len(), Relaxed);
+            effort.pages.fetch_add(1, Relaxed);
             let Some(next) = page.next else {
                 return Ok(keys as u64);
             };

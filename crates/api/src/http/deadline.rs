@@ -1,20 +1,21 @@
 //! `/v1/carts/KEY/deadline`.
 //!
-//! Like Redis's `EXPIRE`, each request is a read followed by a write with that read's context. Both can be repeated.
+//! Like Redis's `EXPIRE`, each request is a read followed by a write with that read's context. So a repeat acts on the cart
+//! as it is by then, and no idempotency key can make it count once.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use axum::Json;
 use axum::extract::{Request, State};
-use axum::http::Uri;
+use axum::http::request::Parts;
 use cartwheel_causal::Change;
 use cartwheel_protocol::{Deadline, Edit, Evidence, Read, Write};
 use cartwheel_ring::Space;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::extract::{self, Query, key_in};
+use super::extract::{self, IDEMPOTENCY_KEY, Query, key_in};
 use super::parameters::{KeyPath, WriteQuery};
 use super::{Problem, Reservation};
 use crate::check::Wrong;
@@ -53,6 +54,7 @@ pub struct DeadlineReceipt {
 /// Have a cart expire
 ///
 /// It replaces the cart's deadline. Writes made after the deadline start a new cart, which has none.
+/// An `Idempotency-Key` is refused, since a repeat acts on the cart as it is by then.
 #[utoipa::path(
     put, path = "/v1/carts/{key}/deadline", tag = "carts", params(KeyPath, WriteQuery),
     request_body(content = NewDeadline, example = json!({"seconds": 86400})),
@@ -79,7 +81,7 @@ pub async fn put_deadline(
             return Err(Wrong::Syntax(advice.into()).into());
         }
     };
-    replace_deadline(&shared, &reservation, &head.uri, query, Some(when)).await
+    replace_deadline(&shared, &reservation, &head, query, Some(when)).await
 }
 
 /// Keep a cart for good
@@ -89,26 +91,31 @@ pub async fn put_deadline(
 )]
 pub async fn delete_deadline(
     State(shared): State<Arc<Shared>>,
-    uri: Uri,
+    head: Parts,
     query: Query,
     reservation: Reservation,
 ) -> Result<Json<DeadlineReceipt>, Problem> {
-    replace_deadline(&shared, &reservation, &uri, query, None).await
+    replace_deadline(&shared, &reservation, &head, query, None).await
 }
 
 /// `when` is `None` for never.
 async fn replace_deadline(
     shared: &Shared,
     reservation: &Reservation,
-    uri: &Uri,
+    head: &Parts,
     query: Query,
     when: Option<When>,
 ) -> Result<Json<DeadlineReceipt>, Problem> {
+    if head.headers.contains_key(IDEMPOTENCY_KEY) {
+        let advice = "a deadline takes no Idempotency-Key, since a repeat acts on the cart as it is by then; \
+            send it without one, and read the cart before you send it again";
+        return Err(Wrong::Syntax(advice.into()).into());
+    }
     let (store, key) = (
         &shared.store,
         key_in(
             Space::Cart,
-            uri.path().rsplit('/').nth(1).unwrap_or_default(),
+            head.uri.path().rsplit('/').nth(1).unwrap_or_default(),
         )?,
     );
     let read = Read {

@@ -157,6 +157,26 @@ fn over_http_a_deadline_is_set_shown_and_taken_away() -> Result<()> {
     Ok(())
 }
 
+/// Its client would take a resend for harmless, though it may delete what was added since, or undo a later renewal.
+#[test]
+fn a_deadline_request_with_an_idempotency_key_is_refused_and_writes_nothing() -> Result<()> {
+    let cluster = three_nodes()?;
+    let (mut redis, mut http) = (redis(&cluster)?, cluster.client(NODE));
+    redis.pipeline(&["HSET k mug 1", "EXPIRE k 6000"])?;
+    let before = redis.say("PEXPIRETIME k")?;
+    for (method, body) in [
+        ("PUT", r#"{"expires_at": 1}"#),
+        ("PUT", r#"{"seconds": 60}"#),
+        ("DELETE", ""),
+    ] {
+        let keyed = [("Idempotency-Key", "click-1")];
+        let response = http.send(method, "/v1/carts/k/deadline", &keyed, body.as_bytes())?;
+        assert_eq!(response.status, 400, "{method} {body}");
+        assert_eq!(redis.say("PEXPIRETIME k")?, before);
+    }
+    Ok(())
+}
+
 #[test]
 fn emptying_a_cart_over_http_drops_its_deadline() -> Result<()> {
     let cluster = three_nodes()?;

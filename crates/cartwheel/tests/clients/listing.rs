@@ -217,6 +217,17 @@ fn a_large_store_has_its_size_estimated() -> Result<()> {
 }
 
 #[test]
+fn keys_that_share_a_hash_tag_are_counted_exactly() -> Result<()> {
+    let cluster = crate::one_node(&[])?;
+    let mut redis = redis(&cluster)?;
+    for prefix in ["cart:", "{carts}:"] {
+        for_each_key(&mut redis, "HINCRBY @ mug 1", &names(prefix, 12_000))?;
+    }
+    assert_eq!(redis.say("DBSIZE")?, ":24000");
+    Ok(())
+}
+
+#[test]
 fn http_lists_carts_and_objects_apart() -> Result<()> {
     let cluster = three_nodes()?;
     let mut client = cluster.client(NODE);

@@ -391,6 +391,27 @@ fn an_import_that_is_told_to_finish_while_it_waits_for_redis_succeeds() -> Resul
     import.interrupt()
 }
 
+/// Added units take no room, but the digits of a value do.
+#[test]
+fn the_export_of_a_cart_that_adds_have_filled_can_be_imported() -> Result<()> {
+    let cluster = Cluster::start(Spec {
+        nodes_per_dc: 1,
+        init_args: vec!["--max-cart-bytes=42000".into()],
+        ..Spec::new(BINARY)
+    })?;
+    let mut redis = redis(&cluster)?;
+    let adds = Vec::from_iter((0..1499).map(|n| format!("HINCRBY k {n:04} 1000000")));
+    redis.pipeline(&adds)?;
+    assert_eq!(redis.say("HSET k n 07")?, ":1");
+    let exported = redis.say("HGETALL k")?;
+    run(&cluster, &["export", "carts.jsonl"])?;
+    redis.call("HINCRBY k 0001 1")?;
+    run(&cluster, &["import", "carts.jsonl"])?;
+    assert_eq!(redis.say("HLEN k")?, ":1500");
+    assert!(redis.say("HGETALL k")? == exported);
+    Ok(())
+}
+
 #[test]
 fn an_import_remembers_a_change_that_it_could_not_copy() -> Result<()> {
     let cluster = one_node(&[])?;

@@ -28,6 +28,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// The API's limits on one write, with room to spare.
 const CHANGES_IN_A_WRITE: usize = 1000;
 const BYTES_IN_A_WRITE: usize = 4 << 20;
+const UNITS_IN_AN_ADD: u32 = 1_000_000;
 /// An import stops if it has more keys than this in doubt.
 const MAX_DOUBTFUL_KEYS: usize = 5_000_000;
 /// How many keys are listed, read or written in one batch.
@@ -102,9 +103,27 @@ struct Change<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     item: Option<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    quantity: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     value: Option<serde_json::Value>,
     #[serde(skip_serializing_if = "Option::is_none")]
     details: Option<&'a RawValue>,
+}
+
+/// How a cart's whole numbers are written.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Quantities {
+    /// As values, which no repeat can double.
+    Set,
+    /// As units, which take no room. A cart that adds have filled fits only so.
+    Added,
+}
+
+/// The quantity of the one add that would read back as this value.
+fn addable(value: &Blob) -> Option<u32> {
+    let text = str::from_utf8(&value.0).ok()?;
+    let quantity: u32 = text.parse().ok()?;
+    ((1..=UNITS_IN_AN_ADD).contains(&quantity) && quantity.to_string() == text).then_some(quantity)
 }
 
 impl ClusterOptions {
@@ -243,7 +262,15 @@ impl Cluster {
             return Ok(Outcome::Same);
         }
         match name {
-            Name::Cart(_) => self.replace_cart(name, found.contexts.concat(), wanted)?,
+            Name::Cart(_) => {
+                match self.replace_cart(name, found.contexts.concat(), wanted, Quantities::Set) {
+                    Err(error) if status_of(&error) == Some(413) => {
+                        let context = self.read(name)?.contexts.concat();
+                        self.replace_cart(name, context, wanted, Quantities::Added)?
+                    }
+                    outcome => outcome?,
+                }
+            }
             Name::Object(_) => self.replace_object(name, &found.contexts, wanted)?,
         }
         // Clocks differ, so a key that has expired on one side only is no sign of a mistake or of a writer.
@@ -336,8 +363,13 @@ impl Cluster {
         Ok(found)
     }
 
-    /// Quantities are set and not added, so a write that is repeated after a lost answer does not double them.
-    fn replace_cart(&self, name: &Name, context: String, wanted: &Contents) -> Result<()> {
+    fn replace_cart(
+        &self,
+        name: &Name,
+        context: String,
+        wanted: &Contents,
+        quantities: Quantities,
+    ) -> Result<()> {
         #[derive(Serialize)]
         struct Body<'a> {
             context: &'a str,
@@ -346,10 +378,12 @@ impl Cluster {
         let value = |blob: &Blob| Some(json!({"base64": BASE64.encode(&blob.0)}));
         let fields = wanted.fields.iter().map(|(item, blob)| {
             let details = wanted.details.get(item).map(|details| &**details);
+            let quantity = addable(blob).filter(|_| quantities == Quantities::Added);
             Change {
-                op: "set_value",
+                op: quantity.map_or("set_value", |_| "add"),
                 item: Some(item),
-                value: value(blob),
+                quantity,
+                value: value(blob).filter(|_| quantity.is_none()),
                 details,
             }
         });
@@ -380,7 +414,7 @@ impl Cluster {
             (changes, rest) = rest.split_at(fits.count().max(1));
             self.write(
                 "POST",
-                (name, ""),
+                name,
                 &[JSON],
                 &serde_json::to_vec(&Body {
                     context: &context,
@@ -390,7 +424,7 @@ impl Cluster {
         }
         wanted.expires_at.map_or(Ok(()), |expires_at| {
             let body = json!({"expires_at": expires_at}).to_string();
-            self.write(
+            self.send(
                 "PUT",
                 (name, "/deadline?strict=true"),
                 &[JSON],
@@ -404,9 +438,9 @@ impl Cluster {
         wanted
             .versions
             .iter()
-            .try_for_each(|version| self.write("PUT", (name, ""), &[], &version.0))?;
+            .try_for_each(|version| self.write("PUT", name, &[], &version.0))?;
         contexts.iter().try_for_each(|context| {
-            self.write("DELETE", (name, ""), &[("cartwheel-context", context)], &[])
+            self.write("DELETE", name, &[("cartwheel-context", context)], &[])
         })
     }
 
@@ -414,8 +448,21 @@ impl Cluster {
         self.insist(|node| node.get(path))
     }
 
-    /// `suffix` follows the key in the path.
+    /// Sends a write with an idempotency key.
     fn write(
+        &self,
+        method: &str,
+        name: &Name,
+        headers: &[(&str, &str)],
+        body: &[u8],
+    ) -> Result<()> {
+        let id = format!("{:032x}", rand::random::<u128>());
+        let headers = [headers, &[("idempotency-key", &id)]].concat();
+        self.send(method, (name, ""), &headers, body)
+    }
+
+    /// `suffix` follows the key in the path.
+    fn send(
         &self,
         method: &str,
         (name, suffix): (&Name, &str),
@@ -426,13 +473,9 @@ impl Cluster {
         struct Receipt {
             degraded: bool,
         }
-        let (path, id) = (
-            path_of(name) + suffix,
-            format!("{:032x}", rand::random::<u128>()),
-        );
-        let headers = [headers, &[("idempotency-key", &id)]].concat();
+        let path = path_of(name) + suffix;
         self.insist(|node| {
-            let outcome = node.send::<Receipt>(method, &path, &headers, body);
+            let outcome = node.send::<Receipt>(method, &path, headers, body);
             if outcome
                 .as_ref()
                 .map_or_else(is_servers_fault, |receipt| receipt.degraded)
