@@ -129,6 +129,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A log with no readable record passed as whole](bug-blank-log.md) (fixed): each file now keeps a record that no commit writes over.
 - [Expiry destroyed carts whose renewal was saved](bug-renewals-were-lost.md) (fixed): a cart is now hidden at its deadline, and destroyed only when no renewal can turn up.
 - [An emptied cart or a plain `SET` took another write's deadline](bug-deadline-of-another-write.md) (fixed): a deadline counts only while something that was seen under it is left.
+- [An edit with an old context brought back a deadline that had been dropped](bug-old-context-revives-a-deadline.md) (fixed, unless two looks fail): a write that drops a deadline now says when.
 - [The retry of a deadline deleted a later add](bug-deadline-ignores-its-key.md) (fixed): its idempotency key was ignored, and is now refused.
 - [A deadline from before a delete took later adds](bug-deadline-from-before-a-delete.md) (fixed): a write that empties a cart now says when.
 - [A lifetime that was counted late took later adds](bug-late-lifetime-takes-later-adds.md) (fixed): it now takes only what its writer saw, or what surely came in time.
@@ -190,6 +191,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Expired sessions came back, and overwritten strings showed again](bug-sessions-came-back.md) (fixed): a Redis write now carries the time of two clocks.
 - [A line can outlive its cart's deadline](bug-line-outlives-its-cart.md) (fixed, but for writes that cannot read the deadline, and deadlines from before an upgrade).
 - [A removal just after the deadline brought the cart back](bug-removal-revives-an-expired-cart.md) (fixed): the answer to its look was thrown away.
+- ["Add a pen, remove the mug" dropped the deadline](bug-swap-drops-the-deadline.md) (fixed): the order of a request's changes now counts.
 - [`DBSIZE` estimated far below its limit](bug-dbsize-estimates-too-soon.md) (fixed): its ranges now share their budget.
 - [An `EXPIRE` that answers 0 can still give a deadline](bug-expire-answers-zero.md) (fixed): after a degraded read it now says `-UNCONFIRMED`.
 - [A read gives up on slow owners](bug-read-gives-up-on-slow-owners.md) (fixed).

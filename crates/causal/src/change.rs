@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::context::Fate;
+use crate::key_type::makes_a_key;
 use crate::labels::Kind;
 use crate::{Assignment, Context, Field, Folding, Row, Span, Timestamp};
 
@@ -107,6 +108,17 @@ pub(crate) struct Effect {
     pub tickets: u32,
     pub owed: u32,
     folding: Option<Box<Folding>>,
+    removal: Removal,
+}
+
+/// Whether a request removes a field, whatever it puts there afterwards.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Removal {
+    #[default]
+    None,
+    Made,
+    /// And after that there was a moment at which the request had no line of its own.
+    BeforeItsLines,
 }
 
 impl Plan {
@@ -119,6 +131,14 @@ impl Plan {
 
     /// Works out one more change, after those that the plan has.
     pub fn push(&mut self, change: Change) {
+        if let Change::Add { field, .. } | Change::Set { field, .. } = &change
+            && makes_a_key(field)
+            && !self.makes_a_line()
+        {
+            let removals = self.effects.iter_mut().map(|effect| &mut effect.removal);
+            (removals.filter(|it| **it == Removal::Made))
+                .for_each(|it| *it = Removal::BeforeItsLines);
+        }
         match change {
             Change::Add { field, quantity } => {
                 let effect = self.effect_on(field);
@@ -202,6 +222,30 @@ impl Plan {
             .iter()
             .filter(removes)
             .map(|effect| &effect.field)
+    }
+
+    /// The fields that the request removes at some point, even if it then fills them again.
+    pub fn removals(&self) -> impl Iterator<Item = &Field> {
+        self.removals_from(Removal::Made)
+    }
+
+    /// Those that it had removed by the last moment at which it had no line of its own. If they were all of the cart's
+    /// lines, the cart was empty then.
+    pub fn removals_before_its_lines(&self) -> impl Iterator<Item = &Field> {
+        self.removals_from(match self.makes_a_line() {
+            true => Removal::BeforeItsLines,
+            false => Removal::Made,
+        })
+    }
+
+    fn removals_from(&self, least: Removal) -> impl Iterator<Item = &Field> {
+        let effects = self.effects.iter().filter(move |it| it.removal >= least);
+        effects.map(|effect| &effect.field)
+    }
+
+    fn makes_a_line(&self) -> bool {
+        (self.effects.iter())
+            .any(|it| (it.assigned.is_some() || it.added > 0) && makes_a_key(&it.field))
     }
 
     /// About how many bytes of fields and values the plan's delta will have.
@@ -298,6 +342,10 @@ impl Effect {
         *self = Self {
             field,
             replaces: true,
+            removal: match value {
+                Some(_) => self.removal,
+                None => self.removal.max(Removal::Made),
+            },
             assigned: value,
             ..Self::default()
         };

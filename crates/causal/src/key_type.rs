@@ -28,6 +28,11 @@ pub fn is_item(field: &[u8]) -> bool {
     field.first().is_none_or(|first| *first < FIRST_RESERVED)
 }
 
+/// Whether a key exists as long as this field has a line.
+pub fn makes_a_key(field: &[u8]) -> bool {
+    is_item(field) || field == STRING_FIELD
+}
+
 impl Row {
     /// `None` if the row has nothing live that a client could see.
     pub fn key_type(&self) -> Option<KeyType> {

@@ -57,7 +57,7 @@ pub use claim::{Attempt, Step};
 pub use context::Context;
 pub use dot::{Actor, Dot, Lane, Span};
 pub use encoding::Malformed;
-pub use key_type::{DEADLINE_FIELD, DESTROYED_FIELD, KeyType, STRING_FIELD, is_item};
+pub use key_type::{DEADLINE_FIELD, DESTROYED_FIELD, KeyType, STRING_FIELD, is_item, makes_a_key};
 pub use labels::{Assignment, Field, Timestamp};
 pub use line::{Line, Value, whole_number};
 pub use lowering::{CannotLower, Lowering};

@@ -11,7 +11,7 @@ use cartwheel_causal::{Change, Context, Plan, Row, STRING_FIELD, Timestamp};
 use super::records::{
     DEADLINE, Lifetime, PAST, PIN, Pin, Record, SIGHTING, Sighting, Under, is_expiry_field,
 };
-use super::timeline::union;
+use super::timeline::{Timeline, union};
 use super::writing::{dots_in, empties, removes_a_line};
 use super::{Deadline, Moment};
 
@@ -55,14 +55,14 @@ impl Look<'_> {
             emptied = emptied.map(|time| time.max(Timestamp(end.saturating_add(1))));
             changes.push(Pin { deadlines: past }.assigning());
         }
+        let mut emptying = Row::default();
         if let Some(time) = emptied {
-            plan.push(self.moment.emptying_at(time));
+            emptying = self.moment.emptying_at(time);
         }
 
-        if self.keeps_the_deadline(plan, &known) {
-            if emptied.is_some() {
-                plan.push(Change::Graft(Box::default()));
-            }
+        let left = self.shown.merge(&removed_by(plan, &known));
+        if self.keeps_the_deadline(plan, &left) {
+            emptying = Row::default();
             let is_news = plan.assigned(SIGHTING).is_none()
                 || !self.moment.shown.without(&known.dots()).is_empty();
             if is_news || self.moment.overtaken_at.is_some() {
@@ -77,20 +77,33 @@ impl Look<'_> {
                 };
                 changes.push(sighting.assigning());
             }
+        } else if let Some(time) = self.drops_a_deadline_at(&left.merge(&emptying)) {
+            emptying = emptying.merge(&self.moment.emptying_at(time));
+        }
+        if emptied.is_some() || !emptying.is_empty() {
+            plan.push(Change::Graft(emptying.into()));
         }
         (!changes.is_empty()).then(|| self.escort(changes, &replaced))
     }
 
     /// Whether the cart surely has a deadline, and a line that the write leaves. A clear drops the deadline, and a string says
     /// for itself whether it keeps one.
-    fn keeps_the_deadline(&self, plan: &Plan, context: &Context) -> bool {
-        let removed = dots_in(context, plan.removed_fields().map(|field| &field[..]));
+    fn keeps_the_deadline(&self, plan: &Plan, left: &Row) -> bool {
         !self.is_degraded
             && !plan.clears()
             && plan.assigned(STRING_FIELD).is_none()
             && plan.fields().all(|field| field[..] != *DEADLINE)
             && Deadline::of(self.shown).is_some()
-            && self.shown.merge(&removed).key_type().is_some()
+            && left.key_type().is_some()
+    }
+
+    /// When to say that the cart was emptied, if the write leaves a deadline stored that no longer counts. Otherwise an edit
+    /// with an old context could make it count again, for lines that were never under it.
+    fn drops_a_deadline_at(&self, left: &Row) -> Option<Timestamp> {
+        let clocks = self.moment.clocks.filter(|_| !self.is_degraded)?;
+        let after = || Timeline::at(left, Timestamp(0), &|_| Row::default()).revivable_until();
+        let until = self.moment.revivable_until.or_else(after)?;
+        Deadline::At(clocks.earliest).min(until).time()
     }
 
     /// This time had truly not passed when the look ended.
@@ -133,6 +146,17 @@ impl Look<'_> {
     fn dots_in(&self, field: &[u8]) -> Row {
         let part = self.shown.only_fields([field].into_iter());
         part.seen().without(&part.dead())
+    }
+}
+
+/// The dots that a write ends before it makes any line of its own.
+fn removed_by(plan: &Plan, context: &Context) -> Row {
+    match plan.clears() {
+        true => context.dots().seen(),
+        false => dots_in(
+            context,
+            plan.removals_before_its_lines().map(|field| &field[..]),
+        ),
     }
 }
 

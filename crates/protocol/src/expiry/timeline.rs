@@ -13,7 +13,7 @@
 //! deadline from before, even one that the removal did not see. A deadline that was given to a cart out of sight was
 //! seen with nothing, so it can lengthen a spell and cannot make one count.
 
-use cartwheel_causal::{Assignment, Row, STRING_FIELD, Span, Timestamp, is_item};
+use cartwheel_causal::{Assignment, Row, STRING_FIELD, Span, Timestamp, makes_a_key};
 
 use super::emptyings::Emptyings;
 use super::records::{
@@ -142,7 +142,6 @@ impl<'a> Timeline<'a> {
             lifetime.until == spell.until && pins.any(|(_, pin)| meets(&pin.deadlines, *dots))
         };
         let seen = self.seen_under(spell);
-        let makes_a_key = |field: &[u8]| is_item(field) || field == STRING_FIELD;
         !seen.without(self.row).is_empty()
             || !common(&seen, &self.in_shown(makes_a_key)).is_empty()
             || spell.lifetimes.iter().any(is_pinned)
@@ -156,7 +155,8 @@ impl<'a> Timeline<'a> {
     fn sightings_under(&self, spell: &Spell) -> impl Iterator<Item = &Sighting> {
         let all = || self.sightings.iter().map(|(_, sighting)| sighting);
         let holds = |sighting: &Sighting, with_heirs: bool| match &sighting.under {
-            Under::Any | Under::AnyDespite(_) => true,
+            // No writer is shown a spell whose deadlines were all given to an empty cart.
+            Under::Any | Under::AnyDespite(_) => !spell.covered().is_empty(),
             Under::ThoseOf(strings) => with_heirs && !common(strings, &spell.covered()).is_empty(),
             Under::None => false,
         };
@@ -202,6 +202,12 @@ impl<'a> Timeline<'a> {
 
     fn running_overtaken_at(&self) -> Option<Timestamp> {
         self.overtaken_at(self.running()?)
+    }
+
+    /// The end of the last spell, if that is idle and a sighting could make it take the cart's later lines.
+    pub fn revivable_until(&self) -> Option<Deadline> {
+        let spell = self.spells.last().filter(|it| it.state == State::Idle)?;
+        (!spell.covered().is_empty() && self.overtaken_at(spell).is_none()).then_some(spell.until)
     }
 
     /// If a spell was overtaken, this is all that it may take: what was seen under it before then, or in time
@@ -346,6 +352,7 @@ impl<'a> Timeline<'a> {
                 self.emptyings.clone().beside(given).into()
             }),
             overtaken_at: self.running_overtaken_at(),
+            revivable_until: self.revivable_until(),
             shown: self.in_shown_lines(),
             hidden: self.hidden.clone(),
             concealed: match self.hidden.is_empty() {

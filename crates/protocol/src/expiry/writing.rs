@@ -31,6 +31,8 @@ pub struct Moment {
     pub(super) emptyings: Option<Box<Emptyings>>,
     /// When it was emptied, if the deadline that the read showed was given before that.
     pub(crate) overtaken_at: Option<Timestamp>,
+    /// The end of a deadline that no longer counts, and that no emptying has overtaken.
+    pub(super) revivable_until: Option<Deadline>,
     /// The room that expired lines take until they are destroyed.
     pub(crate) hidden_bytes: usize,
 }
@@ -83,12 +85,13 @@ impl Moment {
     /// The change that goes with emptying the cart, so that no deadline that is out of sight takes what is added later.
     /// It must come after any clear. There is none without two clocks.
     pub fn emptying(&self) -> Option<Change> {
-        Some(self.emptying_at(self.clocks?.earliest))
+        Some(Change::Graft(
+            self.emptying_at(self.clocks?.earliest).into(),
+        ))
     }
 
-    pub(super) fn emptying_at(&self, time: Timestamp) -> Change {
-        let known = self.emptyings.as_ref();
-        Change::Graft(known.map_or(emptied_at(time), |it| it.with(time)).into())
+    pub(super) fn emptying_at(&self, time: Timestamp) -> Row {
+        (self.emptyings.as_ref()).map_or(emptied_at(time), |it| it.with(time))
     }
 
     /// The change that puts a write under the deadline that the read showed, wherever that write is saved.
@@ -170,7 +173,7 @@ pub(crate) fn prepare(plan: &mut Plan, context: &Context) {
 }
 
 pub(super) fn removes_a_line(plan: &Plan) -> bool {
-    plan.removed_fields().any(|field| !is_expiry_field(field))
+    plan.removals().any(|field| !is_expiry_field(field))
 }
 
 /// The dots that a context has in some fields, all as dead.
@@ -185,16 +188,16 @@ pub(crate) fn made_by(delta: &Row) -> Row {
     Row::killing(delta.live_spans()).without(&records)
 }
 
-/// Whether the write removes every line that its writer saw.
+/// Whether the cart is empty after one of the write's changes, as far as its writer knows.
 pub(super) fn empties(plan: &Plan, context: &Context) -> bool {
-    let removed = || plan.removed_fields().map(|field| &field[..]);
+    let removed = || plan.removals_before_its_lines().map(|field| &field[..]);
     let is_last = || {
         context
             .without_fields(removed().chain(FIELDS))
             .last_field()
             .is_none()
     };
-    plan.clears() || (removes_a_line(plan) && is_last())
+    plan.clears() || (removed().any(|field| !is_expiry_field(field)) && is_last())
 }
 
 /// Whether the cart keeps its deadline and a line, as far as the writer knows.

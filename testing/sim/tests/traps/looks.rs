@@ -294,3 +294,146 @@ fn a_clear_whose_look_is_degraded_does_not_hide_that_the_cart_was_emptied_in_tim
     assert_eq!(cluster.shows(large, &key), "1 hat", "a saved add is lost");
     cluster.finish();
 }
+
+fn edit(read: OperationId, changes: &[Change]) -> Write {
+    Write {
+        changes: changes.to_vec(),
+        ..remove(read, "")
+    }
+}
+
+/// Gives the cart a deadline in so many seconds.
+fn give_deadline(cluster: &mut Cluster, via: Host, key: &Key, lifetime: u64) {
+    let read = cluster.read_time(via, key);
+    cluster.save(via, key, expire(read, Some(seconds(lifetime))));
+    cluster.run_for(millis(100));
+}
+
+/// A cart that shows no deadline, though one is stored that its lines were never under, and an old read that showed another.
+fn pen_beside_a_dropped_deadline(key: &Key, way: &str) -> (Cluster, Host, OperationId) {
+    let (mut cluster, [a, ..]) = nine(key);
+    cluster.save(a, key, add("mug", 1));
+    let first = cluster.read(a, key);
+    give_deadline(&mut cluster, a, key, 1000);
+    let old = cluster.read(a, key);
+    cluster.run_for(millis(100));
+    match way {
+        "given to an empty cart" => {
+            cluster.save(a, key, clear(old));
+            cluster.run_for(millis(100));
+            give_deadline(&mut cluster, a, key, 4);
+        }
+        _ => give_deadline(&mut cluster, a, key, 4),
+    }
+    match way {
+        "cleared" => cluster.save(a, key, clear(old)),
+        "removed" => cluster.save(a, key, remove(old, "mug")),
+        "cleared in part" => {
+            cluster.save(a, key, add("pen", 1));
+            cluster.save(a, key, clear(first))
+        }
+        _ => cluster.read(a, key),
+    };
+    cluster.run_for(millis(100));
+    if way != "cleared in part" {
+        cluster.save(a, key, add("pen", 1));
+    }
+    assert_eq!(Deadline::of(&unexpired(&cluster.stored(a, key))), None);
+    (cluster, a, old)
+}
+
+#[test]
+fn an_edit_with_an_old_context_brings_back_no_deadline_that_was_dropped() {
+    for way in [
+        "cleared",
+        "removed",
+        "cleared in part",
+        "given to an empty cart",
+    ] {
+        for is_look_answered in [true, false] {
+            let key = cart("k");
+            let (mut cluster, a, old) = pen_beside_a_dropped_deadline(&key, way);
+            if !is_look_answered {
+                cluster.hold(|packet| packet.kind == "read");
+            }
+            let changes = [Change::Add("hat".into(), 1), Change::Remove("mug".into())];
+            cluster.save(a, &key, edit(old, &changes));
+            cluster.release();
+            cluster.run_for(seconds(30));
+            let shown = cluster.shows(a, &key);
+            assert_eq!(shown, "1 hat, 1 pen", "{way}, {is_look_answered}");
+        }
+    }
+}
+
+/// The removal that emptied the cart could not tell that it had, so it is the later edit's look that must end the deadline.
+#[test]
+fn nor_does_it_if_the_look_of_the_write_that_dropped_it_was_not_answered() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    mug_for(seconds(1000), &mut cluster, a, &key);
+    let old = cluster.read(a, &key);
+    cluster.run_for(millis(100));
+    give_deadline(&mut cluster, a, &key, 4);
+    cluster.hold(|packet| packet.kind == "read");
+    cluster.save(a, &key, clear(old));
+    cluster.release();
+    cluster.save(a, &key, add("pen", 1));
+    let changes = [Change::Add("hat".into(), 1), Change::Remove("mug".into())];
+    cluster.save(a, &key, edit(old, &changes));
+    cluster.run_for(seconds(30));
+    assert_eq!(cluster.shows(a, &key), "1 hat, 1 pen");
+}
+
+/// As on Redis, the deadline goes only if the cart is empty between two of the request's changes.
+#[test]
+fn a_request_that_replaces_every_line_keeps_the_deadline_unless_it_empties_the_cart_first() {
+    let add_of = |item: &str| Change::Add(item.into(), 1);
+    let removal_of = |item: &str| Change::Remove(item.into());
+    for (changes, left) in [
+        (vec![add_of("pen"), removal_of("mug")], "nothing"),
+        (
+            vec![add_of("pen"), removal_of("mug"), add_of("mug")],
+            "nothing",
+        ),
+        (
+            vec![removal_of("hat"), add_of("pen"), removal_of("mug")],
+            "nothing",
+        ),
+        (vec![removal_of("mug"), add_of("pen")], "1 pen"),
+        (vec![removal_of("mug"), add_of("mug")], "1 mug"),
+        (
+            vec![removal_of("mug"), add_of("pen"), removal_of("hat")],
+            "1 pen",
+        ),
+    ] {
+        for knows_the_deadline in [true, false] {
+            let key = cart("k");
+            let (mut cluster, [a, ..]) = nine(&key);
+            cluster.save(a, &key, add("mug", 1));
+            let mut read = cluster.read(a, &key);
+            give_deadline(&mut cluster, a, &key, 4);
+            if knows_the_deadline {
+                read = cluster.read(a, &key);
+            }
+            cluster.save(a, &key, edit(read, &changes));
+            cluster.run_for(seconds(10));
+            let shown = cluster.shows(a, &key);
+            assert_eq!(shown, left, "{changes:?}, {knows_the_deadline}");
+        }
+    }
+}
+
+#[test]
+fn a_line_that_is_removed_and_added_again_beside_a_later_one_keeps_the_deadline() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    mug_for(seconds(4), &mut cluster, a, &key);
+    cluster.save(a, &key, add("pen", 1));
+    let read = cluster.read(a, &key);
+    let changes = [Change::Remove("mug".into()), Change::Add("mug".into(), 2)];
+    cluster.save(a, &key, edit(read, &changes));
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.shows(a, &key), "nothing");
+    cluster.finish();
+}
