@@ -146,11 +146,14 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [An export left out saved carts, and said that all matched](bug-export-omits-carts.md) (fixed): it now waits until no member can hold a write that reads would miss.
 - [An import brought back carts that had been checked out](bug-import-revives-carts.md) (fixed): its own degraded writes surfaced after its deletes.
 - [An import missed a failover, `SWAPDB` and the deadlines of fields](bug-import-misses-changes.md) (fixed): it exited with 0 in each case, and now fails and says what to do.
+- [An import took its own pause for quiet in Redis](bug-import-takes-a-pause-for-quiet.md) (fixed): quiet counts only up to when it last asked.
 - [A full cart could be exported and not imported](bug-full-cart-cannot-be-imported.md) (fixed): its quantities are now added if they do not fit as values.
 - [An import forgot the carts that it could not copy](bug-import-forgets-a-refusal.md) (fixed): a refusal that came just before "Ready to switch" was wiped.
 - [An import dropped live sessions on the word of its own clock](bug-import-believes-its-clock.md) (fixed): deadlines are now judged by the cluster's clocks.
+- [A backup lost the lines of guests who logged in meanwhile](bug-backup-loses-a-merge.md) (fixed, for the nodes that it reaches): merges wait until every copy is made.
+- [A backup lost the rows of nodes that left meanwhile](bug-backup-across-a-leave.md) (fixed): so do leaves, and a removal fails the backup.
 - [A backup counted an empty node as a copy](bug-backup-counts-empty-nodes.md) (fixed): it now counts the voters of each partition.
-- [A backup missed rows that were being handed off](bug-backup-misses-moving-rows.md) (fixed): nodes keep them until their own copies are made.
+- [A backup missed rows that were being handed off](bug-backup-misses-moving-rows.md) (fixed): nodes keep them until the copies are made.
 - [A backup lacked rows that a voter had yet to sync](bug-backup-before-sync.md) (fixed): a node now syncs what it has before it makes its copy.
 - [A restore checked no file](bug-restore-checks-nothing.md) (fixed): backup and restore now read every checksum.
 

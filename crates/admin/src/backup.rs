@@ -1,4 +1,7 @@
 //! Online backups: every node makes a copy of its own data directory, at nearly the same moment.
+//!
+//! Whatever moves between those moments could be in no copy: a row that is handed off, or the lines of a guest's cart that is
+//! merged. So from before the first copy until after the last, every node holds back the deletes that end such moves.
 
 use std::fs::{self, File};
 use std::path::Path;
@@ -20,7 +23,7 @@ pub const BACKUP_ID_FILE: &str = "backup-id";
 /// Says which writes the copies of one backup hold together.
 pub const COVERAGE_FILE: &str = "coverage.txt";
 const COVERAGE_PATIENCE: Duration = Duration::from_millis(350);
-/// So that a backup which is abandoned holds up no handoff for long.
+/// So that a backup which is abandoned holds up no handoff or merge for long.
 const ROWS_KEPT_FOR: Duration = Duration::from_secs(30);
 pub(crate) const DISK_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -30,6 +33,15 @@ pub(crate) const DISK_POLL_INTERVAL: Duration = Duration::from_millis(2);
 pub(crate) struct Attempt {
     pub name: String,
     pub number: i64,
+}
+
+/// Whether the node has held back its deletes since a backup was last prepared.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Hold {
+    #[default]
+    Broken,
+    SoFar,
+    ToTheEnd,
 }
 
 /// A backup's name becomes a folder's.
@@ -44,12 +56,54 @@ pub(crate) fn check_backup_name(name: &str) -> Result<(), String> {
 
 impl Admin {
     /// Starts this attempt, unless it is the one last started, and says how far it has got.
-    pub(crate) fn back_up(self: &Arc<Self>, attempt: Attempt) -> Backup {
+    pub(crate) async fn back_up(self: &Arc<Self>, attempt: Attempt) -> Result<Backup, Stopped> {
+        self.hold_for(ROWS_KEPT_FOR).await?;
+        Ok(self.start_copy(attempt))
+    }
+
+    /// Ends the hold, unless another backup needs it, and says how far this attempt has got.
+    pub(crate) async fn finish_backup(&self, attempt: Attempt) -> Result<Backup, Stopped> {
+        let latest = self.latest_backup.lock().unwrap().clone();
+        if !matches!(&latest, Some((last, Backup::Running | Backup::Checking)) if *last != attempt)
+        {
+            self.hold_for(Duration::ZERO).await?;
+        }
+        Ok(match latest.filter(|(last, _)| *last == attempt) {
+            Some((_, Backup::Saved { path, holdings, .. })) => Backup::Saved {
+                path,
+                holdings,
+                held_back: *self.backup_hold.lock().unwrap() == Hold::ToTheEnd,
+            },
+            Some((_, state)) => state,
+            None => Backup::Failed {
+                reason: "it has restarted, or was not reached in time".into(),
+            },
+        })
+    }
+
+    async fn hold_for(&self, how_long: Duration) -> Result<(), Stopped> {
+        let was_held = (self.handle)
+            .with_node(move |node, now| {
+                let was_held = node.keeps_rows(now);
+                node.keep_rows(now, how_long);
+                was_held
+            })
+            .await?;
+        let mut hold = self.backup_hold.lock().unwrap();
+        *hold = match *hold {
+            Hold::SoFar if !was_held => Hold::Broken,
+            Hold::SoFar if how_long.is_zero() => Hold::ToTheEnd,
+            hold => hold,
+        };
+        Ok(())
+    }
+
+    fn start_copy(self: &Arc<Self>, attempt: Attempt) -> Backup {
         let mut latest = self.latest_backup.lock().unwrap();
         match (&*latest, check_backup_name(&attempt.name)) {
             (_, Err(reason)) => Backup::Failed { reason },
             (Some((last, state)), _) if *last == attempt => state.clone(),
-            (Some((last, Backup::Running)), _) => Backup::Failed {
+            (Some((last, Backup::Running | Backup::Checking)), _) => Backup::Failed {
                 reason: format!("the backup {} is still running", last.name),
             },
             _ => {
@@ -89,24 +143,21 @@ impl Admin {
                 .with_context(|| format!("cannot write {}", target.display()))
         });
         loop {
-            (self.handle)
-                .with_node(|node, now| node.keep_rows(now, ROWS_KEPT_FOR))
-                .await?;
+            self.hold_for(ROWS_KEPT_FOR).await?;
             if timeout(ROWS_KEPT_FOR / 3, &mut copying).await.is_ok() {
                 break;
             }
         }
         let started_at = self.started_at;
         let holdings = (self.handle)
-            .with_node(move |node, now| {
-                node.keep_rows(now, Duration::ZERO);
-                holdings(node, started_at)
-            })
+            .with_node(move |node, _| holdings(node, started_at))
             .await?;
+        *self.latest_backup.lock().unwrap() = Some((attempt.clone(), Backup::Checking));
         writing.await??;
         Ok(Backup::Saved {
             path: path.display().to_string(),
             holdings,
+            held_back: false,
         })
     }
 
@@ -131,9 +182,10 @@ impl Admin {
 
     pub(crate) async fn prepare_backup(&self) -> Result<Prepared, Stopped> {
         let started_at = self.started_at;
+        self.hold_for(ROWS_KEPT_FOR).await?;
+        *self.backup_hold.lock().unwrap() = Hold::SoFar;
         self.handle
-            .with_node(move |node, now| {
-                node.keep_rows(now, ROWS_KEPT_FOR);
+            .with_node(move |node, _| {
                 let status = node.status();
                 Prepared {
                     holdings: holdings(node, started_at),
@@ -173,6 +225,7 @@ fn holdings(node: &Node, started_at: SystemTime) -> Holdings {
         rows_released: counters.rows_released,
         disk_failures: counters.disk_failures,
         members_digest: node.members().digest(),
+        revocations_digest: node.members().digest_of_revocations(),
     }
 }
 

@@ -65,6 +65,7 @@ struct Admin {
     samples: Mutex<history::Samples>,
     history_last_asked: tokio::sync::Mutex<tokio::time::Instant>,
     latest_backup: Mutex<Option<(backup::Attempt, api::Backup)>>,
+    backup_hold: Mutex<backup::Hold>,
 }
 
 /// Starts answering other nodes' roll calls, and returns the routes for the HTTP listener, which
@@ -95,6 +96,7 @@ pub fn start(
         samples: Mutex::default(),
         history_last_asked: tokio::time::Instant::now().into(),
         latest_backup: Mutex::default(),
+        backup_hold: Mutex::default(),
     });
     tokio::spawn(admin.clone().hear_asides());
     tokio::spawn(admin.clone().keep_history());
@@ -116,6 +118,7 @@ pub fn start(
         .routes(routes!(orders::retune))
         .routes(routes!(orders::prepare_backup))
         .routes(routes!(orders::back_up))
+        .routes(routes!(orders::finish_backup))
         .routes(routes!(orders::note_coverage))
         .routes(routes!(orders::links, orders::set_links))
         .with_state(admin)

@@ -102,7 +102,23 @@ pub(crate) async fn back_up(
     ))
 }
 
-/// Have every member keep the rows that it hands off, until it has made its copy or for 30 s, and say what it holds
+/// Tell every member that the copies are made, so that it holds nothing back any more. Repeat the request until each has checked its copy
+#[utoipa::path(put, path = "/v1/admin/backups/{name}/made", tag = "admin",
+    params(("name" = String, Path), Occasion),
+    responses((status = 200, description = "The state of each member's copy", body = Outcomes<Backup>), Problem))]
+pub(crate) async fn finish_backup(
+    State(admin): State<Arc<Admin>>,
+    Path(name): Path<String>,
+    Query(Occasion { attempt }): Query<Occasion>,
+) -> Result<Json<Outcomes<Backup>>, Problem> {
+    let order = Order::FinishBackup(Attempt {
+        name,
+        number: attempt,
+    });
+    Ok(Json(admin.call_roll(order).await?.into()))
+}
+
+/// Have every member hold back handoffs and merges, until the copies are made or it has had no order for 30 s, and say what it holds
 #[utoipa::path(post, path = "/v1/admin/backups", tag = "admin",
     responses((status = 200, description = "What each member answers for", body = Outcomes<Prepared>), Problem))]
 pub(crate) async fn prepare_backup(

@@ -38,6 +38,7 @@ pub(crate) enum Order {
     Votes,
     PrepareBackup,
     Backup(Attempt),
+    FinishBackup(Attempt),
     NoteCoverage { attempt: Attempt, text: String },
 }
 
@@ -209,7 +210,8 @@ impl Admin {
             Order::NoteCoverage { attempt, text } => {
                 to_raw_value(&self.note_coverage(attempt, text).await)
             }
-            Order::Backup(attempt) => to_raw_value(&self.back_up(attempt)),
+            Order::Backup(attempt) => to_raw_value(&self.back_up(attempt).await?),
+            Order::FinishBackup(attempt) => to_raw_value(&self.finish_backup(attempt).await?),
         };
         Ok(reply.expect("replies are plain data"))
     }

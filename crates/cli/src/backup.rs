@@ -17,6 +17,7 @@ use crate::coverage::{Coverage, Covers, Witness};
 use crate::text::table;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
+const SILENCE_PATIENCE: Duration = Duration::from_secs(3);
 const AGREEMENT_PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
@@ -33,16 +34,7 @@ impl Backup {
         let shape = fetch_overview(&client)?.shape;
         let before = prepare(&client)?;
         let (name, attempt) = (encode(&self.name), UNIX_EPOCH.elapsed()?.as_micros());
-        let members = before
-            .nodes
-            .iter()
-            .map(|said| &said.node)
-            .chain(&before.unreachable);
-        let copies = make_copies(
-            &client,
-            &format!("/v1/admin/backups/{name}?attempt={attempt}"),
-            members,
-        )?;
+        let copies = make_copies(&client, (&name, attempt), &before)?;
 
         let witness = |(name, copy): (&String, &api::Backup)| Witness {
             name: name.clone(),
@@ -56,6 +48,13 @@ impl Backup {
             } else {
                 None
             },
+            held_back: matches!(
+                copy,
+                api::Backup::Saved {
+                    held_back: true,
+                    ..
+                }
+            ),
         };
         let witnesses: Vec<_> = copies.iter().map(witness).collect();
         let coverage = Coverage::of(&witnesses, &shape);
@@ -68,7 +67,9 @@ impl Backup {
                 let rows = copies.iter().map(|(node, copy)| match copy {
                     api::Backup::Saved { path, .. } => [node.clone(), path.clone()],
                     api::Backup::Failed { reason } => [node.clone(), format!("failed: {reason}")],
-                    api::Backup::Running => unreachable!("every copy was waited for"),
+                    api::Backup::Running | api::Backup::Checking => {
+                        unreachable!("every copy was waited for")
+                    }
                 });
                 say!(
                     "{}\n\n{statement}",
@@ -107,32 +108,81 @@ fn prepare(client: &Client) -> Result<Outcomes<Prepared>> {
 }
 
 /// Returns how each member's copy ended, also for those who were members only at the start or only later.
-fn make_copies<'a>(
+fn make_copies(
+    client: &Client,
+    (name, attempt): (&str, u128),
+    before: &Outcomes<Prepared>,
+) -> Result<BTreeMap<String, api::Backup>> {
+    let failed = |reason: &str| api::Backup::Failed {
+        reason: reason.into(),
+    };
+    let mut copies = BTreeMap::from_iter(
+        (before.nodes.iter()).map(|said| (said.node.clone(), api::Backup::Running)),
+    );
+    let mut members = before.unreachable.clone();
+    let path = format!("/v1/admin/backups/{name}?attempt={attempt}");
+    let awaited = HashSet::from_iter(copies.keys().cloned());
+    let is_copying = |state: &_| matches!(state, api::Backup::Running);
+    members.extend(poll(client, &path, awaited, is_copying, |node, state| {
+        let copy = copies.entry(node).or_insert(api::Backup::Running);
+        // A finished copy stays good, whatever becomes of its node.
+        if !matches!(copy, api::Backup::Saved { .. }) {
+            *copy = state;
+        }
+    })?);
+
+    // A copy that is made from here on may have the end of a move whose beginning no other has.
+    let is_made = |copy: &_| matches!(copy, api::Backup::Checking | api::Backup::Saved { .. });
+    let made =
+        HashSet::from_iter((copies.iter().filter(|it| is_made(it.1))).map(|it| it.0.clone()));
+    let path = format!("/v1/admin/backups/{name}/made?attempt={attempt}");
+    let is_checking = |state: &_| matches!(state, api::Backup::Checking);
+    members.extend(poll(
+        client,
+        &path,
+        made,
+        is_checking,
+        |node, state| match (copies.get_mut(&node), &state) {
+            (Some(copy @ api::Backup::Checking), _)
+            | (Some(copy @ api::Backup::Saved { .. }), api::Backup::Saved { .. }) => *copy = state,
+            (Some(_), _) => {}
+            (None, _) => _ = copies.insert(node, api::Backup::Running),
+        },
+    )?);
+    for name in members {
+        copies.entry(name).or_insert(api::Backup::Running);
+    }
+    for copy in copies.values_mut() {
+        if is_copying(copy) || is_checking(copy) {
+            *copy = failed("unreachable");
+        }
+    }
+    Ok(copies)
+}
+
+/// Repeats an order until no node is busy, and each of `awaited` has said so or fallen silent. Returns all who ever gave no answer.
+fn poll(
     client: &Client,
     path: &str,
-    members: impl Iterator<Item = &'a String>,
-) -> Result<BTreeMap<String, api::Backup>> {
-    let silent = || api::Backup::Failed {
-        reason: "unreachable".into(),
-    };
-    let mut copies: BTreeMap<_, _> = members.map(|name| (name.clone(), silent())).collect();
+    mut awaited: HashSet<String>,
+    is_busy: impl Fn(&api::Backup) -> bool,
+    mut note: impl FnMut(String, api::Backup),
+) -> Result<HashSet<String>> {
+    let (mut silent, mut last_busy) = (HashSet::new(), Instant::now());
     loop {
         let Outcomes::<api::Backup> { nodes, unreachable } = client.send("PUT", path, &[], &[])?;
-        unreachable
-            .into_iter()
-            .for_each(|name| _ = copies.entry(name).or_insert_with(silent));
-        let mut is_running = false;
+        silent.extend(unreachable);
         for api::Outcome { node, outcome } in nodes {
-            let copy = copies.entry(node).or_insert_with(silent);
-            match outcome {
-                // A finished copy stays good, whatever becomes of its node.
-                _ if matches!(copy, api::Backup::Saved { .. }) => {}
-                api::Backup::Running => is_running = true,
-                ended => *copy = ended,
+            if is_busy(&outcome) {
+                awaited.insert(node.clone());
+                last_busy = Instant::now();
+            } else {
+                awaited.remove(&node);
             }
+            note(node, outcome);
         }
-        if !is_running {
-            return Ok(copies);
+        if awaited.is_empty() || last_busy.elapsed() > SILENCE_PATIENCE {
+            return Ok(silent);
         }
         std::thread::sleep(POLL_INTERVAL);
     }

@@ -19,6 +19,8 @@ pub struct Witness {
     pub before: Option<Prepared>,
     /// From after this node made its copy. None if it made none.
     pub after: Option<Holdings>,
+    /// It is known to have held back handoffs and merges until the last copy was made.
+    pub held_back: bool,
 }
 
 impl Witness {
@@ -71,6 +73,10 @@ pub struct Coverage {
     pub catching_up: Vec<String>,
     /// If the nodes were not sure of the member list at the start, there may be members that nobody asked for a copy.
     pub member_lists_agreed: bool,
+    /// Those that may have merged guests' carts between one copy and another.
+    pub let_merges_through: Vec<String>,
+    /// A restored cluster goes by the latest list in any copy. If that lacks a member, the rows in that member's copy do not count.
+    pub members_may_have_gone: bool,
 }
 
 impl Coverage {
@@ -89,9 +95,22 @@ impl Coverage {
                 *count += 1;
             }
         }
-        let covers = if !member_lists_agreed {
+        // A member cannot finish leaving while it holds back its handoffs, but it can be removed.
+        let copied = || witnesses.iter().filter_map(|it| Some((it, it.after?)));
+        let could_leave = copied().any(|(it, _)| !it.held_back);
+        let members_may_have_gone = prepared().next().is_some_and(
+            |Prepared {
+                 holdings: before, ..
+             }| {
+                copied().any(|(_, after)| {
+                    after.revocations_digest != before.revocations_digest
+                        || (could_leave && after.members_digest != before.members_digest)
+                })
+            },
+        );
+        let covers = if !member_lists_agreed || members_may_have_gone {
             Covers::SomeWrites
-        } else if witnesses.iter().all(Witness::kept_every_row) {
+        } else if (witnesses.iter()).all(|it| it.kept_every_row() && it.held_back) {
             Covers::EveryWrite
         } else if voters.iter().all(|count| count + shape.w > shape.replicas) {
             Covers::WritesNotDegraded
@@ -105,6 +124,8 @@ impl Coverage {
             let_rows_go: names(|it| it.after.is_some() && !it.kept_every_row()),
             catching_up: names(|it| it.before.as_ref().is_some_and(|it| it.catching_up > 0)),
             member_lists_agreed,
+            let_merges_through: names(|it| !it.held_back),
+            members_may_have_gone,
         }
     }
 
@@ -131,6 +152,10 @@ impl Coverage {
             (&self.missing, "Made no copy"),
             (&self.let_rows_go, "May have let go of rows meanwhile"),
             (&self.catching_up, "Had yet to catch up"),
+            (
+                &self.let_merges_through,
+                "A guest's lines may be missing if, during the backup, they were merged through",
+            ),
         ] {
             lines.extend((!names.is_empty()).then(|| format!("{what}: {}.", names.join(", "))));
         }
@@ -138,11 +163,13 @@ impl Coverage {
             lines.push(
                 "Not asked: any member that the node which led the backup had not heard of.".into(),
             );
+        } else if self.members_may_have_gone {
+            lines.push("Not sure to be restored: the rows of any member that left or was removed meanwhile.".into());
         } else if self.covers == Covers::WritesNotDegraded
             && self.missing.len() + self.let_rows_go.len() < w
         {
             lines.push(
-                "So no write is missing, unless another node that had it has since lost its disk or been removed.".into(),
+                "So no other write is missing, unless another node that had it has since lost its disk or been removed.".into(),
             );
         }
         lines.join("\n")
@@ -158,6 +185,7 @@ mod tests {
         rows_released: 7,
         disk_failures: 0,
         members_digest: 9,
+        revocations_digest: 4,
     };
     type Event = fn(&mut Witness);
     const DIES: Event = |it| it.after = None;
@@ -203,6 +231,7 @@ mod tests {
                     catching_up: 0,
                 }),
                 after: Some(QUIET),
+                held_back: true,
             };
             events
                 .iter()
@@ -259,6 +288,18 @@ mod tests {
     fn an_owner_that_has_yet_to_catch_up_is_no_copy_of_what_it_once_had() {
         assert_eq!(
             covers(&[("a0", WAS_DOWN), ("b0", CATCHES_UP)]),
+            Covers::SomeWrites
+        );
+    }
+
+    #[test]
+    fn a_copy_that_may_know_of_a_member_gone_can_hide_any_write() {
+        const HEARS_OF_A_REMOVAL: Event = |it| after(it).revocations_digest += 1;
+        const LETS_GO: Event = |it| it.held_back = false;
+        assert_eq!(covers(&[("a0", HEARS_OF_A_REMOVAL)]), Covers::SomeWrites);
+        assert_eq!(covers(&[("b1", LETS_GO)]), Covers::WritesNotDegraded);
+        assert_eq!(
+            covers(&[("a0", HEARS_OF_A_JOIN), ("b1", LETS_GO)]),
             Covers::SomeWrites
         );
     }

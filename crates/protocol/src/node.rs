@@ -338,9 +338,13 @@ impl Node {
     }
 
     /// Goes on handing rows off, but deletes none for this long from now. A row that moved while a backup was being made
-    /// could be in no node's copy.
+    /// could be in no node's copy. Merges of guests' carts wait as long.
     pub fn keep_rows(&mut self, now: Time, how_long: Duration) {
         self.local.keeps_rows_until = now + how_long;
+    }
+
+    pub fn keeps_rows(&self, now: Time) -> bool {
+        now < self.local.keeps_rows_until
     }
 
     /// The partitions in which this node counts toward a read quorum.

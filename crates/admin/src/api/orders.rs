@@ -123,6 +123,8 @@ pub struct Holdings {
     pub disk_failures: u64,
     /// Equal for equal member lists.
     pub members_digest: u64,
+    /// It changes when a member is removed.
+    pub revocations_digest: u64,
 }
 
 /// What a node answers for when a backup begins.
@@ -142,11 +144,15 @@ pub struct Prepared {
 #[serde(tag = "state", rename_all = "snake_case")]
 pub enum Backup {
     Running,
+    /// The copy is made, and its files are being read through.
+    Checking,
     Saved {
         /// On the node's own machine.
         path: String,
         /// As they were once the copy was made.
         holdings: Holdings,
+        /// From the backup's start until it was told that every copy was made, it held back handoffs and merges without a break.
+        held_back: bool,
     },
     Failed {
         reason: String,

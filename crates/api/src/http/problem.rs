@@ -76,6 +76,7 @@ impl From<Failure> for Problem {
             | Failure::MayLackOwnWrite
             | Failure::ReadStopped
             | Failure::RenewedLate
+            | Failure::MergeHeldBack
             | Failure::WriteStopped => StatusCode::SERVICE_UNAVAILABLE,
         };
         Self::new(status, failure)

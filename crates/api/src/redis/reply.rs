@@ -114,6 +114,7 @@ impl Reply {
             ) => "ERR",
             Failure::Refused(Refusal::Unconfirmed { .. })
             | Failure::WriteStopped
+            | Failure::MergeHeldBack
             | Failure::RenewedLate => "UNCONFIRMED",
             Failure::Refused(Refusal::Unavailable | Refusal::OnlyDegraded)
             | Failure::Inexact(_)

@@ -9,6 +9,7 @@ use std::process::{Child, ChildStderr, Command, Stdio};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use cartwheel_harness::{Cluster, Spec, wait_for};
@@ -321,7 +322,7 @@ fn a_migration_under_load_loses_no_cart() -> Result<()> {
         while !is_switching.load(Relaxed) {
             write_at_random(&mut redis, CARTS)?;
             writes.fetch_add(1, Relaxed);
-            thread::sleep(std::time::Duration::from_millis(2));
+            thread::sleep(Duration::from_millis(2));
         }
         Ok(())
     };
@@ -387,8 +388,31 @@ fn an_import_that_is_told_to_finish_while_it_waits_for_redis_succeeds() -> Resul
     import.wait_until_it_says("Ready to switch")?;
     assert_eq!(real.say("CLIENT PAUSE 1500")?, "+OK");
     // Long enough for it to ask Redis something.
-    thread::sleep(std::time::Duration::from_millis(300));
+    thread::sleep(Duration::from_millis(300));
     import.interrupt()
+}
+
+#[test]
+fn an_import_that_was_paused_does_not_take_the_pause_for_quiet() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let (_server, mut real) = real_redis(&cluster)?;
+    for round in 0..3 {
+        let mut import = Running::start(&cluster, &["import", &url_of(&real)?, "--follow"])?;
+        import.wait_until_it_says("Ready to switch")?;
+        let (pid, told) = (Pid::from_raw(import.0.id() as i32), Instant::now());
+        kill(pid, Signal::SIGINT)?;
+        thread::sleep(Duration::from_millis(100));
+        kill(pid, Signal::SIGSTOP)?;
+        real.call("HINCRBY cart mug 1")?;
+        // On a very busy machine the change may come after the half second of quiet that the import waits for.
+        let was_in_time = told.elapsed() < Duration::from_millis(450);
+        thread::sleep(Duration::from_millis(700));
+        kill(pid, Signal::SIGCONT)?;
+        import.finish()?;
+        let [ours, theirs] = [&mut redis(&cluster)?, &mut real].map(|it| it.say("HGET cart mug"));
+        assert!(ours? == theirs? || !was_in_time, "round {round}");
+    }
+    Ok(())
 }
 
 /// Added units take no room, but the digits of a value do.

@@ -2,9 +2,10 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
-use std::process::Stdio;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use cartwheel_harness::{Client, Cluster, Spec, wait_for};
@@ -392,5 +393,152 @@ fn a_copy_holds_the_rows_that_its_node_had_yet_to_sync() -> Result<()> {
         path.starts_with(&west) && fs::read(path).unwrap().windows(13).any(is_the_cart)
     };
     assert!(cluster.files("west-1")?.iter().any(holds_the_cart));
+    Ok(())
+}
+
+/// Begins the backup `slow`, and waits until every node but west-1 has made its copy. That one's follows once its disk is mended.
+fn begin_backup_with_a_late_copy(cluster: &mut Cluster, vault: &Path) -> Result<Child> {
+    cluster.rig_reads("west-1")?;
+    cluster.kill("west-1")?;
+    cluster.restart("west-1")?;
+    cluster.settle()?;
+    let key = key_whose_owners(cluster, true)?;
+    cluster.hang_syncs("west-1")?;
+    cluster.client("west-1").add(&key, "pen", 1)?.json()?;
+    cluster.wait_for("a row that waits for a sync", |cluster| {
+        let copies = cluster.client("west-1").replicas(&format!("carts/{key}"))?;
+        ensure!(copies.contains(&("west-1".into(), json!({"pen": 1}))));
+        Ok(())
+    })?;
+    let backup = cartwheel(cluster, "backup slow --json")
+        .stdout(Stdio::piped())
+        .spawn()?;
+    for name in cluster.names_except(&["west-1"]) {
+        cluster.wait_for("a copy", |_| {
+            Ok(fs::metadata(vault.join("slow").join(&name))?)
+        })?;
+    }
+    Ok(backup)
+}
+
+/// The name of an unused cart, of which west-1 is an owner or not.
+fn key_whose_owners(cluster: &Cluster, include_west_1: bool) -> Result<String> {
+    loop {
+        let key = rand::random::<u64>().to_string();
+        let owners = cluster.client("east-1").replicas(&format!("carts/{key}"))?;
+        if owners.iter().any(|(name, _)| name == "west-1") == include_west_1 {
+            return Ok(key);
+        }
+    }
+}
+
+fn with_vault(vault: &Path) -> Result<Cluster> {
+    Cluster::start(Spec {
+        node_args: vec![format!("--backup-dir={}", vault.display())],
+        ..spec(2)
+    })
+}
+
+#[test]
+fn a_guests_lines_are_in_the_backup_though_they_were_merged_between_two_copies() -> Result<()> {
+    let vault = tempfile::tempdir()?;
+    let mut cluster = with_vault(vault.path())?;
+    let (guest, shopper) = (
+        key_whose_owners(&cluster, true)?,
+        key_whose_owners(&cluster, false)?,
+    );
+    cluster
+        .client("east-1")
+        .add(&format!("{guest}?w=3"), "mug", 2)?
+        .json()?;
+    let merge = |cluster: &Cluster| {
+        let path = format!("/v1/carts/{shopper}/merge-from/{guest}");
+        cluster
+            .client("east-1")
+            .send("POST", &path, &[], &[])?
+            .json()
+    };
+    let items = |cluster: &Cluster, key: &str| {
+        let cart = cluster.client("east-1").cart(&format!("{key}?strict=true"));
+        anyhow::Ok(cart?.json()?["items"].take())
+    };
+
+    let mut backup = begin_backup_with_a_late_copy(&mut cluster, vault.path())?;
+    cluster.wait_for("the lines to reach the shopper", |cluster| {
+        _ = merge(cluster);
+        ensure!(items(cluster, &shopper)? == json!({"mug": 2}));
+        Ok(())
+    })?;
+    cluster.mend_disk("west-1")?;
+    ensure!(backup.wait()?.success());
+    cluster.wait_for("the merge to end", merge)?;
+    assert_eq!(items(&cluster, &guest)?, json!({}));
+
+    cluster.kill_all(&cluster.names())?;
+    for node in cluster.nodes() {
+        fs::remove_dir_all(&node.data_dir)?;
+        cartwheel(&cluster, "restore --data-dir")
+            .arg(&node.data_dir)
+            .arg(vault.path().join("slow").join(&node.name))
+            .text()?;
+    }
+    cluster.restart_all(&cluster.names())?;
+    cluster.settle()?;
+    assert_eq!(items(&cluster, &guest)?, json!({"mug": 2}));
+    cluster.wait_for("the merge to be repeated", merge)?;
+    assert_eq!(items(&cluster, &shopper)?, json!({"mug": 2}));
+    Ok(())
+}
+
+/// The restored cluster would go by the late copy, and shut the removed node out with its rows.
+#[test]
+fn a_backup_fails_if_a_member_is_removed_between_two_copies() -> Result<()> {
+    let vault = tempfile::tempdir()?;
+    let mut cluster = with_vault(vault.path())?;
+    let backup = begin_backup_with_a_late_copy(&mut cluster, vault.path())?;
+    // So that the command has heard of its copy.
+    std::thread::sleep(Duration::from_secs(1));
+    cluster.kill("central-2")?;
+    cluster.wait_for("the removal", |cluster| {
+        cartwheel(cluster, "remove central-2 --yes --no-wait").text()
+    })?;
+    cluster.mend_disk("west-1")?;
+    cluster.wait_for("a copy", |_| {
+        Ok(fs::metadata(vault.path().join("slow/west-1"))?)
+    })?;
+    let said: Value = serde_json::from_slice(&backup.wait_with_output()?.stdout)?;
+    assert_eq!(said["coverage"]["covers"], "some_writes", "{said}");
+    Ok(())
+}
+
+#[test]
+fn a_node_that_has_made_its_copy_leaves_only_once_all_have() -> Result<()> {
+    let vault = tempfile::tempdir()?;
+    let mut cluster = with_vault(vault.path())?;
+    let mut client = cluster.client("east-1");
+    for key in 0..50 {
+        client.add(&key.to_string(), "mug", 1)?.json()?;
+    }
+    cluster.settle()?;
+    let mut order = |method, path: &str| {
+        let response = client.send(method, &format!("/v1/admin/{path}"), &[], &[]);
+        response?.json()
+    };
+    order("POST", "backups")?;
+    cluster.wait_for("a copy", |_| {
+        order("PUT", "backups/slow")?;
+        Ok(fs::metadata(vault.path().join("slow/east-2"))?)
+    })?;
+    order("POST", "members/east-2/leave")?;
+    for _ in 0..20 {
+        order("PUT", "backups/slow")?;
+        std::thread::sleep(Duration::from_millis(500));
+        ensure!(
+            cluster.client("east-2").get("/v1/admin/status").is_ok(),
+            "it has left"
+        );
+    }
+    order("PUT", "backups/slow/made")?;
+    ensure!(cluster.expect_departure("east-2")?.success());
     Ok(())
 }

@@ -229,6 +229,8 @@ impl Mirror<'_> {
             if told_to_finish.is_none() && must_finish.load(Relaxed) {
                 told_to_finish = Some(Instant::now());
             }
+            // Redis is known to have been quiet only up to here, however long the rest of this turn takes.
+            let asked = Instant::now();
             self.collect_changes()?;
             let (waiting, followed_before) = (self.waiting.len(), self.changes_followed);
             let message = format!(
@@ -247,7 +249,7 @@ impl Mirror<'_> {
                 std::thread::sleep(IDLE_PAUSE);
             }
             let Some(told) = told_to_finish else { continue };
-            if self.waiting.is_empty() && last_write.max(told).elapsed() >= QUIET {
+            if self.waiting.is_empty() && asked >= last_write.max(told) + QUIET {
                 if !self.correct_doubtful_keys()? {
                     return Ok(());
                 }
