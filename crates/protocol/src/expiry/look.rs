@@ -102,7 +102,7 @@ impl Look<'_> {
     fn drops_a_deadline_at(&self, left: &Row) -> Option<Timestamp> {
         let clocks = self.moment.clocks.filter(|_| !self.is_degraded)?;
         let after = || Timeline::at(left, Timestamp(0), &|_| Row::default()).revivable_until();
-        let until = self.moment.revivable_until.or_else(after)?;
+        let until = (self.moment.revivable_until.as_deref().copied()).or_else(after)?;
         Deadline::At(clocks.earliest).min(until).time()
     }
 

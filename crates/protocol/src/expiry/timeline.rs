@@ -352,7 +352,7 @@ impl<'a> Timeline<'a> {
                 self.emptyings.clone().beside(given).into()
             }),
             overtaken_at: self.running_overtaken_at(),
-            revivable_until: self.revivable_until(),
+            revivable_until: self.revivable_until().map(Box::new),
             shown: self.in_shown_lines(),
             hidden: self.hidden.clone(),
             concealed: match self.hidden.is_empty() {

@@ -32,7 +32,7 @@ pub struct Moment {
     /// When it was emptied, if the deadline that the read showed was given before that.
     pub(crate) overtaken_at: Option<Timestamp>,
     /// The end of a deadline that no longer counts, and that no emptying has overtaken.
-    pub(super) revivable_until: Option<Deadline>,
+    pub(super) revivable_until: Option<Box<Deadline>>,
     /// The room that expired lines take until they are destroyed.
     pub(crate) hidden_bytes: usize,
 }
