@@ -226,6 +226,7 @@ fn holdings(node: &Node, started_at: SystemTime) -> Holdings {
         disk_failures: counters.disk_failures,
         members_digest: node.members().digest(),
         revocations_digest: node.members().digest_of_revocations(),
+        has_holes: node.has_holes(),
     }
 }
 

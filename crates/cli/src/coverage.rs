@@ -24,11 +24,12 @@ pub struct Witness {
 }
 
 impl Witness {
-    /// What it held before and after, if it made a copy and was the same process on the same disk throughout.
+    /// What it held before and after, if it made a copy and was the same process on the same disk throughout, with no holes.
     fn unbroken(&self) -> Option<(Holdings, Holdings)> {
         let (before, after) = (self.before.as_ref()?.holdings, self.after?);
         (before.started_micros == after.started_micros
-            && before.disk_failures == after.disk_failures)
+            && before.disk_failures == after.disk_failures
+            && !before.has_holes)
             .then_some((before, after))
     }
 
@@ -186,6 +187,7 @@ mod tests {
         disk_failures: 0,
         members_digest: 9,
         revocations_digest: 4,
+        has_holes: false,
     };
     type Event = fn(&mut Witness);
     const DIES: Event = |it| it.after = None;

@@ -355,6 +355,12 @@ impl Node {
         self.layout().all_partitions().filter(votes)
     }
 
+    /// Whether a salvage may have missed rows that no other member has.
+    pub fn has_holes(&self) -> bool {
+        self.local.store.has_unread_files()
+            && (self.layout().all_partitions()).any(|it| self.local.has_holes_in(it))
+    }
+
     pub fn set_pacing(&mut self, pacing: Pacing) {
         self.local.pacer.retune(pacing);
     }

@@ -15,6 +15,7 @@
 //! entries was not read, the damaged folder is not deleted afterwards, but kept as an [original](crate::original).
 
 use std::cmp::Reverse;
+use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -81,7 +82,19 @@ pub fn set_aside(folder: &Path, how: &str) -> Result<(), DiskError> {
         // Someone deleted it all, which leaves nothing but what is in memory.
         return files::create_private(&aside(folder)).map_err(failed);
     }
-    files::rename(folder, &aside(folder)).map_err(failed)
+    // Only the manifest knew of a table that is gone. An empty file in its place tells the salvage that it has not read everything.
+    let words = how.split(|it: char| !it.is_ascii_alphanumeric() && it != '.');
+    for table in words.filter(|word| is_table(word)) {
+        match File::create_new(folder.join(table)) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
+                return Err(failed(error));
+            }
+            _ => {}
+        }
+    }
+    files::sync(folder)
+        .and_then(|()| files::rename(folder, &aside(folder)))
+        .map_err(failed)
 }
 
 fn aside(folder: &Path) -> PathBuf {

@@ -125,6 +125,8 @@ pub struct Holdings {
     pub members_digest: u64,
     /// It changes when a member is removed.
     pub revocations_digest: u64,
+    /// A salvage may have missed rows that no other member has.
+    pub has_holes: bool,
 }
 
 /// What a node answers for when a backup begins.

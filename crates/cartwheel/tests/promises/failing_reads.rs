@@ -246,6 +246,55 @@ fn a_lone_node_shows_no_cart_as_empty_while_its_row_reads_wrong() -> Result<()> 
     Ok(())
 }
 
+/// A lone node that has been stopped, and the table that has one of its rows.
+fn lone_node_and_its_table() -> Result<(Cluster, PathBuf)> {
+    let mut cluster = filled(alone())?;
+    write_over_the_log(&mut cluster, "east-1")?;
+    let (table, _) = place_of_a_row(&cluster, "east-1")?;
+    cluster.kill("east-1")?;
+    Ok((cluster, table))
+}
+
+#[test]
+fn a_lone_node_that_lacks_a_table_refuses_reads_until_that_is_put_back() -> Result<()> {
+    let (mut cluster, table) = lone_node_and_its_table()?;
+    let bytes = fs::read(&table)?;
+    fs::remove_file(&table)?;
+    cluster.restart("east-1")?;
+    wait_for_log(&mut cluster, "east-1", "salvaged the disk")?;
+    cluster.settle()?;
+    let answer = cluster.client("east-1").cart("key-0?strict=true")?;
+    assert_eq!(answer.status, 503);
+
+    let mut folders = fs::read_dir(&cluster.node("east-1").data_dir)?.flatten();
+    let original = folders.find(|it| it.file_name().to_string_lossy().contains("unread-"));
+    let name = table.file_name().context("no name")?;
+    fs::write(original.context("no original")?.path().join(name), bytes)?;
+    cluster.wait_for("a read", |cluster| {
+        cluster.client("east-1").cart("key-0?strict=true")?.json()
+    })?;
+    expect_all_that_was_saved(&mut cluster)
+}
+
+#[test]
+fn the_backup_of_a_lone_node_that_lacks_rows_is_called_incomplete() -> Result<()> {
+    let (mut cluster, table) = lone_node_and_its_table()?;
+    fs::File::options().write(true).open(&table)?.set_len(100)?;
+    cluster.restart("east-1")?;
+    wait_for_log(&mut cluster, "east-1", "salvaged the disk")?;
+    cluster.settle()?;
+    let backup = std::process::Command::new(env!("CARGO_BIN_EXE_cartwheel"))
+        .args(["backup", "holes", "--addr"])
+        .arg(cluster.node("east-1").http_addr.to_string())
+        .output()?;
+    let said = String::from_utf8(backup.stdout)?;
+    assert!(
+        !backup.status.success() && said.contains("is incomplete"),
+        "{said}"
+    );
+    Ok(())
+}
+
 #[test]
 fn a_sector_that_was_given_up_is_taken_back_when_the_other_owners_have_lost_theirs() -> Result<()> {
     let mut cluster = filled(spec(1))?;
