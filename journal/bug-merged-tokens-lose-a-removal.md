@@ -35,4 +35,7 @@ A read with both tokens, or on that connection, is then degraded or refused, and
 The fix takes a context's dead dots to be dead on some copy. An expired line does no harm, since a context has it as superseded: a strict read with its token and a later removal's was answered at once.
 
 But a context also has a dot that was [issued twice](bug-revert-loses-a-write.md) as dead, and copies keep that as superseded. So after such a revert, the token of one of the two writes, joined with that of a
-later removal or `set`, asks for what no copy has. That is open, and `two_tokens_are_met_although_the_dot_of_one_was_issued_twice` is expected to fail. No fix was tried. The fix above stays, since it refuses where the old code gave a wrong answer.
+later removal or `set`, asked for what no copy has. A read with both stayed degraded or refused.
+
+A copy that has such a dot as issued twice now covers a token that has it as dead (`Row::covers`). Its writes have moved to other dots, so its death would change no line, and a removal of one of them still asks for the new dots.
+`two_tokens_are_met_although_the_dot_of_one_was_issued_twice` and `two_tokens_still_ask_for_the_removal_of_an_item_whose_dot_was_issued_twice` failed before. It costs nothing where no dot was issued twice.

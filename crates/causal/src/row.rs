@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 
 use crate::aliases::Aliases;
 use crate::burials::Burials;
+use crate::collisions::COLLIDED;
 use crate::labels::{Kind, Label, Labels, Renumbering};
 use crate::{Actor, Assignment, Dot, Span};
 
@@ -147,12 +148,13 @@ impl Row {
         }
     }
 
-    /// Whether merging `other` into this row would change nothing.
+    /// Whether merging `other` into this row would change nothing. Dots that were issued twice count as dead, as they do in a
+    /// context. Their writes have moved, so their death would change no line.
     pub fn covers(&self, other: &Self) -> bool {
         let mut covered = true;
         overlay(&self.runs, &other.runs, |_, mine, theirs| {
-            covered &=
-                mine.map(|state| self.stage(state)) >= theirs.map(|state| other.stage(state));
+            covered &= mine.map(|it| self.stage(it)) >= theirs.map(|it| other.stage(it))
+                || mine.and_then(|it| self.labels.get(it)) == Some(Label::superseded(COLLIDED));
         });
         covered && self.covers_aliases_of(other) && self.covers_burials_of(other)
     }

@@ -182,24 +182,34 @@ fn a_removal_ends_the_twin_of_an_older_version_of_its_line() {
     }
 }
 
+/// A context has a dot that was issued twice as dead, where every copy keeps it as superseded.
+#[test]
+fn two_tokens_are_met_although_the_dot_of_one_was_issued_twice() {
+    let mug = Row::live(b"mug", dot(1));
+    let (both, _) = mug.merge_keeping_both(&Row::live(b"pen", dot(1)));
+    let removal = removal_of(b"hat", &both);
+    let (row, _) = both.merge_keeping_both(&removal);
+    let (first, second) = (mug.nameless(), removal.nameless());
+    assert!(row.covers(&first) && row.covers(&second));
+    assert!(
+        row.covers(&first.and_token(&second)),
+        "a copy with every write does not cover their tokens"
+    );
+}
+
+/// The copy has parted the two writes or has only the mug, and lacks its removal.
+#[test]
+fn two_tokens_still_ask_for_the_removal_of_an_item_whose_dot_was_issued_twice() {
+    let mug = Row::live(b"mug", dot(1));
+    let (both, _) = mug.merge_keeping_both(&Row::live(b"pen", dot(1)));
+    let removal = removal_of(b"mug", &both);
+    let token = mug.nameless().and_token(&removal.nameless());
+    assert!(!mug.covers(&token) && !both.covers(&token));
+    assert!(both.merge_keeping_both(&removal).0.covers(&token));
+}
+
 mod known_issues {
     use super::*;
-
-    /// A context has a dot that was issued twice as dead, where every copy keeps it as superseded.
-    #[test]
-    #[should_panic = "a copy with every write does not cover their tokens"]
-    fn two_tokens_are_met_although_the_dot_of_one_was_issued_twice() {
-        let mug = Row::live(b"mug", dot(1));
-        let (both, _) = mug.merge_keeping_both(&Row::live(b"pen", dot(1)));
-        let removal = removal_of(b"hat", &both);
-        let (row, _) = both.merge_keeping_both(&removal);
-        let (first, second) = (mug.nameless(), removal.nameless());
-        assert!(row.covers(&first) && row.covers(&second));
-        assert!(
-            row.covers(&first.and_token(&second)),
-            "a copy with every write does not cover their tokens"
-        );
-    }
 
     /// The dead dot was only ever on a disk that is lost, so no copy can learn which line it was in.
     #[test]
