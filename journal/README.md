@@ -136,7 +136,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A wrong clock and a slow owner left a lifetime without a time](bug-third-clock-is-late.md) (fixed): another machine is now asked.
 - [One machine's wrong clock expired carts](bug-one-machines-clock.md) (fixed): clocks and notes count by machine.
 - [A late clear hid that a cart had been emptied in time](bug-late-clear-hides-an-emptying.md) (fixed): a row keeps every time of emptying, or a stretch that has it.
-- [A removal undid a decrement that it had not seen](bug-removal-undoes-a-decrement.md) (fixed, unless several sets have raced with the later decrements, or its dots were issued twice).
+- [A removal undid a decrement that it had not seen](bug-removal-undoes-a-decrement.md) (fixed, unless several sets have raced with the later decrements).
 - [Concurrent decrements count as one](bug-concurrent-decrements.md) (fixed, but for a decrement, removal or `set` that has missed ten rises of its line, which no bounded line can place exactly, and two rare cases with several old sets).
 - [An abandoned command removed a later add](bug-abandoned-command.md) (fixed): a node now looks at the connection between a request's read and its write.
 - [A close behind a full socket is not seen](bug-close-behind-a-full-socket.md) (fixed): after a stall, a connection now reads ahead to find it.

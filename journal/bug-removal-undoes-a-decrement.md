@@ -1,6 +1,6 @@
 # A removal undid a decrement that it had not seen
 
-*2027-01-05. Status: fixed, unless several sets have raced with the later lowerings, or its dots were issued twice.*
+*2027-01-05. Status: fixed, unless several sets have raced with the later lowerings.*
 
 ## How it showed
 
@@ -46,7 +46,15 @@ those units whole until it comes. The lowering does that by itself, with no remo
 When dots that were issued twice move, an account that names them is replaced by one that names the new dots. That one did not list the old as spent, so beside an assignment a removal ended the old account and
 spared the new. It now does: `a_removal_that_spares_a_moved_account_spares_the_one_that_it_replaced` failed before.
 
-If the tickets themselves have moved, the removal still ends their old dots and spares the new. A context counts all dots that were issued twice as dead, since the row no longer says whose they were. A copy that has not moved
-the tickets lacks the lowering until it gets the moved ones. `a_removal_that_spares_moved_tickets_spares_them_where_they_have_not_moved` is expected to fail.
+If the tickets or the account had moved themselves, the removal still ended their old dots and spared the new, since a context counts all dots that were issued twice as dead. A copy that had not moved
+them lacked the lowering until it got the moved ones.
 
-A fix was built and dropped: a context that leaves out an account left out all dots that were issued twice. That test passed, but a removal of any line whose units had moved then left them on such a copy.
+One fix was built and dropped: a context that leaves out an account left out all dots that were issued twice. A removal of any line whose units had moved then left them on such a copy.
+
+The row does not say whose an old dot was, but it can work out where each would have moved as a ticket or a unit of a line. And an account that moves now lists its old dot as spent. So a context leaves out just the old dots of what
+it spares, and has them as [burials](bug-request-seen-in-part.md) in every other line (`Row::sparing_old_dots`). `a_removal_that_spares_moved_tickets_spares_them_where_they_have_not_moved` and
+`old_dots_are_spared_only_in_the_line_whose_lowering_is_spared` failed before. So does `a_removal_from_a_partial_copy_does_the_same_whether_or_not_its_dots_have_moved`. In a search of 200,000 such histories,
+8,375 removals did something else for the move, and none does now.
+
+Only a read that lacks an add, and has a lowering of it whose dots were issued twice, pays for this. Its context has four more bytes for each line. If the other write's line has been removed altogether, a clear with that context
+does not repeat that removal, so a copy that has missed both it and the move shows the line until it gets one of them.

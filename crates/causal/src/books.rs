@@ -32,7 +32,7 @@ pub(crate) struct Books<'a> {
     superseded: Dots,
     /// What the accounts say, as they say it.
     entries: Vec<Entry>,
-    spent: Dots,
+    pub spent: Dots,
 }
 
 /// What a lowering writes beside its tickets.
@@ -438,7 +438,7 @@ impl Row {
     ///
     /// An account that is left out takes with it what is superseded in its line, since the accounts that it replaced must
     /// not end without it. Beside an assignment it takes only what is spent, since a removal must pass on what a `set` replaced.
-    /// Units that are left out in this way count as not seen.
+    /// Units that are left out in this way count as not seen. What has moved is [left out under its old dots](Self::sparing_old_dots) too.
     pub(crate) fn for_context(&self) -> Option<Self> {
         if !self.labels.has(Kind::Tickets) && !self.labels.has(Kind::Account) {
             return None;
@@ -450,7 +450,8 @@ impl Row {
             .iter()
             .filter(|it| it.entries().iter().any(lacks));
         let mut spared = Dots::default();
-        for field in BTreeSet::from_iter(labels.map(|label| label.field)) {
+        let lines = BTreeSet::from_iter(labels.map(|label| label.field));
+        for field in &lines {
             let books = self.books(field);
             spared = spared.or(&match books.assignments.is_empty() {
                 true => books.superseded,
@@ -478,8 +479,13 @@ impl Row {
         if ahead.is_empty() && parts.is_empty() {
             return None;
         }
-        parts.push(self.without(&Self::killing(ahead)));
-        Some(Self::merge_all(&mut parts))
+        let ahead = Dots::from_iter(ahead);
+        let (old, burials) = self.sparing_old_dots(&lines, &ahead);
+        parts.push(self.without(&Self::killing(ahead.or(&old).spans())));
+        Some(Self {
+            burials: self.burials.merge(&burials),
+            ..Self::merge_all(&mut parts)
+        })
     }
 
     /// The lowerings that have nothing left to take from, as dead: each account whose units and assignments have all

@@ -8,7 +8,10 @@
 //! other. They are superseded in a field of their own, so that any copy which still has them live moves them too. Only the
 //! accounts of lowerings follow what they name, since an account has a field, which tells what it meant.
 
+use std::collections::BTreeSet;
+
 use crate::account;
+use crate::burials::Burials;
 use crate::claim::CLAIMS;
 use crate::dots::Dots;
 use crate::graft::derived_actor;
@@ -108,12 +111,7 @@ impl Row {
         let mut parts = Vec::new();
         for (label, span) in self.live_runs().filter(|it| it.0.kind == Kind::Account) {
             let field = label.field;
-            let assigned = (self
-                .labels
-                .states_of(field)
-                .filter_map(|it| self.labels.get(it)))
-            .filter(|it| it.kind == Kind::Assignment);
-            let contents = Vec::from_iter(assigned.chain([Label::units(field)]));
+            let contents = self.contents_of(field);
             let mut account = label.account();
             for entry in &mut account.entries {
                 self.follow(
@@ -125,6 +123,9 @@ impl Row {
                     self.follow(&mut joined.assignments, &contents);
                 }
             }
+            // A removal that spares this account must spare it where it has not moved, too.
+            let old_dots = self.old_dots(label, &Dots::from_iter([span]));
+            account.spent = account.spent.or(&old_dots);
             if account != label.account() {
                 account.spent = account.spent.or(&Dots::from_iter([span]));
                 let (account, lane, counter) = (account::encode(&account), Lane(0), 0);
@@ -148,6 +149,63 @@ impl Row {
             }
         }
         *dots = (dots.without(&old.into_iter().collect())).or(&new.into_iter().collect());
+    }
+
+    /// The dots that were issued twice.
+    fn collided(&self) -> Dots {
+        let collided = self.labels.state_of(Label::superseded(COLLIDED));
+        let runs = self.runs.iter().filter(|it| Some(it.state) == collided);
+        runs.map(|run| run.span).collect()
+    }
+
+    /// The dots from which a write with this label has moved to any of `dots`.
+    fn old_dots(&self, label: Label, dots: &Dots) -> Dots {
+        let old = |span @ Span { lane, .. }| {
+            (dots.within(image(label, span))).map(move |found| Span { lane, ..found })
+        };
+        self.collided().spans().flat_map(old).collect()
+    }
+
+    /// The old dots of what a context leaves out of these lines, and burials that still end them in every other line.
+    ///
+    /// A context has dots that were issued twice as dead. A removal would so end a lowering that it means to spare, on a
+    /// copy where that has not moved.
+    pub(crate) fn sparing_old_dots(
+        &self,
+        lines: &BTreeSet<&[u8]>,
+        left_out: &Dots,
+    ) -> (Dots, Burials) {
+        let collided = self.collided();
+        if collided.is_empty() {
+            return Default::default();
+        }
+        let kept = self.dots_from(Stage::Live).without(left_out);
+        let spared_in = |field: &&[u8]| {
+            let tickets = self.old_dots(Label::of_kind(field, Kind::Tickets, &[]), left_out);
+            let spent = collided.and(&self.books(field).spent);
+            let units = self.old_dots(Label::units(field), left_out);
+            // If the other write is in the same line, the removal must end it.
+            let contents = self.contents_of(field).into_iter();
+            contents.fold(tickets.or(&spent).or(&units), |spared, label| {
+                spared.without(&self.old_dots(label, &kept))
+            })
+        };
+        let spared = Vec::from_iter(lines.iter().map(spared_in));
+        let all = Dots::from_iter(spared.iter().flat_map(Dots::spans));
+        let fields = self.labels.fields(0..self.labels.len()).map(|it| it.0);
+        let others = fields.filter(|it| *it != COLLIDED && !lines.contains(it));
+        let mut burials = Burials::new(others, || all.clone());
+        for (field, spared) in lines.iter().zip(&spared) {
+            burials = burials.merge(&Burials::new([*field].into_iter(), || all.without(spared)));
+        }
+        (all, burials)
+    }
+
+    /// The labels under which a line's units and live assignments move.
+    fn contents_of<'a>(&'a self, field: &'a [u8]) -> Vec<Label<'a>> {
+        let labels = (self.labels.states_of(field)).filter_map(|it| self.labels.get(it));
+        let assigned = labels.filter(|it| it.kind == Kind::Assignment);
+        assigned.chain([Label::units(field)]).collect()
     }
 
     /// A hash of what this row has live among the dots that are live in `outline`, if it has any. An outline has no labels,

@@ -39,7 +39,9 @@ pub struct Context {
 impl Context {
     /// The context of a client who has read `row`.
     pub fn of(row: &Row) -> Self {
-        let mut context = Self::of_all(row.for_context().as_ref().unwrap_or(row));
+        let in_part = row.for_context();
+        let row = in_part.as_ref().unwrap_or(row);
+        let mut context = Self::of_all(row);
         context.row = context.row.with_burials(row.burials.clone());
         context
     }

@@ -89,6 +89,33 @@ proptest! {
         }
     }
 
+    /// The removal's read has any of the writes, and a tv has some of their dots. The copy has the first few, and no tv.
+    #[test]
+    fn a_removal_from_a_partial_copy_does_the_same_whether_or_not_its_dots_have_moved(
+        writes in vec(((0..3u8, 1..4u32), 1..3u64, prop::bool::weighted(0.7)), 2..8),
+        taken in vec(any::<prop::sample::Index>(), 1..3),
+        copy: prop::sample::Index,
+        clears: bool,
+    ) {
+        let (mut cart, mut partial, mut copies) = (Cart::default(), Row::default(), Vec::new());
+        for (step, actor, is_read) in writes {
+            let read = cart.row.clone();
+            let delta = cart.write(actor, &read, change(step, "mug", &read).as_slice());
+            if is_read || partial.is_empty() {
+                partial = partial.merge(&delta);
+            }
+            copies.push(cart.row.clone());
+        }
+        let spans = Vec::from_iter(partial.live_spans());
+        let mut tvs = Vec::from_iter(taken.iter().map(|it| Row::live(b"tv", *it.get(&spans))));
+        let tvs = Row::merge_all(&mut tvs);
+        let change = [if clears { Change::Clear } else { remove("mug") }];
+        let [plain, moved] = [partial.clone(), keep(&partial, &tvs)].map(|it| cart.write(5, &it, &change));
+        let copy = copy.get(&copies);
+        prop_assert_eq!(keep(copy, &moved).quantity(b"mug"), copy.merge(&plain).quantity(b"mug"));
+        prop_assert_eq!(keep(&tvs, &moved).has_line(b"tv"), !clears);
+    }
+
     /// Each write builds on any earlier state. It may have a twin, and any state may be grafted into another cart.
     #[test]
     fn writes_with_dots_of_their_own_never_collide(
@@ -220,11 +247,54 @@ fn a_removal_that_spares_a_moved_account_spares_the_one_that_it_replaced() {
     assert_eq!(mugs_left_by_a_removal_from_a_partial_copy(false), 1);
 }
 
-mod known_issues {
-    #[test]
-    #[should_panic = "a saved lowering is lost"]
-    fn a_removal_that_spares_moved_tickets_spares_them_where_they_have_not_moved() {
-        let left = super::mugs_left_by_a_removal_from_a_partial_copy(true);
-        assert_eq!(left, 1, "a saved lowering is lost");
+#[test]
+fn a_removal_that_spares_moved_tickets_spares_them_where_they_have_not_moved() {
+    let left = mugs_left_by_a_removal_from_a_partial_copy(true);
+    assert_eq!(left, 1, "a saved lowering is lost");
+}
+
+/// Tvs have some dots of a lowering: its tickets', its account's or both. The read has them, and lacks mugs that the lowering saw.
+#[test]
+fn old_dots_are_spared_only_in_the_line_whose_lowering_is_spared() {
+    for (has_a_set, taken) in [false, true]
+        .map(|it| [(it, 0..1), (it, 1..2), (it, 0..2)])
+        .concat()
+    {
+        let (mut cart, nothing) = (Cart::default(), Row::default());
+        let assigned = cart.write(3, &nothing, has_a_set.then(|| set("mug", 0)).as_slice());
+        let first = cart.write(1, &nothing, &[add("mug", 1)]);
+        cart.write(1, &nothing, &[add("mug", 4)]);
+        let read = cart.row.clone();
+        let lowering = cart.write(2, &read, lower(&read, "mug", 3).as_slice());
+        let spans = Vec::from_iter(lowering.live_spans());
+        let tvs = spans[taken].iter().map(|it| Row::live(b"tv", *it));
+        let tvs = Row::merge_all(&mut Vec::from_iter(tvs));
+        let partial = keep(&assigned.merge(&first).merge(&lowering), &tvs);
+        for (change, mugs, has_tvs) in [
+            (remove("mug"), 1, true),
+            (remove("tv"), 2, false),
+            (Change::Clear, 1, false),
+        ] {
+            let removal = cart.clone().write(3, &partial, &[change]);
+            assert_eq!(keep(&cart.row, &removal).quantity(b"mug"), mugs);
+            assert_eq!(keep(&tvs, &removal).has_line(b"tv"), has_tvs);
+            let all = [&cart.row, &tvs, &partial]
+                .into_iter()
+                .fold(removal, |all, it| keep(&all, it));
+            assert_eq!((all.quantity(b"mug"), all.has_line(b"tv")), (mugs, has_tvs));
+        }
     }
+}
+
+/// The removal's read lacks other mugs, and has one that has moved.
+#[test]
+fn a_removal_that_spares_a_lowering_still_takes_units_that_have_not_moved() {
+    let (mut cart, nothing) = (Cart::default(), Row::default());
+    let unseen = cart.write(1, &nothing, &[add("mug", 4)]);
+    let lowering = cart.write(2, &unseen, lower(&unseen, "mug", 1).as_slice());
+    let mug = cart.write(3, &nothing, &[add("mug", 1)]);
+    let tv = Row::live(b"tv", mug.live_spans().next().unwrap());
+    let partial = keep(&mug.merge(&lowering), &tv);
+    let removal = cart.clone().write(4, &partial, &[remove("mug")]);
+    assert_eq!(keep(&cart.row, &removal).quantity(b"mug"), 3);
 }
