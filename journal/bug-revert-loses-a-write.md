@@ -1,6 +1,6 @@
 # A memory snapshot can lose a saved write
 
-*2027-01-05. Status: fixed, unless the node's witness is put back too. Writes that differ are then kept, but for puts among many siblings.*
+*2027-01-05. Status: fixed, unless the node's witness is put back too. Writes that differ are then kept, but for a put that many siblings have followed.*
 
 ## How it showed
 
@@ -38,7 +38,7 @@ dots that are hashed from its old ones and its label, so all replicas agree on t
 - **Deadlines move like any other write**, and the later counts. So a renewal or a `PERSIST` holds.
 - **Tickets and accounts move too.** An account that names dots which have moved in its field is replaced by one that names the new ones.
 - **The label of an object's version has a keyed hash of its value**, of 32 bits. The store moves each value with its dot, and a read that finds two values for a dot takes the one that the merged label means.
-  A version with no hash collides with none.
+  A version with no hash collides with none. [A pile](#a-put-among-many-siblings) keeps the hashes of its newest versions.
 
 ## Why no fix is complete
 
@@ -52,7 +52,7 @@ fresh draw. If it does so with any fixed advantage, it holds a fixed amount of i
 delete the mugs first: the merge must then show one mug or none. Nor may *S* ever forget, since a snapshot can be of any age.
 
 So the choice is a row that grows with every write for good, or a bound on what may be put back. More witnesses only raise the number of machines that it takes. The proof needs the two writes to be the same bytes, or one of them
-to be dead, and the reverted nodes to be cut off. It does not show that a peer in reach could not have helped, nor cover [a put among many siblings](#attempts-that-failed). A hypervisor's sign of a revert would escape it, but not every one gives such a sign.
+to be dead, and the reverted nodes to be cut off. It does not show that a peer in reach could not have helped, nor cover [a put among many siblings](#a-put-among-many-siblings). A hypervisor's sign of a revert would escape it, but not every one gives such a sign.
 
 It holds for decrements as it does for adds. It also holds for a write that has been replaced: let *S* be the row after *k* deadlines, each given in the place of a later one, and let *T* give deadline *p* again.
 A late copy of the first run's must not count, and *T*'s must.
@@ -84,7 +84,7 @@ a deadline those of what it covers. That is not built.
 - A write that makes dots waits for a round trip to the witness, or up to two if a step is under way. Where another node issues them, that happens at both
   nodes. It is under a millisecond within a data center. **With one machine in each data center it crosses a link**: 12 to 20 ms more on regional links, at `w=1` too.
 - Each merge in a store compares the labels of the dots that both rows have. An offer has four more bytes for each row, and a row is handed over needlessly if the owner has ended only some of its live dots.
-- A put hashes its value, and an object's row has about ten more bytes for each version, up to 128.
+- A put hashes its value, and an object's row has about ten more bytes for each version that keeps its hash.
 - While one write kept the old dots, an older removal or deadline did take it if it meant that one. Now it never does, and a cart whose deadline covered nothing else is kept.
 - Two messages for each step, and two bytes in every message.
 - When a witness falls silent, the writes under way lose 25 to 150 ms, and leave a gap in their rows. When it restarts, its askers take new actors, as they
@@ -101,7 +101,7 @@ a deadline those of what it covers. That is not built.
 - A replica could refuse a first store of dots that it already has, so that the coordinator numbers the write again. That was not built. The reverted nodes can be a quorum by themselves, and have stored the write and answered by then.
   And repair may bring a replica a write before its store does, so the write would count twice.
 - A new actor for each write of a cluster of one, with the old ones folded while it is still alone, was not built either. A folded row is *S* of the proof.
-- A hash for every version of an object made each blind put dearer than the last, since a put writes the whole row. In `hot-object` with 10,000 of them a put went from 135 to 618 µs, where it stays near 110. So a row with over 128 versions drops its hashes.
+- A hash for every version of an object made each blind put dearer than the last, since a put writes the whole row. In `hot-object` with 10,000 of them a put went from 135 to 618 µs, where it stays near 110. So a row with over 128 versions drops most of its hashes.
 - Deciding by kind which write keeps the dots was not built. Units, tickets and deadlines are all named by other records, so it would leave two of a kind, and an older removal would still take the wrong item.
 - Turning to whichever chain was prompt nearly doubled a hot cart's actors at the end of an overload, when new requests overtook the replies to old ones.
 
@@ -140,6 +140,18 @@ This one was on moving both writes, and looked first for harm where nothing is r
   `a_twin_that_moves_before_its_alias_is_known_counts_once` failed before. Moving only the twin that had collided lost a lowering, which `a_lowering_follows_twins_whichever_of_them_has_collided` shows. If only some of a write's dots move, the new alias stays in the row for good.
 - **That does not cure every order.** An alias that arrives by itself after the move ends both old dots and is dropped. A copy that has only the other twin then moves it, and nothing joins the two.
   The row would have to keep such aliases for good, or to know which write each was about. `a_twin_that_comes_after_its_alias_has_been_dropped_counts_once` is expected to fail.
+
+## A put among many siblings
+
+An object with over 128 versions dropped all of its hashes, so any put whose dot was issued twice was lost there. A revert issues the newest dots again, so such a row now keeps the hashes of 64 versions: the newest of each lane,
+shared evenly. `two_puts_with_one_dot_are_both_kept_among_many_siblings` was expected to fail, and now passes. A version that has moved is alone in its lane, and leaves the rest of its share to the others, which
+`puts_that_collide_one_after_another_in_a_pile_are_all_kept` needs.
+
+Such a row has about 600 more bytes, and a put to it costs each replica 17 µs in merging where it cost 2, whatever the size of the pile. Contexts and tokens are as they were. The test that a pile of 1,000 is one run is replaced by
+`a_pile_of_versions_has_as_many_runs_however_large_it_is`, which demands 65 runs for 129, 1,000 and 10,000 versions, and the same context as before.
+
+A put is still lost if its lane's share of later puts has pushed its hash out before the two meet: `two_puts_with_one_dot_are_both_kept_among_many_later_siblings` is expected to fail. Keeping every hash [failed](#attempts-that-failed).
+The values themselves are still on the disks, so no proof says that this must be so. Repair would have to compare them.
 
 ## A stalled witness cost actors
 

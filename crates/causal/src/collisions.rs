@@ -23,8 +23,10 @@ use crate::{
 
 /// The reserved field in which dots that were issued twice are superseded. A row that has moved any dots has some here.
 pub(crate) const COLLIDED: &[u8] = &[0xFC];
-/// An object with more versions than this keeps no hashes of their values, so that a put costs no more for each further one.
+/// An object with more versions than this keeps only some hashes of their values, so that a put costs no more for each further one.
 const MOST_HASHED_VERSIONS: u64 = 128;
+/// It keeps this many, shared among its lanes. They are of each lane's newest versions, whose dots a revert would issue again.
+const HASHES_IN_A_PILE: u64 = 64;
 
 impl Row {
     /// A [merge](Self::merge) that loses no write to another with the same dots. It also says whether it has moved one.
@@ -243,25 +245,32 @@ impl Row {
         state(self).map(|it| self.labels.get(it)) == state(other).map(|it| other.labels.get(it))
     }
 
-    /// This object as a replica stores it: if it has too many versions, they are plain units.
+    /// This object as a replica stores it: if it has too many versions, all but the newest are plain units.
     #[must_use]
     pub fn bounding_hashes(self) -> Self {
-        if self
-            .live_spans()
-            .map(Span::units)
-            .fold(0, u64::saturating_add)
-            <= MOST_HASHED_VERSIONS
-        {
+        let live = Dots::from_iter(self.live_spans());
+        if live.count() <= MOST_HASHED_VERSIONS {
             return self;
         }
-        let mut parts = Vec::from_iter(self.live_spans().map(|span| Self::live(b"", span)));
+        let spans = Vec::from_iter(live.spans());
+        let lanes = spans.chunk_by(|a, b| a.lane == b.lane);
+        let mut lanes = Vec::from_iter(lanes.map(|it| Dots::from_iter(it.iter().copied())));
+        // A version that has moved is alone in its lane, and leaves the rest of its share to the others.
+        lanes.sort_by_key(Dots::count);
+        let (mut parts, mut left) = (Vec::new(), HASHES_IN_A_PILE);
+        for (place, lane) in lanes.iter().enumerate() {
+            let share = lane.count().min(left / (lanes.len() - place) as u64);
+            left -= share;
+            let older = lane.lowest(lane.count() - share);
+            parts.extend(older.spans().map(|span| Self::live(b"", span)));
+        }
         let plain = Self::merge_all(&mut parts);
-        let ended = Self {
+        let rest = Self {
             aliases: self.aliases.clone(),
             burials: self.burials.clone(),
             ..self.without(&plain)
         };
-        ended.merge(&plain)
+        rest.merge(&plain)
     }
 }
 

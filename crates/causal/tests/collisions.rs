@@ -216,9 +216,29 @@ fn a_version_with_no_hash_collides_with_none() {
 }
 
 #[test]
-fn a_pile_of_versions_is_one_run() {
+fn a_pile_of_versions_has_as_many_runs_however_large_it_is() {
     let put = |row: Row, it| keep(&row, &Row::version(dot(it), it as u32)).bounding_hashes();
-    assert_eq!((0..1000).fold(Row::default(), put).run_count(), 1);
+    for count in [129, 1000, 10_000] {
+        let pile = (0..count).fold(Row::default(), put);
+        assert_eq!(pile.run_count(), 65);
+        let plain = Row::live(
+            b"",
+            Span {
+                end: count,
+                ..dot(0)
+            },
+        );
+        assert_eq!(Context::of(&pile), Context::of(&plain));
+        assert_eq!(pile.nameless(), plain.nameless());
+    }
+}
+
+#[test]
+fn puts_that_collide_one_after_another_in_a_pile_are_all_kept() {
+    let put = |row: Row, it, hash| keep(&row, &Row::version(dot(it), hash)).bounding_hashes();
+    let pile = (0..230).fold(Row::default(), |row, it| put(row, it, it as u32));
+    let pile = (200..230).fold(pile, |row, it| put(row, it, 1000 + it as u32));
+    assert_eq!(pile.live_spans().map(Span::units).sum::<u64>(), 260);
 }
 
 /// Five mugs are lowered by three. A removal's read has a `set` and the lowering, but only the first mug. A tv has the dots of that

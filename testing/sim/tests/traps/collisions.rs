@@ -58,6 +58,33 @@ fn a_node_that_is_reverted_together_with_its_witness_ends_no_saved_put() {
     );
 }
 
+/// An object has 128 versions at the snapshot. It gets this many more before the revert, and one after.
+pub fn versions_after_a_revert_in_a_pile(forgotten: usize) -> usize {
+    let key = object("k");
+    let snapshot = || {
+        snapshot_after(|cluster| {
+            for number in 0..128 {
+                cluster.save(A, &key, put(None, &format!("v{number}")));
+            }
+        })
+    };
+    let mut cluster = snapshot();
+    for number in 0..forgotten {
+        cluster.save(A, &key, put(None, &format!("forgotten {number}")));
+    }
+    revert_with_the_witness(&mut cluster, snapshot);
+    cluster.save(A, &key, put(None, "last"));
+    in_the_end(&mut cluster, &key).split(", ").count()
+}
+
+#[test]
+fn two_puts_with_one_dot_are_both_kept_among_many_siblings() {
+    for forgotten in [1, 64] {
+        let versions = versions_after_a_revert_in_a_pile(forgotten);
+        assert_eq!(versions, 129 + forgotten, "a saved put is lost");
+    }
+}
+
 /// The ticket has the dot that the tv gets.
 #[test]
 fn a_node_that_is_reverted_together_with_its_witness_ends_no_saved_lowering() {

@@ -1,13 +1,13 @@
 //! A node is put back to a memory snapshot, and so is the witness that would have told it. It then gives a write the
 //! dots of one that it has forgotten.
 
-use cartwheel_sim::{Revert, add, cart, expire, object, put, remove, seconds};
+use cartwheel_sim::{Revert, add, cart, expire, remove, seconds};
 
 use super::{A, C, add_alone, answer_to, at_snapshot, in_the_end, on_every_owner, only_member};
 use crate::cart_bound_for;
 use crate::collisions::{
     after_a_removal_with_a_read_from_before_a_revert, renewed_around_a_revert,
-    revert_with_the_witness, snapshot_after,
+    revert_with_the_witness, snapshot_after, versions_after_a_revert_in_a_pile,
 };
 
 #[test]
@@ -41,24 +41,15 @@ fn a_node_that_is_reverted_to_when_it_was_the_only_member_counts_an_add_that_is_
     assert_eq!(cart, "2 mug, 1 pen", "a saved write is lost");
 }
 
-/// The rows keep no hashes of so many values.
+/// By the time that the two puts meet, a copy of the first keeps no hash of it.
 #[test]
 #[should_panic = "a saved put is lost"]
-fn two_puts_with_one_dot_are_both_kept_among_many_siblings() {
-    let key = object("k");
-    let snapshot = || {
-        snapshot_after(|cluster| {
-            for number in 0..128 {
-                cluster.save(A, &key, put(None, &format!("v{number}")));
-            }
-        })
-    };
-    let mut cluster = snapshot();
-    cluster.save(A, &key, put(None, "second"));
-    revert_with_the_witness(&mut cluster, snapshot);
-    cluster.save(A, &key, put(None, "third"));
-    let versions = in_the_end(&mut cluster, &key);
-    assert_eq!(versions.split(", ").count(), 130, "a saved put is lost");
+fn two_puts_with_one_dot_are_both_kept_among_many_later_siblings() {
+    assert_eq!(
+        versions_after_a_revert_in_a_pile(70),
+        199,
+        "a saved put is lost"
+    );
 }
 
 /// The forgotten write that has its dot has been replaced, by one with an earlier deadline.
