@@ -140,6 +140,10 @@ This one was on moving both writes, and looked first for harm where nothing is r
   `a_twin_that_moves_before_its_alias_is_known_counts_once` failed before. Moving only the twin that had collided lost a lowering, which `a_lowering_follows_twins_whichever_of_them_has_collided` shows. If only some of a write's dots move, the new alias stays in the row for good.
 - **That does not cure every order.** An alias that arrives by itself after the move ends both old dots and is dropped. A copy that has only the other twin then moves it, and nothing joins the two.
   The row would have to keep such aliases for good, or to know which write each was about. `a_twin_that_comes_after_its_alias_has_been_dropped_counts_once` is expected to fail.
+- **A fix for that was built and dropped.** An alias that arrived by itself moved along with every write that had moved from its dots. That test passed, but two separate adds then counted as one, and a lost add is worse than
+  one that counts twice. `an_alias_that_comes_after_a_move_joins_no_writes_that_are_not_twins` shows it. The two tests give a copy the same four rows: a mug and a tv with one dot, an alias of that and another dot, and a mug with the other.
+  If the mugs are the twins there is one mug, and if the tvs are there are two. So no rule of merging can pass both, and keeping the alias would not help either. Aliases, and the idempotency records that they are made from,
+  would have to name their write. That is a change of both formats, and is not built.
 
 ## A put among many siblings
 

@@ -407,6 +407,16 @@ mod tests {
         assert_one_of_each(&keep(&keep(&second, &tv), &knowing));
     }
 
+    /// The same four rows, but the tvs are the twins, and the mugs are two adds.
+    #[test]
+    fn an_alias_that_comes_after_a_move_joins_no_writes_that_are_not_twins() {
+        let [first, second, alias, tv] = twins_and_a_tv();
+        let twin = Row::live(b"tv", dots(0, 1));
+        let rows = [tv, alias, first, twin];
+        let all = rows.iter().fold(second, |row, it| keep(&row, it));
+        assert_eq!(all.quantity(b"mug"), 2, "a saved add is lost");
+    }
+
     mod known_issues {
         use super::*;
 
