@@ -117,6 +117,10 @@ One was built, for `an_old_removal_after_an_old_set_raises_no_quantity`. Tickets
 passed, and so did the other stories. But an entry can lack a unit for two reasons: it had ended, or it was added across a cut. In the second case the entry needs every excuse that it has, and without them takes later adds.
 Of 288 such histories 120 lost adds, where none does now, so the change was dropped. `an_old_removal_of_units_that_two_sides_have_used_up_takes_no_later_add` is one of them. A fix needs accounts to say what had ended when an entry was joined.
 
+One was built for `a_set_that_missed_another_and_many_rises_undoes_no_lowering`, which the proof does not settle, since its `set` has read nothing. A joined entry noted how many of its tickets could find no added unit, and its number
+excused only that many. That test passed. Of 2,500 random histories with extra sets, 218 came closer to the model, but 5 lost an add. A lowering from the other side of a cut can take those added units later, and the tickets then need
+the number after all. `an_old_set_beside_an_old_lowering_takes_no_later_add` is such a history. A lost add is worse than an undone lowering, so the change was dropped. Accounts that had both numbers might do better, and were not built.
+
 The model refuted four versions of the excuses. Excusing exact entries too made a lowering take more than its amount. Counting only the joined entry's own ended tickets let a removal raise the quantity. So did forgetting the number of
 an assignment that had ended. And joining entries that had missed a concurrent `set` changed what the line showed.
 

@@ -492,6 +492,19 @@ fn an_old_removal_of_units_that_two_sides_have_used_up_takes_no_later_add() {
     });
 }
 
+/// The other side takes the first three added mugs, so the first lowering here needs the number after all. Then that is replaced.
+#[test]
+fn an_old_set_beside_an_old_lowering_takes_no_later_add() {
+    let words = format!(
+        "set8@0 3-0 heal lower1@9 {} 'lower3@2 'set0@1",
+        "3-1 ".repeat(20)
+    );
+    play(story(&words), |history, _, _| {
+        let shown = number(&history.cart.row).unwrap_or(0);
+        assert!(shown >= history.expected(), "an add is lost");
+    });
+}
+
 mod known_issues {
     use super::{check_without_a_cut, number, play, story};
 
