@@ -121,6 +121,10 @@ One was built for `a_set_that_missed_another_and_many_rises_undoes_no_lowering`,
 excused only that many. That test passed. Of 2,500 random histories with extra sets, 218 came closer to the model, but 5 lost an add. A lowering from the other side of a cut can take those added units later, and the tickets then need
 the number after all. `an_old_set_beside_an_old_lowering_takes_no_later_add` is such a history. A lost add is worse than an undone lowering, so the change was dropped. Accounts that had both numbers might do better, and were not built.
 
+One was built for `a_side_that_drains_units_between_many_sets_undoes_no_lowering_of_the_other`. An account joined its oldest spans of spent dots, gaps and all, where it now forgets them. That test passed, and 20,000 random histories
+showed no change. But the units that sets had replaced in those gaps then passed for spent, and excused nothing. `sets_between_units_that_a_side_drains_take_no_later_add_from_the_other` lost eight adds for good, so the change was dropped.
+An account of bounded size must misname some dots of such a run, and only calling them replaced loses no add.
+
 The model refuted four versions of the excuses. Excusing exact entries too made a lowering take more than its amount. Counting only the joined entry's own ended tickets let a removal raise the quantity. So did forgetting the number of
 an assignment that had ended. And joining entries that had missed a concurrent `set` changed what the line showed.
 

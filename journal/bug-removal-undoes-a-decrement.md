@@ -38,6 +38,12 @@ An account keeps two spans of what is spent in each run of superseded dots, sinc
 removal ends them as before. `a_removal_from_a_partial_copy_undoes_no_lowering_from_before_several_concurrent_sets` is expected to fail. Each dot of such a run may be an account, which the removal must spare,
 or an old value, which it must end. A row of bounded size cannot say that of every dot.
 
+Two fixes were built and dropped. Each joined the oldest spans of what is spent, gaps and all, and each passed that test. They were tried on 8,000 histories of up to 80 writes from two sides, one of which often sets the line. A removal whose
+read lacked the first add was given to every earlier copy. It undoes a lowering on some copy in 260 of them, and leaves a replaced value in none.
+
+- Joining in every lane undid no lowering, but left a replaced value in 11. It also [loses adds for good](bug-concurrent-decrements.md#attempts-that-failed).
+- Joining only in the lanes of the accounts that are replaced undid a lowering in 42, and left a replaced value in 9. A lane whose last dot is superseded is used again for anything in its line, so its gaps are not all accounts.
+
 In the three histories that the search still fails, a lowering had seen an earlier removal, and dropped the tickets whose units that one had ended. The copy lacked the earlier removal, and shows
 those units whole until it comes. The lowering does that by itself, with no removal from a partial copy: it is [an edit that shows before its cause](bug-edit-shows-before-its-cause.md).
 

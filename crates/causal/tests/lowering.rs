@@ -289,6 +289,32 @@ fn a_removal_that_spares_earlier_accounts_still_ends_what_a_set_replaced() {
     assert_eq!(replica.quantity(b"mug"), 8);
 }
 
+/// The other side uses up every second mug, and replaces each of the rest with a `set`. The first lowering here saw only those twenty.
+#[test]
+fn sets_between_units_that_a_side_drains_take_no_later_add_from_the_other() {
+    let (mut cart, nothing) = (Cart::default(), Row::default());
+    let mugs = Vec::from_iter((0..20).map(|_| cart.write(1, &nothing, &[add("mug", 1)])));
+    let lower = |cart: &mut Cart, actor, seen: &Row, by| {
+        let lowering = seen.lowering(&Plan::default(), b"mug", by).unwrap();
+        cart.write(actor, seen, &[lowering.change])
+    };
+    for (added, by) in [(0, 10)].into_iter().chain([(5, 1); 30]) {
+        cart.write(1, &nothing, &[add("mug", added)]);
+        let seen = cart.row.clone();
+        lower(&mut cart, 1, &seen, by);
+    }
+    let mut other = Row::default();
+    for pair in mugs.chunks(2) {
+        other = other.merge(&pair[0]);
+        other = other.merge(&lower(&mut cart, 2, &other, 1));
+        other = other.merge(&cart.write(2, &nothing, &[add("mug", 1)]));
+        other = other.merge(&lower(&mut cart, 2, &other, 1));
+        let replacing = cart.write(3, &pair[1], &[set("mug", 0)]);
+        other = other.merge(&replacing.without(&Row::killing(replacing.live_spans())));
+    }
+    assert!(cart.row.quantity(b"mug") >= 120, "an add is lost");
+}
+
 /// The removal's read shows the first three mugs as used up by lowerings, the last of which it cannot end.
 #[test]
 fn a_removal_that_spares_used_up_units_spares_the_lowerings_that_took_them() {
