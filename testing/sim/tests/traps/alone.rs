@@ -49,9 +49,8 @@ fn two_nodes_that_were_idle_while_they_were_cut_off_refuse_their_first_write_in_
     );
 }
 
-/// A known issue. The node gives each member twice the last round trip that it measured, on top of the usual time.
+/// A node that is cut off measures no more round trips, so the last one must not count for as long as the cut lasts.
 #[test]
-#[should_panic = "its client has had to send it again"]
 fn a_node_whose_last_pong_was_slow_refuses_its_first_write_in_time() {
     let (key, mut cluster) = (cart("k"), cluster_of(3));
     let link = SlowLink {
