@@ -230,12 +230,12 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [`HINCRBY` answers nil with healthy owners in reach](bug-nil-with-owners-in-reach.md) (fixed): it reads its line for as long as its 2 s allow.
 - [A line's details could make its cart unreadable](bug-unparsable-details.md) (fixed): they are now refused if a strict JSON parser would refuse them.
 - [`HDEL` and `DEL` were refused for a whole outage](bug-removals-refused-after-a-restart.md) (fixed): they now take their context from a restarted owner's disk.
-- [A node that was cut off refused late](bug-late-refusal.md) (fixed in part): a node that hears nobody asks everybody, but waits longer after a slow pong.
-- [Reads are degraded just after an owner's clock has jumped](bug-degraded-after-a-clock-jump.md) (open): the cause is not known.
+- [A node that was cut off refused late](bug-late-refusal.md) (fixed in part): a node that hears nobody asks everybody, and forgets its last round trips. One that hears too few is still late.
+- [Reads are degraded just after an owner's clock has jumped](bug-degraded-after-a-clock-jump.md) (open): they were reads of all three owners, of which one was catching up.
 - [A write was refused without a try of a member that was back](bug-refused-without-a-try.md) (fixed).
 - [One dead member keeps new owners from voting](bug-dead-member-stops-new-owners.md) (fixed, unless the guides and the new owners all restart during the move): the last voters go on guiding.
 - [A bad sector and a restart stop two owners until an operator acts](bug-bad-sector-and-restart.md) (open): each waits for the other to vote.
-- [Reads waited for a disk that hung](bug-reads-wait-for-a-hung-disk.md) (fixed in part): a node now passes its own disk over, but not another owner's.
+- [Reads waited for a disk that hung](bug-reads-wait-for-a-hung-disk.md) (fixed): a node passes its own disk over, and a hedge past another owner's is refunded.
 - [Large writes hung when TCP failed and UDP worked](bug-large-writes-hang-without-tcp.md) (fixed).
 - [Membership got stuck](bug-membership-gets-stuck.md) (fixed, except that the member list fills after eight years).
 - [A cluster was not Settled while retries kept racing](bug-racing-retries-never-settle.md) (fixed): a record that every owner has is not delivered, twins or not.
@@ -244,7 +244,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A cluster never settles across a link that its gossip fills](bug-saturated-link-never-settles.md) (fixed): the news of a start is repeated by stream.
 - [Requests wait for ever on a link that passes only streams](bug-requests-wait-on-a-full-link.md) (fixed, but for sweeps): some resends follow the knocks.
 - [A replaced process that was given an order never stops](bug-order-to-a-replaced-process.md) (fixed): it now forgets an order that the members will not take.
-- [An order that only a replaced process has can stop the member that it names](bug-stranded-order-stops-a-member.md) (open): one refusal is believed.
+- [An order that only a replaced process had stopped the member that it named](bug-stranded-order-stops-a-member.md) (fixed): such a process's refusal is not believed.
 - [A thief could join under made-up names](bug-thief-joins-under-made-up-names.md) (fixed): a name with a suffix is never a member.
 - [A starved node may never catch up](bug-slow-node-never-catches-up.md) (open).
 - [A large row on a slow link holds up the repair of other keys](bug-large-row-holds-its-stream.md) (open): they share one ordered stream.

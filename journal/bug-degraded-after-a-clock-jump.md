@@ -1,6 +1,6 @@
 # Reads are degraded just after an owner's clock has jumped
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: open for reads of every owner, which are all that it affects.*
 
 ## How it showed
 
@@ -11,19 +11,23 @@ The last three came late enough to count as findings. The machine's load average
 
 ## Cause
 
-It is not known. This much is:
+They were reads of all three owners. Three in a hundred of the recorder's reads ask for `r=3`, and the record did not say which.
 
-- All eleven were of keys that the node with that clock owns. It logged the jump as a pause, and the other two owners logged nothing.
-- Another node had restarted 6 s earlier, after 7 s in which degraded writes may have been made. After such a restart [a jump makes a node catch up](bug-late-write-after-a-clock-jump.md), so it probably did not vote.
-- The reads took 14 to 94 ms, so none ran out of patience.
+The same seed showed it in both of two runs of a build that printed the state of each degraded read. Every such read just after the jump had asked all three owners, and had two votes. The third was the node with that clock, which was catching up.
+A peer had started within what looked like its pause, and [so could not vouch for it](bug-late-write-after-a-clock-jump.md). Catching up begins with a wait of 2 s, for old acknowledgements to expire.
+In the second run the record had each read's R, and both findings had `r=3`.
 
 ## Fix
 
-None.
+None. The node cannot tell the jump from a revert, so its vote could be wrong, and the flag says truly that the read has fewer votes than it asked for. The read could wait for the third vote instead.
+But then every such read would take seconds, and still be degraded, for as long as a node is filling an empty disk.
+
+The recorder now notes each read's R, and gives these findings a name of their own. It still counts them.
 
 ## Tests
 
-None shows it. Only the recorder has.
+- `a_read_of_every_owner_is_not_degraded_after_an_owners_clock_has_jumped` is expected to fail.
+- `a_quorum_read_is_not_degraded_after_an_owners_clock_has_jumped` is the same story with `r=2`, and passes.
 
 ## Cost
 
@@ -31,5 +35,4 @@ None.
 
 ## Attempts that failed
 
-36 simulations of nine nodes had keyed adds and reads of six carts, some hundreds a second, around a jump of a day. Some also had retries, a crash and restart of another node, or a slow disk on the node that jumped.
-No read was degraded.
+36 simulations of nine nodes had keyed adds and reads of six carts, some hundreds a second, around a jump of a day. No read was degraded. They looked for a fault in ordinary reads, and there was none.

@@ -72,7 +72,7 @@ class Key:
                 self.flag("D9 B3" if e["op"] == "write" else "D9", "a good request was called wrong", e)
             # Otherwise a store could reach the third verdict by refusing or flagging every read.
             if e["op"] == "read" and (e.get("degraded") or e["result"] == "refused") and self.world.is_whole(e["t0"], e["t1"]):
-                self.flag("", "a read was refused or degraded while nothing was wrong", e)
+                self.flag("", "a read" + " of all three owners" * (e.get("r") == 3) + " was refused or degraded while nothing was wrong", e)
         homes = self.end["final"][self.key]
         self.count("D25 B8 B16 B19")
         if len({name.split("-")[0] for name in homes}) != 3:

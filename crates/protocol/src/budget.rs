@@ -14,6 +14,9 @@
 //! they do. The proof of a loss is that the resend's answer comes before any to an earlier try. A peer that is only slow
 //! answers the first try first, and that refunds nothing. To begin with, an empty account lends the price of one resend,
 //! if the peer has replied since it was last asked anything.
+//!
+//! A read's hedge in place of an owner that has said that its disk is slow counts as such a resend. A peer whose own disk
+//! is slow says so first, and that refunds nothing.
 
 use std::time::Duration;
 

@@ -435,3 +435,34 @@ fn writes_are_saved_in_time_while_their_coordinators_catch_up_after_a_jump_of_th
     assert!(has_caught_up_again);
     cluster.finish();
 }
+
+/// Of the reads of `r` owners, through every node, in the five seconds after an owner's clock has jumped past its peers' starts.
+pub fn degraded_reads_after_a_jump(r: u8) -> usize {
+    let (key, mut cluster) = (cart("k"), Cluster::settled(Shape::default(), 0));
+    cluster.save(0, &key, add("mug", 1));
+    cluster.hosts().for_each(|host| cluster.restart(host));
+    cluster.settle();
+    let owner = cluster.owners(&key)[0];
+    cluster.jump_clock(owner, seconds(86_400));
+    let (mut degraded, mut has_caught_up_again) = (0, false);
+    let ends = cluster.now() + seconds(5);
+    while cluster.now() < ends {
+        for host in cluster.hosts() {
+            let read = Read {
+                r,
+                ..Read::default()
+            };
+            let read = cluster.read_with(host, &key, read);
+            assert!(cluster.says(read).starts_with("1 mug"));
+            degraded += usize::from(cluster.says(read) != "1 mug");
+        }
+        has_caught_up_again |= cluster.node(owner).unwrap().status().catching_up > 0;
+    }
+    assert!(has_caught_up_again);
+    degraded
+}
+
+#[test]
+fn a_quorum_read_is_not_degraded_after_an_owners_clock_has_jumped() {
+    assert_eq!(degraded_reads_after_a_jump(2), 0);
+}

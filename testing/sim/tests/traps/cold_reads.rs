@@ -272,7 +272,7 @@ fn a_partition_moves_and_is_let_go_though_every_read_is_cold() {
 }
 
 /// How long it takes to read 200 carts at once, all of which the coordinator or its neighbour owns, as that owner's disk hangs.
-pub fn burst_of_reads_beside_a_hung_disk(is_the_coordinators: bool) -> Duration {
+fn burst_of_reads_beside_a_hung_disk(is_the_coordinators: bool) -> Duration {
     let mut cluster = uncached(2, 0);
     let mut keys = filled_carts(&mut cluster, 600);
     keys.retain(|key| cluster.owners(key).contains(&0));
@@ -310,4 +310,35 @@ pub fn burst_of_reads_beside_a_hung_disk(is_the_coordinators: bool) -> Duration 
 fn a_burst_of_reads_does_not_wait_for_its_coordinators_hung_disk() {
     let took = burst_of_reads_beside_a_hung_disk(true);
     assert!(took < seconds(1), "{took:?}");
+}
+
+#[test]
+fn a_burst_of_reads_does_not_wait_for_another_owners_hung_disk() {
+    let took = burst_of_reads_beside_a_hung_disk(false);
+    assert!(took < seconds(1), "the reads were late: {took:?}");
+}
+
+/// No owner is any better, so the hedges stay within the budget's share.
+#[test]
+fn reads_do_not_go_to_three_disks_when_all_are_slow() {
+    let mut cluster = uncached(2, 0);
+    let mut keys = filled_carts(&mut cluster, 600);
+    keys.retain(|key| !cluster.owners(key).contains(&0));
+    (cluster.hosts()).for_each(|host| cluster.slow_reads(host, millis(400)));
+    // After the first reads the disks know that they are slow, and the accounts have spent what they had saved.
+    let mut hedges_during = |keys: &[Key]| {
+        let before = cluster.counters().get("hedges");
+        for key in keys {
+            let read = Read {
+                r: 2,
+                ..Read::default()
+            };
+            cluster.submit(0, key, Request::Read(read));
+            cluster.run_for(millis(5));
+        }
+        cluster.counters().get("hedges") - before
+    };
+    hedges_during(&keys[..150]);
+    let hedges = hedges_during(&keys[150..250]);
+    assert!(hedges < 200, "{hedges} hedges during 100 reads");
 }

@@ -57,6 +57,8 @@ struct Asked {
     is_awaited: bool,
     /// Its first reply is overdue, or it has said that it is waiting for a slow disk.
     is_late: bool,
+    /// The latter.
+    has_declined: bool,
     heard: Heard,
     /// The best that it has claimed, whichever ring it believes in.
     claimed: Readiness,
@@ -201,6 +203,7 @@ impl Reading {
                 due,
                 is_awaited: false,
                 is_late: false,
+                has_declined: false,
                 heard: Heard::InFull,
                 claimed: readiness,
                 round: 0,
@@ -384,7 +387,7 @@ impl Reading {
         self.asked
             .iter_mut()
             .filter(|asked| asked.node == from)
-            .for_each(|asked| asked.is_late = true);
+            .for_each(|asked| (asked.is_late, asked.has_declined) = (true, true));
     }
 
     /// The replica says that it has sent its page. The page would have come first, so if it is awaited it was lost.
@@ -621,7 +624,8 @@ impl Reading {
     }
 
     /// Asks more owners, nearest first, until enough have voted or can be expected to. To ask one in place of an owner
-    /// that is merely late is a hedge, which the budget must pay for.
+    /// that is merely late is a hedge, which the budget must pay for. If that one has said that its disk is slow, the
+    /// hedge is refunded when it is answered with no such word. So reads move to an owner that is well, and to no other.
     fn ask_owners(&mut self, local: &mut Local, tally: &Tally) {
         // A hedge for each read that waits for this node's own disk would soon empty the budget.
         let is_stuck = |local: &Local, node| node == local.me && local.has_slow_disk();
@@ -636,6 +640,11 @@ impl Reading {
             })
         };
         let late = awaited().filter(|asked| asked.is_late).count();
+        let is_refundable = awaited().any(|asked| asked.has_declined);
+        let pay = |local: &mut Local, owner, id| match is_refundable {
+            true => local.pay_for_resend(owner, id, Purpose::Retry),
+            false => local.pay_for_retry(owner),
+        };
         let mut expected = tally.votes + awaited().count() - late;
         let wanted = quorum::owners_wanted(tally);
         while expected < wanted && !self.counts_on_lease(local, tally) {
@@ -654,7 +663,7 @@ impl Reading {
             };
             let is_hedge = expected + late >= wanted;
             if (quorum::can_degrade(tally) && !local.may_be_only_slow(owner))
-                || (is_hedge && !local.pay_for_retry(owner))
+                || (is_hedge && !pay(local, owner, self.id))
             {
                 return;
             }
@@ -738,6 +747,7 @@ impl Reading {
             due,
             is_awaited: true,
             is_late: false,
+            has_declined: false,
             heard: Heard::NotYet,
             claimed: Readiness::WriteOnly,
             round: 0,

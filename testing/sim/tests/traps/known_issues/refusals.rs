@@ -261,11 +261,12 @@ fn a_cart_is_swept_although_streams_leave_no_room_for_datagrams() {
     assert!(swept > 0, "the cart was not swept");
 }
 
+/// The owner cannot tell the jump from a revert, and does not vote until it has caught up.
 #[test]
-#[should_panic = "the reads were late"]
-fn a_burst_of_reads_does_not_wait_for_another_owners_hung_disk() {
-    let took = crate::cold_reads::burst_of_reads_beside_a_hung_disk(false);
-    assert!(took < seconds(1), "the reads were late: {took:?}");
+#[should_panic = "a read of every owner was degraded"]
+fn a_read_of_every_owner_is_not_degraded_after_an_owners_clock_has_jumped() {
+    let degraded = crate::catching_up::degraded_reads_after_a_jump(3);
+    assert_eq!(degraded, 0, "a read of every owner was degraded");
 }
 
 #[test]
