@@ -129,7 +129,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A log with no readable record passed as whole](bug-blank-log.md) (fixed): each file now keeps a record that no commit writes over.
 - [Expiry destroyed carts whose renewal was saved](bug-renewals-were-lost.md) (fixed): a cart is now hidden at its deadline, and destroyed only when no renewal can turn up.
 - [An emptied cart or a plain `SET` took another write's deadline](bug-deadline-of-another-write.md) (fixed): a deadline counts only while something that was seen under it is left.
-- [An edit with an old context brought back a deadline that had been dropped](bug-old-context-revives-a-deadline.md) (fixed, unless two looks fail): a write that drops a deadline now says when.
+- [An edit with an old context brought back a deadline that had been dropped](bug-old-context-revives-a-deadline.md) (fixed, unless its looks are late): a write that drops a deadline now says when.
 - [The retry of a deadline deleted a later add](bug-deadline-ignores-its-key.md) (fixed): its idempotency key was ignored, and is now refused.
 - [A deadline from before a delete took later adds](bug-deadline-from-before-a-delete.md) (fixed): a write that empties a cart now says when.
 - [A lifetime that was counted late took later adds](bug-late-lifetime-takes-later-adds.md) (fixed): it now takes only what its writer saw, or what surely came in time.
@@ -151,6 +151,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [An import forgot the carts that it could not copy](bug-import-forgets-a-refusal.md) (fixed): a refusal that came just before "Ready to switch" was wiped.
 - [An import dropped live sessions on the word of its own clock](bug-import-believes-its-clock.md) (fixed): deadlines are now judged by the cluster's clocks.
 - [A backup lost the lines of guests who logged in meanwhile](bug-backup-loses-a-merge.md) (fixed, for the nodes that it reaches): merges wait until every copy is made.
+- [A copy that its backup had given up on lost merged lines](bug-late-copy-is-restored.md) (fixed): `restore` refuses it.
 - [A backup lost the rows of nodes that left meanwhile](bug-backup-across-a-leave.md) (fixed): so do leaves, and a removal fails the backup.
 - [A backup counted an empty node as a copy](bug-backup-counts-empty-nodes.md) (fixed): it now counts the voters of each partition.
 - [A backup missed rows that were being handed off](bug-backup-misses-moving-rows.md) (fixed): nodes keep them until the copies are made.
@@ -237,6 +238,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A bad sector and a restart stop two owners until an operator acts](bug-bad-sector-and-restart.md) (open): each waits for the other to vote.
 - [Reads waited for a disk that hung](bug-reads-wait-for-a-hung-disk.md) (fixed): a node passes its own disk over, and a hedge past another owner's is refunded.
 - [Large writes hung when TCP failed and UDP worked](bug-large-writes-hang-without-tcp.md) (fixed).
+- [Two backups at once, or a bad name, stopped every merge](bug-backups-stop-merges.md) (fixed): no attempt begins twice.
 - [Membership got stuck](bug-membership-gets-stuck.md) (fixed, except that the member list fills after eight years).
 - [A cluster was not Settled while retries kept racing](bug-racing-retries-never-settle.md) (fixed): a record that every owner has is not delivered, twins or not.
 - [A replaced node started again with a retired secret](bug-retired-secret.md) (fixed): each run of a node begins with the secrets that were read last.

@@ -22,9 +22,14 @@ Each node says whether its hold was unbroken. A backup claims `every_write` only
 
 ## Tests
 
-`a_guests_lines_are_in_the_backup_though_they_were_merged_between_two_copies`.
+`a_guests_lines_are_in_the_backup_though_they_were_merged_between_two_copies`. The same through a node that restarted is expected to fail.
 
 ## Cost
 
 Merges wait while the copies are made, which is under a second if they are hard links. After 5 s a merge fails, with the lines in both carts, and must be repeated. If the command is killed, the hold lasts 30 s more.
 The admin API has one more request, and a backup's JSON has more members.
+
+## Independent attack
+
+A second tester found [a late copy that was restored](bug-late-copy-is-restored.md), and [holds that did not end](bug-backups-stop-merges.md). Both are fixed.
+It also found that a node which had missed the backup's start could report an earlier backup's hold, and so was not named. Its word no longer counts: `a_node_that_missed_the_start_has_held_nothing_back`.

@@ -14,7 +14,7 @@ Added units take no room. The import writes every quantity as a value, whose dig
 
 If the values do not fit, the import reads the cart again and writes its quantities as adds, with idempotency keys. It checks them by reading, like every other key.
 
-A quantity over 1,000,000 is more than one add, and still takes the room of its digits. A cart that does not fit either way is reported [as before](../docs/migrating.md).
+A quantity below 1 or over 1,000,000 is no single add, and still takes the room of its digits. A cart that does not fit either way is reported [as before](../docs/migrating.md).
 
 ## Tests
 

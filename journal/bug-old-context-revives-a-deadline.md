@@ -1,6 +1,6 @@
 # An edit with an old context brought back a deadline that had been dropped
 
-*2027-01-06. Status: fixed, unless two looks fail. Found by an independent tester of the clients.*
+*2027-01-06. Status: fixed, unless the write that drops the deadline can learn no time. Found by an independent tester of the clients.*
 
 ## How it showed
 
@@ -16,15 +16,30 @@ An [emptying](bug-deadline-from-before-a-delete.md) protects later lines from an
 
 ## Fix
 
-- If a write's [look](bug-line-outlives-its-cart.md) shows that it leaves an idle deadline, the write records an emptying at the time of the look. That holds for the clear, and also for the later edit, so one answered look is enough.
+Whoever drops a deadline says when, and not only when it had read the cart.
+
+- If a write's [look](bug-line-outlives-its-cart.md) shows that it leaves the cart empty, the cart counts as emptied from its context's read until the look. A degraded look will do, if the context agrees.
+- If the look shows that it leaves an idle deadline beside other lines, it records an emptying too. That holds for the later edit as well, which so mends a cart whose clear had no look.
+- A merge of a guest's cart records an emptying, as `DEL` does.
 - A deadline that was given to an empty cart was never shown to anyone, so no sighting makes it count.
 
-**What is left.** If both looks are degraded or late, the renewal, the clear and the edit are concurrent for all that any node knows, and the cart keeps the renewal. The new lines then expire with it.
+**What is left.** The clear's look may be late, or reach no second clock. If the edit's look then does not see the renewal either, the three writes are concurrent for all that any node knows.
+The cart keeps the renewal, and the new lines expire with it.
 
 ## Tests
 
-`an_edit_with_an_old_context_brings_back_no_deadline_that_was_dropped`, with four ways to drop it, and `nor_does_it_if_the_look_of_the_write_that_dropped_it_was_not_answered`. Each rule has a planted bug.
+`an_edit_with_an_old_context_brings_back_no_deadline_that_was_dropped`, with four ways to drop it, the two tests that follow it, and `an_edit_with_an_old_context_brings_back_no_deadline_that_a_merge_has_dropped`.
+Three rules have planted bugs. `a_dropped_deadline_stays_so_though_no_look_is_answered` is expected to fail.
 
 ## Cost
 
-A few bytes in a cart that is emptied with an old context. No format changes.
+A few bytes in a cart that is cleared with a context while any cart has a deadline, and about eight in a guest's cart that has been merged. No format changes.
+
+## Independent attack
+
+The first fix dated an emptying only if a look that was not degraded saw the idle deadline. A second tester lost the pen in four more ways: with the renewal or the clear on the small side of a cut, and twice after a merge. All four are mended.
+Its 107,000 steps against an exact model, with no cut, found nothing else.
+
+## Attempts that failed
+
+On paper: having the edit's sighting cover only the lines that its context had seen. Those prove that the cart was never empty. But the updated context has the lamp and the old deadline, so a second edit would have revived it.

@@ -3,7 +3,9 @@
 //! Whatever moves between those moments could be in no copy: a row that is handed off, or the lines of a guest's cart that is
 //! merged. So from before the first copy until after the last, every node holds back the deletes that end such moves.
 
+use std::collections::VecDeque;
 use std::fs::{self, File};
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -22,6 +24,10 @@ use crate::api::{Accepted, Backup, Holdings, Prepared};
 pub const BACKUP_ID_FILE: &str = "backup-id";
 /// Says which writes the copies of one backup hold together.
 pub const COVERAGE_FILE: &str = "coverage.txt";
+/// Is in a copy until the command that leads the backup has said that it was made in time.
+pub const UNCOUNTED_FILE: &str = "uncounted";
+/// So many earlier attempts are remembered, so that two commands cannot keep taking each other's place.
+const MOST_OVERTAKEN: usize = 16;
 const COVERAGE_PATIENCE: Duration = Duration::from_millis(350);
 /// So that a backup which is abandoned holds up no handoff or merge for long.
 const ROWS_KEPT_FOR: Duration = Duration::from_secs(30);
@@ -35,9 +41,19 @@ pub(crate) struct Attempt {
     pub number: i64,
 }
 
+/// What a node remembers of backups.
+#[derive(Default)]
+pub(crate) struct Backups {
+    latest: Option<(Attempt, Backup)>,
+    /// The latest has been told that its copies are made.
+    is_finished: bool,
+    overtaken: VecDeque<Attempt>,
+    hold: Hold,
+}
+
 /// Whether the node has held back its deletes since a backup was last prepared.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) enum Hold {
+enum Hold {
     #[default]
     Broken,
     SoFar,
@@ -45,7 +61,7 @@ pub(crate) enum Hold {
 }
 
 /// A backup's name becomes a folder's.
-pub(crate) fn check_backup_name(name: &str) -> Result<(), String> {
+pub fn check_backup_name(name: &str) -> Result<(), String> {
     check_name("a backup's name", name)?;
     if name.starts_with('.') {
         Err("a backup's name must not start with '.'".into())
@@ -61,24 +77,54 @@ impl Admin {
         Ok(self.start_copy(attempt))
     }
 
-    /// Ends the hold, unless another backup needs it, and says how far this attempt has got.
-    pub(crate) async fn finish_backup(&self, attempt: Attempt) -> Result<Backup, Stopped> {
-        let latest = self.latest_backup.lock().unwrap().clone();
-        if !matches!(&latest, Some((last, Backup::Running | Backup::Checking)) if *last != attempt)
-        {
+    /// Ends the hold, unless another backup needs it, and says how far this attempt has got. The `late` nodes' copies do not count.
+    pub(crate) async fn finish_backup(
+        &self,
+        attempt: Attempt,
+        late: &str,
+    ) -> Result<Backup, Stopped> {
+        let (state, is_needed) = {
+            let backups = &mut *self.backups.lock().unwrap();
+            let state = (backups.latest.clone()).filter(|(last, _)| *last == attempt);
+            backups.is_finished |= state.is_some();
+            (state, backups.latest.is_some() && !backups.is_finished)
+        };
+        if !is_needed {
             self.hold_for(Duration::ZERO).await?;
         }
-        Ok(match latest.filter(|(last, _)| *last == attempt) {
-            Some((_, Backup::Saved { path, holdings, .. })) => Backup::Saved {
-                path,
-                holdings,
-                held_back: *self.backup_hold.lock().unwrap() == Hold::ToTheEnd,
+        Ok(
+            match state.filter(|_| late.lines().all(|name| name != self.name)) {
+                Some((_, Backup::Saved { path, holdings, .. })) => {
+                    let copy = Path::new(&path).to_owned();
+                    let count = move || {
+                        match fs::remove_file(copy.join(UNCOUNTED_FILE)) {
+                            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                                return Err(error);
+                            }
+                            _ => {}
+                        }
+                        File::open(copy)?.sync_all()
+                    };
+                    match timeout(COVERAGE_PATIENCE, tokio::task::spawn_blocking(count)).await {
+                        Ok(Ok(Ok(()))) => Backup::Saved {
+                            path,
+                            holdings,
+                            held_back: self.backups.lock().unwrap().hold == Hold::ToTheEnd,
+                        },
+                        Ok(Ok(Err(error))) => Backup::Failed {
+                            reason: format!("cannot write {path}: {error}"),
+                        },
+                        _ => Backup::Checking,
+                    }
+                }
+                Some((_, state)) => state,
+                None => Backup::Failed {
+                    reason:
+                        "it has restarted, was not reached in time, or has begun another backup"
+                            .into(),
+                },
             },
-            Some((_, state)) => state,
-            None => Backup::Failed {
-                reason: "it has restarted, or was not reached in time".into(),
-            },
-        })
+        )
     }
 
     async fn hold_for(&self, how_long: Duration) -> Result<(), Stopped> {
@@ -89,7 +135,7 @@ impl Admin {
                 was_held
             })
             .await?;
-        let mut hold = self.backup_hold.lock().unwrap();
+        let hold = &mut self.backups.lock().unwrap().hold;
         *hold = match *hold {
             Hold::SoFar if !was_held => Hold::Broken,
             Hold::SoFar if how_long.is_zero() => Hold::ToTheEnd,
@@ -99,15 +145,23 @@ impl Admin {
     }
 
     fn start_copy(self: &Arc<Self>, attempt: Attempt) -> Backup {
-        let mut latest = self.latest_backup.lock().unwrap();
-        match (&*latest, check_backup_name(&attempt.name)) {
+        let backups = &mut *self.backups.lock().unwrap();
+        match (&backups.latest, check_backup_name(&attempt.name)) {
             (_, Err(reason)) => Backup::Failed { reason },
             (Some((last, state)), _) if *last == attempt => state.clone(),
             (Some((last, Backup::Running | Backup::Checking)), _) => Backup::Failed {
                 reason: format!("the backup {} is still running", last.name),
             },
+            _ if backups.overtaken.contains(&attempt) => Backup::Failed {
+                reason: "another backup has begun since".into(),
+            },
             _ => {
-                *latest = Some((attempt.clone(), Backup::Running));
+                if let Some((last, _)) = backups.latest.replace((attempt.clone(), Backup::Running))
+                {
+                    backups.overtaken.push_front(last);
+                    backups.overtaken.truncate(MOST_OVERTAKEN);
+                }
+                backups.is_finished = false;
                 let admin = self.clone();
                 tokio::spawn(async move {
                     let failed = |error| Backup::Failed {
@@ -115,7 +169,7 @@ impl Admin {
                     };
                     let state = admin.save(&attempt).await.unwrap_or_else(failed);
                     tracing::info!(name = attempt.name, ?state, "backup finished");
-                    *admin.latest_backup.lock().unwrap() = Some((attempt, state));
+                    admin.backups.lock().unwrap().latest = Some((attempt, state));
                 });
                 Backup::Running
             }
@@ -134,6 +188,7 @@ impl Admin {
             drop(copied);
             // Damage that the scrub has yet to find is copied with the rest.
             cartwheel_storage::verify(draft).context("the copy is not sound")?;
+            File::create(draft.join(UNCOUNTED_FILE))?;
             fs::write(draft.join(BACKUP_ID_FILE), id)?;
             File::open(draft.join(BACKUP_ID_FILE))?.sync_all()?;
             Ok(File::open(draft)?.sync_all()?)
@@ -152,7 +207,7 @@ impl Admin {
         let holdings = (self.handle)
             .with_node(move |node, _| holdings(node, started_at))
             .await?;
-        *self.latest_backup.lock().unwrap() = Some((attempt.clone(), Backup::Checking));
+        self.backups.lock().unwrap().latest = Some((attempt.clone(), Backup::Checking));
         writing.await??;
         Ok(Backup::Saved {
             path: path.display().to_string(),
@@ -183,7 +238,7 @@ impl Admin {
     pub(crate) async fn prepare_backup(&self) -> Result<Prepared, Stopped> {
         let started_at = self.started_at;
         self.hold_for(ROWS_KEPT_FOR).await?;
-        *self.backup_hold.lock().unwrap() = Hold::SoFar;
+        self.backups.lock().unwrap().hold = Hold::SoFar;
         self.handle
             .with_node(move |node, _| {
                 let status = node.status();
@@ -199,7 +254,7 @@ impl Admin {
 
     /// Puts the text into this node's copy, if that is of this attempt.
     pub(crate) async fn note_coverage(&self, attempt: Attempt, text: String) -> Accepted {
-        let path = match &*self.latest_backup.lock().unwrap() {
+        let path = match &self.backups.lock().unwrap().latest {
             Some((last, Backup::Saved { path, .. })) if *last == attempt => {
                 Path::new(path).join(COVERAGE_FILE)
             }

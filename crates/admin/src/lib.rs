@@ -30,7 +30,7 @@ use tracing_appender::non_blocking::ErrorCounter;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub use backup::{BACKUP_ID_FILE, COVERAGE_FILE, create_whole};
+pub use backup::{BACKUP_ID_FILE, COVERAGE_FILE, UNCOUNTED_FILE, check_backup_name, create_whole};
 
 #[derive(Debug, Clone, clap::Args)]
 #[group(id = "admin")]
@@ -64,8 +64,7 @@ struct Admin {
     metrics: metrics::LatestPage,
     samples: Mutex<history::Samples>,
     history_last_asked: tokio::sync::Mutex<tokio::time::Instant>,
-    latest_backup: Mutex<Option<(backup::Attempt, api::Backup)>>,
-    backup_hold: Mutex<backup::Hold>,
+    backups: Mutex<backup::Backups>,
 }
 
 /// Starts answering other nodes' roll calls, and returns the routes for the HTTP listener, which
@@ -95,8 +94,7 @@ pub fn start(
         metrics: metrics::LatestPage::default(),
         samples: Mutex::default(),
         history_last_asked: tokio::time::Instant::now().into(),
-        latest_backup: Mutex::default(),
-        backup_hold: Mutex::default(),
+        backups: Mutex::default(),
     });
     tokio::spawn(admin.clone().hear_asides());
     tokio::spawn(admin.clone().keep_history());

@@ -105,16 +105,19 @@ pub(crate) async fn back_up(
 /// Tell every member that the copies are made, so that it holds nothing back any more. Repeat the request until each has checked its copy
 #[utoipa::path(put, path = "/v1/admin/backups/{name}/made", tag = "admin",
     params(("name" = String, Path), Occasion),
+    request_body(content = Option<String>, content_type = "text/plain", description = "The members whose copies are not made, one to a line"),
     responses((status = 200, description = "The state of each member's copy", body = Outcomes<Backup>), Problem))]
 pub(crate) async fn finish_backup(
     State(admin): State<Arc<Admin>>,
     Path(name): Path<String>,
     Query(Occasion { attempt }): Query<Occasion>,
+    late: String,
 ) -> Result<Json<Outcomes<Backup>>, Problem> {
-    let order = Order::FinishBackup(Attempt {
+    let attempt = Attempt {
         name,
         number: attempt,
-    });
+    };
+    let order = Order::FinishBackup { attempt, late };
     Ok(Json(admin.call_roll(order).await?.into()))
 }
 

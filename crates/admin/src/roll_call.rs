@@ -38,7 +38,7 @@ pub(crate) enum Order {
     Votes,
     PrepareBackup,
     Backup(Attempt),
-    FinishBackup(Attempt),
+    FinishBackup { attempt: Attempt, late: String },
     NoteCoverage { attempt: Attempt, text: String },
 }
 
@@ -211,7 +211,9 @@ impl Admin {
                 to_raw_value(&self.note_coverage(attempt, text).await)
             }
             Order::Backup(attempt) => to_raw_value(&self.back_up(attempt).await?),
-            Order::FinishBackup(attempt) => to_raw_value(&self.finish_backup(attempt).await?),
+            Order::FinishBackup { attempt, late } => {
+                to_raw_value(&self.finish_backup(attempt, &late).await?)
+            }
         };
         Ok(reply.expect("replies are plain data"))
     }

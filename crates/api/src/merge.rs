@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use cartwheel_causal::{Attempt, Change, Row, Step};
-use cartwheel_protocol::{Edit, Found, Read, Refusal, Reply, Request, Write};
+use cartwheel_protocol::{Edit, Evidence, Found, Read, Refusal, Reply, Request, Write};
 use cartwheel_ring::Key;
 use tokio::time::sleep;
 
@@ -154,10 +154,19 @@ impl Merge {
             match attempt.next(guest, carts.guest.moment.hidden()) {
                 Step::Yield => return Err(Inexact::Contested.into()),
                 Step::Claim(claim) => self.save_on_owners(store, client, claim).await?,
-                Step::Move { graft, clearing } => {
+                Step::Move {
+                    graft,
+                    mut clearing,
+                } => {
                     if let Some(shopper) = &carts.shopper {
                         let limit = store.handle.cluster().max_cart_bytes;
                         check_room(&shopper.decoded, &graft, limit)?;
+                    }
+                    // As for `DEL`, so that the guest's deadline takes nothing that is added later.
+                    if let Some(Change::Graft(emptying)) = carts.guest.moment.emptying()
+                        && !graft.is_empty()
+                    {
+                        clearing = clearing.merge(&emptying);
                     }
                     return Ok(Move {
                         graft,
@@ -205,6 +214,7 @@ impl Merge {
             let read = Read {
                 r: Some(store.checker.replicas),
                 strict: true,
+                evidence: Evidence::Clocks,
                 ..Read::of(self.guest.clone())
             };
             let (outcome, _permit) =

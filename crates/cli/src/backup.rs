@@ -8,7 +8,9 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use cartwheel_admin::api::{self, Outcomes, Prepared};
-use cartwheel_admin::{BACKUP_ID_FILE, COVERAGE_FILE, create_whole};
+use cartwheel_admin::{
+    BACKUP_ID_FILE, COVERAGE_FILE, UNCOUNTED_FILE, check_backup_name, create_whole,
+};
 use cartwheel_storage::{mark_restored, restored_as};
 use serde_json::json;
 
@@ -30,6 +32,7 @@ pub struct Backup {
 
 impl Backup {
     pub fn run(self) -> Result<()> {
+        check_backup_name(&self.name).map_err(anyhow::Error::msg)?;
         let client = self.connection.open()?;
         let shape = fetch_overview(&client)?.shape;
         let before = prepare(&client)?;
@@ -113,76 +116,72 @@ fn make_copies(
     (name, attempt): (&str, u128),
     before: &Outcomes<Prepared>,
 ) -> Result<BTreeMap<String, api::Backup>> {
-    let failed = |reason: &str| api::Backup::Failed {
-        reason: reason.into(),
-    };
-    let mut copies = BTreeMap::from_iter(
-        (before.nodes.iter()).map(|said| (said.node.clone(), api::Backup::Running)),
-    );
-    let mut members = before.unreachable.clone();
     let path = format!("/v1/admin/backups/{name}?attempt={attempt}");
-    let awaited = HashSet::from_iter(copies.keys().cloned());
-    let is_copying = |state: &_| matches!(state, api::Backup::Running);
-    members.extend(poll(client, &path, awaited, is_copying, |node, state| {
-        let copy = copies.entry(node).or_insert(api::Backup::Running);
-        // A finished copy stays good, whatever becomes of its node.
-        if !matches!(copy, api::Backup::Saved { .. }) {
-            *copy = state;
-        }
-    })?);
+    let prepared = before.nodes.iter().map(|said| said.node.clone());
+    let mut copies = poll(client, (&path, ""), prepared.collect(), |state| {
+        matches!(state, api::Backup::Running)
+    })?;
+    for name in &before.unreachable {
+        copies.entry(name.clone()).or_default();
+    }
 
     // A copy that is made from here on may have the end of a move whose beginning no other has.
-    let is_made = |copy: &_| matches!(copy, api::Backup::Checking | api::Backup::Saved { .. });
-    let made =
-        HashSet::from_iter((copies.iter().filter(|it| is_made(it.1))).map(|it| it.0.clone()));
+    let (made, late): (Vec<_>, Vec<_>) = copies.keys().cloned().partition(|name| {
+        matches!(
+            copies[name],
+            Some(api::Backup::Checking | api::Backup::Saved { .. })
+        )
+    });
     let path = format!("/v1/admin/backups/{name}/made?attempt={attempt}");
     let is_checking = |state: &_| matches!(state, api::Backup::Checking);
-    members.extend(poll(
-        client,
-        &path,
-        made,
-        is_checking,
-        |node, state| match (copies.get_mut(&node), &state) {
-            (Some(copy @ api::Backup::Checking), _)
-            | (Some(copy @ api::Backup::Saved { .. }), api::Backup::Saved { .. }) => *copy = state,
-            (Some(_), _) => {}
-            (None, _) => _ = copies.insert(node, api::Backup::Running),
-        },
-    )?);
-    for name in members {
-        copies.entry(name).or_insert(api::Backup::Running);
-    }
-    for copy in copies.values_mut() {
-        if is_copying(copy) || is_checking(copy) {
-            *copy = failed("unreachable");
+    let awaited = HashSet::from_iter(made.iter().cloned());
+    let checked = poll(client, (&path, &late.join("\n")), awaited, is_checking)?;
+    for (name, state) in checked {
+        let copy = copies.entry(name.clone()).or_default();
+        if made.contains(&name) {
+            *copy = state;
         }
     }
-    Ok(copies)
+    let ended = |copy| match copy {
+        Some(ended @ (api::Backup::Saved { .. } | api::Backup::Failed { .. })) => ended,
+        _ => api::Backup::Failed {
+            reason: "unreachable".into(),
+        },
+    };
+    Ok((copies.into_iter().map(|(name, copy)| (name, ended(copy)))).collect())
 }
 
-/// Repeats an order until no node is busy, and each of `awaited` has said so or fallen silent. Returns all who ever gave no answer.
+/// Repeats an order until no node is busy, and each of `awaited` has said so or fallen silent. Returns what each member said last.
 fn poll(
     client: &Client,
-    path: &str,
+    (path, body): (&str, &str),
     mut awaited: HashSet<String>,
     is_busy: impl Fn(&api::Backup) -> bool,
-    mut note: impl FnMut(String, api::Backup),
-) -> Result<HashSet<String>> {
-    let (mut silent, mut last_busy) = (HashSet::new(), Instant::now());
+) -> Result<BTreeMap<String, Option<api::Backup>>> {
+    let mut states = BTreeMap::from_iter(awaited.iter().map(|name| (name.clone(), None)));
+    let mut last_busy = Instant::now();
     loop {
-        let Outcomes::<api::Backup> { nodes, unreachable } = client.send("PUT", path, &[], &[])?;
-        silent.extend(unreachable);
+        let Outcomes::<api::Backup> { nodes, unreachable } =
+            client.send("PUT", path, &[], body.as_bytes())?;
+        for name in unreachable {
+            states.entry(name).or_default();
+        }
         for api::Outcome { node, outcome } in nodes {
+            let state = states.entry(node.clone()).or_default();
+            // A finished copy stays good, whatever becomes of its node.
+            if matches!(state, Some(api::Backup::Saved { .. })) {
+                continue;
+            }
             if is_busy(&outcome) {
-                awaited.insert(node.clone());
+                awaited.insert(node);
                 last_busy = Instant::now();
             } else {
                 awaited.remove(&node);
             }
-            note(node, outcome);
+            *state = Some(outcome);
         }
         if awaited.is_empty() || last_busy.elapsed() > SILENCE_PATIENCE {
-            return Ok(silent);
+            return Ok(states);
         }
         std::thread::sleep(POLL_INTERVAL);
     }
@@ -206,7 +205,7 @@ pub struct Restore {
     same_cluster: bool,
     // Gains whatever can still be read of a damaged copy; how much was not measured. Off because the restored cluster
     // may then lack saved writes. Turn it on when there is no sound backup. See journal/bug-restore-checks-nothing.md.
-    /// Restore a copy that is damaged all the same. The node keeps what it can read of it
+    /// Restore a copy that is damaged, or that its backup did not count, all the same. The node keeps what it can read of it
     #[arg(long)]
     salvage: bool,
 }
@@ -221,6 +220,12 @@ impl Restore {
         ensure!(
             is_whole && self.backup.join("identity").is_file(),
             "{backup} is not a finished backup of one node; give the directory that is named after the node"
+        );
+        let is_uncounted = !self.same_cluster && self.backup.join(UNCOUNTED_FILE).try_exists()?;
+        ensure!(
+            !is_uncounted || self.salvage,
+            "the backup did not count the copy {backup}, which may have been made too late. Leave it out, and remove its node \
+             from the restored cluster. To use it all the same, and risk guests' carts that were merged meanwhile, add --salvage"
         );
         cartwheel_storage::check_format(&self.backup)?;
         let name = (!self.same_cluster)
@@ -237,8 +242,9 @@ impl Restore {
                      what can be read of this one, and lose any write that only the rest held, add --salvage"
                 );
             }
-            _ = fs::remove_file(draft.join(BACKUP_ID_FILE));
-            _ = fs::remove_file(draft.join(COVERAGE_FILE));
+            for file in [BACKUP_ID_FILE, COVERAGE_FILE, UNCOUNTED_FILE] {
+                _ = fs::remove_file(draft.join(file));
+            }
             Ok(name
                 .iter()
                 .try_for_each(|name| mark_restored(draft, name))?)
@@ -253,6 +259,9 @@ impl Restore {
             Some(damage) => format!(
                 "This copy is not sound ({damage}), so the backup may lack writes that it once held."
             ),
+            None if is_uncounted => {
+                "The backup did not count this copy, so it may lack writes that it claims.".into()
+            }
             None => fs::read_to_string(self.backup.join(COVERAGE_FILE)).unwrap_or_else(unknown),
         };
         say!("{statement}\n");

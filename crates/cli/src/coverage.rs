@@ -19,7 +19,7 @@ pub struct Witness {
     pub before: Option<Prepared>,
     /// From after this node made its copy. None if it made none.
     pub after: Option<Holdings>,
-    /// It is known to have held back handoffs and merges until the last copy was made.
+    /// It says that it held back handoffs and merges until the last copy was made.
     pub held_back: bool,
 }
 
@@ -31,6 +31,11 @@ impl Witness {
             && before.disk_failures == after.disk_failures
             && !before.has_holes)
             .then_some((before, after))
+    }
+
+    /// One that missed the start may be speaking of an earlier backup.
+    fn held_throughout(&self) -> bool {
+        self.held_back && self.before.is_some()
     }
 
     fn kept_every_row(&self) -> bool {
@@ -98,7 +103,7 @@ impl Coverage {
         }
         // A member cannot finish leaving while it holds back its handoffs, but it can be removed.
         let copied = || witnesses.iter().filter_map(|it| Some((it, it.after?)));
-        let could_leave = copied().any(|(it, _)| !it.held_back);
+        let could_leave = copied().any(|(it, _)| !it.held_throughout());
         let members_may_have_gone = prepared().next().is_some_and(
             |Prepared {
                  holdings: before, ..
@@ -111,7 +116,7 @@ impl Coverage {
         );
         let covers = if !member_lists_agreed || members_may_have_gone {
             Covers::SomeWrites
-        } else if (witnesses.iter()).all(|it| it.kept_every_row() && it.held_back) {
+        } else if (witnesses.iter()).all(|it| it.kept_every_row() && it.held_throughout()) {
             Covers::EveryWrite
         } else if voters.iter().all(|count| count + shape.w > shape.replicas) {
             Covers::WritesNotDegraded
@@ -125,7 +130,7 @@ impl Coverage {
             let_rows_go: names(|it| it.after.is_some() && !it.kept_every_row()),
             catching_up: names(|it| it.before.as_ref().is_some_and(|it| it.catching_up > 0)),
             member_lists_agreed,
-            let_merges_through: names(|it| !it.held_back),
+            let_merges_through: names(|it| !it.held_throughout()),
             members_may_have_gone,
         }
     }
@@ -302,6 +307,14 @@ mod tests {
         assert_eq!(covers(&[("b1", LETS_GO)]), Covers::WritesNotDegraded);
         assert_eq!(
             covers(&[("a0", HEARS_OF_A_JOIN), ("b1", LETS_GO)]),
+            Covers::SomeWrites
+        );
+    }
+
+    #[test]
+    fn a_node_that_missed_the_start_has_held_nothing_back() {
+        assert_eq!(
+            covers(&[("a0", HEARS_OF_A_JOIN), ("b1", ANSWERS_LATE)]),
             Covers::SomeWrites
         );
     }

@@ -10,6 +10,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use cartwheel_harness::{Client, Cluster, Spec, wait_for};
 use cartwheel_runtime::ClusterFile;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::{Value, json};
 
 use crate::{Run, cartwheel, expect_in, spec};
@@ -441,6 +443,18 @@ fn with_vault(vault: &Path) -> Result<Cluster> {
 
 #[test]
 fn a_guests_lines_are_in_the_backup_though_they_were_merged_between_two_copies() -> Result<()> {
+    merge_between_two_copies(false)
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic = "the backup lacks the guest's lines"]
+    fn a_guests_lines_are_in_the_backup_though_they_were_merged_through_a_node_that_restarted() {
+        super::merge_between_two_copies(true).unwrap();
+    }
+}
+
+fn merge_between_two_copies(restarts: bool) -> Result<()> {
     let vault = tempfile::tempdir()?;
     let mut cluster = with_vault(vault.path())?;
     let (guest, shopper) = (
@@ -451,12 +465,14 @@ fn a_guests_lines_are_in_the_backup_though_they_were_merged_between_two_copies()
         .client("east-1")
         .add(&format!("{guest}?w=3"), "mug", 2)?
         .json()?;
+    let owners = cluster
+        .client("east-1")
+        .replicas(&format!("carts/{guest}"))?;
+    let is_owner = owners.iter().any(|(name, _)| name == "central-1");
+    let via = if is_owner { "central-2" } else { "central-1" };
     let merge = |cluster: &Cluster| {
         let path = format!("/v1/carts/{shopper}/merge-from/{guest}");
-        cluster
-            .client("east-1")
-            .send("POST", &path, &[], &[])?
-            .json()
+        cluster.client(via).send("POST", &path, &[], &[])?.json()
     };
     let items = |cluster: &Cluster, key: &str| {
         let cart = cluster.client("east-1").cart(&format!("{key}?strict=true"));
@@ -464,27 +480,45 @@ fn a_guests_lines_are_in_the_backup_though_they_were_merged_between_two_copies()
     };
 
     let mut backup = begin_backup_with_a_late_copy(&mut cluster, vault.path())?;
+    // Its next order would have the node hold merges back again.
+    let command = Pid::from_raw(backup.id() as i32);
+    if restarts {
+        kill(command, Signal::SIGSTOP)?;
+        cluster.kill(via)?;
+        cluster.restart(via)?;
+        cluster.wait_for("the merge", merge)?;
+        kill(command, Signal::SIGCONT)?;
+    }
     cluster.wait_for("the lines to reach the shopper", |cluster| {
         _ = merge(cluster);
         ensure!(items(cluster, &shopper)? == json!({"mug": 2}));
         Ok(())
     })?;
     cluster.mend_disk("west-1")?;
-    ensure!(backup.wait()?.success());
+    ensure!(backup.wait()?.success() || restarts);
+    cluster.wait_for("the late copy", |_| {
+        Ok(fs::metadata(vault.path().join("slow/west-1"))?)
+    })?;
     cluster.wait_for("the merge to end", merge)?;
     assert_eq!(items(&cluster, &guest)?, json!({}));
 
     cluster.kill_all(&cluster.names())?;
     for node in cluster.nodes() {
         fs::remove_dir_all(&node.data_dir)?;
-        cartwheel(&cluster, "restore --data-dir")
+        // The copy of a node that restarted was not counted.
+        let salvage = if restarts { " --salvage" } else { "" };
+        cartwheel(&cluster, &format!("restore{salvage} --data-dir"))
             .arg(&node.data_dir)
             .arg(vault.path().join("slow").join(&node.name))
             .text()?;
     }
     cluster.restart_all(&cluster.names())?;
     cluster.settle()?;
-    assert_eq!(items(&cluster, &guest)?, json!({"mug": 2}));
+    assert_eq!(
+        items(&cluster, &guest)?,
+        json!({"mug": 2}),
+        "the backup lacks the guest's lines"
+    );
     cluster.wait_for("the merge to be repeated", merge)?;
     assert_eq!(items(&cluster, &shopper)?, json!({"mug": 2}));
     Ok(())
@@ -541,4 +575,58 @@ fn a_node_that_has_made_its_copy_leaves_only_once_all_have() -> Result<()> {
     order("PUT", "backups/slow/made")?;
     ensure!(cluster.expect_departure("east-2")?.success());
     Ok(())
+}
+
+/// It may have the end of a merge whose beginning no other copy has.
+#[test]
+fn a_copy_that_was_made_after_the_backup_gave_up_on_it_is_not_restored() -> Result<()> {
+    let vault = tempfile::tempdir()?;
+    let mut cluster = with_vault(vault.path())?;
+    let mut backup = begin_backup_with_a_late_copy(&mut cluster, vault.path())?;
+    cluster.cut_off(&["west-1"])?;
+    backup.wait()?;
+    cluster.heal()?;
+    cluster.mend_disk("west-1")?;
+    let copy = vault.path().join("slow/west-1");
+    cluster.wait_for("the copy", |_| Ok(fs::metadata(&copy)?))?;
+    let mut restore = cartwheel(&cluster, "restore --data-dir");
+    restore.arg(vault.path().join("restored")).arg(copy);
+    expect_in(&restore.complaint()?, "did not count");
+    Ok(())
+}
+
+#[test]
+fn a_backup_that_another_has_overtaken_does_not_begin_again() -> Result<()> {
+    let vault = tempfile::tempdir()?;
+    let cluster = with_vault(vault.path())?;
+    let states = |name: &str| {
+        let path = format!("/v1/admin/backups/{name}");
+        let said = cluster
+            .client("east-1")
+            .send("PUT", &path, &[], &[])?
+            .json()?;
+        let nodes = said["nodes"].as_array().into_iter().flatten();
+        anyhow::Ok(Vec::from_iter(
+            nodes.map(|it| it["outcome"]["state"].clone()),
+        ))
+    };
+    for name in ["first", "second"] {
+        wait_for("the copies", spec(2).patience, || {
+            ensure!(states(name)? == ["saved"; 6]);
+            Ok(())
+        })?;
+    }
+    assert!(states("first")?.iter().all(|state| state == "failed"));
+    Ok(())
+}
+
+#[test]
+fn a_backup_with_a_bad_name_holds_no_merge_back() -> Result<()> {
+    let mut cluster = Cluster::start(spec(1))?;
+    cluster.settle()?;
+    let mut client = cluster.client("east-1");
+    client.add("guest", "mug", 1)?.json()?;
+    cartwheel(&cluster, "backup 05:00").complaint()?;
+    let merged = client.send("POST", "/v1/carts/ada/merge-from/guest", &[], &[])?;
+    merged.json().map(drop)
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use cartwheel_causal::{Change, Context, Plan, Row, STRING_FIELD, Timestamp};
 
+use super::emptyings::emptied_throughout;
 use super::records::{
     DEADLINE, Lifetime, PAST, PIN, Pin, Record, SIGHTING, Sighting, Under, is_expiry_field,
 };
@@ -77,8 +78,19 @@ impl Look<'_> {
                 };
                 changes.push(sighting.assigning());
             }
-        } else if let Some(time) = self.drops_a_deadline_at(&left.merge(&emptying)) {
-            emptying = emptying.merge(&self.moment.emptying_at(time));
+        } else if let Some(clocks) = self.moment.clocks {
+            // A deadline may stay stored that no longer counts. Unless an emptying has overtaken it, an edit with an old context
+            // could make it count again, for lines that were never under it. A degraded look may lack what the context has.
+            if left.key_type().is_none() && (!self.is_degraded || empties(plan, &known)) {
+                let since = emptied.unwrap_or(clocks.earliest);
+                emptying = (emptying.merge(&self.moment.emptying_at(clocks.earliest)))
+                    .merge(&emptied_throughout(since, clocks.earliest));
+            }
+            if let Some(until) = self.revivable_until(&left.merge(&emptying))
+                && let Some(time) = until.min(Deadline::At(clocks.earliest)).time()
+            {
+                emptying = emptying.merge(&self.moment.emptying_at(time));
+            }
         }
         if emptied.is_some() || !emptying.is_empty() {
             plan.push(Change::Graft(emptying.into()));
@@ -97,13 +109,10 @@ impl Look<'_> {
             && left.key_type().is_some()
     }
 
-    /// When to say that the cart was emptied, if the write leaves a deadline stored that no longer counts. Otherwise an edit
-    /// with an old context could make it count again, for lines that were never under it.
-    fn drops_a_deadline_at(&self, left: &Row) -> Option<Timestamp> {
-        let clocks = self.moment.clocks.filter(|_| !self.is_degraded)?;
+    /// The end of a deadline that no longer counts, or will not once the write has `left` this, and that no emptying has overtaken.
+    fn revivable_until(&self, left: &Row) -> Option<Deadline> {
         let after = || Timeline::at(left, Timestamp(0), &|_| Row::default()).revivable_until();
-        let until = (self.moment.revivable_until.as_deref().copied()).or_else(after)?;
-        Deadline::At(clocks.earliest).min(until).time()
+        (self.moment.revivable_until.as_deref().copied()).or_else(after)
     }
 
     /// This time had truly not passed when the look ended.

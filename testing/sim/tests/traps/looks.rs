@@ -186,22 +186,30 @@ fn an_add_on_the_small_side_after_the_deadline_stays_though_one_clock_is_slow() 
 /// The renewal's lines are gone, so it does not count, and the date of the pen must not make it count.
 #[test]
 fn a_dated_add_brings_no_deadline_back_to_a_cart_that_was_emptied_out_of_sight() {
-    let key = cart("k");
-    let (mut cluster, [a, _, c]) = nine(&key);
-    cluster.save(a, &key, add("mug", 1));
-    let old = cluster.read(a, &key);
-    cluster.run_for(seconds(1));
-    let read = cluster.read_time(a, &key);
-    cluster.save(a, &key, expire(read, Some(seconds(20))));
-    cluster.run_for(millis(100));
-    let [d, e] = neighbours(&cluster, c);
-    cluster.isolate(&[c, d, e]);
-    cluster.save(a, &key, clear(old));
-    cluster.save(c, &key, add("pen", 1));
-    cluster.run_for(seconds(25));
-    heal(&mut cluster);
-    assert_eq!(cluster.shows(a, &key), "1 pen");
-    cluster.finish();
+    for is_look_answered in [true, false] {
+        let key = cart("k");
+        let (mut cluster, [a, _, c]) = nine(&key);
+        cluster.save(a, &key, add("mug", 1));
+        let old = cluster.read(a, &key);
+        cluster.run_for(seconds(1));
+        let read = cluster.read_time(a, &key);
+        cluster.save(a, &key, expire(read, Some(seconds(20))));
+        cluster.run_for(millis(100));
+        let [d, e] = neighbours(&cluster, c);
+        cluster.isolate(&[c, d, e]);
+        if !is_look_answered {
+            cluster.hold(|packet| packet.kind == "read");
+        }
+        cluster.save(a, &key, clear(old));
+        if !is_look_answered {
+            cluster.release();
+        }
+        cluster.save(c, &key, add("pen", 1));
+        cluster.run_for(seconds(25));
+        heal(&mut cluster);
+        assert_eq!(cluster.shows(a, &key), "1 pen");
+        cluster.finish();
+    }
 }
 
 #[test]
@@ -369,6 +377,18 @@ fn an_edit_with_an_old_context_brings_back_no_deadline_that_was_dropped() {
 /// The removal that emptied the cart could not tell that it had, so it is the later edit's look that must end the deadline.
 #[test]
 fn nor_does_it_if_the_look_of_the_write_that_dropped_it_was_not_answered() {
+    edit_after_a_clear_that_had_no_look(true);
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic = "a saved add is lost"]
+    fn a_dropped_deadline_stays_so_though_no_look_is_answered() {
+        super::edit_after_a_clear_that_had_no_look(false);
+    }
+}
+
+fn edit_after_a_clear_that_had_no_look(is_its_look_answered: bool) {
     let key = cart("k");
     let (mut cluster, [a, ..]) = nine(&key);
     mug_for(seconds(1000), &mut cluster, a, &key);
@@ -380,9 +400,47 @@ fn nor_does_it_if_the_look_of_the_write_that_dropped_it_was_not_answered() {
     cluster.release();
     cluster.save(a, &key, add("pen", 1));
     let changes = [Change::Add("hat".into(), 1), Change::Remove("mug".into())];
+    if !is_its_look_answered {
+        cluster.hold(|packet| packet.kind == "read");
+    }
     cluster.save(a, &key, edit(old, &changes));
+    cluster.release();
     cluster.run_for(seconds(30));
-    assert_eq!(cluster.shows(a, &key), "1 hat, 1 pen");
+    assert_eq!(
+        cluster.shows(a, &key),
+        "1 hat, 1 pen",
+        "a saved add is lost"
+    );
+}
+
+#[test]
+fn nor_does_it_if_the_renewal_or_the_clear_was_on_the_small_side_of_a_cut() {
+    for renews_there in [true, false] {
+        let key = cart("k");
+        let (mut cluster, [large, _, small]) = nine(&key);
+        mug_for(seconds(1000), &mut cluster, large, &key);
+        let old = cluster.read(large, &key);
+        cluster.run_for(millis(100));
+        if !renews_there {
+            give_deadline(&mut cluster, large, &key, 20);
+        }
+        let [d, e] = neighbours(&cluster, small);
+        cluster.isolate(&[small, d, e]);
+        cluster.run_for(seconds(6));
+        if renews_there {
+            give_deadline(&mut cluster, small, &key, 14);
+        }
+        let via = if renews_there { large } else { small };
+        cluster.save(via, &key, remove(old, "mug"));
+        cluster.run_for(millis(100));
+        cluster.save(via, &key, add("pen", 1));
+        let changes = [Change::Add("hat".into(), 1), Change::Remove("mug".into())];
+        cluster.save(large, &key, edit(old, &changes));
+        heal(&mut cluster);
+        cluster.run_for(seconds(30));
+        let shown = cluster.shows(large, &key);
+        assert!(shown.contains("1 pen"), "{renews_there}: {shown}");
+    }
 }
 
 /// As on Redis, the deadline goes only if the cart is empty between two of the request's changes.

@@ -1,0 +1,23 @@
+# Two backups at once, or a bad name, stopped every merge
+
+*2027-01-06. Status: fixed. Found by an independent tester, in an attack on [the hold for merges](bug-backup-loses-a-merge.md).*
+
+## How it showed
+
+Two backups that began 0.15 s apart were both still running after 40 s, and every merge failed meanwhile. A backup with a name that is not allowed made merges fail for 30 s. No data was lost.
+
+## Cause
+
+A node remembered one attempt. Each command found the other's there, and so began its own again. That loop was old, but now it renewed the hold. And the name was first checked after the hold had begun.
+
+## Fix
+
+A node remembers its last sixteen attempts, and begins none of them again. One of the two backups may then fail. The command checks the name first.
+
+## Tests
+
+`a_backup_that_another_has_overtaken_does_not_begin_again` and `a_backup_with_a_bad_name_holds_no_merge_back`.
+
+## Cost
+
+None.
