@@ -147,6 +147,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [An import brought back carts that had been checked out](bug-import-revives-carts.md) (fixed): its own degraded writes surfaced after its deletes.
 - [An import missed a failover, `SWAPDB` and the deadlines of fields](bug-import-misses-changes.md) (fixed): it exited with 0 in each case, and now fails and says what to do.
 - [An import took its own pause for quiet in Redis](bug-import-takes-a-pause-for-quiet.md) (fixed): quiet counts only up to when it last asked.
+- [An import deleted a key because of a change in another Redis database](bug-import-follows-another-database.md) (fixed): it deletes only keys that it has seen in its own.
 - [A full cart could be exported and not imported](bug-full-cart-cannot-be-imported.md) (fixed): its quantities are now added if they do not fit as values.
 - [An import forgot the carts that it could not copy](bug-import-forgets-a-refusal.md) (fixed): a refusal that came just before "Ready to switch" was wiped.
 - [An import dropped live sessions on the word of its own clock](bug-import-believes-its-clock.md) (fixed): deadlines are now judged by the cluster's clocks.
@@ -184,6 +185,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A lone node hid its holes after a lost table, and in a backup](bug-lone-node-hides-its-holes.md) (fixed): a missing table counts as unread, and the backup fails.
 - [Merging a guest's cart revived, doubled and dropped lines](bug-merge-of-a-guests-cart.md) (fixed): a merge now reads every owner, and claims the lines first.
 - [A merge can miss a removal, or be refused for good](bug-merge-misses-or-blocks.md) (fixed in part): attempts now agree on a winner. A removal that is out of reach is still missed.
+- [A merge ignored a huge negative number, and drops a line that was lowered to zero](bug-merge-of-odd-numbers.md) (fixed in part): the first is now refused.
 - [A retry counted twice, or brought a removed item back](bug-retry-counts-twice.md) (fixed in part): dots no longer travel ahead of their records, and an owner catches up on records. Two narrow cases with lost disks are left.
 - [A write that was stored again travelled without its record](bug-stored-again-without-its-record.md) (fixed): a third attempt could count too.
 - [A read showed a retry before its aliases had come](bug-leased-read-before-the-aliases.md) (fixed): they now come with the word that its record is safe.
@@ -194,7 +196,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [An add to text can be saved and never show](bug-add-to-text-in-a-cut.md) (open).
 - [`HINCRBY` can give a wrong answer](bug-hincrby-answers-wrongly.md) (fixed): it is now refused on text, answered in turn, and nil when the quantity is not known.
 - [Expired sessions came back, and overwritten strings showed again](bug-sessions-came-back.md) (fixed): a Redis write now carries the time of two clocks.
-- [A line can outlive its cart's deadline](bug-line-outlives-its-cart.md) (fixed, but for writes that cannot read the deadline, and deadlines from before an upgrade).
+- [A line can outlive its cart's deadline](bug-line-outlives-its-cart.md) (fixed, but for writes that cannot read the deadline from a quorum, adds that lose a disk in an outage, and deadlines from before an upgrade).
 - [A removal just after the deadline brought the cart back](bug-removal-revives-an-expired-cart.md) (fixed): the answer to its look was thrown away.
 - ["Add a pen, remove the mug" dropped the deadline](bug-swap-drops-the-deadline.md) (fixed): the order of a request's changes now counts.
 - [`DBSIZE` estimated far below its limit](bug-dbsize-estimates-too-soon.md) (fixed): its ranges now share their budget.
@@ -212,6 +214,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A `DEL` left what an owner that was catching up held](bug-removal-passes-over-an-owner.md) (fixed): the read before it now takes such copies in.
 - [A degraded read counts a retry twice just after a heal](bug-settled-twin-travels-alone.md) (fixed in part): rows now wait for the records that a cut has stranded.
 - [A strict read missed a removal, when two tokens had been merged](bug-merged-tokens-lose-a-removal.md) (fixed): the merge dropped a burial, for want of the dot's field.
+- [Four wrong answers about odd names and very large numbers](bug-odd-names-and-largest-numbers.md) (fixed): in `cart get`, `HSCAN` and `EXPIRETIME`.
 
 ### Hangs, crashes and refusals
 

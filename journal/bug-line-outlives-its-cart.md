@@ -1,6 +1,6 @@
 # A line can outlive its cart's deadline
 
-*2027-01-05. Status: fixed, but for writes that cannot read the deadline, and deadlines from before an upgrade.*
+*2027-01-05. Status: fixed, but for writes that cannot read the deadline from a quorum, adds that lose a disk in an outage, and deadlines from before an upgrade.*
 
 ## How it showed
 
@@ -66,6 +66,8 @@ Each has a test that is expected to fail.
 which may be wrong. So an add from just before the deadline leaves the same disks as one from after it, which must stay. And a late removal leaves the same as one that emptied the cart in time, whose later lines must stay.
 Where two clocks were in reach, dating every degraded write would narrow it. That would give every cart a record and a sweep for each outage, and was not tried.
 
+**An add that loses a disk in an outage, and a removal on the small side of a cut.** See [below](#two-more-ways).
+
 **`KEEPTTL` beside `SET … EX`.** That deadline saw only its own string. Taking any deadline that turns up would also take one that a plain `SET` had dropped.
 
 **A deadline of an earlier version.** No fix is possible. Those versions wrote nothing with a removal or an add but its dots. Take a mug with a deadline, a removal of the mug whose context is older than the deadline, and
@@ -77,3 +79,39 @@ It found that a look could [lose a saved add](bug-late-clear-hides-an-emptying.m
 5,120 seeds with deadlines and two runs of `features-under-faults` showed no wrong expiry.
 
 The rewritten tests of 4 and 5 ask for all that the old ones did. The two fixes that have only unit tests were each undone, and its test failed.
+
+## Two more ways
+
+*2027-01-06. Found by an independent tester of the core, on real processes.* In both, every write had the context of a read that showed the deadline.
+
+### A cut, and then an empty disk: fixed for edits
+
+One data center was cut off, and a line was set on the other side. The deadline passed unread, and one of the two owners came back empty. 24 of 60 carts never expired.
+The write was not degraded, so nothing dated it. Only the two owners' notes placed it before the deadline, and a note is not repaired as a row is.
+
+Now a write whose context shows a deadline is also dated if its coordinator knows that an owner is down. The date is in the row, so it is repaired. The same run then left 0 of 60. The test is
+`an_edit_that_was_shown_the_deadline_expires_though_one_owner_was_away_and_another_lost_its_disk`, with a planted bug.
+
+**Cost.** While an owner of its cart is down, each such edit is followed by a read and a write, which its client does not wait for. The row is about 40 bytes larger.
+The storms have no deadlines, so for these figures every cart was treated as having one. That leaves records which the storms' check of answers rejects, so those runs measure only traffic.
+The figures are the packets in the worst window of 5 s, against those before the fault, and a storm's limit is 2.
+
+| What is dated while an owner is down | A machine's power cut, 60 nodes | A data center cut off, 210 nodes |
+|---|---|---|
+| Only degraded writes, as before | 1.15 | 1.48 |
+| Also edits with a context (kept) | 1.21 | 1.56 |
+| Every write (not kept) | 1.32 | 1.85 |
+
+The last doubles the bytes for as long as a data center is away, and leaves little room under the limit, only to delete data sooner. So a plain add is still not dated:
+`an_add_expires_though_one_owner_was_away_and_another_lost_its_disk` is expected to fail.
+
+### A removal on the small side of a cut: open
+
+A shopper read a mug, and with that one context set a pen and removed the mug. The pen stayed, in 30 of 30 carts. As far as its context knows, the removal empties the cart. Its look sees the pen, but is degraded, and so is not believed.
+
+Believing it cured that, and lost a saved add. A cart has a mug and a pen, and the large side removes the pen. The small side then removes the mug and adds a hat. The cart was truly empty in between, so the hat has no deadline.
+But the look still shows the pen, and put the hat under the deadline. No emptying's time protects it, because neither side knew that it had emptied the cart.
+Believing the look only for writes that add nothing failed too: a repeat of the removal, after the add, took the hat. The small side cannot tell a pen that is there from one that was removed out of sight, so the data stays.
+
+`a_degraded_look_that_shows_a_removed_line_puts_no_later_add_under_the_deadline` guards against both attempts.
+`removing_the_only_line_of_a_context_on_the_small_side_leaves_the_deadline_over_a_later_line` is expected to fail.

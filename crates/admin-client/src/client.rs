@@ -126,6 +126,11 @@ impl Client {
         self.send("GET", path, &[], &[])
     }
 
+    /// The answer as it was sent.
+    pub fn get_text(&self, path: &str) -> Result<String> {
+        Ok(String::from_utf8(self.exchange("GET", path, &[], &[])?)?)
+    }
+
     /// Sends any request whose answer is JSON.
     pub fn send<T: DeserializeOwned>(
         &self,

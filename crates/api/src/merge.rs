@@ -282,6 +282,11 @@ fn check_movable(guest: &Row) -> Result<(), Wrong> {
             "a merge can move at most {MAX_CHANGES} lines, with quantities of at most {MAX_QUANTITY}"
         )));
     }
+    if !fields::lines(guest).all(|line| line.can_be_grafted()) {
+        return Err(Wrong::Syntax(
+            "a merge cannot move a number as far from 0 as 2^48, so nothing was moved".into(),
+        ));
+    }
     if lines == 0 && guest.has_line(fields::STRING) {
         return Err(Wrong::Syntax(
             "the guest's key holds a string, which cannot be merged".into(),

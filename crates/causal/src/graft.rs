@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use crate::dots::Dots;
 use crate::labels::{Kind, Label, Labels};
 use crate::row::{Run, Stage};
-use crate::{Actor, Dot, Row, Span, whole_number};
+use crate::{Actor, Dot, Line, Row, Span, whole_number};
 
 const GRAFT: &str = "cartwheel graft";
 
@@ -44,6 +44,15 @@ impl Row {
             .iter()
             .filter(|run| self.stage(run.state) == Stage::Live);
         live.filter_map(|run| Some((self.labels.get(run.state)?, run.span)))
+    }
+}
+
+impl Line<'_> {
+    /// Whether each number that was assigned fits in a lane as units. Otherwise its graft would not add up.
+    pub fn can_be_grafted(&self) -> bool {
+        (self.assignments.iter())
+            .filter_map(|it| whole_number(it.value))
+            .all(|number| number.unsigned_abs() < Span::LIMIT)
     }
 }
 

@@ -158,3 +158,14 @@ fn a_line_that_is_raised_set_and_lowered_has_at_most_five_runs() {
     assert!(control <= 5, "{control}");
     assert!(runs <= 5, "the line has over five runs: {runs}");
 }
+
+#[test]
+#[should_panic = "the field is dropped"]
+fn a_merge_brings_a_line_that_was_lowered_to_zero() {
+    let mut guest = Cart::default();
+    let two_mugs = guest.write(1, &Row::default(), &[add("mug", 2)]);
+    lower(&mut guest, 1, &two_mugs, 2);
+    let sum_in = |row: &Row| row.line(b"mug").and_then(|line| line.sum());
+    let moved = sum_in(&guest.row.graft(b"guest"));
+    assert_eq!(moved, sum_in(&guest.row), "the field is dropped");
+}

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::io::{Read, Write, stdin, stdout};
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use cartwheel_admin::api::StoredVersion;
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use crate::client::{Client, Connection, JSON, encode};
@@ -96,15 +97,16 @@ enum CartAction {
     Persist { key: String },
 }
 
-/// A cart, as the API shows it.
+/// A cart, as the API shows it. It never passes through a [`Value`], which rounds large numbers, and gives one name a
+/// meaning of its own.
 #[derive(Default, Deserialize)]
 #[serde(default)]
 struct Contents {
     items: BTreeMap<String, u64>,
     values: BTreeMap<String, FieldValue>,
     concurrent: BTreeMap<String, Concurrent>,
-    details: BTreeMap<String, Value>,
-    concurrent_details: BTreeMap<String, Vec<Value>>,
+    details: BTreeMap<String, Box<RawValue>>,
+    concurrent_details: BTreeMap<String, Vec<Box<RawValue>>>,
     strings: Vec<FieldValue>,
     expires_at: Option<u64>,
     context: String,
@@ -159,7 +161,7 @@ impl Contents {
                 .get(item)
                 .map_or(std::slice::from_ref(latest), Vec::as_slice);
             all.iter()
-                .map(move |details| [harmless(item), harmless(&details.to_string())])
+                .map(move |details| [harmless(item), harmless(details.get())])
         });
         section(["ITEM", "DETAILS"], details.collect());
         let concurrent = self
@@ -220,11 +222,15 @@ impl Cart {
         }
         let mut body = json!({"changes": [self.action]});
         if !matches!(self.action, Add { .. }) {
-            let answer: Value = client.get(&path)?;
-            let cart = Contents::deserialize(&answer)?;
+            let answer = client.get_text(&path)?;
+            let cart: Contents =
+                serde_json::from_str(&answer).context("the answer is not a cart")?;
             note_degraded(cart.degraded);
             if let Get { .. } = self.action {
-                self.connection.show(&answer, |_| cart.print());
+                match self.connection.json {
+                    true => say!("{}", answer.trim_end()),
+                    false => cart.print(),
+                }
                 return Ok(());
             }
             body["context"] = cart.context.into();

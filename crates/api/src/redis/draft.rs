@@ -412,7 +412,7 @@ impl<'a> Draft<'a> {
                 } else {
                     (expiry - self.now.millis()).max(0)
                 };
-                millis.saturating_add(unit / 2) / unit
+                millis / unit + i64::from(millis % unit * 2 >= unit)
             }
         }
     }

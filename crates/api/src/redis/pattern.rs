@@ -62,7 +62,11 @@ struct Matching<'a> {
 impl<'a> Matching<'a> {
     fn new(Pattern(pattern): &'a Pattern, text: &'a [u8]) -> Self {
         Self {
-            pattern,
+            // In Redis several stars do not match an empty text, though one does. Nor does `?`.
+            pattern: match (&pattern[..], text) {
+                ([_, _, ..], []) => b"?",
+                _ => pattern,
+            },
             text,
             retry: None,
         }

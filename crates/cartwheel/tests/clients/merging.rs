@@ -60,6 +60,23 @@ fn a_merge_moves_lines_and_details_and_a_retry_moves_nothing_more() -> Result<()
 }
 
 #[test]
+fn a_negative_quantity_is_taken_off_exactly_or_refused() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut redis = redis(&cluster)?;
+    redis.call("HSET ada mug 5")?;
+    for number in [i64::MIN, -1 << 62, -1 << 48] {
+        redis.call(&format!("HSET guest pen 1 mug {number}"))?;
+        assert_has(redis.say("CART.MERGE ada guest")?, "nothing was moved");
+        assert_eq!(redis.say("HGETALL ada")?, "[mug 5]");
+        assert_eq!(redis.say("HLEN guest")?, ":2");
+    }
+    redis.call(&format!("HSET guest mug {}", 1 - (1i64 << 48)))?;
+    assert_has(redis.say("CART.MERGE ada guest")?, "[:0 ");
+    assert_eq!(redis.say("HGET ada mug")?, (6 - (1i64 << 48)).to_string());
+    Ok(())
+}
+
+#[test]
 fn equal_lines_that_the_guest_added_later_are_not_taken_for_a_retry() -> Result<()> {
     let cluster = one_node(&[])?;
     let mut redis = redis(&cluster)?;

@@ -230,6 +230,23 @@ fn an_export_resumes_after_it_was_killed_and_outlives_its_node() -> Result<()> {
 }
 
 #[test]
+fn an_item_whose_name_means_something_to_the_json_library_is_exported_and_imported() -> Result<()> {
+    const NAME: &str = "$serde_json::private::RawValue";
+    let cluster = one_node(&[])?;
+    let (mut redis, mut http) = (redis(&cluster)?, cluster.client(NODE));
+    let context = http.cart("ada")?.json()?["context"].take();
+    for n in [1, 2] {
+        let set = json!({"op": "set", "item": NAME, "quantity": n, "details": {"n": n}});
+        http.change("ada", &context, set)?.json()?;
+    }
+    run(&cluster, &["export", "out"])?;
+    redis.call("DEL ada")?;
+    run(&cluster, &["import", "out"])?;
+    assert_eq!(redis.say("HGETALL ada")?, format!("[{NAME} 2]"));
+    Ok(())
+}
+
+#[test]
 fn a_damaged_file_imports_nothing() -> Result<()> {
     let cluster = one_node(&[])?;
     fs::write(
@@ -377,6 +394,20 @@ fn an_import_fails_if_redis_changes_in_a_way_that_it_does_not_report() -> Result
     }
     let again = run(&cluster, &["import", &url]);
     assert_has(again.unwrap_err(), "is a replica");
+    Ok(())
+}
+
+#[test]
+fn a_change_in_another_database_of_redis_deletes_no_key() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let ((_server, mut real), mut ours) = (real_redis(&cluster)?, redis(&cluster)?);
+    fill(&mut real, 2)?;
+    let mut import = Running::start(&cluster, &["import", &url_of(&real)?, "--follow"])?;
+    import.wait_until_it_says("Ready to switch")?;
+    ours.call("HSET wishes pen 1")?;
+    real.pipeline(&["DEL cart:1", "SELECT 1", "MSET wishes a cart:0 b"])?;
+    import.interrupt()?;
+    assert_eq!(scan(&mut ours, "COUNT 10")?, ["cart:0", "wishes"]);
     Ok(())
 }
 

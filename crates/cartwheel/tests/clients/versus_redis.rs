@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::listing::scan;
-use crate::resp::{Redis, Value};
+use crate::resp::{Redis, Value, frame};
 use crate::stock::{Program, with_client};
 use crate::{NODE, PATIENCE, assert_has, redis, three_nodes};
 
@@ -429,6 +429,27 @@ fn command_for_a_transaction(random: &mut StdRng) -> String {
                 .unwrap()
         ),
     }
+}
+
+#[test]
+fn an_empty_field_and_the_largest_deadlines_get_the_same_replies() -> Result<()> {
+    let cluster = three_nodes()?;
+    let ((_server, mut real), mut ours) = (real_redis(&cluster)?, redis(&cluster)?);
+    let mut replies = Vec::new();
+    for redis in [&mut real, &mut ours] {
+        redis.send(&frame([&b"HSET"[..], b"k", b"", b"1"]))?;
+        let mut said = vec![redis.receive()?.to_string()];
+        for pattern in ["*", "**", "***", "?", "*?"] {
+            said.push(redis.say(&format!("HSCAN k 0 MATCH {pattern}"))?);
+        }
+        for less in [0, 307, 308] {
+            redis.call(&format!("PEXPIREAT k {}", i64::MAX - less))?;
+            said.push(redis.say("EXPIRETIME k")?);
+        }
+        replies.push(said);
+    }
+    assert_eq!(replies[1], replies[0]);
+    Ok(())
 }
 
 #[test]

@@ -14,6 +14,31 @@ use serde_json::{Value, json};
 use crate::{BINARY, Run, cartwheel, expect_in, spec};
 
 #[test]
+fn a_cart_is_shown_exactly_whatever_its_names_and_numbers() -> Result<()> {
+    const NAME: &str = "$serde_json::private::RawValue";
+    let cluster = Cluster::start(spec(1))?;
+    let details = r#"{"n":123456789012345678901234567890}"#;
+    for (key, item) in [("large", "mug"), ("odd", NAME)] {
+        let add = format!(
+            r#"{{"changes":[{{"op":"add","item":"{item}","quantity":1,"details":{details}}}]}}"#
+        );
+        let path = format!("/v1/carts/{key}");
+        (cluster
+            .client("east-1")
+            .send("POST", &path, &[], add.as_bytes())?)
+        .json()?;
+        for options in ["", " --json"] {
+            let shown = cartwheel(&cluster, &format!("cart get {key}{options}")).text()?;
+            expect_in(&shown, item);
+            expect_in(&shown, details);
+        }
+    }
+    cartwheel(&cluster, &format!("cart remove odd {NAME}")).text()?;
+    expect_in(&cartwheel(&cluster, "cart get odd").text()?, "empty");
+    Ok(())
+}
+
+#[test]
 fn carts_and_objects_are_read_written_and_shown_on_every_owner() -> Result<()> {
     let mut cluster = Cluster::start(spec(1))?;
     let run = |words| cartwheel(&cluster, words);

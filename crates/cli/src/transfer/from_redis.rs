@@ -3,8 +3,12 @@
 //! A change is never replayed. Redis only says which key has changed, and that key is then copied again as it now is. So
 //! the order of changes does not matter, and neither does which commands made them. One batch is copied at a time, so
 //! two copies of one key never race.
+//!
+//! Redis does not say in which of its databases the key has changed. So a key that it lacks is deleted only if this import
+//! has seen it there.
 
 use std::collections::{BTreeMap, HashSet};
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,6 +28,8 @@ use crate::text::{count, duration, warn};
 const MAX_WAITING_KEYS: usize = 5_000_000;
 /// It also stops if Cartwheel cannot hold more keys than this.
 const MAX_REJECTED_KEYS: usize = 1_000_000;
+/// Or if it has to remember more keys than this, which take under 4 GB.
+const MAX_SEEN_KEYS: usize = 200_000_000;
 /// And if so many attempts in a row to correct doubtful writes are doubtful themselves.
 const MAX_CORRECTIONS: usize = 5;
 const IDLE_PAUSE: Duration = Duration::from_millis(20);
@@ -64,6 +70,15 @@ struct Mirror<'a> {
     changes_followed: usize,
     /// The keys that Cartwheel could not hold when they were last copied, and why.
     rejected: BTreeMap<Blob, String>,
+    /// `None` if no changes are followed, or any key may be deleted.
+    seen: Option<SeenKeys>,
+}
+
+/// The keys that Redis's database has had during the import, by their hashes.
+#[derive(Default)]
+struct SeenKeys {
+    hasher: RandomState,
+    hashes: HashSet<u64>,
 }
 
 pub fn import(cluster: &Cluster, url: &str, options: &RedisOptions) -> Result<Report> {
@@ -78,6 +93,7 @@ pub fn import(cluster: &Cluster, url: &str, options: &RedisOptions) -> Result<Re
         waiting: HashSet::new(),
         changes_followed: 0,
         rejected: BTreeMap::new(),
+        seen: (options.follow && !options.delete_extra).then(SeenKeys::default),
     };
     mirror
         .run()
@@ -145,6 +161,30 @@ impl Mirror<'_> {
                 .any(|prefix| key.0.starts_with(prefix.as_bytes()))
     }
 
+    fn note_seen(&mut self, key: &Blob) -> Result<()> {
+        if let Some(SeenKeys { hasher, hashes }) = &mut self.seen {
+            hashes.insert(hasher.hash_one(key));
+            ensure!(
+                hashes.len() <= MAX_SEEN_KEYS,
+                "Redis has had too many keys to remember; import fewer with --prefix, or add --delete-extra"
+            );
+        }
+        Ok(())
+    }
+
+    fn may_delete(&self, key: &Blob) -> bool {
+        (self.seen.as_ref()).is_none_or(|seen| seen.hashes.contains(&seen.hasher.hash_one(key)))
+    }
+
+    /// Reads keys from Redis, and remembers those that it has.
+    fn read(&mut self, keys: &[Blob]) -> Result<Vec<Held>> {
+        let held = self.redis.read(keys)?;
+        for (key, _) in keys.iter().zip(&held).filter(|(_, held)| !held.is_absent()) {
+            self.note_seen(key)?;
+        }
+        Ok(held)
+    }
+
     /// Goes through all of Redis's keys. One that differs because it has just changed there does not count as written.
     fn make_pass(&mut self, gauge: &mut Gauge) -> Result<Pass> {
         self.rejected.clear();
@@ -157,6 +197,7 @@ impl Mirror<'_> {
             keys.retain(|key| self.wants(key));
             keys.sort_unstable();
             keys.dedup();
+            keys.iter().try_for_each(|key| self.note_seen(key))?;
             let outcomes = self.copy(keys)?;
             self.collect_changes()?;
             for (key, outcome) in outcomes {
@@ -188,14 +229,13 @@ impl Mirror<'_> {
                 .into_iter()
                 .map(|(Name::Cart(key) | Name::Object(key))| key);
             let keys: Vec<_> = keys.filter(|key| self.wants(key)).collect();
-            let held = self.redis.read(&keys)?;
+            let held = self.read(&keys)?;
             self.collect_changes()?;
-            let is_absent =
-                |held: &Held| matches!(held, Held::Contents(contents) if contents.is_empty());
+            let is_followed = |key: &Blob| self.waiting.contains(key) && self.may_delete(key);
             let absent = keys
                 .into_iter()
                 .zip(held)
-                .filter(|(key, held)| is_absent(held) && !self.waiting.contains(key));
+                .filter(|(key, held)| held.is_absent() && !is_followed(key));
             let absent: Vec<_> = absent.map(|(key, _)| key).collect();
             if self.options.delete_extra {
                 self.copy(absent)?;
@@ -315,12 +355,13 @@ impl Mirror<'_> {
         Ok(())
     }
 
-    /// Makes these keys in Cartwheel what they now are in Redis. They must be keys that this server has, or has had.
+    /// Makes these keys in Cartwheel what they now are in Redis. One that Redis may never have had is left alone.
     fn copy(&mut self, keys: Vec<Blob>) -> Result<Vec<(Blob, Outcome)>> {
-        let held = self.redis.read(&keys)?;
+        let held = self.read(&keys)?;
         let (mut outcomes, mut copied, mut records) = (Vec::new(), Vec::new(), Vec::new());
         for (key, held) in keys.into_iter().zip(held) {
             match held {
+                _ if held.is_absent() && !self.may_delete(&key) => {}
                 Held::Contents(contents) => {
                     records.push(Record {
                         name: Name::Cart(key.clone()),

@@ -40,6 +40,12 @@ pub enum Held {
     Elsewhere,
 }
 
+impl Held {
+    pub fn is_absent(&self) -> bool {
+        matches!(self, Self::Contents(contents) if contents.is_empty())
+    }
+}
+
 impl Redis {
     pub fn connect(url: &str) -> Result<Self> {
         let info = url

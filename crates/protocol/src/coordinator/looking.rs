@@ -2,7 +2,8 @@
 //!
 //! - A removal whose client brought a context waits for a look, if any cart has a deadline. So does an add that would otherwise
 //!   end one. If the look fails or is late the write goes on as it is.
-//! - A write that too few owners have to vouch for is dated by a look once it has been answered.
+//! - A write that too few owners have to vouch for is dated by a look once it has been answered. So is an edit that was shown a
+//!   deadline while an owner is down, since the loss of one disk would leave too few.
 
 use std::time::Duration;
 
@@ -49,13 +50,26 @@ impl Looks {
         !self.arriving.is_empty() || !self.to_date.is_empty()
     }
 
-    /// Has the lines dated that a convoy has saved on too few owners for two notes to have them.
-    pub fn date(&mut self, local: &Local, convoy: &Convoy<Destination, Writer>) {
-        if convoy.route.key.space() == Space::Cart && local.are_deadlines_in_use() {
-            let undated = (convoy.riders.iter()).filter(|it| it.plan.assigned(DEADLINE).is_none());
+    /// Has the lines dated that a convoy has saved on too few owners for two notes to have them. If it has saved them on
+    /// just enough, only those of writers who knew of a deadline are, so that an outage adds no read to a plain add.
+    pub fn date(
+        &mut self,
+        local: &Local,
+        convoy: &Convoy<Destination, Writer>,
+        is_on_too_few: bool,
+    ) {
+        let key = &convoy.route.key;
+        if key.space() == Space::Cart && local.are_deadlines_in_use() {
+            let may_lose_a_note = |writer: &Writer| {
+                (writer.context.as_ref()).is_some_and(|it| it.has_field(DEADLINE))
+                    && local.owners_of(key).iter().any(|it| local.is_down(*it))
+            };
+            let undated = (convoy.riders.iter())
+                .filter(|it| it.plan.assigned(DEADLINE).is_none())
+                .filter(|it| is_on_too_few || may_lose_a_note(it));
             let made = Row::merge_all(&mut Vec::from_iter(undated.map(Writer::made)));
             if !made.is_empty() {
-                self.to_date.push((convoy.route.key.clone(), made));
+                self.to_date.push((key.clone(), made));
             }
         }
     }

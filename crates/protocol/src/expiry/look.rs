@@ -99,7 +99,7 @@ impl Look<'_> {
     }
 
     /// Whether the cart surely has a deadline, and a line that the write leaves. A clear drops the deadline, and a string says
-    /// for itself whether it keeps one.
+    /// for itself whether it keeps one. A degraded look may show a line that has been removed.
     fn keeps_the_deadline(&self, plan: &Plan, left: &Row) -> bool {
         !self.is_degraded
             && !plan.clears()

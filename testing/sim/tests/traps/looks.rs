@@ -3,7 +3,7 @@
 use cartwheel_checker::{Change, OperationId, Write};
 use cartwheel_protocol::{Deadline, unexpired};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, add, cart, expire, millis, remove, seconds};
+use cartwheel_sim::{Cluster, Host, add, cart, expire, millis, remove, seconds, set};
 
 use crate::expiry::mug_for;
 use crate::known_issues::cluster_of;
@@ -494,4 +494,59 @@ fn a_line_that_is_removed_and_added_again_beside_a_later_one_keeps_the_deadline(
     cluster.run_for(seconds(10));
     assert_eq!(cluster.shows(a, &key), "nothing");
     cluster.finish();
+}
+
+/// A mug with a deadline is changed while one owner is cut off. The deadline passes unread, and another owner loses its disk.
+pub fn shown_after_a_cut_and_a_lost_disk(change: fn(OperationId) -> Write) -> String {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    let [d, e] = neighbours(&cluster, c);
+    cluster.isolate(&[c, d, e]);
+    cluster.run_for(seconds(5));
+    mug_for(seconds(3), &mut cluster, a, &key);
+    let read = cluster.read(a, &key);
+    cluster.save(a, &key, change(read));
+    cluster.run_for(seconds(4));
+    cluster.crash(b);
+    cluster.wipe(b);
+    heal(&mut cluster);
+    cluster.shows(a, &key)
+}
+
+#[test]
+fn an_edit_that_was_shown_the_deadline_expires_though_one_owner_was_away_and_another_lost_its_disk()
+{
+    let shown = shown_after_a_cut_and_a_lost_disk(|read| set(read, "mug", 5));
+    assert_eq!(shown, "nothing", "the mug has outlived its cart");
+}
+
+/// The pen had been removed out of sight, so the removal of the mug did empty the cart, and the hat has no deadline.
+/// The removal may be part of the hat's request, or be repeated after it.
+#[test]
+fn a_degraded_look_that_shows_a_removed_line_puts_no_later_add_under_the_deadline() {
+    let shown = [true, false].map(|is_one_request| {
+        let key = cart("k");
+        let (mut cluster, [large, _, small]) = nine(&key);
+        mug_for(seconds(20), &mut cluster, large, &key);
+        let old = cluster.read(large, &key);
+        cluster.save(large, &key, add("pen", 1));
+        cluster.run_for(millis(100));
+        let [d, e] = neighbours(&cluster, small);
+        cluster.isolate(&[small, d, e]);
+        cluster.run_for(seconds(5));
+        let read = cluster.read(large, &key);
+        cluster.save(large, &key, remove(read, "pen"));
+        cluster.run_for(seconds(1));
+        if is_one_request {
+            let changes = [Change::Remove("mug".into()), Change::Add("hat".into(), 1)];
+            cluster.save(small, &key, edit(old, &changes));
+        } else {
+            cluster.save(small, &key, remove(old, "mug"));
+            cluster.save(small, &key, add("hat", 1));
+            cluster.save(small, &key, remove(old, "mug"));
+        }
+        heal(&mut cluster);
+        cluster.shows(large, &key)
+    });
+    assert_eq!(shown, ["1 hat"; 2], "a saved add is lost");
 }

@@ -359,9 +359,8 @@ impl Writing {
                     };
                     convoys.arrived(local.now, &self.convoy);
                     local.counters.shared_writes += self.convoy.riders.len() as u64 - 1;
-                    if degraded || self.convoy.route.w < local.settings.w {
-                        replicas.looks.date(local, &self.convoy);
-                    }
+                    let is_on_too_few = degraded || self.convoy.route.w < local.settings.w;
+                    replicas.looks.date(local, &self.convoy, is_on_too_few);
                     answer_writers(
                         local,
                         &mut replicas.recounts,

@@ -1,10 +1,12 @@
 //! Lines that outlive their cart.
 
-use cartwheel_sim::{add, cart, expire, millis, remove, seconds};
+use cartwheel_sim::{add, cart, expire, millis, remove, seconds, set};
 
 use super::cluster_of;
 use crate::expiry::mug_for;
+use crate::looks::shown_after_a_cut_and_a_lost_disk;
 use crate::neighbours;
+use crate::renewals::{heal, mug_and_a_cut};
 
 #[test]
 #[should_panic = "the pen has outlived its cart"]
@@ -61,4 +63,26 @@ fn a_removal_that_cannot_see_an_expiry_brings_no_line_back() {
     cluster.heal();
     cluster.settle();
     assert_eq!(cluster.shows(a, &key), "nothing", "the pen is back");
+}
+
+#[test]
+#[should_panic = "the pen has outlived its cart"]
+fn an_add_expires_though_one_owner_was_away_and_another_lost_its_disk() {
+    let shown = shown_after_a_cut_and_a_lost_disk(|_| add("pen", 1));
+    assert_eq!(shown, "nothing", "the pen has outlived its cart");
+}
+
+/// Both writes have the context of one read, which showed the mug and its deadline.
+#[test]
+#[should_panic = "the pen has outlived its cart"]
+fn removing_the_only_line_of_a_context_on_the_small_side_leaves_the_deadline_over_a_later_line() {
+    let key = cart("k");
+    let (mut cluster, large, small) = mug_and_a_cut(&key);
+    cluster.run_for(seconds(4));
+    let read = cluster.read(small, &key);
+    cluster.save(small, &key, set(read, "pen", 5));
+    cluster.save(small, &key, remove(read, "mug"));
+    heal(&mut cluster);
+    let shown = cluster.shows(large, &key);
+    assert_eq!(shown, "nothing", "the pen has outlived its cart");
 }
