@@ -231,6 +231,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A read's second round never ends behind a narrow stream](bug-second-round-never-ends.md) (fixed).
 - [A strict read never ended on a very slow stream](bug-reread-pages-pile-up.md) (fixed): copies of a reply piled up ahead of it.
 - [A full cart refused wrongly](bug-full-cart-refuses-wrongly.md) (fixed): a degraded read holds a cart only to four times the limit.
+- [A full cart refuses a retry whose first attempt is out of reach](bug-full-cart-refuses-a-retry.md) (open): it cannot be told from a new write.
 - [`HINCRBY` answers nil with healthy owners in reach](bug-nil-with-owners-in-reach.md) (fixed): it reads its line for as long as its 2 s allow.
 - [A line's details could make its cart unreadable](bug-unparsable-details.md) (fixed): they are now refused if a strict JSON parser would refuse them.
 - [`HDEL` and `DEL` were refused for a whole outage](bug-removals-refused-after-a-restart.md) (fixed): they now take their context from a restarted owner's disk.

@@ -74,6 +74,28 @@ fn a_cart_far_over_its_limit_knows_a_retry_whose_only_record_is_out_of_reach() {
     );
 }
 
+/// The first attempt is saved by a node that has been removed, and by a member that is cut off with it. The cart then fills up.
+#[test]
+#[should_panic = "the retry of a saved write was refused"]
+fn a_full_cart_does_not_refuse_the_retry_of_a_write_whose_every_copy_is_out_of_reach() {
+    let (key, mut cluster) = (cart("k"), with_small_carts(3));
+    let [ousted, kept, _] = cluster.owners(&key).try_into().unwrap();
+    let [member, _] = neighbours(&cluster, kept);
+    cluster.isolate(&[ousted, member]);
+    assert!(cluster.remove_alive(ousted, kept));
+    cluster.run_for(seconds(60));
+    cluster.save(ousted, &key, add_once("ink"));
+    for item in ["hat", "mug", "pen"] {
+        cluster.save(kept, &key, on_every_owner(item));
+    }
+    let retry = cluster.begin(kept, &key, add_once("ink"));
+    cluster.wait(retry);
+    let answer = cluster.says(retry);
+    cluster.finish();
+    assert_eq!(cluster.shows(kept, &key), "1 hat, 1 ink, 1 mug, 1 pen");
+    assert_ne!(answer, "cartfull", "the retry of a saved write was refused");
+}
+
 /// For all that the issuer knows, the cart has been cleared.
 #[test]
 #[should_panic = "the cart grew"]
