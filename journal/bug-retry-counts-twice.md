@@ -19,7 +19,7 @@ A record is **unsettled** on a node until that node knows it to be on a majority
 - A node lists its unsettled records by key, in memory (`store/unsettled.rs`). Whatever carries a row carries them. The receiver logs those whose dots are new to it, in the same batch as the dots.
 - A read looks for records whose dots fewer than a majority of the owners has shown. It gives them to the owners, and merges the aliases that come back (`coordinator/read/sharing.rs`).
   If no majority confirms, the read is degraded. A page brings at most 16 records, and a replica that has more is read again for just those that matter.
-- A degraded read gives its records to the replicas that have answered it, and waits 150 ms at most for their aliases.
+- A degraded read gives its records to the replicas that have answered it, and [waits for their aliases](bug-degraded-read-compares-few-records.md).
 - A row waits for its records if it has over 8,192, or if the list has overflowed at 131,072. Reads that need those records are degraded.
 - A new owner does not vote until its predecessor has delivered all its records. That is so even if only one owner changes, since owners can change one after another.
 

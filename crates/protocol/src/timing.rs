@@ -213,7 +213,8 @@ pub(crate) mod read {
     /// Once all have replied: how long to keep asking for a token's write, or for an owner to become ready.
     pub const TOKEN_PATIENCE: Duration = millis(120);
     pub const READINESS_PATIENCE: Duration = millis(400);
-    /// How long a degraded read waits for the replicas that have answered it to compare their idempotency records.
+    /// How long a degraded read waits for the replicas that have answered it to compare their idempotency records, if they
+    /// seem to be down or a write is waiting for it.
     pub const SHARING_PATIENCE: Duration = millis(150);
     pub const ASK_AGAIN_AFTER: Duration = millis(40);
     /// How often a read with a replica in doubt is looked at.

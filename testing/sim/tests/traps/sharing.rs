@@ -683,3 +683,53 @@ fn a_slow_read_does_not_count_a_retry_twice_whose_twin_was_reported_after_its_an
     cluster.wait(read);
     assert_eq!(cluster.says(read), "1 mug", "a retry counts twice");
 }
+
+/// After this no client may retry.
+const RETRY_WINDOW_AND_MORE: std::time::Duration = seconds(125);
+
+fn of_every_owner() -> Read {
+    Read {
+        r: 3,
+        ..Read::default()
+    }
+}
+
+#[test]
+fn a_degraded_read_finds_twins_among_more_records_than_a_page_brings() {
+    for reader in [A, C] {
+        let key = cart("k");
+        let mut cluster = with_retries_on_one_owner(&key, adds(40));
+        cluster.crash(B);
+        let read = cluster.read_with(reader, &key, of_every_owner());
+        assert_eq!(cluster.says(read), "40 mug (degraded)");
+        cluster.finish();
+    }
+}
+
+#[test]
+fn a_degraded_read_waits_for_a_slow_replica_to_name_the_twins() {
+    let key = cart("k");
+    let mut cluster = with_retries_on_one_owner(&key, adds(1));
+    cluster.crash(B);
+    let link = SlowLink {
+        delay: millis(100),
+        ..SlowLink::default()
+    };
+    cluster.slow_links_of(&[C], link);
+    cluster.run_for(RETRY_WINDOW_AND_MORE);
+    let read = cluster.read_with(C, &key, of_every_owner());
+    assert_eq!(cluster.says(read), "1 mug (degraded)");
+}
+
+/// C has more records than a page brings, and cannot be read again. The retry's is among those that it has shown.
+#[test]
+fn a_read_that_gives_up_its_second_round_finds_the_twins_of_the_records_that_it_has() {
+    let key = cart("k");
+    let mut cluster = with_retries_on_one_owner(&key, adds(1));
+    for number in 1..20 {
+        cluster.save(C, &key, on_one_node(keyed(number, add("pen", 1))));
+    }
+    cluster.hold(|packet| may_bring_rows(packet) || packet.kind == "reread");
+    let read = cluster.read_with(A, &key, of_every_owner());
+    assert_eq!(cluster.says(read), "1 mug, 19 pen (degraded)");
+}

@@ -10,8 +10,8 @@
 //! No read waits for a disk, so an owner replies once it has these in memory. Any write that it confirms later is behind them.
 //!
 //! A page brings only a few records. A replica that has more is first read again, for those whose dots a majority lacks.
-//! A read that cannot finish all this is degraded. One that is degraded already gives its records to the replicas that have
-//! answered it, since one of those may have a twin's.
+//! A read that cannot finish all this is degraded. A degraded read takes the same two steps among the replicas that have
+//! answered it, since one of those may have a twin's record.
 
 use std::time::Duration;
 
@@ -30,8 +30,8 @@ use crate::message::{ReplicaRequest, Shared, Size};
 use crate::readiness::Readiness;
 use crate::store::{Page, Parcel};
 use crate::timing::read::{
-    ASK_AGAIN_AFTER, LONGEST_RESEND_PAUSE, READINESS_PATIENCE, RECHECK, SHARING_PATIENCE,
-    SLOW_REPLY_PATIENCE, STOCK_PATIENCE,
+    ASK_AGAIN_AFTER, DEGRADE_AFTER, LONGEST_RESEND_PAUSE, READINESS_PATIENCE, RECHECK,
+    SHARING_PATIENCE, SLOW_REPLY_PATIENCE, STOCK_PATIENCE,
 };
 use crate::timing::write::MICROS_PER_BYTE;
 use crate::timing::{ACKNOWLEDGEMENT_LIFE, BUDGET_PAUSE};
@@ -80,6 +80,8 @@ impl Sharing {
 struct Shown<'a> {
     node: NodeId,
     votes: bool,
+    /// It is a fallback's, and no answer by itself.
+    is_hint: bool,
     page: &'a Page,
     row: Row,
 }
@@ -108,10 +110,10 @@ impl Reading {
         };
         if self.must_give_up(local, &round) {
             local.counters.reads_not_shared += 1;
-            return Some(match self.read.strict {
-                true => Err(Refusal::OnlyDegraded),
-                false => Ok(self.finish(local, repairs, true)),
-            });
+            return match self.read.strict {
+                true => Some(Err(Refusal::OnlyDegraded)),
+                false => self.conclude_degraded(local, repairs),
+            };
         }
         round.send_due(local, self);
         self.sharing.round = Some(round);
@@ -126,16 +128,62 @@ impl Reading {
         repairs: &mut ReadRepairs,
     ) -> Option<Result<Found, Refusal>> {
         self.sharing.is_degraded = true;
-        let round = (self.sharing.round.take()).or_else(|| self.round_among_answerers(local));
-        let is_open =
-            |it: &Round| !it.awaited.is_empty() && local.now - it.began < SHARING_PATIENCE;
-        let Some(mut round) = round.filter(|it| is_open(it)) else {
+        let round = match self.sharing.round.take() {
+            Some(round) if self.is_worth_waiting_for(local, &round) => Some(round),
+            Some(round) if matches!(round.request, ReplicaRequest::Share { .. }) => None,
+            Some(_) => self.round_among_answerers(local),
+            None => (self.reread_answerers(local)).or_else(|| self.round_among_answerers(local)),
+        };
+        let Some(mut round) = round.filter(|it| !it.awaited.is_empty()) else {
             return Some(Ok(self.finish(local, repairs, true)));
         };
         round.send_due(local, self);
         self.sharing.round = Some(round);
         self.wake = local.now + RECHECK;
         None
+    }
+
+    /// For a degraded read. One that takes any copy has a write waiting behind it.
+    fn is_worth_waiting_for(&self, local: &Local, round: &Round) -> bool {
+        let is_hopeful = |it: &Awaited| !it.is_unable && !local.is_down(it.node);
+        let patience = match !self.read.or_any_copy && round.awaited.iter().any(is_hopeful) {
+            true => DEGRADE_AFTER,
+            false => SHARING_PATIENCE,
+        };
+        !round.awaited.is_empty() && local.now - round.began < patience
+    }
+
+    /// Asks for the records of the dots that some owner's copy lacks. Fallbacks have few of a cart's dots, so to go by theirs too
+    /// would fetch every record of an outage at each read.
+    fn reread_answerers(&self, local: &Local) -> Option<Box<Round>> {
+        let hides_some = self.copies.iter().any(|page| page.unsettled.is_partial);
+        if !hides_some || self.copies.len() == 1 || self.read.or_any_copy {
+            return None;
+        }
+        let shown = self.shown();
+        let whole = || shown.iter().filter(|it| !it.is_hint);
+        let common = seen_by(whole().count(), whole().map(|it| it.row.seen()));
+        let round = self.reread_round(local, &shown, &common)?;
+        (!round.awaited.is_empty()).then(|| Box::new(round))
+    }
+
+    /// Reads again the replicas that may be hiding records of dots beyond `common`, if any may.
+    fn reread_round(&self, local: &Local, shown: &[Shown], common: &Row) -> Option<Round> {
+        let hides_records =
+            |it: &&Shown| it.page.unsettled.is_partial && !it.row.without(common).is_empty();
+        let hiding = SmallVec::<[_; 3]>::from_iter(shown.iter().filter(hides_records));
+        let bytes = hiding.iter().map(|it| it.page.bytes()).max()?;
+        // One that has hidden some twice has too many.
+        let nodes = hiding.iter().map(|it| it.node);
+        let nodes = nodes.filter(|node| !self.sharing.reread.contains(node));
+        let request = ReplicaRequest::Reread {
+            id: self.id,
+            key: self.read.key.clone(),
+            page: self.read.page.from,
+            unwanted: self.unwanted(),
+            common: common.clone(),
+        };
+        Some(Round::new(local, request, bytes, nodes, hiding.len()))
     }
 
     fn round_among_answerers(&self, local: &Local) -> Option<Box<Round>> {
@@ -189,21 +237,8 @@ impl Reading {
         let voters = || shown.iter().filter(|it| it.votes);
         let common = seen_by(majority, voters().map(|it| it.row.seen()));
 
-        let hides_records =
-            |it: &&Shown| it.page.unsettled.is_partial && !it.row.without(&common).is_empty();
-        let hiding = SmallVec::<[_; 3]>::from_iter(shown.iter().filter(hides_records));
-        if let Some(bytes) = hiding.iter().map(|it| it.page.bytes()).max() {
-            // One that has hidden some twice has too many.
-            let nodes = hiding.iter().map(|it| it.node);
-            let nodes = nodes.filter(|node| !self.sharing.reread.contains(node));
-            let request = ReplicaRequest::Reread {
-                id: self.id,
-                key: self.read.key.clone(),
-                page: self.read.page.from,
-                unwanted: self.unwanted(),
-                common: common.clone(),
-            };
-            return Some(Round::new(local, request, bytes, nodes, hiding.len()));
+        if let Some(round) = self.reread_round(local, &shown, &common) {
+            return Some(round);
         }
 
         let mut records = self.unsettled_records();
@@ -264,6 +299,7 @@ impl Reading {
             Some(Shown {
                 node: asked.node,
                 votes: asked.readiness == Readiness::Quorum && self.owners.contains(&asked.node),
+                is_hint: asked.copy.is_none(),
                 page,
                 row: Row::decode(&page.row).ok()?,
             })
