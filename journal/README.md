@@ -204,7 +204,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A read gives up on slow owners](bug-read-gives-up-on-slow-owners.md) (fixed).
 - [A read kept the votes of owners that had been replaced](bug-read-keeps-ousted-votes.md) (fixed): it now begins again when it hears of that.
 - [Reads missed a write that a node held while it took its name](bug-held-write-is-missed.md) (fixed, unless most of a cluster is on old disks): what a node stored under a false ring is now marked.
-- [A retry counted twice just after replaced owners were back](bug-retry-twice-beside-a-replaced-node.md) (fixed in part): the small side of a cut settles no record, once it knows of the cut.
+- [A retry counted twice just after replaced owners were back](bug-retry-twice-beside-a-replaced-node.md) (fixed in part): the small side of a cut settles no record, and those that it had settled are woken to go with their rows.
 - [A link that has just become slow is taken for a cut](bug-slow-link-taken-for-a-cut.md) (fixed, from when anything has crossed it).
 - [A degraded write was answered before its mark had arrived](bug-answered-before-its-mark.md) (fixed): its replicas relay the mark, and it waits for that.
 - [A degraded read showed half of a request](bug-degraded-read-shows-half.md) (fixed): a later edit's context brought the removal without the add.

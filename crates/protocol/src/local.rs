@@ -363,9 +363,13 @@ impl Local {
                 has_dc_changed |= record.dc == self.settings.me.dc;
                 self.ring_changed_at = self.now;
             }
-            if listed.is_some_and(|listed| fences(record, listed)) {
+            if let Some(listed) = listed.filter(|listed| fences(record, listed)) {
                 self.fenced_at = self.now;
                 self.horizon.doubt(self.now);
+                // One that has only moved to another address has kept its records.
+                if record.phase.is_gone() || record.incarnation.disk != listed.incarnation.disk {
+                    self.partitions.note_ousted(record.id(), self.view.ring());
+                }
             }
         }
         let ring_before = self.view.ring().clone();

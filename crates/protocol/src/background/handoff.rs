@@ -111,6 +111,27 @@ pub(super) fn keepers(local: &Local, partition: Partition) -> SmallVec<[NodeId; 
     all.filter(|node| *node != local.me).collect()
 }
 
+/// Records that were safe on a bare majority may be on no owner, once that majority has been ousted. So they must go with
+/// their rows again. Says whether the rows may go.
+fn unsettle_dormant_records(
+    local: &mut Local,
+    partition: Partition,
+) -> Result<bool, StoreUnavailable> {
+    let most = local.settings.layout.replicas() / 2 + 1;
+    // A process that has been ousted itself may have been started again since, and cannot tell who else was.
+    let is_needed = local.phase().is_gone() || local.partitions.ousted_owners(partition) >= most;
+    while is_needed && let Some(shelf) = local.store.shelf_to_unsettle(partition) {
+        if !local.store.has_room() || !local.pacer.has_credit() {
+            return Ok(false);
+        }
+        let count = local.store.wake(shelf, true, local.now)?;
+        local.store.mark_progress();
+        local.pacer.spend(cost::SCANNED * count as i64);
+        local.counters.records_woken += count as u64;
+    }
+    Ok(true)
+}
+
 impl Handoff {
     /// Nothing is released unless `recipients` are all the [`keepers`].
     pub fn new(local: &mut Local, partition: Partition, recipients: &[NodeId]) -> Self {
@@ -522,6 +543,9 @@ impl Handoff {
         let Stage::Loading(stretches, from) = &self.recipients[index].stage else {
             return Ok(());
         };
+        if !unsettle_dormant_records(local, self.partition)? {
+            return Ok(());
+        }
         let most_bytes = local
             .links
             .largest_load(local.view.dc_of(self.recipients[index].node));

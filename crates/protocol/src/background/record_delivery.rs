@@ -447,7 +447,7 @@ impl Deliveries {
                 self.to_wake.pop_first();
                 continue;
             };
-            let count = local.store.wake(shelf, local.now)?;
+            let count = local.store.wake(shelf, false, local.now)?;
             local.store.mark_progress();
             local.pacer.spend(cost::SCANNED * count as i64);
             local.counters.records_woken += count as u64;

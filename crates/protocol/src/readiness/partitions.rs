@@ -1,6 +1,6 @@
 //! The state of every partition on this node, and the ways in which it changes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cartwheel_ring::{Layout, NodeId, Partition, Ring};
 
@@ -16,6 +16,8 @@ pub(crate) struct PartitionStates {
     strays: BTreeSet<Partition>,
     /// Strays whose rows this node keeps while it hands them on, and that have had no new row since that began.
     sharing: BTreeSet<Partition>,
+    /// For some strays, how many of their owners have been removed or replaced while this node has had their rows.
+    ousted_owners: BTreeMap<Partition, usize>,
     previous_owners: PreviousOwnerLists,
 }
 
@@ -27,6 +29,7 @@ impl PartitionStates {
             catching_up: BTreeSet::new(),
             strays: BTreeSet::new(),
             sharing: BTreeSet::new(),
+            ousted_owners: BTreeMap::new(),
             previous_owners: PreviousOwnerLists::default(),
         }
     }
@@ -226,6 +229,19 @@ impl PartitionStates {
         }
     }
 
+    /// `ring` is from before the node was ousted.
+    pub fn note_ousted(&mut self, node: NodeId, ring: &Ring) {
+        for &partition in &self.strays {
+            if ring.owners(partition).contains(&node) {
+                *self.ousted_owners.entry(partition).or_default() += 1;
+            }
+        }
+    }
+
+    pub fn ousted_owners(&self, partition: Partition) -> usize {
+        self.ousted_owners.get(&partition).copied().unwrap_or(0)
+    }
+
     /// The node begins to hand on a stray partition's rows without letting them go.
     pub fn begin_sharing(&mut self, partition: Partition) {
         self.sharing.insert(partition);
@@ -269,6 +285,7 @@ impl PartitionStates {
     /// All of a stray partition's rows have been handed over and dropped.
     pub fn mark_drained(&mut self, partition: Partition, store: &mut Store) {
         self.strays.remove(&partition);
+        self.ousted_owners.remove(&partition);
         self.set_ownership(partition, Ownership::Bootstrapping, store);
     }
 

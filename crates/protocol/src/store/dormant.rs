@@ -1,10 +1,13 @@
 //! The [idempotency records](crate::idempotency) that are safe although one owner, their **absentee**, lacks them.
 //!
 //! They are not delivered, or every rejoin would replay a whole outage's. But they are on a bare majority, which an owner
-//! that comes back on an old or empty disk would break. So they lie **dormant** on each owner that has them. When any node but
-//! their absentee catches up on the partition, they are woken: they go back into the log in `undelivered.rs`, and to every owner.
+//! that comes back on an old or empty disk would break. So they lie **dormant** on each node that has them. When any node but
+//! their absentee catches up on the partition, its owners wake them: they go back into the log in `undelivered.rs`, and to every owner.
 //!
 //! So do the records that a voter was first given by a delivery or a read, since the node that is delivering them may be lost before it has finished.
+//!
+//! If the whole majority is ousted, no owner is left to do that. So a node that is no member, or has seen most of a partition's owners
+//! ousted, wakes them before it hands off any row. They are then unsettled again, and travel with their dots.
 //!
 //! They are filed by generation, and expire with the records themselves.
 
@@ -101,20 +104,34 @@ impl Store {
 
     /// A shelf with entries from before `until`, whose records `owner` may have had, or may be taking the place of one that had.
     pub fn shelf_for(&self, partition: Partition, owner: NodeId, until: Sequence) -> Option<Shelf> {
+        self.shelves_of(partition)
+            .find(|(shelf, first)| shelf.absentee != owner && **first < until)
+            .map(|(shelf, _)| *shelf)
+    }
+
+    /// The newest shelf of some absentee, unless the list of unsettled records has no room to spare.
+    pub fn shelf_to_unsettle(&self, partition: Partition) -> Option<Shelf> {
+        let shelves = self.shelves_of(partition).map(|(shelf, _)| *shelf);
+        (shelves.last()).filter(|_| self.undelivered.unsettled.has_room_to_spare())
+    }
+
+    fn shelves_of(&self, partition: Partition) -> impl Iterator<Item = (&Shelf, &Sequence)> {
         let start = Shelf {
             partition,
             absentee: NodeId(0),
             generation: 0,
         };
         let shelves = self.dormant.range(start..);
-        shelves
-            .take_while(|(shelf, _)| shelf.partition == partition)
-            .find(|(shelf, first)| shelf.absentee != owner && **first < until)
-            .map(|(shelf, _)| *shelf)
+        shelves.take_while(move |(shelf, _)| shelf.partition == partition)
     }
 
     /// Puts the first entries of a shelf back into the log, and says how many.
-    pub fn wake(&mut self, shelf: Shelf, now: Time) -> Result<usize, StoreUnavailable> {
+    pub fn wake(
+        &mut self,
+        shelf: Shelf,
+        as_unsettled: bool,
+        now: Time,
+    ) -> Result<usize, StoreUnavailable> {
         let first = self.dormant.get(&shelf).copied().unwrap_or_default();
         let [from, until] = [first, Sequence(u64::MAX)].map(|it| layout::dormant(shelf, it));
         let (mut entries, mut next) = (Vec::new(), None);
@@ -134,6 +151,10 @@ impl Store {
         let count = entries.len();
         for [entry, records] in entries {
             self.staging.set(entry, None);
+            if as_unsettled {
+                let (decoded, log) = (self.decode_records(&records)?, &mut self.undelivered);
+                log.unsettled.add(shelf.partition, log.next, &decoded);
+            }
             self.append_entry(shelf.partition, records, None, now);
         }
         Ok(count)

@@ -223,7 +223,7 @@ impl Store {
 
     /// The coordinator of a write has said whether its records are safe. If not, there is no more to wait for.
     ///
-    /// An owner keeps safe records [dormant](super::dormant) if they have an `absentee`. Says how many it has so kept.
+    /// Safe records are kept [dormant](super::dormant) if they have an `absentee`. Says how many it has so kept.
     pub fn take_verdict(
         &mut self,
         origin: Origin,
@@ -237,7 +237,6 @@ impl Store {
             && let Some(partition) = log.awaiting.remove(&sequence)
         {
             if let Some(absentee) = absentee
-                && log.holding(partition) == Some(Holding::AsOwner)
                 && let Some(records) = log.unsettled.get(partition, sequence)
             {
                 let encoded = encode(records);

@@ -91,6 +91,10 @@ impl UnsettledIndex {
         self.records > MAX_LISTED
     }
 
+    pub fn has_room_to_spare(&self) -> bool {
+        self.records < MAX_LISTED / 2
+    }
+
     pub fn note_overdue(&mut self, partition: Partition, entry: Sequence) {
         if self.is_full() && self.remove(partition, entry) {
             self.note_unlisted(partition, Sequence(entry.0 + 1));

@@ -5,7 +5,7 @@ use cartwheel_protocol::Node;
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Packet, Shape, add, cart, millis, remove, seconds};
 
-use crate::neighbours;
+use crate::{may_bring_rows, neighbours};
 
 const A: Host = 0;
 const B: Host = 1;
@@ -282,4 +282,68 @@ fn the_records_of_a_small_side_settle_after_the_heal_although_an_owner_stays_dow
     cluster.mend_all();
     cluster.run_for(seconds(15));
     assert_eq!(read_strictly(&mut cluster, b, &key, 2), "8300 mug");
+}
+
+/// The first attempt is saved before its side knows of the cut, so its record is settled, on just the two owners that are then replaced.
+/// It takes a race at the heal, so the story is told with several seeds.
+#[test]
+fn a_read_does_not_count_a_retry_twice_whose_first_record_was_settled_on_two_replaced_owners() {
+    let add_once = || Write {
+        idempotency_key: Some(1),
+        ..add("mug", 1)
+    };
+    for seed in 0..16 {
+        let (key, mut cluster) = (cart("k0"), Cluster::settled(shape(3), seed));
+        let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+        let [member, _, reader] = cluster.strangers(&key)[3..].try_into().unwrap();
+        let is_cut_off = move |host| [a, b, member].contains(&host);
+        cluster.hold(move |packet| is_cut_off(packet.to) != is_cut_off(packet.from));
+        cluster.save(member, &key, add_once());
+        [a, b].into_iter().for_each(|it| _ = cluster.replace(it));
+        cluster.run_for(seconds(5));
+        cluster.save(c, &key, add_once());
+        cluster.run_for(seconds(5));
+        cluster.take_held();
+        cluster.release();
+        let reads = Vec::from_iter((0..200).map(|_| {
+            let quorum = Read {
+                r: 2,
+                ..Read::default()
+            };
+            let read = cluster.submit(reader, &key, Request::Read(quorum));
+            cluster.run_for(millis(10));
+            read
+        }));
+        for read in reads {
+            cluster.wait(read);
+            assert_ne!(cluster.says(read), "2 mug", "a retry counts twice");
+        }
+    }
+}
+
+/// The same with no fallback, and for longer than a client may retry. The records that the two hand on are slower than their rows.
+#[test]
+fn two_replaced_owners_hand_off_no_row_without_the_records_that_only_they_have() {
+    let (key, mut cluster) = (cart("k0"), Cluster::settled(shape(3), 0));
+    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+    let add_once = || Write {
+        idempotency_key: Some(1),
+        ..add("mug", 1)
+    };
+    let is_cut_off = move |host| [a, b].contains(&host);
+    cluster.hold(move |it| it.kind == "store" && !is_cut_off(it.to));
+    cluster.save(a, &key, add_once());
+    cluster.hold(move |it| is_cut_off(it.to) != is_cut_off(it.from) && may_bring_rows(it));
+    cluster.run_for(seconds(2));
+    cluster.hold(move |it| is_cut_off(it.to) != is_cut_off(it.from));
+    [a, b].into_iter().for_each(|it| _ = cluster.replace(it));
+    cluster.run_for(seconds(5));
+    cluster.save(c, &key, add_once());
+    cluster.run_for(seconds(130));
+    let retry_alone = cluster.stored(c, &key);
+    cluster.take_held();
+    cluster.hold(move |it| it.kind == "deliver" && is_cut_off(it.from));
+    assert!(cluster.run_until(seconds(60), |it| it.stored(c, &key) != retry_alone));
+    assert_eq!(cluster.shows(c, &key), "1 mug", "a retry counts twice");
+    cluster.finish();
 }

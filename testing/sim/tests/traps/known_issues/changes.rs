@@ -1,9 +1,9 @@
 //! A change counts twice, or shows too soon.
 
-use cartwheel_checker::{Change, Read, Request, Write};
-use cartwheel_sim::{Cluster, add, cart, millis, remove, seconds, set};
+use cartwheel_checker::{Change, Write};
+use cartwheel_sim::{add, cart, remove, seconds, set};
 
-use super::{A, B, C, add_once, cluster_of, in_the_end, on_every_owner, read_strictly, shape};
+use super::{A, B, C, add_once, cluster_of, in_the_end, on_every_owner, read_strictly};
 use crate::may_bring_rows;
 
 /// Every owner had the first attempt's record, so none kept it dormant. The retry reaches the two that have lost it since,
@@ -125,36 +125,30 @@ fn an_edit_with_an_updated_context_does_not_show_before_the_degraded_write_that_
     assert_eq!(shown, "7 pen", "the edit shows beside the mug");
 }
 
-/// The first attempt is saved before its side knows of the cut, so its record is settled, on just the two owners that are then replaced.
-/// It takes a race at the heal, so the story is told with several seeds.
+/// The fallback has the only copy of the first attempt that is left. It has heard that both owners were replaced, and then forgets.
 #[test]
 #[should_panic = "a retry counts twice"]
-fn a_read_does_not_count_a_retry_twice_whose_first_record_was_settled_on_two_replaced_owners() {
-    for seed in 0..16 {
-        let (key, mut cluster) = (cart("k0"), Cluster::settled(shape(3), seed));
-        let [a, b, c] = cluster.owners(&key).try_into().unwrap();
-        let [member, _, reader] = cluster.strangers(&key)[3..].try_into().unwrap();
-        let is_cut_off = move |host| [a, b, member].contains(&host);
-        cluster.hold(move |packet| is_cut_off(packet.to) != is_cut_off(packet.from));
-        cluster.save(member, &key, add_once("mug"));
-        [a, b].into_iter().for_each(|it| _ = cluster.replace(it));
-        cluster.run_for(seconds(5));
-        cluster.save(c, &key, add_once("mug"));
-        cluster.run_for(seconds(5));
-        cluster.take_held();
-        cluster.release();
-        let reads = Vec::from_iter((0..200).map(|_| {
-            let quorum = Read {
-                r: 2,
-                ..Read::default()
-            };
-            let read = cluster.submit(reader, &key, Request::Read(quorum));
-            cluster.run_for(millis(10));
-            read
-        }));
-        for read in reads {
-            cluster.wait(read);
-            assert_ne!(cluster.says(read), "2 mug", "a retry counts twice");
-        }
-    }
+fn a_fallback_that_restarts_after_two_owners_were_replaced_hands_off_its_records_too() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+    cluster.hold(move |packet| (packet.to == c) != (packet.from == c));
+    cluster.run_for(seconds(10));
+    cluster.save(a, &key, add_once("mug"));
+    cluster.run_for(seconds(3));
+    let is_fallback = |host: &usize| ![a, b].contains(host);
+    let fallback = cluster.holders(&key).into_iter().find(is_fallback).unwrap();
+    cluster.take_held();
+    cluster.hold(move |packet| {
+        let is_replaced = |host| [a, b].contains(&host);
+        is_replaced(packet.to) != is_replaced(packet.from)
+            || ((packet.from == fallback || packet.to == fallback) && may_bring_rows(packet))
+    });
+    [a, b].into_iter().for_each(|it| _ = cluster.replace(it));
+    cluster.run_for(seconds(20));
+    cluster.save(c, &key, add_once("mug"));
+    cluster.restart(fallback);
+    cluster.take_held();
+    cluster.hold(move |packet| [a, b].contains(&packet.to) != [a, b].contains(&packet.from));
+    cluster.run_for(seconds(60));
+    assert_eq!(cluster.shows(c, &key), "1 mug", "a retry counts twice");
 }
