@@ -212,7 +212,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [`HINCRBY` answered with the previous owners' quantity](bug-previous-owners-give-a-quantity.md) (fixed in part): only owners have a say now, and while all are new the answer is nil.
 - [`HINCRBY` answered with one owner's quantity](bug-one-owners-quantity.md) (fixed, unless every copy of the earlier add is out of reach): it answers nil if an owner that is catching up has more.
 - [A `DEL` left what an owner that was catching up held](bug-removal-passes-over-an-owner.md) (fixed): the read before it now takes such copies in.
-- [A degraded read counts a retry twice just after a heal](bug-settled-twin-travels-alone.md) (fixed in part): rows now wait for the records that a cut has stranded.
+- [A degraded read counts a retry twice just after a heal](bug-settled-twin-travels-alone.md) (fixed in part): rows wait for the records that a cut has stranded, and bring those that were settled in the last two minutes.
 - [A degraded read compared too few records](bug-degraded-read-compares-few-records.md) (fixed): it now asks for those that a page had no room for, and waits for slow replicas.
 - [A strict read missed a removal, when two tokens had been merged](bug-merged-tokens-lose-a-removal.md) (fixed): the merge dropped a burial, for want of the dot's field.
 - [Four wrong answers about odd names and very large numbers](bug-odd-names-and-largest-numbers.md) (fixed): in `cart get`, `HSCAN` and `EXPIRETIME`.

@@ -19,7 +19,7 @@ A context carries dots and no records. So step 3 takes one of the attempt's two 
 A row was taken to have a record if it had seen *any* of the record's dots. `Reading::next_round` therefore found the record on a majority, and shared nothing. The attempts did not meet,
 and the second line had a live dot from each. That lasted until the record is delivered in the background.
 
-`Local::keep_unsettled` and `Store::unsettled` asked the same question. So, by the code, an owner with the one dead dot could also take the other dot from a repair and not keep the record that came with it.
+`Local::keep_carried` and `Store::unsettled` asked the same question. So, by the code, an owner with the one dead dot could also take the other dot from a repair and not keep the record that came with it.
 
 ## Fix
 

@@ -535,8 +535,8 @@ impl Local {
     /// Merges a parcel into this node's copy. A node keeps whatever it is sent, owner or not, and
     /// hands on later what is not its own.
     pub fn keep(&mut self, parcel: &Parcel, row: &Row) -> Result<Merged, StoreUnavailable> {
-        if !parcel.records.is_empty() {
-            self.keep_unsettled(parcel, row)?;
+        if !parcel.records.is_empty() || !parcel.recent.is_empty() {
+            self.keep_carried(parcel, row)?;
         }
         let merged = self
             .store
@@ -555,12 +555,18 @@ impl Local {
         Ok(merged)
     }
 
-    /// Keeps the records whose dots a parcel brings, and takes on seeing them to the owners. They share a batch with the
+    /// Keeps the records whose dots a parcel brings, and takes on seeing the unsettled ones to the owners. They share a batch with the
     /// dots, and the sender has them on disk meanwhile.
-    fn keep_unsettled(&mut self, parcel: &Parcel, row: &Row) -> Result<(), StoreUnavailable> {
+    fn keep_carried(&mut self, parcel: &Parcel, row: &Row) -> Result<(), StoreUnavailable> {
         let own = self.store.row(&parcel.key)?;
         let is_new =
             |record: &&IdempotencyRecord| record.is_seen_by(row) && !record.is_wholly_seen_by(&own);
+        // First, since a step that finds a record cold is run again, and must not have logged any.
+        let recent = Vec::from_iter(parcel.recent.iter().filter(is_new).cloned());
+        if !recent.is_empty() && self.are_records_of(&parcel.key, &recent) {
+            self.keep_records(self.partition_of(&parcel.key), &recent)?;
+            self.store.note_recent(&recent);
+        }
         let records = Vec::from_iter(parcel.records.iter().filter(is_new).cloned());
         if !records.is_empty() && self.are_records_of(&parcel.key, &records) {
             let partition = self.partition_of(&parcel.key);

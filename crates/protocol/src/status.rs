@@ -71,6 +71,8 @@ pub struct Status {
     pub undelivered_partitions: usize,
     /// Idempotency records that are not known to be on a majority of their owners, and so travel with their rows.
     pub unsettled_records: usize,
+    /// Those that have lately been settled, and still travel with their rows.
+    pub recent_records: usize,
     /// Partitions that have more of those than the node can list in memory.
     pub unlisted_partitions: usize,
     /// How long the first expired cart has been waiting to be destroyed.
@@ -145,6 +147,7 @@ pub(crate) fn of(
         unconfirmed_records: local.store.awaiting().len(),
         undelivered_partitions: local.store.overdue().len(),
         unsettled_records: local.store.unsettled_counts().0,
+        recent_records: local.store.recent_count(),
         unlisted_partitions: local.store.unsettled_counts().1,
         erasure_wait: background.erasure_wait(local),
     };

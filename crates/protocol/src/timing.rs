@@ -475,7 +475,7 @@ pub(crate) mod retries {
     use super::{Duration, is_rising, millis};
 
     /// The promise: attempts that begin this close together count once, through an outage this long.
-    const RETRY_WINDOW: Duration = Duration::from_mins(2);
+    pub const RETRY_WINDOW: Duration = Duration::from_mins(2);
     const LONGEST_OUTAGE: Duration = Duration::from_hours(1);
     /// P5: how long replicas may take to agree after that.
     const TIME_TO_AGREE: Duration = Duration::from_hours(2);

@@ -374,6 +374,7 @@ pub(super) fn pack(local: &Local, key: &Key, writers: &[Writer]) -> Packed {
             row: delta.encode().into(),
             values,
             records: carried,
+            recent: Vec::new(),
         },
         delta,
         records,

@@ -21,10 +21,12 @@ pub(super) fn reread(
     if local.store.is_open() && !local.store.has_unsynced_expiry(key) {
         page = Some(Page {
             unsettled: local.store.unsettled(key, common, MAX_CARRIED),
+            recent: local.store.recent(key, common, MAX_CARRIED),
             ..local.store.page(key, start)?
         });
     }
-    let records = page.iter().flat_map(|page| &page.unsettled.records);
+    let lists = page.iter().flat_map(|page| [&page.unsettled, &page.recent]);
+    let records = lists.flat_map(|list| &list.records);
     let bytes = page.as_ref().map_or(0, Page::bytes) + records.map(|it| it.bytes()).sum::<usize>();
     let traffic = match Size::of(bytes) {
         Size::Small => from.traffic,

@@ -17,6 +17,7 @@ mod idempotency;
 mod layout;
 mod old_rows;
 mod parcel;
+mod recent;
 mod recovery;
 mod staging;
 mod survey;
@@ -42,12 +43,13 @@ pub use self::old_rows::{OldDisk, OldRows};
 pub(crate) use self::parcel::{
     Cursor, LARGE_ROW_BYTES, LOAD_BYTES, LargeRows, Loaded, Page, PageStart, Parcel,
 };
+pub(crate) use self::recent::MAX_RECENT_CARRIED;
 pub use self::recovery::{Recovered, Recovery};
 pub(crate) use self::staging::StoreUnavailable;
 pub(crate) use self::survey::{Description, Entry, Scanned};
 pub(crate) use self::tree::{Digest, HashRange, Lens, Position, Print};
 pub(crate) use self::undelivered::{CHUNK_RECORDS, Origin, Sequence};
-pub(crate) use self::unsettled::{MAX_CARRIED, Unsettled};
+pub(crate) use self::unsettled::{MAX_CARRIED, RecordList};
 use self::{
     cache::{Cache, Cached},
     deadlines::DeadlineIndex,

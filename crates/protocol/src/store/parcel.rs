@@ -10,14 +10,19 @@ use cartwheel_causal::{Dot, Row};
 use cartwheel_ring::{Key, Partition, Space};
 use serde::{Deserialize, Serialize};
 
-use super::{Digest, HashRange, MAX_CARRIED, Position, Store, StoreUnavailable, Unsettled, layout};
+use super::{
+    Digest, HashRange, MAX_CARRIED, MAX_RECENT_CARRIED, Position, RecordList, Store,
+    StoreUnavailable, layout,
+};
 use crate::idempotency::IdempotencyRecord;
 
 /// A page ends with the version that takes it to either of these.
 const PAGE_VERSIONS: usize = 1000;
 const PAGE_BYTES: usize = 2 << 20;
-/// The most unsettled records that a read is given at first.
+/// The most records that a read is given at first.
 const PAGE_RECORDS: usize = 16;
+/// And the most of those that are recent, since in an outage nearly every read would get as many as it may.
+const PAGE_RECENT_RECORDS: usize = 4;
 /// After a cold value, so many more are asked for with it. Each may be a megabyte that the page has no room for.
 const VALUES_READ_AHEAD: usize = 7;
 /// What the rows in a cold range are taken to come to, in deciding how many more ranges to ask for with it.
@@ -56,6 +61,8 @@ pub(crate) struct Parcel {
     pub values: Vec<(Dot, Bytes)>,
     /// The row's unsettled records. A write's own are beside its delta.
     pub records: Vec<IdempotencyRecord>,
+    /// Some of its [recent](super::recent) ones.
+    pub recent: Vec<IdempotencyRecord>,
 }
 
 impl Parcel {
@@ -65,6 +72,7 @@ impl Parcel {
             row,
             values: Vec::new(),
             records: Vec::new(),
+            recent: Vec::new(),
         }
     }
 
@@ -85,7 +93,9 @@ impl Parcel {
             .iter()
             .map(|(_, value)| size_of::<Dot>() + value.len())
             .sum();
-        let records: usize = self.records.iter().map(IdempotencyRecord::bytes).sum();
+        let records: usize = (self.records.iter().chain(&self.recent))
+            .map(IdempotencyRecord::bytes)
+            .sum();
         self.key.as_bytes().len() + self.row.len() + values + records
     }
 }
@@ -96,7 +106,8 @@ pub(crate) struct Page {
     pub row: Bytes,
     pub values: Vec<(Dot, Bytes)>,
     pub until: Option<Dot>,
-    pub unsettled: Unsettled,
+    pub unsettled: RecordList,
+    pub recent: RecordList,
 }
 
 impl Page {
@@ -130,8 +141,11 @@ pub(crate) struct Cursor {
 impl Store {
     /// The page that a client's read gets.
     pub fn page(&mut self, key: &Key, start: PageStart) -> Result<Page, StoreUnavailable> {
+        let unsettled = self.unsettled(key, &Row::default(), PAGE_RECORDS);
+        let room = PAGE_RECENT_RECORDS.min(PAGE_RECORDS - unsettled.records.len());
         Ok(Page {
-            unsettled: self.unsettled(key, &Row::default(), PAGE_RECORDS),
+            recent: self.recent(key, &Row::default(), room),
+            unsettled,
             ..self.page_of_size(key, start, PAGE_BYTES)?
         })
     }
@@ -199,6 +213,9 @@ impl Store {
                 row,
                 values,
                 records: self.unsettled(key, &Row::default(), MAX_CARRIED).records,
+                recent: self
+                    .recent(key, &Row::default(), MAX_RECENT_CARRIED)
+                    .records,
             },
             until,
         ))
@@ -280,6 +297,8 @@ impl Store {
                 } else {
                     parcel.records =
                         (self.unsettled(&parcel.key, &Row::default(), MAX_CARRIED)).records;
+                    parcel.recent =
+                        (self.recent(&parcel.key, &Row::default(), MAX_RECENT_CARRIED)).records;
                 }
                 let bookmark = rest.map(|dot| Cursor {
                     key: parcel.key.clone(),

@@ -12,6 +12,7 @@ use cartwheel_ring::{NodeId, Partition};
 use serde::{Deserialize, Serialize};
 
 use super::idempotency::{RecordPage, encode};
+use super::recent::RecentRecords;
 use super::unsettled::UnsettledIndex;
 use super::{Store, StoreUnavailable, layout};
 use crate::idempotency::IdempotencyRecord;
@@ -75,6 +76,7 @@ pub(super) struct Undelivered {
     /// For each partition that has entries for successors, the place after the last.
     bequests: BTreeMap<Partition, Sequence>,
     pub unsettled: UnsettledIndex,
+    pub recent: RecentRecords,
 }
 
 impl Undelivered {
@@ -241,6 +243,7 @@ impl Store {
             {
                 let encoded = encode(records);
                 kept = records.len();
+                log.recent.add(records);
                 self.put_dormant(partition, absentee, sequence, encoded);
             }
             self.drop_undelivered(partition, sequence);
@@ -269,6 +272,7 @@ impl Store {
     /// Gives up on word from the coordinators that have been silent for too long.
     pub fn mark_overdue(&mut self, now: Time) {
         let log = &mut self.undelivered;
+        log.recent.forget_old(now);
         while let Some(oldest) = log.queue.front() {
             let has_waited =
                 now - oldest.since >= CONFIRMATION_WAIT || log.queue.len() > MAX_AWAITING;

@@ -20,15 +20,15 @@ const MAX_LISTED: usize = 1 << 17;
 /// The most records that travel with a row. A row that has more waits for them to be delivered.
 pub(crate) const MAX_CARRIED: usize = 8192;
 
-/// The unsettled records that go with a row.
+/// Records that go with a row.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Unsettled {
+pub(crate) struct RecordList {
     pub records: Vec<IdempotencyRecord>,
     /// There may be others.
     pub is_partial: bool,
 }
 
-impl Unsettled {
+impl RecordList {
     pub fn is_none(&self) -> bool {
         self.records.is_empty() && !self.is_partial
     }
@@ -108,16 +108,16 @@ impl UnsettledIndex {
 
 impl Store {
     /// At `most` so many of a key's unsettled records, leaving out those whose dots `known` has seen.
-    pub fn unsettled(&self, key: &Key, known: &Row, most: usize) -> Unsettled {
+    pub fn unsettled(&self, key: &Key, known: &Row, most: usize) -> RecordList {
         let index = &self.undelivered.unsettled;
         if index.records == 0 && index.unlisted.is_empty() {
-            return Unsettled::default();
+            return RecordList::default();
         }
         let entries = index.by_key.get(&self.nameless(key));
         let all = entries.into_iter().flat_map(BTreeMap::values).flatten();
         let mut wanted = all.filter(|record| !record.is_wholly_seen_by(known));
         let records = wanted.by_ref().take(most).cloned().collect();
-        Unsettled {
+        RecordList {
             records,
             is_partial: wanted.next().is_some()
                 || index.unlisted.contains_key(&self.layout.partition_of(key)),
@@ -137,6 +137,7 @@ impl Store {
         };
         let settled = (partition, Sequence::default())..(partition, end);
         while let Some((&(_, entry), _)) = index.keys.range(settled.clone()).next() {
+            (self.undelivered.recent).add(index.get(partition, entry).unwrap_or_default());
             index.remove(partition, entry);
         }
         if index

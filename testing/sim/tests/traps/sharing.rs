@@ -640,7 +640,7 @@ fn a_read_under_a_lease_does_not_count_a_retry_twice_before_it_is_stored_again()
     let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
     cluster.isolate(&[C]);
     cluster.save(A, &key, add_once("mug"));
-    cluster.run_for(seconds(9));
+    cluster.run_for(RETRY_WINDOW_AND_MORE);
     cluster.hold(|packet| packet.to == C && packet.kind == "deliver");
     cluster.mend_all();
     for _ in 0..30 {
@@ -684,7 +684,31 @@ fn a_slow_read_does_not_count_a_retry_twice_whose_twin_was_reported_after_its_an
     assert_eq!(cluster.says(read), "1 mug", "a retry counts twice");
 }
 
-/// After this no client may retry.
+/// A gets the first attempt by repair, after B and C have settled its record. The retry then finds A cut off again.
+#[test]
+fn a_degraded_read_does_not_count_a_retry_twice_on_an_owner_that_had_the_first_attempt_by_repair() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.isolate(&[A]);
+    cluster.save(C, &key, add_once("mug"));
+    cluster.run_for(seconds(9));
+    cluster.hold(|packet| packet.to == A && packet.kind == "deliver");
+    cluster.mend_all();
+    let is_repaired = |cluster: &Cluster| !cluster.stored(A, &key).is_empty();
+    assert!(cluster.run_until(seconds(60), is_repaired));
+    cluster.isolate(&[A]);
+    let retry = Write {
+        w: 1,
+        ..add_once("mug")
+    };
+    cluster.save(A, &key, retry);
+    let shown = cluster.shows(A, &key);
+    assert_eq!(
+        shown, "1 mug (degraded)",
+        "the owner that is cut off counts both attempts"
+    );
+}
+
+/// After this the first attempts' records go nowhere with their rows.
 const RETRY_WINDOW_AND_MORE: std::time::Duration = seconds(125);
 
 fn of_every_owner() -> Read {
@@ -732,4 +756,42 @@ fn a_read_that_gives_up_its_second_round_finds_the_twins_of_the_records_that_it_
     cluster.hold(|packet| may_bring_rows(packet) || packet.kind == "reread");
     let read = cluster.read_with(A, &key, of_every_owner());
     assert_eq!(cluster.says(read), "1 mug, 19 pen (degraded)");
+}
+
+/// A and C cannot reach each other, and both reach B. A read through B mends A, which is then cut off from B too.
+#[test]
+fn a_read_repair_brings_the_record_of_an_attempt_that_has_just_been_settled() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.hold(|packet| packet.traffic == cartwheel_protocol::Traffic::Background);
+    cluster.cut(&[A], &[C]);
+    cluster.cut(&[C], &[A]);
+    cluster.save(C, &key, add_once("mug"));
+    cluster.run_for(seconds(5));
+    assert_eq!(read_strictly(&mut cluster, B, &key, 3), "1 mug");
+    assert!(cluster.run_until(seconds(1), |it| !it.stored(A, &key).is_empty()));
+    cluster.isolate(&[A]);
+    cluster.save(A, &key, on_one_node(add_once("mug")));
+    assert_eq!(cluster.shows(A, &key), "1 mug (degraded)");
+}
+
+#[test]
+fn recent_records_are_bounded_for_each_key_and_forgotten_after_the_retry_window() {
+    let unwatched = Shape {
+        audit: false,
+        ..shape(1)
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(unwatched, 0));
+    let recent = |cluster: &Cluster| cluster.node(A).unwrap().status().recent_records;
+    cluster.save(A, &cart("other"), add_once("mug"));
+    cluster.run_for(seconds(5));
+    assert_eq!(recent(&cluster), 0, "every owner has the record");
+    cluster.crash(C);
+    for write in adds(1100) {
+        cluster.begin(A, &key, write);
+        cluster.run_for(millis(1));
+    }
+    cluster.run_for(seconds(10));
+    assert_eq!(recent(&cluster), 1024);
+    cluster.run_for(RETRY_WINDOW_AND_MORE);
+    assert_eq!(recent(&cluster), 0);
 }

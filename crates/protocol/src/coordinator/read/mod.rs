@@ -898,6 +898,7 @@ impl Reading {
                 key: self.read.key.clone(),
                 row: found.row.clone(),
                 values,
+                recent: self.recent_for_repair(&records),
                 records,
             };
             repairs.schedule(

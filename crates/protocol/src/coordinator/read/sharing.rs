@@ -10,8 +10,8 @@
 //! No read waits for a disk, so an owner replies once it has these in memory. Any write that it confirms later is behind them.
 //!
 //! A page brings only a few records. A replica that has more is first read again, for those whose dots a majority lacks.
-//! A read that cannot finish all this is degraded. A degraded read takes the same two steps among the replicas that have
-//! answered it, since one of those may have a twin's record.
+//! A read that cannot finish all this is degraded. A degraded read takes the same two steps among the replicas that
+//! have answered it, since one of those may have a twin's record. It cannot count on a majority, so it shares recent records too.
 
 use std::time::Duration;
 
@@ -28,7 +28,7 @@ use crate::local::Local;
 use crate::membership::probe;
 use crate::message::{ReplicaRequest, Shared, Size};
 use crate::readiness::Readiness;
-use crate::store::{Page, Parcel};
+use crate::store::{MAX_RECENT_CARRIED, Page, Parcel};
 use crate::timing::read::{
     ASK_AGAIN_AFTER, DEGRADE_AFTER, LONGEST_RESEND_PAUSE, READINESS_PATIENCE, RECHECK,
     SHARING_PATIENCE, SLOW_REPLY_PATIENCE, STOCK_PATIENCE,
@@ -156,21 +156,26 @@ impl Reading {
     /// Asks for the records of the dots that some owner's copy lacks. Fallbacks have few of a cart's dots, so to go by theirs too
     /// would fetch every record of an outage at each read.
     fn reread_answerers(&self, local: &Local) -> Option<Box<Round>> {
-        let hides_some = self.copies.iter().any(|page| page.unsettled.is_partial);
-        if !hides_some || self.copies.len() == 1 || self.read.or_any_copy {
+        let hides_some = |page: &Page| page.unsettled.is_partial || page.recent.is_partial;
+        if !self.copies.iter().any(hides_some) || self.copies.len() == 1 || self.read.or_any_copy {
             return None;
         }
         let shown = self.shown();
         let whole = || shown.iter().filter(|it| !it.is_hint);
         let common = seen_by(whole().count(), whole().map(|it| it.row.seen()));
-        let round = self.reread_round(local, &shown, &common)?;
+        let round = self.reread_round(local, &shown, &common, hides_some)?;
         (!round.awaited.is_empty()).then(|| Box::new(round))
     }
 
     /// Reads again the replicas that may be hiding records of dots beyond `common`, if any may.
-    fn reread_round(&self, local: &Local, shown: &[Shown], common: &Row) -> Option<Round> {
-        let hides_records =
-            |it: &&Shown| it.page.unsettled.is_partial && !it.row.without(common).is_empty();
+    fn reread_round(
+        &self,
+        local: &Local,
+        shown: &[Shown],
+        common: &Row,
+        hides_some: impl Fn(&Page) -> bool,
+    ) -> Option<Round> {
+        let hides_records = |it: &&Shown| hides_some(it.page) && !it.row.without(common).is_empty();
         let hiding = SmallVec::<[_; 3]>::from_iter(shown.iter().filter(hides_records));
         let bytes = hiding.iter().map(|it| it.page.bytes()).max()?;
         // One that has hidden some twice has too many.
@@ -187,7 +192,7 @@ impl Reading {
     }
 
     fn round_among_answerers(&self, local: &Local) -> Option<Box<Round>> {
-        let records = self.unsettled_records();
+        let records = self.all_records();
         if records.is_empty() || self.copies.len() == 1 {
             return None;
         }
@@ -237,7 +242,8 @@ impl Reading {
         let voters = || shown.iter().filter(|it| it.votes);
         let common = seen_by(majority, voters().map(|it| it.row.seen()));
 
-        if let Some(round) = self.reread_round(local, &shown, &common) {
+        let hides_unsettled = |page: &Page| page.unsettled.is_partial;
+        if let Some(round) = self.reread_round(local, &shown, &common, hides_unsettled) {
             return Some(round);
         }
 
@@ -273,8 +279,11 @@ impl Reading {
         } else {
             &Row::default()
         };
+        let recent = self.copies.iter().flat_map(|page| &page.recent.records);
+        let recent = recent.filter(|it| is_in_part && !it.is_wholly_seen_by(&common));
         let parcel = Parcel {
             records,
+            recent: each_once(recent),
             ..Parcel::bare(self.read.key.clone(), row.encode().into())
         };
         let (id, bytes) = (self.id, parcel.bytes());
@@ -307,13 +316,14 @@ impl Reading {
         shown.collect()
     }
 
-    /// Each once.
     pub(super) fn unsettled_records(&self) -> Vec<IdempotencyRecord> {
-        let all = self.copies.iter().flat_map(|page| &page.unsettled.records);
-        let mut records = Vec::from_iter(all.cloned());
-        records.sort_by_key(|it| (it.request.id.0, it.allocation.spans.first().copied()));
-        records.dedup();
-        records
+        each_once(self.copies.iter().flat_map(|page| &page.unsettled.records))
+    }
+
+    /// The unsettled ones, and the recent.
+    pub(super) fn all_records(&self) -> Vec<IdempotencyRecord> {
+        let lists = (self.copies.iter()).flat_map(|page| [&page.unsettled, &page.recent]);
+        each_once(lists.flat_map(|list| &list.records))
     }
 
     /// The aliases that no copy may show yet. A degraded read has some too.
@@ -329,6 +339,17 @@ impl Reading {
         }
         let is_partial = self.copies.iter().any(|page| page.unsettled.is_partial);
         (!is_partial).then(|| self.unsettled_records())
+    }
+
+    /// Those at hand that need not go with a repair, since a majority has them. The replica that is behind may not be among it.
+    pub(super) fn recent_for_repair(
+        &self,
+        unsettled: &[IdempotencyRecord],
+    ) -> Vec<IdempotencyRecord> {
+        let mut recent = self.all_records();
+        recent.truncate(MAX_RECENT_CARRIED);
+        recent.retain(|record| !unsettled.contains(record));
+        recent
     }
 
     pub fn reread(&mut self, local: &Local, from: NodeId, page: Option<Page>) {
@@ -406,6 +427,7 @@ impl Round {
             };
             let parcel = Parcel {
                 records: parcel.records.clone(),
+                recent: parcel.recent.clone(),
                 ..Parcel::bare(
                     parcel.key.clone(),
                     merged.beyond(&shown.row).encode().into(),
@@ -475,6 +497,14 @@ impl Round {
             }
         }
     }
+}
+
+/// In the order of their ids.
+fn each_once<'a>(all: impl Iterator<Item = &'a IdempotencyRecord>) -> Vec<IdempotencyRecord> {
+    let mut records = Vec::from_iter(all.cloned());
+    records.sort_by_key(|it| (it.request.id.0, it.allocation.spans.first().copied()));
+    records.dedup();
+    records
 }
 
 /// The dots that at least `count` of these rows have seen. The rows have only dead dots.

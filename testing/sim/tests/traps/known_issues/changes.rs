@@ -33,13 +33,21 @@ fn a_strict_read_does_not_count_a_retry_twice_after_two_rollbacks() {
     assert_ne!(shown, "2 mug", "a retry counts twice");
 }
 
-/// A gets the first attempt by repair, with no record, since B and C have settled that. The retry then finds A cut off again.
+/// A gets the first attempt by repair. So many keyed writes have followed that the row brings no record of it.
 #[test]
 #[should_panic = "the owner that is cut off counts both attempts"]
-fn a_degraded_read_does_not_count_a_retry_twice_on_an_owner_that_had_the_first_attempt_by_repair() {
+fn a_degraded_read_does_not_count_a_retry_twice_on_an_owner_that_missed_hundreds_of_keyed_writes() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     cluster.isolate(&[A]);
     cluster.save(C, &key, add_once("mug"));
+    for number in 2..302 {
+        let write = Write {
+            idempotency_key: Some(number),
+            ..add("pen", 1)
+        };
+        cluster.begin(C, &key, write);
+        cluster.run_for(seconds(1) / 100);
+    }
     cluster.run_for(seconds(9));
     cluster.hold(|packet| packet.to == A && packet.kind == "deliver");
     cluster.mend_all();
@@ -53,7 +61,7 @@ fn a_degraded_read_does_not_count_a_retry_twice_on_an_owner_that_had_the_first_a
     cluster.save(A, &key, retry);
     let shown = cluster.shows(A, &key);
     assert_eq!(
-        shown, "1 mug (degraded)",
+        shown, "1 mug, 300 pen (degraded)",
         "the owner that is cut off counts both attempts"
     );
 }
