@@ -16,6 +16,7 @@ A salvage goes by the files that are there, and not by the manifest, so it found
 ## Fix
 
 When the engine complains of a table that is not there, an empty file is put in its place. The salvage then keeps the folder, as for any table that it could not read. If the file is put back there, the node takes its rows back.
+That missed four cases, and [an inventory has replaced it](bug-lone-node-misses-lost-tables.md).
 
 A node says whether it has holes when a backup begins. Its copy then counts for nothing, so the command fails and `restore` calls the backup incomplete. A node that is restored from it all the same serves what the copy has.
 

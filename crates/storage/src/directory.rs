@@ -5,6 +5,7 @@
 //! db-<fingerprint>/           the engine's files
 //!     commits-<salt>.log      the two files of the log
 //!     *.sst, MANIFEST-*, ...  RocksDB's tables
+//!     inventory               which tables there should be
 //! db-<fingerprint>.damaged/   the engine's files while they are being salvaged
 //! db-<fingerprint>.partial/   their replacement until it is complete
 //! db-<fingerprint>.unread-*/  what a salvage could not read in full, until the node has caught up
@@ -141,7 +142,13 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub fn claim(root: &Path, identity: &Identity) -> Result<Self, OpenError> {
+    /// A new directory gets its engine from `create` before it gets its identity. So one that has an identity and no
+    /// engine has lost it.
+    pub fn claim(
+        root: &Path,
+        identity: &Identity,
+        create: impl FnOnce(&Path) -> Result<(), DiskError>,
+    ) -> Result<Self, OpenError> {
         let dir = || root.to_owned();
         let disk = |error| OpenError::Disk {
             dir: dir(),
@@ -166,7 +173,13 @@ impl Directory {
             None if directory.holds_a_stranger().map_err(disk)? => {
                 return Err(OpenError::OtherOwner { dir: dir() });
             }
-            None => directory.label.write(root).map_err(disk)?,
+            None => {
+                if directory.is_new().map_err(disk)? {
+                    create(&directory.engine())
+                        .map_err(|source| OpenError::Disk { dir: dir(), source })?;
+                }
+                directory.label.write(root).map_err(disk)?;
+            }
         }
         Ok(directory)
     }
@@ -180,6 +193,13 @@ impl Directory {
     pub fn replicate(&self, root: &Path) -> io::Result<PathBuf> {
         self.label.write(root)?;
         Ok(root.join(self.label.folder()))
+    }
+
+    fn is_new(&self) -> io::Result<bool> {
+        let is_a_trace = |name: &str| {
+            name == IDENTITY || name.starts_with(ENGINE_PREFIX) && !name.ends_with(".partial")
+        };
+        Ok(list(&self.root, is_a_trace)?.is_empty())
     }
 
     fn holds_a_stranger(&self) -> io::Result<bool> {

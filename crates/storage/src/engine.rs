@@ -168,6 +168,7 @@ impl Engine {
             };
             tables.flush(&buffer, Some(mark))?;
         }
+        tables.take_inventory()?;
         let writer = Writer {
             log: Log::resume(&contents, mark.last_commit).map_err(failed)?,
             filling_since: Instant::now(),

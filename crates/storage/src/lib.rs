@@ -15,6 +15,7 @@ mod buffer;
 mod directory;
 mod engine;
 mod files;
+mod inventory;
 mod key_order;
 mod log;
 mod original;

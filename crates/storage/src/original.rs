@@ -12,6 +12,7 @@ use cartwheel_disk::{Disk, DiskError};
 
 use crate::engine::{Engine, Options, Unflushed};
 use crate::files::{self, failed};
+use crate::inventory::{self, INVENTORY};
 use crate::log::{Contents, is_log};
 use crate::salvage;
 use crate::sectors::BadSectors;
@@ -25,6 +26,7 @@ pub const LOG: &str = "log";
 const AGAIN: &str = "again";
 
 /// The files that were not read in full, and how much of each was: a table's sound bytes, or the log's records.
+/// With the inventory goes its [count](inventory::count).
 #[derive(Default)]
 pub struct Flaws(pub BTreeMap<String, usize>);
 
@@ -60,6 +62,10 @@ impl Flaws {
         for (name, before) in &self.0 {
             let now = if name == LOG {
                 Contents::read(folder, &bad)?.readable_records()
+            } else if name == INVENTORY {
+                inventory::count(folder)?
+            } else if !folder.join(name).try_exists()? {
+                0
             } else {
                 let bytes = bad.read(&folder.join(name))?;
                 Block::all_in(&bytes).map(|(_, block)| block.bytes).sum()

@@ -15,7 +15,6 @@
 //! entries was not read, the damaged folder is not deleted afterwards, but kept as an [original](crate::original).
 
 use std::cmp::Reverse;
-use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -26,6 +25,7 @@ use itertools::Itertools;
 use crate::buffer::{Buffer, Change};
 use crate::engine::{Engine, Options, Unflushed};
 use crate::files::{self, failed};
+use crate::inventory::{self, INVENTORY, is_table};
 use crate::log::{Contents, is_log};
 use crate::original::{Flaws, LOG, put_away};
 use crate::sectors::BadSectors;
@@ -38,7 +38,7 @@ const RUN_BYTES: usize = 32 << 10;
 /// No file is named, since none is worth reading by itself before the next attempt.
 const UNSTEADY: &str = "the device gives other bytes each time that it is read";
 
-/// Opens the engine in `folder`, which is created if there is none and salvaged if it is damaged.
+/// Opens the engine in `folder`, which is salvaged if it is damaged or gone.
 pub fn open(
     folder: &Path,
     options: &Options,
@@ -56,22 +56,18 @@ pub fn open(
             Err(DiskError::Damaged(how)) => set_aside(folder, &how)?,
             opened => return opened,
         }
-    } else if unflushed.last_commit > 0 && !exists(&damaged)? {
+    } else if !exists(&damaged)? {
         set_aside(folder, "the engine's folder is gone")?;
     }
-    if exists(&damaged)? {
-        let note = |flaws: Flaws| {
-            // Until the new engine is in place, starting over costs only time.
-            if flaws.have_lessened(&damaged).map_err(failed)? {
-                return Err(DiskError::Unreadable(UNSTEADY.into()));
-            }
-            flaws.note_in(&damaged).map_err(failed)
-        };
-        rebuild(&damaged, folder, options, unflushed, bad, note)?;
-        put_away(&damaged, folder).map_err(failed)?;
-    } else {
-        Engine::create(folder, options, |_| Ok(Mark::default()))?;
-    }
+    let note = |flaws: Flaws| {
+        // Until the new engine is in place, starting over costs only time.
+        if flaws.have_lessened(&damaged).map_err(failed)? {
+            return Err(DiskError::Unreadable(UNSTEADY.into()));
+        }
+        flaws.note_in(&damaged).map_err(failed)
+    };
+    rebuild(&damaged, folder, options, unflushed, bad, note)?;
+    put_away(&damaged, folder).map_err(failed)?;
     Engine::open(folder, options, 0)
 }
 
@@ -82,19 +78,7 @@ pub fn set_aside(folder: &Path, how: &str) -> Result<(), DiskError> {
         // Someone deleted it all, which leaves nothing but what is in memory.
         return files::create_private(&aside(folder)).map_err(failed);
     }
-    // Only the manifest knew of a table that is gone. An empty file in its place tells the salvage that it has not read everything.
-    let words = how.split(|it: char| !it.is_ascii_alphanumeric() && it != '.');
-    for table in words.filter(|word| is_table(word)) {
-        match File::create_new(folder.join(table)) {
-            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
-                return Err(failed(error));
-            }
-            _ => {}
-        }
-    }
-    files::sync(folder)
-        .and_then(|()| files::rename(folder, &aside(folder)))
-        .map_err(failed)
+    files::rename(folder, &aside(folder)).map_err(failed)
 }
 
 fn aside(folder: &Path) -> PathBuf {
@@ -131,10 +115,6 @@ fn present_files(folder: &Path, wanted: impl Fn(&str) -> bool) -> io::Result<Vec
     Ok(Vec::new())
 }
 
-fn is_table(name: &str) -> bool {
-    name.ends_with(".sst")
-}
-
 /// `note` is told what could not be read, before `folder` appears.
 pub fn rebuild(
     damaged: &Path,
@@ -158,6 +138,7 @@ pub fn rebuild(
                 "no file reads as it was written: mend the device, or replace it".into(),
             ));
         }
+        note_missing_tables(damaged, options, flushed, &paths, &mut flaws).map_err(failed)?;
         // A bad sector at the end of the log leaves no gap.
         if log.unbroken_after(flushed).is_err() || bad.len() > 0 {
             flaws.0.insert(LOG.into(), log.readable_records());
@@ -183,6 +164,34 @@ pub fn rebuild(
             salvaged: true,
         })
     })
+}
+
+/// Asks the manifest if that is whole, and otherwise the inventory. If neither can say, that is a flaw itself.
+fn note_missing_tables(
+    damaged: &Path,
+    options: &Options,
+    flushed: u64,
+    present: &[PathBuf],
+    flaws: &mut Flaws,
+) -> io::Result<()> {
+    // A manifest that was cut short opens too, but has an earlier mark than the tables themselves.
+    let by_manifest = Tables::open_read_only(damaged, options)
+        .ok()
+        .filter(|tables| tables.mark().is_ok_and(|mark| mark.last_commit == flushed))
+        .and_then(|tables| tables.files().ok());
+    if by_manifest.is_some_and(|files| files.iter().all(|(path, _)| present.contains(path))) {
+        return Ok(());
+    }
+    if let Some(mut missing) = inventory::read(damaged) {
+        missing.retain(|name| !present.contains(&damaged.join(name)));
+        if missing.is_empty() {
+            return Ok(());
+        }
+        flaws.0.extend(missing.into_iter().map(|name| (name, 0)));
+    }
+    // A file that is put back may have a name that the inventory has yet to learn.
+    (flaws.0).insert(INVENTORY.into(), inventory::count(damaged)?);
+    Ok(())
 }
 
 /// Saves filling the disk to the brim, again at each retry, only to find out.

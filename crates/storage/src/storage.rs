@@ -16,6 +16,7 @@ use crate::original::{self, Reread};
 use crate::salvage;
 use crate::scrub::{Scrub, Scrubbed};
 use crate::sectors::BadSectors;
+use crate::tables::Mark;
 
 /// A node's disk. Clones share it, and the last to be dropped closes it and frees the directory.
 ///
@@ -76,7 +77,8 @@ impl Storage {
         identity: Identity,
         options: Options,
     ) -> Result<Self, OpenError> {
-        let directory = Directory::claim(dir.as_ref(), &identity)?;
+        let create = |folder: &Path| Engine::create(folder, &options, |_| Ok(Mark::default()));
+        let directory = Directory::claim(dir.as_ref(), &identity, create)?;
         let storage = Self(Arc::new(Shared {
             open: RwLock::default(),
             closed: Mutex::default(),
@@ -235,6 +237,8 @@ impl Storage {
     pub fn scrub(&self, budget_bytes: u64) -> Result<Scrubbed, DiskError> {
         self.guarded(|open| {
             open.engine.check_log()?;
+            // A compaction may have ended. An inventory that lags is safe, so a full disk is no reason to fail here.
+            _ = open.engine.tables().take_inventory();
             open.scrub
                 .lock()
                 .step(open.engine.tables(), budget_bytes as usize)

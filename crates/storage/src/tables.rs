@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cartwheel_disk::{DiskError, TryError, Visitor};
+use parking_lot::Mutex;
 use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{
     BlockBasedOptions, Cache, ChecksumType, DB, DBCompressionType, DataBlockIndexType, Env,
@@ -17,6 +18,8 @@ use rocksdb::{
 
 use crate::buffer::{Buffer, Change, Scanned};
 use crate::engine::Options;
+use crate::files::{self, failed};
+use crate::inventory::{self, is_table};
 use crate::table_file;
 
 /// The empty key is ours. It holds the [`Mark`].
@@ -59,6 +62,18 @@ pub struct Tables {
     db: DB,
     waiting: ReadOptions,
     never_waiting: ReadOptions,
+    /// RocksDB's count of changes when the inventory was last written. `None` until it has been.
+    inventoried: Mutex<Option<u64>>,
+}
+
+impl Drop for Tables {
+    fn drop(&mut self) {
+        // Tables that were only read have written no inventory, and must not.
+        if self.inventoried.get_mut().is_some() {
+            self.db.cancel_all_background_work(true);
+            _ = self.take_inventory();
+        }
+    }
 }
 
 impl Tables {
@@ -89,6 +104,7 @@ impl Tables {
             db: db.map_err(classify)?,
             waiting: ReadOptions::default(),
             never_waiting: never_waiting(),
+            inventoried: Mutex::default(),
         })
     }
 
@@ -173,7 +189,20 @@ impl Tables {
         self.db
             .write_without_wal(batch)
             .and_then(|()| self.db.flush())
-            .map_err(classify)
+            .map_err(classify)?;
+        self.take_inventory()
+    }
+
+    /// Writes the [`inventory`], if the tables have changed.
+    pub fn take_inventory(&self) -> Result<(), DiskError> {
+        let mut inventoried = self.inventoried.lock();
+        let version = Some(self.property("rocksdb.current-super-version-number"));
+        if *inventoried != version {
+            let tables = self.files()?.into_iter().map(|(path, _)| path);
+            inventory::write(self.db.path(), tables).map_err(failed)?;
+            *inventoried = version;
+        }
+        Ok(())
     }
 
     /// Adds a finished table, at the oldest level where it overlaps nothing.
@@ -198,7 +227,8 @@ impl Tables {
             })
             .and_then(|()| table.finish())
             .and_then(|()| self.db.ingest_external_file_opts(&by_moving, vec![&path]))
-            .map_err(classify)
+            .map_err(classify)?;
+        self.take_inventory()
     }
 
     /// Waits while compaction is too far behind to take another flush.
@@ -220,7 +250,10 @@ impl Tables {
     pub fn copy_to(&self, folder: &Path) -> Result<(), DiskError> {
         Checkpoint::new(&self.db)
             .and_then(|checkpoint| checkpoint.create_checkpoint(folder))
-            .map_err(classify)
+            .map_err(classify)?;
+        files::list(folder, is_table)
+            .and_then(|tables| inventory::write(folder, tables))
+            .map_err(failed)
     }
 
     /// The table files in use, with their sizes.

@@ -248,8 +248,17 @@ fn a_lone_node_shows_no_cart_as_empty_while_its_row_reads_wrong() -> Result<()> 
 
 /// A lone node that has been stopped, and the table that has one of its rows.
 fn lone_node_and_its_table() -> Result<(Cluster, PathBuf)> {
-    let mut cluster = filled(alone())?;
+    stopped_with_its_table(alone())
+}
+
+fn stopped_with_its_table(spec: Spec) -> Result<(Cluster, PathBuf)> {
+    let mut cluster = filled(spec)?;
     write_over_the_log(&mut cluster, "east-1")?;
+    for name in &cluster.names()[1..] {
+        cluster.kill(name)?;
+        cluster.remove(name)?;
+        cluster.settle()?;
+    }
     let (table, _) = place_of_a_row(&cluster, "east-1")?;
     cluster.kill("east-1")?;
     Ok((cluster, table))
@@ -274,6 +283,55 @@ fn a_lone_node_that_lacks_a_table_refuses_reads_until_that_is_put_back() -> Resu
         cluster.client("east-1").cart("key-0?strict=true")?.json()
     })?;
     expect_all_that_was_saved(&mut cluster)
+}
+
+/// A second node joins a lone one that lacks a table. The table is put back in the end.
+fn join_a_node_with_holes(replicas_per_dc: usize) -> Result<()> {
+    let (mut cluster, table) = stopped_with_its_table(Spec {
+        replicas_per_dc,
+        nodes_per_dc: replicas_per_dc,
+        ..alone()
+    })?;
+    let bytes = fs::read(&table)?;
+    fs::remove_file(&table)?;
+    cluster.restart("east-1")?;
+    wait_for_log(&mut cluster, "east-1", "salvaged the disk")?;
+    if replicas_per_dc == 1 {
+        cluster.settle()?;
+        cluster.join("east")?;
+        std::thread::sleep(2 * LONG_ENOUGH);
+    } else {
+        // It cannot settle with fewer than N members.
+        cluster.join("east")?;
+        cluster.settle()?;
+    }
+    let is_shown_as_empty = |key: String| {
+        let answer = cluster.client("east-1").cart(&format!("{key}?strict=true"));
+        answer.is_ok_and(|it| it.status == 200 && !it.json().unwrap().to_string().contains("mug"))
+    };
+    // Each refusal takes a moment.
+    let any_is_empty = std::thread::scope(|scope| {
+        let reads = Vec::from_iter(keys(30).map(|key| scope.spawn(|| is_shown_as_empty(key))));
+        reads.into_iter().any(|read| read.join().unwrap())
+    });
+    assert!(!any_is_empty, "a saved cart was shown as empty");
+    let mut east = cluster.client("east-1");
+    for key in keys(10) {
+        east.add(&format!("later-{key}"), "pen", 1)?.json()?;
+    }
+
+    let mut folders = fs::read_dir(&cluster.node("east-1").data_dir)?.flatten();
+    let original = folders.find(|it| it.file_name().to_string_lossy().contains("unread-"));
+    let name = table.file_name().context("no name")?;
+    fs::write(original.context("no original")?.path().join(name), bytes)?;
+    wait_until_no_original_is_left(&mut cluster, "east-1")?;
+    cluster.settle()?;
+    expect_all_that_was_saved(&mut cluster)
+}
+
+#[test]
+fn a_new_sole_owner_does_not_vote_with_what_a_node_with_holes_gave_it() -> Result<()> {
+    join_a_node_with_holes(1)
 }
 
 #[test]
@@ -385,6 +443,12 @@ mod known_issues {
     /// A test that is expected to panic cannot return an error. This panic has none of the expected words.
     fn run(test: impl FnOnce() -> Result<()>) {
         test().expect("the set-up failed");
+    }
+
+    #[test]
+    #[should_panic = "a saved cart was shown as empty"]
+    fn a_second_owner_does_not_hide_the_holes_of_the_first() {
+        run(|| join_a_node_with_holes(2));
     }
 
     /// Two of the three disks are sound, and every node is in reach.

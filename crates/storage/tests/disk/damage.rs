@@ -511,3 +511,73 @@ fn what_a_salvage_could_not_read_is_kept_and_is_read_again_once_it_can_be() {
         assert!(reread.finish().unwrap());
     }
 }
+
+/// Three tables that the log cannot make up for, in the order of their age.
+fn node_with_tables() -> (Node, Vec<PathBuf>) {
+    let mut node = Node::new();
+    for first in [0, 100, 200] {
+        node.table_of(rows(first..first + 100, 0));
+    }
+    drop(node.open());
+    let mut tables = node.files(".sst");
+    tables.retain(|table| size(table) > PAGE);
+    assert_eq!(tables.len(), 3);
+    (node, tables)
+}
+
+#[test]
+fn every_missing_table_is_waited_for_whatever_else_is_gone() {
+    let losses: [&[&str]; 5] = [
+        &[],
+        &["CURRENT"],
+        &["MANIFEST"],
+        // As on a disk of an earlier build.
+        &["inventory"],
+        &["inventory", "CURRENT"],
+    ];
+    for others in losses {
+        let (node, tables) = node_with_tables();
+        let missing = Vec::from_iter(tables[..2].iter().map(|it| (it, fs::read(it).unwrap())));
+        missing.iter().for_each(|(table, _)| delete(table));
+        (others.iter().flat_map(|name| node.files(name))).for_each(|file| delete(&file));
+
+        let storage = node.open();
+        let [original] = &storage.kept_originals()[..] else {
+            panic!("nothing was missed without {others:?}");
+        };
+        assert!(storage.read_again(original).unwrap().is_none());
+        for (index, (table, bytes)) in missing.iter().enumerate() {
+            mend(original, table, bytes);
+            let reread = storage.read_again(original).unwrap().unwrap();
+            let is_whole = everything(&*reread.open().unwrap()).unwrap() == node.expected;
+            assert_eq!(is_whole, index == 1);
+            let can_tell = others.len() < 2;
+            assert_eq!(reread.finish().unwrap(), is_whole && can_tell, "{others:?}");
+        }
+    }
+}
+
+#[test]
+fn a_missing_folder_is_not_taken_for_a_new_disk() {
+    let (node, tables) = node_with_tables();
+    fs::remove_dir_all(tables[0].parent().unwrap()).unwrap();
+    for _ in 0..2 {
+        assert!(node.open().has_unread_files());
+    }
+    assert!(!Node::new().open().has_unread_files());
+}
+
+#[test]
+fn no_table_is_missed_when_compactions_are_all_that_removed_any() {
+    let mut node = Node::new();
+    let storage = open_with_buffer(node.dir.path(), 16 << 10);
+    (0..60).for_each(|commit| node.commit(&storage, rows(commit * 20..commit * 20 + 100, commit)));
+    drop(storage);
+    for name in ["CURRENT", "MANIFEST"] {
+        let copy = node.copy();
+        copy.files(name).iter().for_each(|file| delete(file));
+        let (storage, found) = copy.recover();
+        assert!(storage.is_salvaged() && !storage.has_unread_files());
+        assert!(found == node.expected);
+    }
+}

@@ -1,0 +1,46 @@
+//! A list of the tables in an engine's folder, which tells a salvage that one is gone.
+//!
+//! It is written after each flush, before the log lets go of those commits. It may lag behind a compaction, and then names
+//! tables that are no longer needed. So it can raise a false alarm, but if all that it names is there, nothing is lost.
+
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::files;
+use crate::sectors::BadSectors;
+
+/// The file's name. As a flaw, it says that a salvage could not show that no table is missing.
+pub const INVENTORY: &str = "inventory";
+
+pub fn is_table(name: &str) -> bool {
+    name.ends_with(".sst")
+}
+
+pub fn write(folder: &Path, tables: impl IntoIterator<Item = PathBuf>) -> io::Result<()> {
+    let line = |table: PathBuf| format!("{}\n", table.file_name().unwrap_or_default().display());
+    let names = String::from_iter(tables.into_iter().map(line));
+    let partial = folder.join(INVENTORY).with_added_extension("partial");
+    fs::write(&partial, format!("{}\n{names}", checksum(&names)))?;
+    files::sync(&partial)?;
+    files::rename(&partial, &folder.join(INVENTORY))
+}
+
+/// The tables' names. `None` if the list is missing, damaged or unreadable.
+pub fn read(folder: &Path) -> Option<Vec<String>> {
+    let bytes = BadSectors::default().read(&folder.join(INVENTORY)).ok()?;
+    let (sum, names) = str::from_utf8(&bytes).ok()?.split_once('\n')?;
+    (sum == checksum(names)).then(|| names.lines().map(String::from).collect())
+}
+
+/// How many files are there that are tables, or say which there should be. It rises when one is put back.
+pub fn count(folder: &Path) -> io::Result<usize> {
+    let counts = |name: &str| is_table(name) || name == "CURRENT" || name.starts_with("MANIFEST");
+    Ok(files::list(folder, counts)?.len() + usize::from(read(folder).is_some()))
+}
+
+fn checksum(names: &str) -> String {
+    format!("{:016x}", xxh3_64(names.as_bytes()))
+}
