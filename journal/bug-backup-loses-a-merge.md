@@ -18,7 +18,7 @@ A merge that finds no hold has either saved the shopper's lines before any copy 
 
 Each node says whether its hold was unbroken. A backup claims `every_write` only if all were, and otherwise names the nodes through which a merge could have gone.
 
-**What is left.** A node that the command cannot reach, or that restarts meanwhile, holds nothing back. No hold can bind a node that has not heard of it, so the backup's statement names it.
+**What is left.** A node that restarts meanwhile, or hears nothing from the command for 4 s, holds nothing back. No hold can bind a node that has not heard of it, so the backup's statement names it.
 
 ## Tests
 
@@ -26,7 +26,7 @@ Each node says whether its hold was unbroken. A backup claims `every_write` only
 
 ## Cost
 
-Merges wait while the copies are made, which is under a second if they are hard links. After 5 s a merge fails, with the lines in both carts, and must be repeated. If the command is killed, the hold lasts 30 s more.
+Merges wait while the copies are made, which is under a second if they are hard links. After 5 s a merge fails, with the lines in both carts, and must be repeated. If the command is killed, merges wait 4 s more, and handoffs 30.
 The admin API has one more request, and a backup's JSON has more members.
 
 ## Independent attack

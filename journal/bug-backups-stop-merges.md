@@ -14,10 +14,12 @@ A node remembered one attempt. Each command found the other's there, and so bega
 
 A node remembers its last sixteen attempts, and begins none of them again. One of the two backups may then fail. The command checks the name first.
 
+The test of the OpenAPI document then failed, because it begins backups and never ends them. A hold on merges now lapses after 4 s with no order, which is less than a merge waits.
+
 ## Tests
 
-`a_backup_that_another_has_overtaken_does_not_begin_again` and `a_backup_with_a_bad_name_holds_no_merge_back`.
+`a_backup_that_another_has_overtaken_does_not_begin_again` and `a_backup_that_is_abandoned_fails_no_merge`.
 
 ## Cost
 
-None.
+If the command is paused for 4 s, the backup can no longer vouch for merges, and says so.

@@ -12,7 +12,7 @@ The late copy had the clearings of merges that came after all the others. Nothin
 
 ## Fix
 
-Every copy begins with a file `uncounted`. The order that ends the hold names the nodes that are late, and each other node then deletes that file. The backup counts a copy only once its node has confirmed that.
+A copy begins with a file `uncounted`. The order that ends the hold names the nodes that are late, and each other node then deletes that file. The backup counts a copy only once its node has confirmed that.
 `restore` refuses a copy that has the file, unless it is given `--salvage` or `--same-cluster`. Earlier backups have no such file, and are restored as before.
 
 ## Tests
@@ -22,3 +22,8 @@ Every copy begins with a file `uncounted`. The order that ends the hold names th
 ## Cost
 
 A copy no longer counts if its node dies before the last copy is made.
+
+## Independent attack
+
+A third tester found two new bugs, which are fixed. A backup never ended if one volume's syncs took over 350 ms, since each poll began a new sync and gave it up: `a_backup_ends_though_every_sync_of_one_volume_is_slow`.
+And an earlier build's command never counts, so none of its copies could be restored. A copy now gets the file only if the command asks for that: `a_copy_that_no_command_means_to_count_is_restored`.

@@ -18,7 +18,8 @@ An [emptying](bug-deadline-from-before-a-delete.md) protects later lines from an
 
 Whoever drops a deadline says when, and not only when it had read the cart.
 
-- If a write's [look](bug-line-outlives-its-cart.md) shows that it leaves the cart empty, the cart counts as emptied from its context's read until the look. A degraded look will do, if the context agrees.
+- If a write's [look](bug-line-outlives-its-cart.md) shows that it leaves the cart empty, it records an emptying at the time of the look too. A degraded look will do, if the context agrees.
+- If the only two clocks in reach differ, every emptying is recorded at both of their times.
 - If the look shows that it leaves an idle deadline beside other lines, it records an emptying too. That holds for the later edit as well, which so mends a cart whose clear had no look.
 - A merge of a guest's cart records an emptying, as `DEL` does.
 - A deadline that was given to an empty cart was never shown to anyone, so no sighting makes it count.
@@ -28,7 +29,7 @@ The cart keeps the renewal, and the new lines expire with it.
 
 ## Tests
 
-`an_edit_with_an_old_context_brings_back_no_deadline_that_was_dropped`, with four ways to drop it, the two tests that follow it, and `an_edit_with_an_old_context_brings_back_no_deadline_that_a_merge_has_dropped`.
+`an_edit_with_an_old_context_brings_back_no_deadline_that_was_dropped`, with four ways to drop it, the tests named `nor_does_it_if_…` that follow it, and `an_edit_with_an_old_context_brings_back_no_deadline_that_a_merge_has_dropped`.
 Three rules have planted bugs. `a_dropped_deadline_stays_so_though_no_look_is_answered` is expected to fail.
 
 ## Cost
@@ -39,6 +40,9 @@ A few bytes in a cart that is cleared with a context while any cart has a deadli
 
 The first fix dated an emptying only if a look that was not degraded saw the idle deadline. A second tester lost the pen in four more ways: with the renewal or the clear on the small side of a cut, and twice after a merge. All four are mended.
 Its 107,000 steps against an exact model, with no cut, found nothing else.
+
+A third lost the pen with one slow clock of two, and after a merge of a line at 0. Both are mended. It also found a new bug: to save bytes, the cart had counted as emptied throughout, from the context's read until the look.
+That overtook a deadline which had been given and had passed in between, out of sight, and brought its lines back. The two times are now kept apart: `a_clear_on_the_small_side_brings_back_no_line_that_has_expired_out_of_its_sight`.
 
 ## Attempts that failed
 

@@ -29,8 +29,10 @@ pub const UNCOUNTED_FILE: &str = "uncounted";
 /// So many earlier attempts are remembered, so that two commands cannot keep taking each other's place.
 const MOST_OVERTAKEN: usize = 16;
 const COVERAGE_PATIENCE: Duration = Duration::from_millis(350);
-/// So that a backup which is abandoned holds up no handoff or merge for long.
+/// So that a backup which is abandoned holds up no handoff for long.
 const ROWS_KEPT_FOR: Duration = Duration::from_secs(30);
+/// Less than a merge waits, so that such a backup fails none. The command renews it several times a second.
+const MERGES_HELD_FOR: Duration = Duration::from_secs(4);
 pub(crate) const DISK_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// An order is repeated to see how far it has got. The number tells that from a later backup of the
@@ -47,6 +49,8 @@ pub(crate) struct Backups {
     latest: Option<(Attempt, Backup)>,
     /// The latest has been told that its copies are made.
     is_finished: bool,
+    /// The latest's copy has lost its [`UNCOUNTED_FILE`], or is losing it.
+    is_counted: bool,
     overtaken: VecDeque<Attempt>,
     hold: Hold,
 }
@@ -71,66 +75,66 @@ pub fn check_backup_name(name: &str) -> Result<(), String> {
 }
 
 impl Admin {
-    /// Starts this attempt, unless it is the one last started, and says how far it has got.
-    pub(crate) async fn back_up(self: &Arc<Self>, attempt: Attempt) -> Result<Backup, Stopped> {
+    /// Starts this attempt, unless it is the one last started, and says how far it has got. If it `is_counted`, the
+    /// copy is fit to restore only once the attempt is [finished](Self::finish_backup).
+    pub(crate) async fn back_up(
+        self: &Arc<Self>,
+        attempt: Attempt,
+        is_counted: bool,
+    ) -> Result<Backup, Stopped> {
         self.hold_for(ROWS_KEPT_FOR).await?;
-        Ok(self.start_copy(attempt))
+        Ok(self.start_copy(attempt, is_counted))
     }
 
     /// Ends the hold, unless another backup needs it, and says how far this attempt has got. The `late` nodes' copies do not count.
     pub(crate) async fn finish_backup(
-        &self,
+        self: &Arc<Self>,
         attempt: Attempt,
         late: &str,
     ) -> Result<Backup, Stopped> {
-        let (state, is_needed) = {
+        let is_needed = {
             let backups = &mut *self.backups.lock().unwrap();
-            let state = (backups.latest.clone()).filter(|(last, _)| *last == attempt);
-            backups.is_finished |= state.is_some();
-            (state, backups.latest.is_some() && !backups.is_finished)
+            backups.is_finished |= backups.latest.as_ref().is_some_and(|it| it.0 == attempt);
+            backups.latest.is_some() && !backups.is_finished
         };
         if !is_needed {
             self.hold_for(Duration::ZERO).await?;
         }
-        Ok(
-            match state.filter(|_| late.lines().all(|name| name != self.name)) {
-                Some((_, Backup::Saved { path, holdings, .. })) => {
-                    let copy = Path::new(&path).to_owned();
-                    let count = move || {
-                        match fs::remove_file(copy.join(UNCOUNTED_FILE)) {
-                            Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                                return Err(error);
-                            }
-                            _ => {}
-                        }
-                        File::open(copy)?.sync_all()
-                    };
-                    match timeout(COVERAGE_PATIENCE, tokio::task::spawn_blocking(count)).await {
-                        Ok(Ok(Ok(()))) => Backup::Saved {
-                            path,
-                            holdings,
-                            held_back: self.backups.lock().unwrap().hold == Hold::ToTheEnd,
-                        },
-                        Ok(Ok(Err(error))) => Backup::Failed {
-                            reason: format!("cannot write {path}: {error}"),
-                        },
-                        _ => Backup::Checking,
-                    }
-                }
-                Some((_, state)) => state,
-                None => Backup::Failed {
-                    reason:
-                        "it has restarted, was not reached in time, or has begun another backup"
-                            .into(),
-                },
-            },
-        )
+        let backups = &mut *self.backups.lock().unwrap();
+        let is_late = late.lines().any(|name| name == self.name);
+        let Some((_, state)) = (backups.latest.as_mut()).filter(|it| it.0 == attempt && !is_late)
+        else {
+            let reason =
+                "it has restarted, was not reached in time, or has begun another backup".into();
+            return Ok(Backup::Failed { reason });
+        };
+        if let Backup::Saved { path, holdings, .. } = state.clone()
+            && !std::mem::replace(&mut backups.is_counted, true)
+        {
+            *state = Backup::Checking;
+            let (admin, held_back) = (self.clone(), backups.hold == Hold::ToTheEnd);
+            tokio::task::spawn_blocking(move || {
+                let state = match count(Path::new(&path)) {
+                    Ok(()) => Backup::Saved {
+                        path,
+                        holdings,
+                        held_back,
+                    },
+                    Err(error) => Backup::Failed {
+                        reason: format!("cannot write {path}: {error}"),
+                    },
+                };
+                admin.backups.lock().unwrap().latest = Some((attempt, state));
+            });
+        }
+        Ok(state.clone())
     }
 
     async fn hold_for(&self, how_long: Duration) -> Result<(), Stopped> {
         let was_held = (self.handle)
             .with_node(move |node, now| {
-                let was_held = node.keeps_rows(now);
+                let was_held = node.holds_merges(now);
+                node.hold_merges(now, how_long.min(MERGES_HELD_FOR));
                 node.keep_rows(now, how_long);
                 was_held
             })
@@ -144,7 +148,7 @@ impl Admin {
         Ok(())
     }
 
-    fn start_copy(self: &Arc<Self>, attempt: Attempt) -> Backup {
+    fn start_copy(self: &Arc<Self>, attempt: Attempt, is_counted: bool) -> Backup {
         let backups = &mut *self.backups.lock().unwrap();
         match (&backups.latest, check_backup_name(&attempt.name)) {
             (_, Err(reason)) => Backup::Failed { reason },
@@ -161,13 +165,16 @@ impl Admin {
                     backups.overtaken.push_front(last);
                     backups.overtaken.truncate(MOST_OVERTAKEN);
                 }
-                backups.is_finished = false;
+                (backups.is_finished, backups.is_counted) = (false, false);
                 let admin = self.clone();
                 tokio::spawn(async move {
                     let failed = |error| Backup::Failed {
                         reason: format!("{error:#}"),
                     };
-                    let state = admin.save(&attempt).await.unwrap_or_else(failed);
+                    let state = admin
+                        .save(&attempt, is_counted)
+                        .await
+                        .unwrap_or_else(failed);
                     tracing::info!(name = attempt.name, ?state, "backup finished");
                     admin.backups.lock().unwrap().latest = Some((attempt, state));
                 });
@@ -176,7 +183,7 @@ impl Admin {
         }
     }
 
-    async fn save(&self, attempt: &Attempt) -> anyhow::Result<Backup> {
+    async fn save(&self, attempt: &Attempt, is_counted: bool) -> anyhow::Result<Backup> {
         let path = std::path::absolute(self.backup_dir.join(&attempt.name).join(&self.name))?;
         // The node votes as soon as it has merged rows. The copy has only what is synced.
         self.wait_for_sync().await?;
@@ -188,7 +195,9 @@ impl Admin {
             drop(copied);
             // Damage that the scrub has yet to find is copied with the rest.
             cartwheel_storage::verify(draft).context("the copy is not sound")?;
-            File::create(draft.join(UNCOUNTED_FILE))?;
+            if is_counted {
+                File::create(draft.join(UNCOUNTED_FILE))?;
+            }
             fs::write(draft.join(BACKUP_ID_FILE), id)?;
             File::open(draft.join(BACKUP_ID_FILE))?.sync_all()?;
             Ok(File::open(draft)?.sync_all()?)
@@ -198,7 +207,9 @@ impl Admin {
                 .with_context(|| format!("cannot write {}", target.display()))
         });
         loop {
-            self.hold_for(ROWS_KEPT_FOR).await?;
+            (self.handle)
+                .with_node(|node, now| node.keep_rows(now, ROWS_KEPT_FOR))
+                .await?;
             if timeout(ROWS_KEPT_FOR / 3, &mut copying).await.is_ok() {
                 break;
             }
@@ -269,6 +280,13 @@ impl Admin {
         Accepted {
             accepted: matches!(outcome, Ok(Ok(Ok(())))),
         }
+    }
+}
+
+fn count(copy: &Path) -> io::Result<()> {
+    match fs::remove_file(copy.join(UNCOUNTED_FILE)) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => File::open(copy)?.sync_all(),
     }
 }
 

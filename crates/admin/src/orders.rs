@@ -81,25 +81,35 @@ pub(crate) struct Occasion {
     attempt: i64,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Counting {
+    // Gains copies that cannot be restored if they came too late; there is nothing to measure. Off because none can then be
+    // restored without a further request. `cartwheel backup` turns it on. See journal/bug-late-copy-is-restored.md.
+    /// A copy is fit to restore only once `…/made` has counted it.
+    #[serde(default)]
+    counted: bool,
+}
+
 /// Have every member copy its data to its backup directory. Repeat the request to see how far each has got
 #[utoipa::path(put, path = "/v1/admin/backups/{name}", tag = "admin",
-    params(("name" = String, Path, pattern = "^[A-Za-z0-9_-][A-Za-z0-9_.-]{0,62}$"), Occasion),
+    params(("name" = String, Path, pattern = "^[A-Za-z0-9_-][A-Za-z0-9_.-]{0,62}$"), Occasion, Counting),
     responses((status = 200, description = "The state of each member's copy", body = Outcomes<Backup>), Problem))]
 pub(crate) async fn back_up(
     State(admin): State<Arc<Admin>>,
     Path(name): Path<String>,
     Query(Occasion { attempt }): Query<Occasion>,
+    Query(Counting { counted }): Query<Counting>,
 ) -> Result<Json<Outcomes<Backup>>, Problem> {
     check_backup_name(&name).map_err(|reason| Problem::new(StatusCode::BAD_REQUEST, reason))?;
-    Ok(Json(
-        admin
-            .call_roll(Order::Backup(Attempt {
-                name,
-                number: attempt,
-            }))
-            .await?
-            .into(),
-    ))
+    let order = Order::Backup {
+        attempt: Attempt {
+            name,
+            number: attempt,
+        },
+        is_counted: counted,
+    };
+    Ok(Json(admin.call_roll(order).await?.into()))
 }
 
 /// Tell every member that the copies are made, so that it holds nothing back any more. Repeat the request until each has checked its copy
@@ -121,7 +131,7 @@ pub(crate) async fn finish_backup(
     Ok(Json(admin.call_roll(order).await?.into()))
 }
 
-/// Have every member hold back handoffs and merges, until the copies are made or it has had no order for 30 s, and say what it holds
+/// Have every member hold back handoffs and merges, until the copies are made or the orders stop, and say what it holds
 #[utoipa::path(post, path = "/v1/admin/backups", tag = "admin",
     responses((status = 200, description = "What each member answers for", body = Outcomes<Prepared>), Problem))]
 pub(crate) async fn prepare_backup(

@@ -37,7 +37,7 @@ pub(crate) enum Order {
     Retune(Retune),
     Votes,
     PrepareBackup,
-    Backup(Attempt),
+    Backup { attempt: Attempt, is_counted: bool },
     FinishBackup { attempt: Attempt, late: String },
     NoteCoverage { attempt: Attempt, text: String },
 }
@@ -210,7 +210,10 @@ impl Admin {
             Order::NoteCoverage { attempt, text } => {
                 to_raw_value(&self.note_coverage(attempt, text).await)
             }
-            Order::Backup(attempt) => to_raw_value(&self.back_up(attempt).await?),
+            Order::Backup {
+                attempt,
+                is_counted,
+            } => to_raw_value(&self.back_up(attempt, is_counted).await?),
             Order::FinishBackup { attempt, late } => {
                 to_raw_value(&self.finish_backup(attempt, &late).await?)
             }

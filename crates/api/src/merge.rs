@@ -162,9 +162,10 @@ impl Merge {
                         let limit = store.handle.cluster().max_cart_bytes;
                         check_room(&shopper.decoded, &graft, limit)?;
                     }
+                    let lines = |row: &Row| fields::lines(row).count();
                     // As for `DEL`, so that the guest's deadline takes nothing that is added later.
                     if let Some(Change::Graft(emptying)) = carts.guest.moment.emptying()
-                        && !graft.is_empty()
+                        && (!graft.is_empty() || lines(&guest.merge(&clearing)) < lines(guest))
                     {
                         clearing = clearing.merge(&emptying);
                     }
@@ -262,7 +263,7 @@ impl Merge {
 async fn wait_for_backup(store: &Store) -> Result<(), Failure> {
     let began = Instant::now();
     loop {
-        match (store.handle.with_node(|node, now| node.keeps_rows(now))).await {
+        match (store.handle.with_node(|node, now| node.holds_merges(now))).await {
             Ok(false) => return Ok(()),
             Ok(true) if began.elapsed() < BACKUP_PATIENCE => sleep(BACKUP_POLL_INTERVAL).await,
             Ok(true) => return Err(Failure::MergeHeldBack),

@@ -116,7 +116,7 @@ fn make_copies(
     (name, attempt): (&str, u128),
     before: &Outcomes<Prepared>,
 ) -> Result<BTreeMap<String, api::Backup>> {
-    let path = format!("/v1/admin/backups/{name}?attempt={attempt}");
+    let path = format!("/v1/admin/backups/{name}?attempt={attempt}&counted=true");
     let prepared = before.nodes.iter().map(|said| said.node.clone());
     let mut copies = poll(client, (&path, ""), prepared.collect(), |state| {
         matches!(state, api::Backup::Running)

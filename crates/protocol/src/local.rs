@@ -113,6 +113,7 @@ pub(crate) struct Local {
     pub marks: Marks,
     /// On the driver's clock. See [`Node::keep_rows`](crate::Node::keep_rows).
     pub keeps_rows_until: Time,
+    pub holds_merges_until: Time,
     pub pacer: Pacer,
     pub links: Links,
     pub markers: Markers,
@@ -184,6 +185,7 @@ impl Local {
             chains: Chains::default(),
             marks: Marks::default(),
             keeps_rows_until: now,
+            holds_merges_until: now,
             pacer: Pacer::new(settings.pacing, now),
             links: Links::new(dc, layout.datacenters.len()),
             markers: Markers::default(),

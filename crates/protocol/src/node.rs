@@ -338,13 +338,18 @@ impl Node {
     }
 
     /// Goes on handing rows off, but deletes none for this long from now. A row that moved while a backup was being made
-    /// could be in no node's copy. Merges of guests' carts wait as long.
+    /// could be in no node's copy.
     pub fn keep_rows(&mut self, now: Time, how_long: Duration) {
         self.local.keeps_rows_until = now + how_long;
     }
 
-    pub fn keeps_rows(&self, now: Time) -> bool {
-        now < self.local.keeps_rows_until
+    /// The same for the lines that a merge moves out of a guest's cart. It is for the driver to make merges wait.
+    pub fn hold_merges(&mut self, now: Time, how_long: Duration) {
+        self.local.holds_merges_until = now + how_long;
+    }
+
+    pub fn holds_merges(&self, now: Time) -> bool {
+        now < self.local.holds_merges_until
     }
 
     /// The partitions in which this node counts toward a read quorum.

@@ -170,9 +170,11 @@ impl Cluster {
         ensure!(built.success(), "cc failed");
         let (switch, failing) = (self.hang_switch(name), self.fail_switch(name));
         let (garbling, syncs) = (self.garble_switch(name), self.sync_switch(name));
+        let slowing = self.slow_switch(name);
         self.launcher.node_mut(name).environment.extend([
             format!("GARBLE_READS={}", garbling.display()),
             format!("HANG_SYNCS={}", syncs.display()),
+            format!("SLOW_SYNCS={}", slowing.display()),
             format!("LD_PRELOAD={}", library.display()),
             format!("HANG_READS={}", switch.display()),
             format!("FAIL_READS={}", failing.display()),
@@ -210,6 +212,15 @@ impl Cluster {
     pub fn hang_syncs(&mut self, name: &str) -> Result<()> {
         self.begin(FaultKind::DiskFailing(name.into()));
         Ok(fs::write(self.sync_switch(name), "")?)
+    }
+
+    /// Each sync of a rigged node's other files and its folders takes half a second, for good.
+    pub fn slow_file_syncs(&mut self, name: &str) -> Result<()> {
+        Ok(fs::write(self.slow_switch(name), "")?)
+    }
+
+    fn slow_switch(&self, name: &str) -> PathBuf {
+        self.dir().join(format!("{name}.slow"))
     }
 
     fn garble_switch(&self, name: &str) -> PathBuf {

@@ -46,3 +46,9 @@ ssize_t pread(int fd, void *buffer, size_t count, off_t offset) {
     while (access(getenv("HANG_READS"), F_OK) == 0) usleep(10000);
     return read_at(fd, buffer, count, offset);
 }
+
+/* Takes half a second while $SLOW_SYNCS exists. */
+int fsync(int file) {
+    if (access(getenv("SLOW_SYNCS"), F_OK) == 0) usleep(500000);
+    return syscall(SYS_fsync, file);
+}

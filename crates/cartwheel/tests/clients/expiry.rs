@@ -181,13 +181,19 @@ fn a_deadline_request_with_an_idempotency_key_is_refused_and_writes_nothing() ->
 fn an_edit_with_an_old_context_brings_back_no_deadline_that_a_merge_has_dropped() -> Result<()> {
     let cluster = three_nodes()?;
     let (mut redis, mut http) = (redis(&cluster)?, cluster.client(NODE));
-    redis.pipeline(&["HSET guest mug 1", "EXPIRE guest 6000"])?;
-    let old = http.cart("guest")?.json()?["context"].clone();
-    std::thread::sleep(std::time::Duration::from_millis(50));
-    redis.pipeline(&["CART.MERGE ada guest", "HINCRBY guest pen 1"])?;
-    let edit = json!({"op": "set_string", "value": {"text": "x"}});
-    http.change("guest", &old, edit)?.json()?;
-    assert_eq!(http.cart("guest")?.json()?.get("expires_at"), None);
+    // A line at 0 is cleared, though nothing of it is moved.
+    for (guest, change) in [("guest", 1), ("other", -1)] {
+        redis.call(&format!("HINCRBY {guest} mug 1"))?;
+        redis.call(&format!("HINCRBY {guest} mug {change}"))?;
+        assert_eq!(redis.say(&format!("EXPIRE {guest} 6000"))?, ":1");
+        let old = http.cart(guest)?.json()?["context"].clone();
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        redis.call(&format!("CART.MERGE ada {guest}"))?;
+        redis.call(&format!("HINCRBY {guest} pen 1"))?;
+        let edit = json!({"op": "set_string", "value": {"text": "x"}});
+        http.change(guest, &old, edit)?.json()?;
+        assert_eq!(http.cart(guest)?.json()?.get("expires_at"), None, "{guest}");
+    }
     Ok(())
 }
 

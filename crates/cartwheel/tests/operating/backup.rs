@@ -7,7 +7,7 @@ use std::process::{Child, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use cartwheel_harness::{Client, Cluster, Spec, wait_for};
 use cartwheel_runtime::ClusterFile;
 use nix::sys::signal::{Signal, kill};
@@ -621,12 +621,50 @@ fn a_backup_that_another_has_overtaken_does_not_begin_again() -> Result<()> {
 }
 
 #[test]
-fn a_backup_with_a_bad_name_holds_no_merge_back() -> Result<()> {
+fn a_backup_ends_though_every_sync_of_one_volume_is_slow() -> Result<()> {
+    let mut cluster = Cluster::start(spec(1))?;
+    cluster.rig_reads("west-1")?;
+    cluster.kill("west-1")?;
+    cluster.restart("west-1")?;
+    cluster.settle()?;
+    cluster.slow_file_syncs("west-1")?;
+    let mut backup = cartwheel(&cluster, "backup slow")
+        .stdout(Stdio::null())
+        .spawn()?;
+    let ended = wait_for("the backup", spec(1).patience, || {
+        backup.try_wait()?.context("it runs")
+    });
+    _ = backup.kill();
+    ensure!(ended?.success());
+    Ok(())
+}
+
+/// An earlier build's command never says that the copies are made.
+#[test]
+fn a_copy_that_no_command_means_to_count_is_restored() -> Result<()> {
+    let vault = tempfile::tempdir()?;
+    let mut cluster = with_vault(vault.path())?;
+    let copy = vault.path().join("plain/east-1");
+    cluster
+        .client("east-1")
+        .send("PUT", "/v1/admin/backups/plain", &[], &[])?
+        .json()?;
+    cluster.wait_for("the copy", |_| Ok(fs::metadata(&copy)?))?;
+    let mut restore = cartwheel(&cluster, "restore --data-dir");
+    restore
+        .arg(vault.path().join("restored"))
+        .arg(copy)
+        .text()
+        .map(drop)
+}
+
+#[test]
+fn a_backup_that_is_abandoned_fails_no_merge() -> Result<()> {
     let mut cluster = Cluster::start(spec(1))?;
     cluster.settle()?;
     let mut client = cluster.client("east-1");
     client.add("guest", "mug", 1)?.json()?;
-    cartwheel(&cluster, "backup 05:00").complaint()?;
+    client.send("POST", "/v1/admin/backups", &[], &[])?.json()?;
     let merged = client.send("POST", "/v1/carts/ada/merge-from/guest", &[], &[])?;
     merged.json().map(drop)
 }

@@ -75,11 +75,6 @@ pub(super) fn emptied_at(Timestamp(time): Timestamp) -> Row {
     Row::killing(end.checked_sub(1).map(|start| span(start, end)))
 }
 
-/// The row that says so of every moment from one time to another. That is one run, where the two times would be two.
-pub(super) fn emptied_throughout(Timestamp(from): Timestamp, Timestamp(to): Timestamp) -> Row {
-    Row::killing(Some(span(from, to.min(SECOND_TIME - 1))).filter(|it| it.is_valid()))
-}
-
 fn span(start: u64, end: u64) -> Span {
     let lane = LANE;
     Span { lane, start, end }

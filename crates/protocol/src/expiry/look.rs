@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use cartwheel_causal::{Change, Context, Plan, Row, STRING_FIELD, Timestamp};
 
-use super::emptyings::emptied_throughout;
 use super::records::{
     DEADLINE, Lifetime, PAST, PIN, Pin, Record, SIGHTING, Sighting, Under, is_expiry_field,
 };
@@ -82,14 +81,10 @@ impl Look<'_> {
             // A deadline may stay stored that no longer counts. Unless an emptying has overtaken it, an edit with an old context
             // could make it count again, for lines that were never under it. A degraded look may lack what the context has.
             if left.key_type().is_none() && (!self.is_degraded || empties(plan, &known)) {
-                let since = emptied.unwrap_or(clocks.earliest);
-                emptying = (emptying.merge(&self.moment.emptying_at(clocks.earliest)))
-                    .merge(&emptied_throughout(since, clocks.earliest));
+                emptying = emptying.merge(&self.moment.emptying_by(clocks, Deadline::Never));
             }
-            if let Some(until) = self.revivable_until(&left.merge(&emptying))
-                && let Some(time) = until.min(Deadline::At(clocks.earliest)).time()
-            {
-                emptying = emptying.merge(&self.moment.emptying_at(time));
+            if let Some(until) = self.revivable_until(&left.merge(&emptying)) {
+                emptying = emptying.merge(&self.moment.emptying_by(clocks, until));
             }
         }
         if emptied.is_some() || !emptying.is_empty() {

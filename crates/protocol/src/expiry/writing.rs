@@ -86,8 +86,18 @@ impl Moment {
     /// It must come after any clear. There is none without two clocks.
     pub fn emptying(&self) -> Option<Change> {
         Some(Change::Graft(
-            self.emptying_at(self.clocks?.earliest).into(),
+            self.emptying_by(self.clocks?, Deadline::Never).into(),
         ))
+    }
+
+    /// An emptying at the present time, or at `latest` if that is sooner. If two clocks differ either may be right, so both count.
+    pub(super) fn emptying_by(&self, clocks: Clocks, latest: Deadline) -> Row {
+        let capped = |time: Timestamp| latest.time().map_or(time, |latest| latest.min(time));
+        let emptying = self.emptying_at(capped(clocks.earliest));
+        match clocks.agree {
+            true => emptying,
+            false => emptying.merge(&emptied_at(capped(clocks.latest))),
+        }
     }
 
     pub(super) fn emptying_at(&self, time: Timestamp) -> Row {

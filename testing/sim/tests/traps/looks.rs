@@ -443,6 +443,50 @@ fn nor_does_it_if_the_renewal_or_the_clear_was_on_the_small_side_of_a_cut() {
     }
 }
 
+/// Only two machines are in reach, so nobody can tell which clock is right.
+#[test]
+fn nor_does_it_if_one_of_two_clocks_is_wrong() {
+    for error in [-DAY, DAY] {
+        let (key, mut cluster) = (cart("k"), cluster_of(1));
+        mug_for(seconds(1000), &mut cluster, 0, &key);
+        let old = cluster.read(0, &key);
+        cluster.run_for(millis(100));
+        give_deadline(&mut cluster, 0, &key, 20);
+        cluster.set_wall_clock(1, error);
+        cluster.isolate(&[2]);
+        cluster.run_for(seconds(6));
+        cluster.save(0, &key, clear(old));
+        cluster.run_for(millis(100));
+        cluster.save(0, &key, add("pen", 1));
+        let changes = [Change::Add("hat".into(), 1), Change::Remove("mug".into())];
+        cluster.save(0, &key, edit(old, &changes));
+        cluster.set_wall_clock(1, 0);
+        heal(&mut cluster);
+        assert_eq!(cluster.shows(0, &key), "1 hat, 1 pen", "{error}");
+    }
+}
+
+/// Its context is from before the deadline was given, and its look from after that has passed.
+#[test]
+fn a_clear_on_the_small_side_brings_back_no_line_that_has_expired_out_of_its_sight() {
+    let key = cart("k");
+    let (mut cluster, [large, _, small]) = nine(&key);
+    mug_for(seconds(1000), &mut cluster, large, &key);
+    let old = cluster.read(large, &key);
+    cluster.run_for(seconds(1));
+    let [d, e] = neighbours(&cluster, small);
+    cluster.isolate(&[small, d, e]);
+    cluster.run_for(seconds(6));
+    cluster.save(large, &key, add("cup", 1));
+    give_deadline(&mut cluster, large, &key, 2);
+    cluster.save(large, &key, add("pen", 1));
+    cluster.run_for(seconds(4));
+    assert_eq!(cluster.shows(large, &key), "nothing");
+    cluster.save(small, &key, clear(old));
+    heal(&mut cluster);
+    assert_eq!(cluster.shows(large, &key), "nothing");
+}
+
 /// As on Redis, the deadline goes only if the cart is empty between two of the request's changes.
 #[test]
 fn a_request_that_replaces_every_line_keeps_the_deadline_unless_it_empties_the_cart_first() {
