@@ -237,7 +237,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [`HINCRBY` answers nil with healthy owners in reach](bug-nil-with-owners-in-reach.md) (fixed): it reads its line for as long as its 2 s allow.
 - [A line's details could make its cart unreadable](bug-unparsable-details.md) (fixed): they are now refused if a strict JSON parser would refuse them.
 - [`HDEL` and `DEL` were refused for a whole outage](bug-removals-refused-after-a-restart.md) (fixed): they now take their context from a restarted owner's disk.
-- [A node that was cut off refused late](bug-late-refusal.md) (fixed in part): a node that hears nobody asks everybody, and forgets its last round trips. One that hears too few is still late.
+- [A node that was cut off refused late](bug-late-refusal.md) (fixed in part): a node that hears nobody asks everybody, but waits longer after a slow pong. A fix for that refused writes on slow links, and was undone.
 - [Reads are degraded just after an owner's clock has jumped](bug-degraded-after-a-clock-jump.md) (open): they were reads of all three owners, of which one was catching up.
 - [A write was refused without a try of a member that was back](bug-refused-without-a-try.md) (fixed).
 - [One dead member keeps new owners from voting](bug-dead-member-stops-new-owners.md) (fixed, unless the guides and the new owners all restart during the move): the last voters go on guiding.
@@ -252,7 +252,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A cluster never settles across a link that its gossip fills](bug-saturated-link-never-settles.md) (fixed): the news of a start is repeated by stream.
 - [Requests wait for ever on a link that passes only streams](bug-requests-wait-on-a-full-link.md) (fixed, but for sweeps): some resends follow the knocks.
 - [A replaced process that was given an order never stops](bug-order-to-a-replaced-process.md) (fixed): it now forgets an order that the members will not take.
-- [An order that only a replaced process had stopped the member that it named](bug-stranded-order-stops-a-member.md) (fixed): such a process's refusal is not believed.
+- [An order that only a replaced process has can stop the member that it names](bug-stranded-order-stops-a-member.md) (open): one refusal is believed. A fix let a removed node go on serving, and was undone.
 - [A thief could join under made-up names](bug-thief-joins-under-made-up-names.md) (fixed): a name with a suffix is never a member.
 - [A cluster with a data center drained is not settled under keyed writes](bug-drained-cluster-does-not-settle.md) (open): after a restart, no record counts as safe for an hour.
 - [A starved node may never catch up](bug-slow-node-never-catches-up.md) (open).

@@ -38,7 +38,7 @@ It waits for as long as it reaches only half of the members that it lists. No fo
 ## Independent attack
 
 - **One thief could be a majority**, by [joining under made-up names](bug-thief-joins-under-made-up-names.md). That is fixed.
-- **On real processes, [the member that the order names stops](bug-stranded-order-stops-a-member.md)** if it meets the process first. The simulator has no credentials, and so could not show that. It has been fixed since.
+- **On real processes, [the member that the order names stops](bug-stranded-order-stops-a-member.md)** if it meets the process first. The simulator has no credentials, and so could not show that. It is open.
 - **No member gives way**, nor a node that is leaving or has left (`only_a_process_that_has_been_removed_is_outvoted`). The majority's list must itself say that the process is removed.
   Nothing else lowers a revocation in a list, so no member's transport forgets one.
 - **A vote does not age.** If the members hear of a removal just after they have voted, the process may still forget it. It is then like any node that has yet to hear, until its next ping.

@@ -39,4 +39,6 @@ its disk in the model of its health, and a way to find that it has recovered. Th
 
 ## Independent attack
 
-This was of the first part. The changed test had come to ask for readiness and the status before its 100 requests were waiting. It asks after them again. In three runs 99 objects were cold, and over 800 requests waited.
+The first part: the changed test had come to ask for readiness and the status before its 100 requests were waiting. It asks after them again. In three runs 99 objects were cold, and over 800 requests waited.
+
+The refund: an independent tester found no storm of hedges in 11 runs of 300 reads. With one hung disk, the reads took 0.5 s, against 19 s without the fix.

@@ -1,6 +1,6 @@
-# An order that only a replaced process had stopped the member that it named
+# An order that only a replaced process has can stop the member that it names
 
-*2027-01-05. Status: fixed.*
+*2027-01-05. Status: open.*
 
 ## How it showed
 
@@ -8,23 +8,36 @@ In the first run of [an order that was given to a replaced process](bug-order-to
 
 ## Cause
 
-The replaced process refuses the credential that it takes to be revoked. A node that is informed believed one refusal from any peer that is not revoked itself (`runtime/src/revocation.rs`).
+The replaced process refuses the credential that it takes to be revoked. A node that is informed believes one refusal from any peer that is not revoked itself (`runtime/src/revocation.rs`).
 A replacement revokes nothing, and a refusal shows only a credential's name, which the successor shares.
 
 ## Fix
 
-The member list already keeps the address of a process that was replaced, so that members can call on it. A node now drops a refusal that comes under that name from that address, unless the name is listed there again.
-The members take no order from such a process, and now no refusal either. It is dropped, and not merely passed over, so that it cannot come to count if the name moves back.
+None stands: [one was undone](#a-fix-that-was-undone). The node would have to hear other peers before it believed a refusal, and would then serve old copies for longer after a real removal.
 
-To wait for other peers before believing any refusal would have worked too, but every node that really is removed would then serve old copies for longer.
+The member's data is untouched, and it is one that an operator meant to remove. Give the order again, to a member. Or start the node again, once the process has forgotten the order or has been stopped.
 
 ## Tests
 
-`a_member_does_not_stop_on_an_order_that_only_a_replaced_process_has`, on real processes, fails without the fix. While it was expected to fail, it only waited for west-1 to exit, which now would take the whole of its patience.
-So it waits until west-1 has been refused, and then asks that it takes a write, and is handed the original's.
+`a_member_does_not_stop_on_an_order_that_only_a_replaced_process_has` is expected to fail.
 
 ## Cost
 
-A node that really is removed, and reaches nobody but a replaced process, runs on as if it were cut off, until a member calls on it. A member logs each refusal by such a process, and not only the first.
+None yet.
 
-A node still believes a process that it does not know to be replaced: one whose successor it has yet to hear of, or whose disk was copied or moved to another address.
+## A fix that was undone
+
+**The attempt.** The member list keeps the address of a process that was replaced, so that members can call on it. A node dropped any refusal that came under that name from that address, unless its list had the name there again.
+West-1 then outlived the refusal in the story above, took a write, and was handed the original's.
+
+**What it broke.** An independent tester had east-1 replaced at a new address, and west-1 cut off and removed. The new east-1 was then restarted at the old address, and the cut healed with central-1 down.
+A removed node gets no gossip, so west-1 never learned that the name had moved back, and it dropped the refusals of a real member. In four runs of four it was still running 60 s after the heal, having logged 12 to 78 of them.
+It showed a cleared item, as `degraded`, and confirmed adds with `w=1`. Without the fix it exited with code 3, after 6.4 s in one run and 15 s in another.
+
+**What it missed.** The same tester still had a stranded order stop a member:
+
+- if that member had been cut off too, and had not heard of the replacement. It stopped in four runs of four if it met the original first, and in two of eight if everything healed at once.
+- if the name had been replaced four times, in three runs of three. The fix looked at the last three processes of a name (`REPLACED_TOLD`), and held with three replacements. No other limit was tried, since none would help with the rest.
+
+**Why it was undone.** The old bug stops a member that an operator meant to remove, with its data untouched. The new one let a removed node go on serving and confirming writes, which is worse.
+A node's own list cannot say whose refusal to believe, since it goes stale just when the node has been removed or cut off.

@@ -418,11 +418,6 @@ impl Node {
         self.gossip.is_informed()
     }
 
-    /// Whether the process that goes by `name` at `address` is known to have lost that name to another.
-    pub fn is_replaced_at(&self, name: &str, address: &str) -> bool {
-        crate::gossip::is_replaced_at(self.members(), name, address)
-    }
-
     pub fn is_reachable(&self, member: NodeId) -> bool {
         self.local.is_reachable(member)
     }

@@ -2,7 +2,6 @@
 //!
 //! A revoked node gets no gossip, only its peers' refusals. But a node that is not yet
 //! [informed](Node::is_informed) may be refused by a removed machine, which would thereby stop it.
-//! And a process that has been replaced is not revoked, but may hold an order that no member will take from it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,7 +46,6 @@ impl Standing {
         if self.revocation.is_some() {
             return;
         }
-        peers.forget_notices(|it| node.is_replaced_at(&it.from.name, &it.addr.to_string()));
         let listed = node.members().get(self.name);
         let told = peers.notices().map(|notice| notice.revocation.until);
         let removals = told.chain(listed.and_then(|me| me.revoked_until));

@@ -48,13 +48,6 @@ pub(super) fn replaced_under(members: &Members, id: NodeId) -> Vec<Arc<Member>> 
     latest.map(under_the_name).map(Arc::new).collect()
 }
 
-/// Whether the name has been taken from the process at `address`, and is now held elsewhere.
-pub(crate) fn is_replaced_at(members: &Members, name: &str, address: &str) -> bool {
-    let id = NodeId::of(name);
-    members.get(id).is_some_and(|it| it.peer_addr != address)
-        && (replaced_under(members, id).iter()).any(|it| it.peer_addr == address)
-}
-
 /// The absentee on which this member calls in this round, if any.
 pub(super) fn choose(members: &Members, rng: &mut fastrand::Rng) -> Option<Arc<Member>> {
     let removed = members

@@ -25,7 +25,6 @@ use std::time::Duration;
 use cartwheel_causal::Timestamp;
 use cartwheel_ring::{Member, NodeId, Phase};
 
-pub(crate) use self::absentees::is_replaced_at;
 use self::hearing::{Hearing, Orders, is_dismissal, is_new_process};
 use self::inquest::{Finding, Inquest, is_made_up, is_revocation_news};
 use self::late_orders::UncheckedOrders;

@@ -25,8 +25,8 @@ use self::peer::{Peer, Silence};
 use self::round_trips::Estimate;
 pub(crate) use self::round_trips::Wait;
 use crate::timing::health::{
-    CATCHING_UP_MEMORY, GIVE_UP_SILENCE, GIVE_UP_UNANSWERED, IN_TIME, KNOCK_PAUSE, LAG,
-    LONGEST_PING_PAUSE, LONGEST_ROUND_TRIP, PROMPTNESS_LIFE,
+    CATCHING_UP_MEMORY, GIVE_UP_SILENCE, IN_TIME, KNOCK_PAUSE, LAG, LONGEST_PING_PAUSE,
+    LONGEST_ROUND_TRIP, PROMPTNESS_LIFE,
 };
 use crate::{Map, Time};
 
@@ -245,18 +245,8 @@ impl FailureDetector {
     pub fn may_yet_answer(&self, node: NodeId, now: Time) -> bool {
         self.peers.get(&node).is_none_or(|peer| {
             !is_unreachable(peer, &self.datacenters, now)
-                || !peer.has_outlasted(self.round_trip_to_allow(peer, now), now)
+                || !peer.has_outlasted(peer.last_round_trip.max(self.last_round_trip), now)
         })
-    }
-
-    /// A slow link or a long queue goes on delivering something. So once nothing has come from anyone for long, the last
-    /// round trips explain no silence. A node that is cut off could never measure a shorter one.
-    fn round_trip_to_allow(&self, peer: &Peer, now: Time) -> Duration {
-        if (self.datacenters.iter()).all(|it| now - it.last_heard >= GIVE_UP_UNANSWERED) {
-            Duration::ZERO
-        } else {
-            peer.last_round_trip.max(self.last_round_trip)
-        }
     }
 
     /// Whether there are signs that a silent peer is behind a queue, and not behind a cut.

@@ -51,11 +51,6 @@ impl Peers {
         notices.filter(|notice| self.revocation_of(&notice.from).is_none())
     }
 
-    /// Drops the notices that are never to be believed.
-    pub fn forget_notices(&mut self, is_void: impl Fn(&Notice) -> bool) {
-        self.notices.retain(|_, notice| !is_void(notice));
-    }
-
     /// What one of the [notices](Self::notices) says, if there is any.
     pub fn revocation(&self) -> Option<Revocation> {
         self.notices().map(|notice| notice.revocation).next()
