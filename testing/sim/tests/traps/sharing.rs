@@ -630,9 +630,8 @@ fn a_write_that_is_stored_again_brings_its_record() {
     assert_eq!(mugs, 1, "the third attempt counts too");
 }
 
-/// C has the first attempt by repair, and so takes new dots for the retry. Every owner has its record before C has the aliases.
-#[test]
-fn a_read_under_a_lease_does_not_count_a_retry_twice_before_it_is_stored_again() {
+/// C misses the first attempt for the length of the `cut`, and gets it by repair. It then takes the retry, and is read all the while.
+fn retry_and_read_under_a_lease(cut: std::time::Duration) -> Cluster {
     let shape = Shape {
         reads: cartwheel_protocol::Reads::Local,
         ..shape(1)
@@ -640,7 +639,7 @@ fn a_read_under_a_lease_does_not_count_a_retry_twice_before_it_is_stored_again()
     let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
     cluster.isolate(&[C]);
     cluster.save(A, &key, add_once("mug"));
-    cluster.run_for(RETRY_WINDOW_AND_MORE);
+    cluster.run_for(cut);
     cluster.hold(|packet| packet.to == C && packet.kind == "deliver");
     cluster.mend_all();
     for _ in 0..30 {
@@ -658,7 +657,21 @@ fn a_read_under_a_lease_does_not_count_a_retry_twice_before_it_is_stored_again()
         cluster.wait(read);
         assert_eq!(cluster.says(read), "1 mug");
     }
+    cluster
+}
+
+/// C has the first attempt with no record, and so takes new dots for the retry. Every owner has its record before C has the aliases.
+#[test]
+fn a_read_under_a_lease_does_not_count_a_retry_twice_before_it_is_stored_again() {
+    let cluster = retry_and_read_under_a_lease(RETRY_WINDOW_AND_MORE);
     assert!(cluster.counters().get("twins_stored_again") > 0);
+}
+
+/// The first attempt's record is recent, and came with the repair. So the retry takes the same dots.
+#[test]
+fn a_read_under_a_lease_does_not_count_a_retry_twice_after_a_short_cut() {
+    let cluster = retry_and_read_under_a_lease(seconds(9));
+    assert_eq!(cluster.counters().get("twins_stored_again"), 0);
 }
 
 /// B and C show the first attempt. A then takes the retry, which is answered before anybody has reported its twin, and so is not
