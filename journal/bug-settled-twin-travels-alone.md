@@ -86,7 +86,7 @@ Recent records hid thirteen other planted bugs, which now switch them off too. `
 
 With 16 to a page, the search found the same, and the hot cart sent 12,672 in the cut.
 
-**What is left.** The dots still come alone if over 256 keyed writes to the cart have followed, or over 4 for a read repair; if the sender has restarted, or has settled 65,536 others since; or after the two minutes.
+**What is left.** The dots still come alone if over 256 keyed writes to the cart have followed, or over 4 for a read repair; if the write [had over sixteen lines](bug-wide-records-stall-a-node.md); if the sender has restarted, or has settled 65,536 others since; or after the two minutes.
 `a_degraded_read_does_not_count_a_retry_twice_on_an_owner_that_missed_hundreds_of_keyed_writes` is expected to fail.
 
 Two rollbacks are [another matter](bug-retry-counts-twice.md). There every owner had the record, so nobody knows that it is lacking.

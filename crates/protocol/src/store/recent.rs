@@ -20,6 +20,8 @@ const MAX_RECENT: usize = 1 << 16;
 pub(crate) const MAX_RECENT_CARRIED: usize = 256;
 /// The most of one key that are kept, so that a hot cart takes neither all the room nor long to look through.
 const MAX_OF_ONE_KEY: usize = 1024;
+/// A record has a span for each line that its write made. One with more than this is not kept, or the other limits would bound nothing.
+const MAX_SPANS: usize = 16;
 
 #[derive(Default)]
 pub(super) struct RecentRecords {
@@ -34,7 +36,10 @@ pub(super) struct RecentRecords {
 
 impl RecentRecords {
     pub fn add(&mut self, records: &[IdempotencyRecord]) {
-        for record in records {
+        for record in records
+            .iter()
+            .filter(|it| it.allocation.spans.len() <= MAX_SPANS)
+        {
             let of_key = self.by_key.entry(record.key.clone()).or_default();
             of_key.push_back((self.next, record.clone()));
             self.order.insert(self.next, (self.now, record.key.clone()));
@@ -89,5 +94,39 @@ impl Store {
 
     pub fn recent_count(&self) -> usize {
         self.undelivered.recent.order.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cartwheel_causal::{Allocation, Lane, Span};
+    use cartwheel_ring::Space;
+
+    use super::*;
+    use crate::idempotency::{IdempotencyId, KeyedRequest};
+
+    #[test]
+    fn the_record_of_a_write_of_very_many_lines_is_not_kept() {
+        for (lines, kept) in [(1, 1), (16, 1), (17, 0), (1000, 0)] {
+            let (start, end) = (0, 1);
+            let spans = (1..=lines).map(|lane| Span {
+                lane: Lane(lane),
+                start,
+                end,
+            });
+            let mut recent = RecentRecords::default();
+            recent.add(&[IdempotencyRecord {
+                key: Key::new(Space::Cart, b"k").unwrap(),
+                request: KeyedRequest {
+                    id: IdempotencyId([0; 16]),
+                    fingerprint: Default::default(),
+                },
+                allocation: Allocation {
+                    spans: spans.collect(),
+                    ..Allocation::default()
+                },
+            }]);
+            assert_eq!(recent.order.len(), kept, "{lines} lines");
+        }
     }
 }
