@@ -318,3 +318,91 @@ fn a_removal_that_spares_a_lowering_still_takes_units_that_have_not_moved() {
     let removal = cart.clone().write(4, &partial, &[remove("mug")]);
     assert_eq!(keep(&cart.row, &removal).quantity(b"mug"), 3);
 }
+
+/// The bound is on the whole row, however many issuers it has.
+#[test]
+fn a_pile_of_several_lanes_keeps_64_hashes_of_the_newest_of_each() {
+    let version = |actor: u64, counter: u64, hash| {
+        let lane = Actor::from_random(actor.wrapping_mul(0x9e37_79b9_7f4a_7c15)).lane(0);
+        Row::version(
+            Span {
+                lane,
+                ..dot(counter)
+            },
+            hash,
+        )
+    };
+    let put =
+        |row: Row, it: u64| keep(&row, &version(1 + it % 4, it / 4, it as u32)).bounding_hashes();
+    let pile = (0..1000).fold(Row::default(), put);
+    assert_eq!(pile.run_count(), 64 + 4);
+    for actor in 1..=4 {
+        assert!(pile.merge_keeping_both(&version(actor, 250 - 16, 5000)).1);
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    fn tvs_on(write: &Row) -> Row {
+        Row::live(b"tv", write.live_spans().next().unwrap())
+    }
+
+    /// A lowering supersedes the used-up mugs and their tickets on one copy, while another moves the mugs.
+    #[test]
+    #[should_panic = "a saved lowering is lost"]
+    fn units_that_were_used_up_stay_so_although_they_have_moved() {
+        let (mut cart, nothing) = (Cart::default(), Row::default());
+        let tvs = tvs_on(&cart.write(1, &nothing, &[add("mug", 3)]));
+        let read = cart.row.clone();
+        cart.write(2, &read, lower(&read, "mug", 3).as_slice());
+        let moved = keep(&cart.row, &tvs);
+        cart.write(2, &nothing, &[add("mug", 5)]);
+        let read = cart.row.clone();
+        cart.write(2, &read, lower(&read, "mug", 1).as_slice());
+        assert_eq!([moved.quantity(b"mug"), cart.row.quantity(b"mug")], [0, 4]);
+        let mugs = keep(&moved, &cart.row).quantity(b"mug");
+        assert_eq!(mugs, 4, "a saved lowering is lost");
+    }
+
+    /// The read has tvs under the dots of the mugs, and so takes the lowering for one whose units it has seen.
+    #[test]
+    #[should_panic = "a removal raised the quantity"]
+    fn a_removal_spares_a_lowering_whose_units_it_knows_only_as_another_write() {
+        let (mut cart, nothing) = (Cart::default(), Row::default());
+        let tvs = tvs_on(&cart.write(1, &nothing, &[add("mug", 3)]));
+        let read = cart.row.clone();
+        cart.write(2, &read, lower(&read, "mug", 2).as_slice());
+        let removal = cart
+            .clone()
+            .write(3, &cart.row.merge(&tvs), &[remove("mug")]);
+        let mugs = keep(&keep(&cart.row, &tvs), &removal).quantity(b"mug");
+        assert!(mugs <= 1, "a removal raised the quantity to {mugs}");
+    }
+
+    /// Each of 65 issuers has made two puts. The first put of the next loses its hash as it is stored.
+    #[test]
+    #[should_panic = "a saved put is lost"]
+    fn the_last_put_in_a_pile_of_many_lanes_is_kept() {
+        let put = |row: &Row, actor: u64, counter, hash| {
+            let lane = Actor::from_random(actor.wrapping_mul(0x9e37_79b9_7f4a_7c15)).lane(0);
+            keep(
+                row,
+                &Row::version(
+                    Span {
+                        lane,
+                        ..dot(counter)
+                    },
+                    hash,
+                ),
+            )
+            .bounding_hashes()
+        };
+        let pile = (0..130).fold(Row::default(), |row, it| {
+            put(&row, 1 + it / 2, it % 2, it as u32)
+        });
+        let both = put(&put(&pile, 99, 0, 1000), 99, 0, 2000);
+        let versions = both.live_spans().map(Span::units).sum::<u64>();
+        assert_eq!(versions, 132, "a saved put is lost");
+    }
+}
