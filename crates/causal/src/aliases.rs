@@ -371,7 +371,7 @@ impl Row {
         self.runs_within(span).next().map(|run| run.state)
     }
 
-    fn runs_within(&self, span: Span) -> impl Iterator<Item = &Run> {
+    pub(crate) fn runs_within(&self, span: Span) -> impl Iterator<Item = &Run> {
         let first = self
             .runs
             .partition_point(|run| run.span.bound() <= span.first());

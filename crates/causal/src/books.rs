@@ -434,7 +434,8 @@ impl Row {
     ///
     /// A removal that ended a ticket and not all the units that it saw could raise the quantity. So a ticket is left out
     /// unless an account shows that the row has seen them all, and so is an account that has other tickets. A ticket that
-    /// has not arrived is put in if an account shows that, since its account will be gone when it does.
+    /// has not arrived is put in if an account shows that, since its account will be gone when it does. A row that has
+    /// another line's write under the dots of some units has not seen those units.
     ///
     /// An account that is left out takes with it what is superseded in its line, since the accounts that it replaced must
     /// not end without it. Beside an assignment it takes only what is spent, since a removal must pass on what a `set` replaced.
@@ -444,11 +445,13 @@ impl Row {
             return None;
         }
         let known = self.with_twins(&self.dots_from(Stage::Live));
-        let lacks = |entry: &Entry| !entry.seen.without(&known).is_empty();
+        let lacks = |field: &[u8], entry: &Entry| {
+            !entry.seen.without(&known).is_empty() || self.has_live_outside(field, &entry.seen)
+        };
         let labels = self
             .labels
             .iter()
-            .filter(|it| it.entries().iter().any(lacks));
+            .filter(|it| it.entries().iter().any(|entry| lacks(it.field, entry)));
         let mut spared = Dots::default();
         let lines = BTreeSet::from_iter(labels.map(|label| label.field));
         for field in &lines {
@@ -464,7 +467,7 @@ impl Row {
         for (label, span) in self.live_runs() {
             tickets.extend((label.kind == Kind::Tickets).then_some(span));
             for entry in label.entries() {
-                if lacks(&entry) || entry.seen.meets(&spared) {
+                if lacks(label.field, &entry) || entry.seen.meets(&spared) {
                     ahead.push(span);
                 } else {
                     whole.extend(entry.tickets.spans());

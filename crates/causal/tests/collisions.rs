@@ -341,12 +341,37 @@ fn a_pile_of_several_lanes_keeps_64_hashes_of_the_newest_of_each() {
     }
 }
 
+fn tvs_on(write: &Row) -> Row {
+    Row::live(b"tv", write.live_spans().next().unwrap())
+}
+
+/// The read has tvs under the dots of the mugs, so it has the lowering and has not seen its units.
+#[test]
+fn a_removal_spares_a_lowering_whose_units_it_knows_only_as_another_write() {
+    let (mut cart, nothing) = (Cart::default(), Row::default());
+    let tvs = tvs_on(&cart.write(1, &nothing, &[add("mug", 3)]));
+    let read = cart.row.clone();
+    cart.write(2, &read, lower(&read, "mug", 2).as_slice());
+    let removal = cart
+        .clone()
+        .write(3, &cart.row.merge(&tvs), &[remove("mug")]);
+    let mugs = keep(&keep(&cart.row, &tvs), &removal).quantity(b"mug");
+    assert!(mugs <= 1, "a removal raised the quantity to {mugs}");
+}
+
+/// A `set` and an add of one line have the same dot, and both move. The copy that supersedes the dot means only the `set`.
+#[test]
+fn an_add_that_has_moved_outlives_the_set_that_had_its_dot() {
+    let mut cart = Cart::default();
+    let read = cart.write(1, &Row::default(), &[set("mug", 1)]);
+    let both = keep(&read, &Row::live(b"mug", read.live_spans().next().unwrap()));
+    cart.write(2, &read, &[set("mug", 5)]);
+    let mugs = keep(&both, &cart.row).quantity(b"mug");
+    assert_eq!(mugs, 6, "a saved add is lost");
+}
+
 mod known_issues {
     use super::*;
-
-    fn tvs_on(write: &Row) -> Row {
-        Row::live(b"tv", write.live_spans().next().unwrap())
-    }
 
     /// A lowering supersedes the used-up mugs and their tickets on one copy, while another moves the mugs.
     #[test]
@@ -363,21 +388,6 @@ mod known_issues {
         assert_eq!([moved.quantity(b"mug"), cart.row.quantity(b"mug")], [0, 4]);
         let mugs = keep(&moved, &cart.row).quantity(b"mug");
         assert_eq!(mugs, 4, "a saved lowering is lost");
-    }
-
-    /// The read has tvs under the dots of the mugs, and so takes the lowering for one whose units it has seen.
-    #[test]
-    #[should_panic = "a removal raised the quantity"]
-    fn a_removal_spares_a_lowering_whose_units_it_knows_only_as_another_write() {
-        let (mut cart, nothing) = (Cart::default(), Row::default());
-        let tvs = tvs_on(&cart.write(1, &nothing, &[add("mug", 3)]));
-        let read = cart.row.clone();
-        cart.write(2, &read, lower(&read, "mug", 2).as_slice());
-        let removal = cart
-            .clone()
-            .write(3, &cart.row.merge(&tvs), &[remove("mug")]);
-        let mugs = keep(&keep(&cart.row, &tvs), &removal).quantity(b"mug");
-        assert!(mugs <= 1, "a removal raised the quantity to {mugs}");
     }
 
     /// Each of 65 issuers has made two puts. The first put of the next loses its hash as it is stored.

@@ -41,13 +41,13 @@ fn a_node_that_is_reverted_to_when_it_was_the_only_member_counts_an_add_that_is_
     assert_eq!(cart, "2 mug, 1 pen", "a saved write is lost");
 }
 
-/// By the time that the two puts meet, a copy of the first keeps no hash of it.
+/// By the time that the two puts meet, a copy of the first keeps no hash of it. With one put fewer, both are kept.
 #[test]
 #[should_panic = "a saved put is lost"]
 fn two_puts_with_one_dot_are_both_kept_among_many_later_siblings() {
     assert_eq!(
-        versions_after_a_revert_in_a_pile(70),
-        199,
+        versions_after_a_revert_in_a_pile(65),
+        194,
         "a saved put is lost"
     );
 }
