@@ -121,6 +121,9 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 ### Saved data is lost, or a node is stuck
 
 - [A memory snapshot can lose a saved write](bug-revert-loses-a-write.md) (fixed, unless the node's witness is put back too: then writes that look alike, which no bounded row can tell apart, can be lost, and an older removal can miss its item).
+- [After a revert, a saved decrement is undone where its units have moved](bug-moved-units-come-back.md) (open): two fixes each lost an add instead.
+- [After a revert, a pile with many issuers loses even its last put](bug-pile-of-many-lanes-loses-a-put.md) (open): they share 64 hashes.
+- [After a revert, a removal raised a quantity](bug-removal-mistakes-another-write-for-its-units.md) (fixed): it took another line's write for the units that a decrement had seen.
 - [One large cart stopped a node from ever catching up](bug-large-row-never-travels.md) (fixed): a row of any size now travels, and goes last.
 - [Paying for a large row stopped the repair of other keys](bug-arrears-stop-repair.md) (fixed): a sync steps aside while it waits, and hints are paid by instalments too.
 - [Failing reads made a node erase a healthy disk](bug-failing-reads.md) (fixed): a failed read is no longer damage, and a sector is given up only if the other owners are sound.

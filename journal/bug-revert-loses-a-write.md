@@ -1,6 +1,6 @@
 # A memory snapshot can lose a saved write
 
-*2027-01-05. Status: fixed, unless the node's witness is put back too. Writes that differ are then kept, but for a put that many siblings have followed.*
+*2027-01-05. Status: fixed, unless the node's witness is put back too. Writes that differ are then kept, but for [a put among many siblings](bug-pile-of-many-lanes-loses-a-put.md) and [a decrement whose units have moved](bug-moved-units-come-back.md).*
 
 ## How it showed
 
@@ -156,6 +156,14 @@ Such a row has about 600 more bytes, and a put to it costs each replica 17 µs i
 
 A put is still lost if its lane's share of later puts has pushed its hash out before the two meet: `two_puts_with_one_dot_are_both_kept_among_many_later_siblings` is expected to fail. Keeping every hash [failed](#attempts-that-failed).
 The values themselves are still on the disks, so no proof says that this must be so. Repair would have to compare them.
+
+## An attack on the last three fixes
+
+An independent tester attacked the hashes in a pile, [the sparing of a lowering under its old dots](bug-removal-undoes-a-decrement.md#independent-attack) and [the meeting of two tokens](bug-merged-tokens-lose-a-removal.md#independent-attack),
+and found no regression. Real processes took 24,803 puts, with up to 1,071 siblings, under faults. And 150,000 random histories in which issuers share dots all converged.
+
+It found three other bugs, each of which needs a revert together with the witness: [a decrement is undone](bug-moved-units-come-back.md), [a pile with many issuers loses a put](bug-pile-of-many-lanes-loses-a-put.md), and
+[a removal raised a quantity](bug-removal-mistakes-another-write-for-its-units.md). Only the last is fixed.
 
 ## A stalled witness cost actors
 

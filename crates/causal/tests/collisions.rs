@@ -370,6 +370,21 @@ fn an_add_that_has_moved_outlives_the_set_that_had_its_dot() {
     assert_eq!(mugs, 6, "a saved add is lost");
 }
 
+/// Two attempts at adding a tv have the dots of two adds of a mug. A `set` replaces the first mug alone, and the tvs' alias
+/// then supersedes the second's old dot in the mugs' line too. That must not end the second mug where it has moved.
+#[test]
+fn an_add_that_has_moved_outlives_an_old_dot_that_was_superseded_through_a_twin() {
+    let [first, second] = [0, 5].map(|it| Row::live(b"mug", dot(it)));
+    let twins = Row::merge_all(&mut [
+        Row::live(b"tv", dot(0)),
+        Row::live(b"tv", dot(5)),
+        Row::aliasing(&[&[dot(0)], &[dot(5)]]),
+    ]);
+    let assigned = Cart::default().write(2, &first, &[set("mug", 5)]);
+    let all = keep(&keep(&second, &twins), &keep(&twins, &assigned));
+    assert_eq!(all.quantity(b"mug"), 6, "a saved add is lost");
+}
+
 mod known_issues {
     use super::*;
 
