@@ -23,3 +23,7 @@ The test of the OpenAPI document then failed, because it begins backups and neve
 ## Cost
 
 If the command is paused for 4 s, the backup can no longer vouch for merges, and says so.
+
+## Independent attack
+
+Another backup's start made a hold that had lapsed pass for unbroken, so a backup claimed `every_write` without some guests' lines. That is mended: `a_hold_that_has_lapsed_is_not_mended_by_another_backups_start`.

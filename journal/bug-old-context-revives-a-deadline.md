@@ -19,12 +19,11 @@ An [emptying](bug-deadline-from-before-a-delete.md) protects later lines from an
 Whoever drops a deadline says when, and not only when it had read the cart.
 
 - If a write's [look](bug-line-outlives-its-cart.md) shows that it leaves the cart empty, it records an emptying at the time of the look too. A degraded look will do, if the context agrees.
-- If the only two clocks in reach differ, every emptying is recorded at both of their times.
-- If the look shows that it leaves an idle deadline beside other lines, it records an emptying too. That holds for the later edit as well, which so mends a cart whose clear had no look.
+- If the look shows that it leaves an idle deadline beside other lines, it records an emptying too, after that deadline was given even if a slow clock says otherwise. That holds for the later edit as well, which so mends a cart whose clear had no look.
 - A merge of a guest's cart records an emptying, as `DEL` does.
 - A deadline that was given to an empty cart was never shown to anyone, so no sighting makes it count.
 
-**What is left.** The clear's look may be late, or reach no second clock. If the edit's look then does not see the renewal either, the three writes are concurrent for all that any node knows.
+**What is left.** The clear's look may be late, or reach no second clock. Or the cart is emptied by `HDEL` or a merge, or out of the renewal's sight, and one of only two clocks is slow. If the edit's look then does not see the renewal either, the three writes are concurrent for all that any node knows.
 The cart keeps the renewal, and the new lines expire with it.
 
 ## Tests
@@ -45,5 +44,8 @@ A third lost the pen with one slow clock of two, and after a merge of a line at 
 That overtook a deadline which had been given and had passed in between, out of sight, and brought its lines back. The two times are now kept apart: `a_clear_on_the_small_side_brings_back_no_line_that_has_expired_out_of_its_sight`.
 
 ## Attempts that failed
+
+Recording an emptying at both times when two clocks differ. A fourth tester showed that a fast clock then dates every later deadline in the future, where no true emptying overtakes it, and so lost saved adds.
+It was undone, and `an_emptying_beside_a_fast_clock_keeps_no_later_one_from_ending_a_deadline` guards against it.
 
 On paper: having the edit's sighting cover only the lines that its context had seen. Those prove that the cart was never empty. But the updated context has the lamp and the old deadline, so a second edit would have revived it.

@@ -53,6 +53,8 @@ pub(crate) struct Backups {
     is_counted: bool,
     overtaken: VecDeque<Attempt>,
     hold: Hold,
+    /// The hold has lapsed since the latest began, though another backup may have been prepared since.
+    has_lapsed: bool,
 }
 
 /// Whether the node has held back its deletes since a backup was last prepared.
@@ -112,7 +114,10 @@ impl Admin {
             && !std::mem::replace(&mut backups.is_counted, true)
         {
             *state = Backup::Checking;
-            let (admin, held_back) = (self.clone(), backups.hold == Hold::ToTheEnd);
+            let (admin, held_back) = (
+                self.clone(),
+                backups.hold == Hold::ToTheEnd && !backups.has_lapsed,
+            );
             tokio::task::spawn_blocking(move || {
                 let state = match count(Path::new(&path)) {
                     Ok(()) => Backup::Saved {
@@ -139,7 +144,10 @@ impl Admin {
                 was_held
             })
             .await?;
-        let hold = &mut self.backups.lock().unwrap().hold;
+        let Backups {
+            hold, has_lapsed, ..
+        } = &mut *self.backups.lock().unwrap();
+        *has_lapsed |= !was_held && *hold != Hold::ToTheEnd;
         *hold = match *hold {
             Hold::SoFar if !was_held => Hold::Broken,
             Hold::SoFar if how_long.is_zero() => Hold::ToTheEnd,
@@ -165,7 +173,8 @@ impl Admin {
                     backups.overtaken.push_front(last);
                     backups.overtaken.truncate(MOST_OVERTAKEN);
                 }
-                (backups.is_finished, backups.is_counted) = (false, false);
+                (backups.is_finished, backups.is_counted, backups.has_lapsed) =
+                    (false, false, false);
                 let admin = self.clone();
                 tokio::spawn(async move {
                     let failed = |error| Backup::Failed {

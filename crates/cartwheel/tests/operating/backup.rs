@@ -668,3 +668,32 @@ fn a_backup_that_is_abandoned_fails_no_merge() -> Result<()> {
     let merged = client.send("POST", "/v1/carts/ada/merge-from/guest", &[], &[])?;
     merged.json().map(drop)
 }
+
+#[test]
+fn a_hold_that_has_lapsed_is_not_mended_by_another_backups_start() -> Result<()> {
+    let cluster = Cluster::start(Spec {
+        datacenters: vec!["east".into()],
+        ..spec(1)
+    })?;
+    let order = |method, path: &str| {
+        let path = format!("/v1/admin/backups{path}");
+        anyhow::Ok(
+            cluster
+                .client("east-1")
+                .send(method, &path, &[], &[])?
+                .json()?["nodes"][0]["outcome"]
+                .take(),
+        )
+    };
+    order("POST", "")?;
+    order("PUT", "/first")?;
+    std::thread::sleep(Duration::from_secs(5));
+    order("POST", "")?;
+    let held_back = wait_for("the copy", spec(1).patience, || {
+        order("PUT", "/first/made")?["held_back"]
+            .as_bool()
+            .context("it is not saved")
+    })?;
+    assert!(!held_back);
+    Ok(())
+}

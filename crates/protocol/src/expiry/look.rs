@@ -11,7 +11,7 @@ use cartwheel_causal::{Change, Context, Plan, Row, STRING_FIELD, Timestamp};
 use super::records::{
     DEADLINE, Lifetime, PAST, PIN, Pin, Record, SIGHTING, Sighting, Under, is_expiry_field,
 };
-use super::timeline::{Timeline, union};
+use super::timeline::{Revivable, Timeline, union};
 use super::writing::{dots_in, empties, removes_a_line};
 use super::{Deadline, Moment};
 
@@ -81,10 +81,11 @@ impl Look<'_> {
             // A deadline may stay stored that no longer counts. Unless an emptying has overtaken it, an edit with an old context
             // could make it count again, for lines that were never under it. A degraded look may lack what the context has.
             if left.key_type().is_none() && (!self.is_degraded || empties(plan, &known)) {
-                emptying = emptying.merge(&self.moment.emptying_by(clocks, Deadline::Never));
+                emptying = emptying.merge(&self.moment.emptying_at(clocks.earliest));
             }
-            if let Some(until) = self.revivable_until(&left.merge(&emptying)) {
-                emptying = emptying.merge(&self.moment.emptying_by(clocks, until));
+            if let Some(spell) = self.revivable(&left.merge(&emptying)) {
+                let time = spell.overtaken_near(clocks.earliest);
+                emptying = emptying.merge(&self.moment.emptying_at(time));
             }
         }
         if emptied.is_some() || !emptying.is_empty() {
@@ -104,10 +105,10 @@ impl Look<'_> {
             && left.key_type().is_some()
     }
 
-    /// The end of a deadline that no longer counts, or will not once the write has `left` this, and that no emptying has overtaken.
-    fn revivable_until(&self, left: &Row) -> Option<Deadline> {
-        let after = || Timeline::at(left, Timestamp(0), &|_| Row::default()).revivable_until();
-        (self.moment.revivable_until.as_deref().copied()).or_else(after)
+    /// As the cart is, or else as it will be once the write has `left` this.
+    fn revivable(&self, left: &Row) -> Option<Revivable> {
+        let after = || Timeline::at(left, Timestamp(0), &|_| Row::default()).revivable();
+        (self.moment.revivable.as_deref().copied()).or_else(after)
     }
 
     /// This time had truly not passed when the look ended.

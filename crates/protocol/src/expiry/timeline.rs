@@ -55,6 +55,21 @@ enum State {
     Over,
 }
 
+/// A cart's last spell, if that is idle and a sighting could make it take the cart's later lines.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Revivable {
+    given: Option<Timestamp>,
+    until: Deadline,
+}
+
+impl Revivable {
+    /// The time nearest to `now` at which an emptying overtakes it. A slow clock's may be too early.
+    pub fn overtaken_near(self, now: Timestamp) -> Timestamp {
+        let time = (self.given).map_or(now, |given| now.max(Timestamp(given.0.saturating_add(1))));
+        self.until.time().map_or(time, |until| until.min(time))
+    }
+}
+
 /// The times at which a sweep has something to do to a stored copy, in order.
 pub fn falls_due(copy: &Row) -> Vec<Timestamp> {
     if !is_involved(copy) {
@@ -204,10 +219,12 @@ impl<'a> Timeline<'a> {
         self.overtaken_at(self.running()?)
     }
 
-    /// The end of the last spell, if that is idle and a sighting could make it take the cart's later lines.
-    pub fn revivable_until(&self) -> Option<Deadline> {
+    pub fn revivable(&self) -> Option<Revivable> {
         let spell = self.spells.last().filter(|it| it.state == State::Idle)?;
-        (!spell.covered().is_empty() && self.overtaken_at(spell).is_none()).then_some(spell.until)
+        (!spell.covered().is_empty() && self.overtaken_at(spell).is_none()).then(|| Revivable {
+            given: spell.given().max(),
+            until: spell.until,
+        })
     }
 
     /// If a spell was overtaken, this is all that it may take: what was seen under it before then, or in time
@@ -352,7 +369,7 @@ impl<'a> Timeline<'a> {
                 self.emptyings.clone().beside(given).into()
             }),
             overtaken_at: self.running_overtaken_at(),
-            revivable_until: self.revivable_until().map(Box::new),
+            revivable: self.revivable().map(Box::new),
             shown: self.in_shown_lines(),
             hidden: self.hidden.clone(),
             concealed: match self.hidden.is_empty() {

@@ -9,7 +9,7 @@ use super::records::{
     DATING, DEADLINE, FIELDS, IDLE, LAPSE, Lifetime, PAST, Pin, Record, SIGHTING, Sighting, Under,
     is_expiry_field,
 };
-use super::timeline::meets;
+use super::timeline::{Revivable, meets};
 use super::{Clocks, Deadline};
 
 /// When a read was made, and what it knew of the cart's past. A write with that read's context goes by it.
@@ -31,8 +31,7 @@ pub struct Moment {
     pub(super) emptyings: Option<Box<Emptyings>>,
     /// When it was emptied, if the deadline that the read showed was given before that.
     pub(crate) overtaken_at: Option<Timestamp>,
-    /// The end of a deadline that no longer counts, and that no emptying has overtaken.
-    pub(super) revivable_until: Option<Box<Deadline>>,
+    pub(super) revivable: Option<Box<Revivable>>,
     /// The room that expired lines take until they are destroyed.
     pub(crate) hidden_bytes: usize,
 }
@@ -86,18 +85,8 @@ impl Moment {
     /// It must come after any clear. There is none without two clocks.
     pub fn emptying(&self) -> Option<Change> {
         Some(Change::Graft(
-            self.emptying_by(self.clocks?, Deadline::Never).into(),
+            self.emptying_at(self.clocks?.earliest).into(),
         ))
-    }
-
-    /// An emptying at the present time, or at `latest` if that is sooner. If two clocks differ either may be right, so both count.
-    pub(super) fn emptying_by(&self, clocks: Clocks, latest: Deadline) -> Row {
-        let capped = |time: Timestamp| latest.time().map_or(time, |latest| latest.min(time));
-        let emptying = self.emptying_at(capped(clocks.earliest));
-        match clocks.agree {
-            true => emptying,
-            false => emptying.merge(&emptied_at(capped(clocks.latest))),
-        }
     }
 
     pub(super) fn emptying_at(&self, time: Timestamp) -> Row {

@@ -466,6 +466,32 @@ fn nor_does_it_if_one_of_two_clocks_is_wrong() {
     }
 }
 
+/// Recording the fast clock's time would put every deadline after it, where no true emptying could overtake one.
+#[test]
+fn an_emptying_beside_a_fast_clock_keeps_no_later_one_from_ending_a_deadline() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    mug_for(seconds(1000), &mut cluster, 0, &key);
+    let first = cluster.read(0, &key);
+    cluster.set_wall_clock(1, DAY);
+    cluster.isolate(&[2]);
+    cluster.run_for(seconds(6));
+    cluster.save(0, &key, clear(first));
+    cluster.set_wall_clock(1, 0);
+    heal(&mut cluster);
+
+    mug_for(seconds(1000), &mut cluster, 0, &key);
+    let old = cluster.read(0, &key);
+    cluster.run_for(millis(100));
+    give_deadline(&mut cluster, 0, &key, 4);
+    cluster.save(0, &key, clear(old));
+    cluster.run_for(millis(100));
+    cluster.save(0, &key, add("pen", 1));
+    let changes = [Change::Add("hat".into(), 1), Change::Remove("mug".into())];
+    cluster.save(0, &key, edit(old, &changes));
+    cluster.run_for(seconds(30));
+    assert_eq!(cluster.shows(0, &key), "1 hat, 1 pen");
+}
+
 /// Its context is from before the deadline was given, and its look from after that has passed.
 #[test]
 fn a_clear_on_the_small_side_brings_back_no_line_that_has_expired_out_of_its_sight() {
