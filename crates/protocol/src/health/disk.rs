@@ -53,6 +53,12 @@ impl DiskHealth {
 
     /// The peer has confirmed a write or a probe that was sent at `sent`.
     pub fn confirmed(&mut self, sent: Time, now: Time) {
+        // Replies that were queued on a link go on arriving after it has recovered. They are older news than a prompt one.
+        if sent < self.answered_to
+            && matches!(self.delay, Some(delay @ WriteDelay::Took(_)) if delay.is_prompt())
+        {
+            return;
+        }
         // One fsync releases a write's acknowledgement and those of its resends, which only seem to have been quick.
         if matches!(self.delay, Some(WriteDelay::Took(took)) if took > now - sent)
             && now - self.learnt < ONE_FSYNC
@@ -132,6 +138,17 @@ mod tests {
         assert_eq!(disk.delay(), Some(WriteDelay::AtLeast(millis(700))));
         disk.forget_if_old(at(901) + WRITE_DELAY_MEMORY);
         assert_eq!(disk.delay(), None);
+    }
+
+    #[test]
+    fn a_late_reply_does_not_make_a_node_slow_that_has_promptly_answered_a_later_request() {
+        let at = |ms| Time::default() + millis(ms);
+        let mut disk = DiskHealth::default();
+        disk.confirmed(at(4000), at(4005));
+        disk.confirmed(at(100), at(4050));
+        assert_eq!(disk.delay(), Some(WriteDelay::Took(millis(5))));
+        disk.confirmed(at(4100), at(6100));
+        assert_eq!(disk.delay(), Some(WriteDelay::Took(millis(2000))));
     }
 
     #[test]
