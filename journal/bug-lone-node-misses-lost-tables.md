@@ -1,6 +1,6 @@
 # A lone node still hid its holes
 
-*2027-01-06. Status: fixed for N = 1, with one case [left](#what-is-left). Found by an independent tester who attacked [the last fix](bug-lone-node-hides-its-holes.md).*
+*2027-01-06. Status: fixed for N = 1, with one case [left](#what-is-left), and [lesser ones](#the-attack-on-this-fix). Found by an independent tester who attacked [the last fix](bug-lone-node-hides-its-holes.md).*
 
 ## How it showed
 
@@ -43,3 +43,18 @@ Refusing syncs does not help there, because by then it no longer knows that it h
 
 It would have to remember that it was alone at the salvage. That was not built: a salvage can lose the member list, so a node of a large cluster could wrongly believe it, and would
 then keep the other owners from catching up until an operator acts.
+
+## The attack on this fix
+
+An independent tester tried 175 kill points, 330 random damages, and 44 faults with N = 3, and got no wrong answer on a supported path. There were four finds, all on a lone node. Two are fixed:
+
+- **A kill while an original was being deleted** left half of it, which passed for one that lacks tables, so reads were refused. It is now renamed to `db-*.deleted` first, and the next start clears that away.
+  That costs one rename and one sync. The test is `an_original_loses_its_name_before_any_of_its_files`.
+- **A sound copy of a table cleared nothing** if the damage had spared every data block, since only more data counted as a gain. A table that has become whole now counts too.
+  The test is `a_sound_copy_clears_a_table_that_had_lost_only_its_end`.
+
+Two are [open](../docs/known-defects.md#a-lone-node-can-misjudge-whether-it-has-lost-a-table), and no fix was built for either:
+
+- **After a downgrade, a stale inventory hides a lost table**: 39 of 220 carts read as empty. That is new with this fix, which stopped going by RocksDB's complaint. But a manifest that was cut short can name tables that were compacted
+  away, so believing the complaint again would raise false alarms on supported paths. The better fix is to store the last commit in the inventory, and to distrust one that is behind.
+- **An earlier build that was killed in its first start** leaves an identity and no engine, and reads are refused. A node that has lost its engine can look just the same, and refusing is the safe mistake.

@@ -9,6 +9,7 @@
 //! db-<fingerprint>.damaged/   the engine's files while they are being salvaged
 //! db-<fingerprint>.partial/   their replacement until it is complete
 //! db-<fingerprint>.unread-*/  what a salvage could not read in full, until the node has caught up
+//! db-<fingerprint>.deleted/   one of those while it is being deleted
 //! ```
 //!
 //! The fingerprint is a hash of the identity. A folder's name outlives damage to any file, so a

@@ -16,7 +16,7 @@ use crate::inventory::{self, INVENTORY};
 use crate::log::{Contents, is_log};
 use crate::salvage;
 use crate::sectors::BadSectors;
-use crate::table_file::Block;
+use crate::table_file::{Block, is_whole};
 
 /// The name of the note. It also ends the name of an original.
 const UNREAD: &str = "unread";
@@ -24,6 +24,8 @@ const UNREAD: &str = "unread";
 pub const LOG: &str = "log";
 /// The folder, in an original, that it is salvaged into once more.
 const AGAIN: &str = "again";
+/// Ends the name of an original that is being deleted.
+const DELETED: &str = "deleted";
 
 /// The files that were not read in full, and how much of each was: a table's sound bytes, or the log's records.
 /// With the inventory goes its [count](inventory::count).
@@ -68,7 +70,12 @@ impl Flaws {
                 0
             } else {
                 let bytes = bad.read(&folder.join(name))?;
-                Block::all_in(&bytes).map(|(_, block)| block.bytes).sum()
+                let sound = Block::all_in(&bytes).map(|(_, block)| block.bytes).sum();
+                // It may have lacked only the blocks that show that no data is missing.
+                if is_whole(&folder.join(name), bytes.len(), sound) {
+                    return Ok(true);
+                }
+                sound
             };
             if now > *before {
                 return Ok(true);
@@ -89,6 +96,20 @@ pub fn put_away(damaged: &Path, folder: &Path) -> io::Result<()> {
         "the files that could not be read are kept until the node has caught up"
     );
     files::rename(damaged, &kept)
+}
+
+/// Deletes one that `folder` has replaced. It loses its name first, since half of it would pass for one that lacks tables.
+pub fn delete(original: &Path, folder: &Path) -> io::Result<()> {
+    finish_deleting(folder)?;
+    if original.try_exists()? {
+        files::rename(original, &folder.with_added_extension(DELETED))?;
+    }
+    finish_deleting(folder)
+}
+
+/// Clears up after a [`delete`] that was cut short.
+pub fn finish_deleting(folder: &Path) -> io::Result<()> {
+    files::remove_folder(&folder.with_added_extension(DELETED))
 }
 
 /// Those that `folder` has replaced.

@@ -29,7 +29,7 @@ use crate::inventory::{self, INVENTORY, is_table};
 use crate::log::{Contents, is_log};
 use crate::original::{Flaws, LOG, put_away};
 use crate::sectors::BadSectors;
-use crate::table_file::{Block, Entry, data_end};
+use crate::table_file::{Block, Entry, is_whole};
 use crate::tables::{MARK_KEY, Mark, Tables};
 
 /// How much of each table is in memory during the merge.
@@ -281,7 +281,7 @@ fn readable_entries<'a>(
         .coalesce(join)
         .collect();
     let sound = runs.iter().map(|run| run.sound).sum();
-    if !data_end(path, bytes.len()).is_ok_and(|end| end == Some(sound)) {
+    if !is_whole(path, bytes.len(), sound) {
         let name = path.file_name().unwrap_or_default();
         flaws.0.insert(name.to_string_lossy().into(), sound);
     }

@@ -11,7 +11,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::directory::{Directory, Identity, OpenError};
 use crate::engine::{Engine, Options, Stats, Unflushed};
-use crate::files::{build_folder, failed, remove_folder};
+use crate::files::{build_folder, failed};
 use crate::original::{self, Reread};
 use crate::salvage;
 use crate::scrub::{Scrub, Scrubbed};
@@ -149,6 +149,9 @@ impl Storage {
             trouble.unreadable_since.get_or_insert_with(Instant::now);
         }
         let engine = opened?;
+        if let Err(error) = original::finish_deleting(&self.0.directory.engine()) {
+            tracing::warn!(%error, "cannot delete what is left of a salvage's old files");
+        }
         let originals = original::list(&self.0.directory.engine()).map_err(failed)?;
         *closed = Closed::default();
         *self.0.trouble.lock() = Trouble {
@@ -219,7 +222,7 @@ impl Storage {
 
     /// Deletes one of the [`Self::kept_originals`].
     pub fn delete_original(&self, original: &Path) -> Result<(), DiskError> {
-        remove_folder(original).map_err(failed)?;
+        original::delete(original, &self.0.directory.engine()).map_err(failed)?;
         (self.0.trouble.lock().originals).retain(|kept| kept != original);
         Ok(())
     }

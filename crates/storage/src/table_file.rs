@@ -140,6 +140,11 @@ pub fn data_end(path: &Path, size: usize) -> io::Result<Option<usize>> {
     Ok(data_size.and_then(|bytes| varint(&mut &bytes[..])))
 }
 
+/// Whether a file of `size` bytes shows that its `sound` bytes of data blocks are all that it had.
+pub fn is_whole(path: &Path, size: usize, sound: usize) -> bool {
+    data_end(path, size).is_ok_and(|end| end == Some(sound))
+}
+
 fn block_place(mut handle: &[u8]) -> Option<Range<usize>> {
     let start = varint(&mut handle)?;
     Some(start..start + varint(&mut handle)? + TRAILER_BYTES)

@@ -581,3 +581,92 @@ fn no_table_is_missed_when_compactions_are_all_that_removed_any() {
         assert!(found == node.expected);
     }
 }
+
+#[test]
+fn a_sound_copy_clears_a_table_that_had_lost_only_its_end() {
+    let (node, tables) = node_with_tables();
+    let sound = fs::read(&tables[0]).unwrap();
+    truncate(&tables[0], size(&tables[0]) - 1);
+    let (storage, found) = node.recover();
+    assert_eq!(found, node.expected);
+
+    let original = &storage.kept_originals()[0];
+    assert!(storage.read_again(original).unwrap().is_none());
+    mend(original, &tables[0], &sound);
+    let reread = storage.read_again(original).unwrap();
+    assert!(reread.expect("the copy was ignored").finish().unwrap());
+}
+
+/// What a crash left of it would pass for an original that lacks tables.
+#[cfg(target_os = "linux")]
+#[test]
+fn an_original_loses_its_name_before_any_of_its_files() {
+    use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+
+    let (node, tables) = node_with_tables();
+    delete(&tables[0]);
+    let storage = node.open();
+    let original = &storage.kept_originals()[0];
+    let watch = inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC).unwrap();
+    inotify::add_watch(&watch, original, WatchFlags::MOVE_SELF | WatchFlags::DELETE).unwrap();
+    storage.delete_original(original).unwrap();
+    let mut buffer = [std::mem::MaybeUninit::uninit(); 4096];
+    let mut events = inotify::Reader::new(&watch, &mut buffer);
+    assert_eq!(events.next().unwrap().events(), ReadFlags::MOVE_SELF);
+    // An operator may have been quicker.
+    storage.delete_original(original).unwrap();
+    drop(storage);
+
+    let left_by_a_crash = original.with_extension("deleted");
+    assert!(!left_by_a_crash.exists());
+    fs::create_dir(&left_by_a_crash).unwrap();
+    mend(&left_by_a_crash, &tables[1], b"rows");
+    assert!(!node.open().has_unread_files());
+    assert!(!left_by_a_crash.exists());
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "the lost table was not missed"]
+    fn a_table_that_an_earlier_build_wrote_after_a_downgrade_is_missed() {
+        let mut node = Node::new();
+        node.table_of(rows(0..100, 0));
+        let stale = fs::read(&node.files("inventory")[0]).unwrap();
+        // An earlier build leaves the inventory as it found it.
+        let table = node.table_of(rows(100..200, 0));
+        node.table_of(rows(200..300, 0));
+        drop(node.open());
+        fs::write(&node.files("inventory")[0], stale).unwrap();
+
+        delete(&node.files(table.file_name().unwrap().to_str().unwrap())[0]);
+        let (storage, found) = node.recover();
+        let is_right = storage.has_unread_files() || found == node.expected;
+        assert!(is_right, "the lost table was not missed");
+    }
+
+    #[test]
+    #[should_panic = "a false alarm"]
+    fn a_first_start_that_an_earlier_build_did_not_finish_is_no_loss() {
+        let node = Node::new();
+        drop(node.open());
+        // An earlier build wrote the identity first, and then built the engine under this name.
+        let folder = node.files("CURRENT")[0].parent().unwrap().to_owned();
+        fs::remove_dir_all(&folder).unwrap();
+        fs::create_dir(folder.with_added_extension("partial")).unwrap();
+        assert!(!node.open().has_unread_files(), "a false alarm");
+    }
+
+    #[test]
+    #[should_panic = "a false alarm"]
+    fn a_manifest_that_is_lost_before_there_is_an_inventory_is_no_loss() {
+        let (node, _) = node_with_tables();
+        for name in ["inventory", "MANIFEST"] {
+            node.files(name).iter().for_each(|file| delete(file));
+        }
+        let (storage, found) = node.recover();
+        assert_eq!(found, node.expected);
+        assert!(!storage.has_unread_files(), "a false alarm");
+    }
+}
