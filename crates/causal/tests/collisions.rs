@@ -405,6 +405,20 @@ mod known_issues {
         assert_eq!(mugs, 4, "a saved lowering is lost");
     }
 
+    /// The lowering is made where the mugs have moved, so it names their new dots. It reaches a copy that has only the old.
+    #[test]
+    #[should_panic = "a read misses a saved lowering"]
+    fn a_lowering_of_units_that_have_moved_counts_on_a_copy_in_which_they_have_not() {
+        let mut cart = Cart::default();
+        let unmoved = cart.write(1, &Row::default(), &[add("mug", 3)]);
+        let moved = keep(&unmoved, &tvs_on(&unmoved));
+        let lowering = cart.write(2, &moved, lower(&moved, "mug", 2).as_slice());
+        let copy = keep(&unmoved, &lowering);
+        assert_eq!(keep(&moved, &lowering).quantity(b"mug"), 1);
+        assert_eq!(keep(&copy, &moved).quantity(b"mug"), 1);
+        assert_eq!(copy.quantity(b"mug"), 1, "a read misses a saved lowering");
+    }
+
     /// Each of 65 issuers has made two puts. The first put of the next loses its hash as it is stored.
     #[test]
     #[should_panic = "a saved put is lost"]
