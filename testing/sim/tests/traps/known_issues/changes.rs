@@ -1,7 +1,8 @@
 //! A change counts twice, or shows too soon.
 
-use cartwheel_checker::{Change, Write};
-use cartwheel_sim::{add, cart, remove, seconds, set};
+use cartwheel_checker::{Change, OperationId, Write};
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, add, cart, millis, remove, seconds, set};
 
 use super::{A, B, C, add_once, cluster_of, in_the_end, on_every_owner, read_strictly};
 use crate::may_bring_rows;
@@ -96,6 +97,79 @@ fn a_retry_does_not_bring_back_an_item_that_a_degraded_read_showed_among_many() 
     cluster.save(C, &key, add_once("mug"));
     let left = in_the_end(&mut cluster, &key);
     assert_eq!(left, "nothing", "a removed item is back for good");
+}
+
+/// Only the first owner's disk is fast enough to take a write. A read that is not degraded shows it, since the other owners have
+/// it in memory. Then the power fails, and the first comes back on an empty disk. Returns the read.
+fn show_from_memory(cluster: &mut Cluster, key: &Key, write: Write) -> OperationId {
+    let [a, b, c] = cluster.owners(key).try_into().unwrap();
+    for host in [b, c] {
+        cluster.slow_disk(host, seconds(3));
+    }
+    // A power cut may spare the batch that is being written, so these disks are first kept busy.
+    cluster.begin(a, key, add("ink", 1));
+    cluster.run_for(millis(100));
+    cluster.hold(|packet| packet.kind == "store");
+    cluster.begin(a, key, write);
+    cluster.run_for(millis(100));
+    let seen = cluster.read(a, key);
+    cluster.hosts().for_each(|host| cluster.crash(host));
+    cluster.wipe(a);
+    cluster.take_held();
+    cluster.release();
+    cluster.heal();
+    cluster.settle();
+    seen
+}
+
+/// The mug's record was on one disk and in two memories. The removal and the retry are both saved after those are gone.
+#[test]
+#[should_panic = "a removed item is back for good"]
+fn a_retry_does_not_bring_back_an_item_whose_record_a_read_had_shared_before_a_power_cut() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    let seen = show_from_memory(&mut cluster, &key, add_once("mug"));
+    assert_eq!(cluster.says(seen), "1 ink, 1 mug");
+    cluster.save(B, &key, remove(seen, "mug"));
+    cluster.save(C, &key, add_once("mug"));
+    let left = in_the_end(&mut cluster, &key);
+    assert!(!left.contains("mug"), "a removed item is back for good");
+}
+
+/// No read is degraded, and the cart has had four removals. The fallbacks get edits of 151 lines, but count a line again for
+/// each later context, and so run out of room for burials.
+#[test]
+#[should_panic = "half of a request stays for good"]
+fn an_edit_after_a_quorum_read_and_a_power_cut_does_not_spread_half_of_a_request() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let a = cluster.owners(&key)[0];
+    let mut filling = on_every_owner("mug");
+    let lines = (0..153).map(|line| Change::Add(format!("line {line}"), 1));
+    filling.changes.extend(lines);
+    cluster.save(a, &key, filling);
+    let mut edits = Vec::new();
+    for shopper in 0..3 {
+        let line = |number| format!("line {}", 51 * shopper + number);
+        let removal = remove(cluster.read(a, &key), &line(0));
+        cluster.save(a, &key, Write { w: 3, ..removal });
+        let mut edit = remove(cluster.read(a, &key), &line(1));
+        (edit.changes).extend((2..51).map(|number| Change::Remove(line(number))));
+        edits.push(edit);
+    }
+    let mut swap = remove(cluster.read(a, &key), "mug");
+    swap.changes.push(Change::Add("pen".into(), 1));
+    let seen = show_from_memory(&mut cluster, &key, swap);
+    assert!(cluster.says(seen).ends_with("1 pen"));
+
+    let cut_off = &cluster.strangers(&key)[..2];
+    cluster.isolate(cut_off);
+    for edit in [set(seen, "hat", 1)].into_iter().chain(edits) {
+        cluster.save(cut_off[0], &key, edit);
+    }
+    let left = in_the_end(&mut cluster, &key);
+    assert!(
+        left.contains("mug") != left.contains("pen"),
+        "half of a request stays for good: {left}"
+    );
 }
 
 /// C misses the swap, and gets an edit of the pen that the swap added.
