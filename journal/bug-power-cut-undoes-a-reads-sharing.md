@@ -1,6 +1,6 @@
 # A power cut undid a read's sharing of a record
 
-*2027-01-06. Status: open.*
+*2027-01-06. Status: fixed in part.*
 
 ## How it showed
 
@@ -21,8 +21,19 @@ The retry then took new dots, and nothing tied those to the dots that the contex
 
 ## Fix
 
-None yet.
+Every read's context carries the unsettled records of what it shows, as a degraded one's did, and an edit that ends their dots takes them to its replicas. It is not only those that this read had to share:
+an earlier read may have put the dots in the other owners' memory.
+
+**What is left.** A context holds a kilobyte of records, which is about sixteen. A further attempt can still come back after the same faults. For a degraded read [no bounded context can cure that](bug-retry-counts-twice.md#fix).
+Here a read could wait for the owners' fsyncs when its records do not fit. That has not been tried.
 
 ## Tests
 
-`a_retry_does_not_bring_back_an_item_whose_record_a_read_had_shared_before_a_power_cut` is expected to fail.
+- `a_retry_does_not_bring_back_an_item_whose_record_a_read_had_shared_before_a_power_cut` failed before, and catches the planted bug `only-a-degraded-context-carries-records`.
+- `a_retry_does_not_bring_back_an_item_that_a_read_showed_among_many_before_a_power_cut` is expected to fail.
+
+The recorder was run again with the same mode and seed, and found nothing avoidable. A seed does not fix the timing, so that proves little.
+
+## Cost
+
+A read that races keyed writes has a context that is about 60 characters longer for each, up to 1,400. On a hot cart that is most reads. No format changes. The effect on speed was not measured.

@@ -7,7 +7,7 @@
 //! ```text
 //! signed = base64url(version row mac)
 //!        | base64url(version time row mac)     a context that says when it was read
-//!        | base64url(version length records [time] row mac)     either kind, from a degraded read
+//!        | base64url(version length records [time] row mac)     either kind, with idempotency records
 //! ```
 
 use base64::Engine;

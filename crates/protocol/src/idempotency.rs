@@ -22,8 +22,8 @@
 //! 6. A new owner does not vote until its predecessor has delivered all its records. (`background/catch_up`)
 //! 7. Nor does any owner that is catching up vote until the others have sent it the records that some owner may lack, since it
 //!    may have lost its own copies. One on an empty disk is sent them all. (`store/dormant.rs`, `background/record_delivery.rs`)
-//! 8. A degraded read cannot take records to a majority, so its context carries them, and so does an edit that ends their dots.
-//!    ([`for_context`], `coordinator/writers.rs`)
+//! 8. A degraded read cannot take records to a majority, and no read waits until they are on disk there. So a context carries
+//!    the unsettled ones, and so does an edit that ends their dots. ([`for_context`], `coordinator/writers.rs`)
 //!
 //! Records are no part of a row or of a Merkle tree. A hot cart would grow with every write, and replicas
 //! would revive each other's records as they expired.

@@ -187,7 +187,7 @@ pub struct Found {
     pub source: Source,
     /// About when a cart was read, if the node can tell.
     pub read_at: Option<Timestamp>,
-    /// In a degraded answer, the unsettled idempotency records that it met, for [`Context::records`].
+    /// The unsettled idempotency records that the read met, for [`Context::records`].
     pub records: Bytes,
     /// In a degraded answer, the owners that had caught up and whose copies went into it.
     pub voters: SmallVec<[NodeId; 2]>,

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use cartwheel_checker::{Change, Read, Request, Write};
+use cartwheel_checker::{Change, OperationId, Read, Request, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{
     Cluster, Host, Shape, SlowLink, add, cart, millis, object, put, remove, seconds, set,
@@ -96,6 +96,47 @@ fn a_retry_does_not_bring_back_a_removed_item_when_the_disk_with_the_first_recor
         "nothing",
         "a removed item is back for good"
     );
+}
+
+/// Only the first owner's disk is fast enough to take some writes. A read that is not degraded shows them, since the other owners have
+/// them in memory. Then the power fails, and the first comes back on an empty disk. Returns the read.
+pub fn show_from_memory(
+    cluster: &mut Cluster,
+    key: &Key,
+    writes: impl IntoIterator<Item = Write>,
+) -> OperationId {
+    let [a, b, c] = cluster.owners(key).try_into().unwrap();
+    for host in [b, c] {
+        cluster.slow_disk(host, seconds(3));
+    }
+    // A power cut may spare the batch that is being written, so these disks are first kept busy.
+    cluster.begin(a, key, add("ink", 1));
+    cluster.run_for(millis(100));
+    cluster.hold(|packet| packet.kind == "store");
+    for write in writes {
+        cluster.begin(a, key, write);
+    }
+    cluster.run_for(millis(100));
+    let seen = cluster.read(a, key);
+    cluster.hosts().for_each(|host| cluster.crash(host));
+    cluster.wipe(a);
+    cluster.take_held();
+    cluster.release();
+    cluster.heal();
+    cluster.settle();
+    seen
+}
+
+/// The mug's record was on one disk and in two memories. The removal and the retry are both saved after those are gone.
+#[test]
+fn a_retry_does_not_bring_back_an_item_whose_record_a_read_had_shared_before_a_power_cut() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    let seen = show_from_memory(&mut cluster, &key, [add_once("mug")]);
+    assert_eq!(cluster.says(seen), "1 ink, 1 mug");
+    cluster.save(B, &key, remove(seen, "mug"));
+    cluster.save(C, &key, add_once("mug"));
+    let left = in_the_end(&mut cluster, &key);
+    assert!(!left.contains("mug"), "a removed item is back for good");
 }
 
 /// No node fails, and nothing is cut. Only the records are slow to follow the rows. The strict read may be refused.

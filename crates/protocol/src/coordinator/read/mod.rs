@@ -865,8 +865,9 @@ impl Reading {
             found.read_at =
                 (local.agreement).bound(Timestamp(local.own_clock().0.saturating_sub(age)));
         }
+        // Even those that this read has shared may be on one disk, and otherwise only in memory.
+        found.records = idempotency::for_context(&self.unsettled_records(), &found.decoded);
         if degraded {
-            found.records = idempotency::for_context(&self.unsettled_records(), &found.decoded);
             let has_voted = |it: &&Asked| it.readiness == Readiness::Quorum && it.copy.is_some();
             found.voters = (self.asked.iter().filter(has_voted).map(|it| it.node)).collect();
         }

@@ -1,11 +1,11 @@
 //! A change counts twice, or shows too soon.
 
-use cartwheel_checker::{Change, OperationId, Write};
-use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, add, cart, millis, remove, seconds, set};
+use cartwheel_checker::{Change, Write};
+use cartwheel_sim::{add, cart, remove, seconds, set};
 
 use super::{A, B, C, add_once, cluster_of, in_the_end, on_every_owner, read_strictly};
 use crate::may_bring_rows;
+use crate::sharing::show_from_memory;
 
 /// Every owner had the first attempt's record, so none kept it dormant. The retry reaches the two that have lost it since,
 /// and whose old disks look like any other.
@@ -99,38 +99,21 @@ fn a_retry_does_not_bring_back_an_item_that_a_degraded_read_showed_among_many() 
     assert_eq!(left, "nothing", "a removed item is back for good");
 }
 
-/// Only the first owner's disk is fast enough to take a write. A read that is not degraded shows it, since the other owners have
-/// it in memory. Then the power fails, and the first comes back on an empty disk. Returns the read.
-fn show_from_memory(cluster: &mut Cluster, key: &Key, write: Write) -> OperationId {
-    let [a, b, c] = cluster.owners(key).try_into().unwrap();
-    for host in [b, c] {
-        cluster.slow_disk(host, seconds(3));
-    }
-    // A power cut may spare the batch that is being written, so these disks are first kept busy.
-    cluster.begin(a, key, add("ink", 1));
-    cluster.run_for(millis(100));
-    cluster.hold(|packet| packet.kind == "store");
-    cluster.begin(a, key, write);
-    cluster.run_for(millis(100));
-    let seen = cluster.read(a, key);
-    cluster.hosts().for_each(|host| cluster.crash(host));
-    cluster.wipe(a);
-    cluster.take_held();
-    cluster.release();
-    cluster.heal();
-    cluster.settle();
-    seen
-}
-
-/// The mug's record was on one disk and in two memories. The removal and the retry are both saved after those are gone.
+/// No read is degraded, but a context has no room for so many records.
 #[test]
 #[should_panic = "a removed item is back for good"]
-fn a_retry_does_not_bring_back_an_item_whose_record_a_read_had_shared_before_a_power_cut() {
+fn a_retry_does_not_bring_back_an_item_that_a_read_showed_among_many_before_a_power_cut() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
-    let seen = show_from_memory(&mut cluster, &key, add_once("mug"));
-    assert_eq!(cluster.says(seen), "1 ink, 1 mug");
+    let adds = (1..=40).map(|number| Write {
+        idempotency_key: Some(number),
+        ..add("mug", 1)
+    });
+    let seen = show_from_memory(&mut cluster, &key, adds.clone());
+    assert_eq!(cluster.says(seen), "1 ink, 40 mug");
     cluster.save(B, &key, remove(seen, "mug"));
-    cluster.save(C, &key, add_once("mug"));
+    for retry in adds {
+        cluster.save(C, &key, retry);
+    }
     let left = in_the_end(&mut cluster, &key);
     assert!(!left.contains("mug"), "a removed item is back for good");
 }
@@ -157,7 +140,7 @@ fn an_edit_after_a_quorum_read_and_a_power_cut_does_not_spread_half_of_a_request
     }
     let mut swap = remove(cluster.read(a, &key), "mug");
     swap.changes.push(Change::Add("pen".into(), 1));
-    let seen = show_from_memory(&mut cluster, &key, swap);
+    let seen = show_from_memory(&mut cluster, &key, [swap]);
     assert!(cluster.says(seen).ends_with("1 pen"));
 
     let cut_off = &cluster.strangers(&key)[..2];
