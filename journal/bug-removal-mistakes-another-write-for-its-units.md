@@ -4,7 +4,7 @@
 
 ## How it showed
 
-An independent tester of the causal rows found it by random search. It was not tried with real processes. Three mugs are lowered by two. A node is [reverted together with its witness](bug-revert-loses-a-write.md), and gives the mugs' dots
+An independent tester of the causal rows found it by random search. Three mugs are lowered by two. A node is [reverted together with its witness](bug-revert-loses-a-write.md), and gives the mugs' dots
 to tvs. A read has the tvs and the lowering, and not the mugs. A removal of the mugs with that context left three, where there had been one.
 
 ## Cause
@@ -13,7 +13,10 @@ A context [leaves out a lowering whose units it has not seen](bug-removal-undoes
 
 ## Fix
 
-Units whose dots are live in another line count as not seen (`Row::has_live_outside`). Only a dot that was issued twice can be so. Counting dots that are superseded in another line too made no difference in the search, and was left out.
+Units whose dots are live or superseded in another line count as not seen (`Row::has_in_another_field`). Only a dot that was issued twice can be so.
+
+The first fix counted only live dots, since the search never replaced its tvs. Another tester gave them a `set`, and on six real nodes a removal then left three mugs in 40 of 120 carts.
+`a_removal_spares_a_lowering_whose_units_it_knows_only_as_a_replaced_write` shows that.
 
 ## Tests
 

@@ -446,7 +446,7 @@ impl Row {
         }
         let known = self.with_twins(&self.dots_from(Stage::Live));
         let lacks = |field: &[u8], entry: &Entry| {
-            !entry.seen.without(&known).is_empty() || self.has_live_outside(field, &entry.seen)
+            !entry.seen.without(&known).is_empty() || self.has_in_another_field(field, &entry.seen)
         };
         let labels = self
             .labels

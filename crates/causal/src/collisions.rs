@@ -153,11 +153,11 @@ impl Row {
         *dots = (dots.without(&old.into_iter().collect())).or(&new.into_iter().collect());
     }
 
-    /// Whether any of these dots of a field is live in another here, as only one that was issued twice can be.
-    pub(crate) fn has_live_outside(&self, field: &[u8], dots: &Dots) -> bool {
+    /// Whether any of these dots of a field is live or superseded in another here, as only one that was issued twice can be.
+    pub(crate) fn has_in_another_field(&self, field: &[u8], dots: &Dots) -> bool {
         let runs = dots.spans().flat_map(|span| self.runs_within(span));
         runs.filter_map(|run| self.labels.get(run.state))
-            .any(|label| label.kind != Kind::Superseded && label.field != field)
+            .any(|label| label.field != field)
     }
 
     /// The dots that were issued twice.

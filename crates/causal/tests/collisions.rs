@@ -359,6 +359,21 @@ fn a_removal_spares_a_lowering_whose_units_it_knows_only_as_another_write() {
     assert!(mugs <= 1, "a removal raised the quantity to {mugs}");
 }
 
+/// A `set` has replaced the tvs, so the read has the dots of the mugs as superseded in another line.
+#[test]
+fn a_removal_spares_a_lowering_whose_units_it_knows_only_as_a_replaced_write() {
+    let mut cart = Cart::default();
+    let mugs = cart.write(1, &Row::default(), &[add("mug", 3)]);
+    let lowering = cart.write(2, &mugs, lower(&mugs, "mug", 2).as_slice());
+    let tvs = tvs_on(&mugs);
+    let tvs = tvs.merge(&Cart::default().write(4, &tvs, &[set("tv", 1)]));
+    let removal = cart
+        .clone()
+        .write(3, &keep(&tvs, &lowering), &[remove("mug")]);
+    let mugs = keep(&keep(&cart.row, &tvs), &removal).quantity(b"mug");
+    assert!(mugs <= 1, "a removal raised the quantity to {mugs}");
+}
+
 /// A `set` and an add of one line have the same dot, and both move. The copy that supersedes the dot means only the `set`.
 #[test]
 fn an_add_that_has_moved_outlives_the_set_that_had_its_dot() {
