@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::Duration;
 
 use cartwheel_checker::{Read, Request, Write};
 use cartwheel_protocol::{List, Place, Reads, Traffic};
@@ -573,6 +574,34 @@ fn a_strict_read_at_once_finds_a_degraded_write_whose_coordinator_reaches_no_own
     assert_eq!(answer, "saved (degraded)");
     let shown = read_strictly(&mut cluster, owners[0], &key, 2);
     assert_ne!(shown, "nothing", "the read missed a saved write");
+}
+
+/// Two fallbacks save adds to so many carts. They reach each other, and one of them also the reader, which reaches everybody else.
+pub fn read_through_the_only_link_to_a_holder(carts: usize, pause: Duration) {
+    let key = cart("k");
+    let (mut cluster, owners) = nine(&key);
+    let [writer, holder] = neighbours(&cluster, owners[0]);
+    let [reader, _] = neighbours(&cluster, owners[1]);
+    cluster.run_for(seconds(30));
+    for (host, reach) in [(writer, [holder, holder]), (holder, [writer, reader])] {
+        let is_cut = |it: &Host| *it != host && !reach.contains(it);
+        let others = Vec::from_iter(cluster.hosts().filter(is_cut));
+        cluster.cut(&[host], &others);
+        cluster.cut(&others, &[host]);
+    }
+    cluster.run_for(seconds(10));
+    let keys = Vec::from_iter((0..carts).map(|number| beside(&key, number)));
+    let writes = Vec::from_iter((keys.iter()).map(|key| cluster.begin(writer, key, add("mug", 1))));
+    for write in writes {
+        cluster.wait(write);
+        assert_eq!(cluster.says(write), "saved (degraded)");
+    }
+    cluster.run_for(pause);
+    for key in &keys {
+        let shown = read_strictly(&mut cluster, reader, key, 2);
+        assert_ne!(shown, "nothing", "the read missed a saved write");
+        assert!(shown.starts_with("1 mug"), "{shown}");
+    }
 }
 
 /// The news of a write takes no longer for the phase at which its cut happens to end.

@@ -110,3 +110,16 @@ fn a_node_that_is_put_back_by_a_second_waits_for_a_slow_witness_that_shares_no_p
 fn reads_find_a_write_that_most_of_an_old_cluster_took_on_old_disks() {
     crate::old_disks::hand_a_write_to_three_old_disks(3, ["a4", "b4", "c4"]);
 }
+
+/// No holder reaches an owner, and the write is answered without waiting for any other node.
+#[test]
+#[should_panic = "the read missed a saved write"]
+fn a_strict_read_at_once_finds_a_holder_that_reaches_no_owner() {
+    crate::marks::read_through_the_only_link_to_a_holder(1, millis(0));
+}
+
+#[test]
+#[should_panic = "the read missed a saved write"]
+fn a_strict_read_soon_finds_a_holder_that_reaches_no_owner() {
+    crate::marks::read_through_the_only_link_to_a_holder(1, seconds(5));
+}
