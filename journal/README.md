@@ -213,7 +213,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A retry counted twice just after replaced owners were back](bug-retry-twice-beside-a-replaced-node.md) (fixed in part): the small side of a cut settles no record, and those that it had settled are woken to go with their rows.
 - [A link that has just become slow is taken for a cut](bug-slow-link-taken-for-a-cut.md) (fixed, from when anything has crossed it).
 - [A degraded write was answered before its mark had arrived](bug-answered-before-its-mark.md) (fixed): its replicas relay the mark, and it waits for that.
-- [A read misses a holder that reaches no owner](bug-holder-reaches-no-owner.md) (open): no third node carries its marks.
+- [A read misses a holder that reaches no owner](bug-holder-reaches-no-owner.md) (fixed in part): it now looks for a member that can relay its marks, and reads miss it until then.
 - [A degraded read showed half of a request](bug-degraded-read-shows-half.md) (fixed): a later edit's context brought the removal without the add.
 - [An edit shows before the request that it built on](bug-edit-shows-before-its-cause.md) (open): to carry that request's removal would show half of it.
 - [`HINCRBY` answered with the previous owners' quantity](bug-previous-owners-give-a-quantity.md) (fixed in part): only owners have a say now, and while all are new the answer is nil.

@@ -1,6 +1,6 @@
 # A read misses a holder that reaches no owner
 
-*2027-01-06. Status: open.*
+*2027-01-06. Status: fixed in part.*
 
 ## How it showed
 
@@ -12,9 +12,24 @@ Twenty seconds were tried, and four reads of four missed it. It showed after the
 
 A read asks only the holders that an owner's mark names. A mark went straight to the owners, from the coordinator or [from a node that had stored the write](bug-answered-before-its-mark.md). No other node carried it.
 
+## Fix
+
+A holder whose mark no owner has confirmed looks for a **bridge** (`marks/bridge.rs`), once each owner is down or has let a second pass. Every 200 ms it asks one member that is not down to relay one such mark, with the message
+that a write's coordinator already uses. It tries the members in order, and pays for each try from the retry budget. One that gets a mark through is given the next at once. At most eight are awaited.
+
 ## Tests
 
-Both are expected to fail.
+- `a_strict_read_soon_finds_a_holder_that_reaches_no_owner`, which failed before the fix
+- `many_marks_soon_get_through_from_a_holder_that_reaches_no_owner`
 
-- `a_strict_read_at_once_finds_a_holder_that_reaches_no_owner`
-- `a_strict_read_soon_finds_a_holder_that_reaches_no_owner`
+## Cost
+
+No message or file has changed. In a data center's cut, an owner on the holder's side confirms its marks, so nothing more is sent. If that owner is down or slow too, each holder makes up to five tries a second.
+A member that is tried answers, and sends the mark to the owners that are not down for it. Each mark that gets through costs up to nine messages, and those by which the owners pass it on.
+
+## What is left
+
+The write is answered before a bridge is found, so a read can still miss it until then. If only one of 600 members will do, a round of tries takes two minutes. For the write to wait, every holder would have to ask every member
+within its 2 s, in every cut that leaves it no owner. That was not tried. And no mark arrives if it would need two members in between, or if the only bridge is down for the holder, as when that takes its whole data center for cut off. No test shows those two.
+
+- `a_strict_read_at_once_finds_a_holder_that_reaches_no_owner`, which is expected to fail

@@ -515,6 +515,7 @@ impl Node {
                 write,
                 news,
             }) if coordinator == local.me => {
+                marks::relayed(local, from.node, write, &news);
                 self.coordinator.marked(local, from.node, write, Some(news));
             }
             Body::Marks(message) => marks::receive(local, from.node, message),

@@ -6,7 +6,7 @@
 //!
 //! - A mark travels ahead of all paced work. The write's coordinator takes it to the owners in its reach before it answers
 //!   (`coordinator/write/marking.rs`), by way of its replicas if they have a wider reach. The owners pass it on to the others.
-//!   So a data center that rejoins needs only the links between mirrors. If no owner was in reach, the holders go on trying until one has it. Catching up brings marks too,
+//!   So a data center that rejoins needs only the links between mirrors. If no owner was in reach, the holders go on trying until one has it, also through a [bridge]. Catching up brings marks too,
 //!   and holders remind the owners slowly, in case all that knew have been lost.
 //! - A holder is one until a handoff that began after the write has reached W owners. A spare copy, made beside W owners,
 //!   marks nothing, or one dead node would keep its keys marked for good.
@@ -21,6 +21,7 @@
 //!
 //! Nothing here is stored. A node that starts has each partition in which it has hints marked as a whole.
 
+mod bridge;
 mod reserve;
 mod table;
 
@@ -33,6 +34,8 @@ use cartwheel_ring::{Key, Layout, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use self::bridge::Bridging;
+pub(crate) use self::bridge::relayed;
 pub(crate) use self::reserve::{reserve, reserve_if_cut_off};
 use self::table::Table;
 pub(crate) use self::table::{Mark, Nodes, Subject};
@@ -67,6 +70,7 @@ pub(crate) enum MarkMessage {
         subjects: Vec<Subject>,
     },
     /// A mark for owners that the write's `coordinator` cannot reach. A receiver that is not one of them sends it on.
+    /// A holder that looks for a [bridge] names itself, and makes up a `write`.
     Relay {
         coordinator: NodeId,
         write: Id,
@@ -133,6 +137,7 @@ pub(crate) struct Marks {
     /// When most members were last out of reach.
     last_cut_off: Option<Time>,
     outboxes: BTreeMap<NodeId, Outbox>,
+    bridging: Bridging,
     /// When rows were last let go of, for the partitions in which that was lately.
     released: Map<Partition, Time>,
     /// Since when each holder has been no member.
@@ -459,6 +464,7 @@ pub(crate) fn beat(local: &mut Local) {
     if now >= local.marks.next_turn {
         local.marks.next_turn = now + TURN;
         take_turns(local);
+        bridge::take_turn(local);
     }
 }
 

@@ -604,6 +604,17 @@ pub fn read_through_the_only_link_to_a_holder(carts: usize, pause: Duration) {
     }
 }
 
+#[test]
+fn a_strict_read_soon_finds_a_holder_that_reaches_no_owner() {
+    read_through_the_only_link_to_a_holder(1, seconds(5));
+}
+
+/// They are more than one a turn would get through.
+#[test]
+fn many_marks_soon_get_through_from_a_holder_that_reaches_no_owner() {
+    read_through_the_only_link_to_a_holder(100, seconds(8));
+}
+
 /// The news of a write takes no longer for the phase at which its cut happens to end.
 #[test]
 fn an_owner_that_is_heard_from_again_is_in_reach_before_it_has_replied() {

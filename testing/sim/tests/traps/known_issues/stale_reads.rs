@@ -117,9 +117,3 @@ fn reads_find_a_write_that_most_of_an_old_cluster_took_on_old_disks() {
 fn a_strict_read_at_once_finds_a_holder_that_reaches_no_owner() {
     crate::marks::read_through_the_only_link_to_a_holder(1, millis(0));
 }
-
-#[test]
-#[should_panic = "the read missed a saved write"]
-fn a_strict_read_soon_finds_a_holder_that_reaches_no_owner() {
-    crate::marks::read_through_the_only_link_to_a_holder(1, seconds(5));
-}
