@@ -33,3 +33,16 @@ The write is answered before a bridge is found, so a read can still miss it unti
 within its 2 s, in every cut that leaves it no owner. That was not tried. And no mark arrives if it would need two members in between, or if the only bridge is down for the holder, as when that takes its whole data center for cut off. No test shows those two.
 
 - `a_strict_read_at_once_finds_a_holder_that_reaches_no_owner`, which is expected to fail
+
+## Independent attack
+
+A second tester and the check of the promises both found a wider case, which earlier builds have too. If the holders reach one owner and that reaches no other, the mark counts as confirmed, and nobody looks for a bridge.
+Strict reads missed 58 of 58 such adds for as long as the cut lasted. **No fix has been tried.** That owner could look for a bridge itself, but then every owner in a data center that is cut off would, which needs the storms' verdict.
+
+- `a_read_finds_a_holder_whose_only_owner_reaches_no_other`, which is expected to fail
+
+The check also had three reads that missed a write 0.1 s after it was answered, when its coordinator reached one owner. They were not traced. A mark that is lost once on its way from that owner has the same effect.
+
+- `a_read_at_once_finds_a_write_whose_coordinator_reaches_one_owner`, which is expected to fail
+
+In twelve rounds of the same random cuts of pairs, 151 reads of about 11,400 missed a write with the bridge, and 123 without. So it has not been shown to help there.

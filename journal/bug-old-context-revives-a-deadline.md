@@ -43,6 +43,9 @@ Its 107,000 steps against an exact model, with no cut, found nothing else.
 A third lost the pen with one slow clock of two, and after a merge of a line at 0. Both are mended. It also found a new bug: to save bytes, the cart had counted as emptied throughout, from the context's read until the look.
 That overtook a deadline which had been given and had passed in between, out of sight, and brought its lines back. The two times are now kept apart: `a_clear_on_the_small_side_brings_back_no_line_that_has_expired_out_of_its_sight`.
 
+A fifth found that a deadline in the old format, whose end stands in for when it was given, was overtaken at that end, in the future. That lost later adds in the same way as the attempt below. It is mended:
+`a_deadline_of_an_earlier_version_dates_no_emptying_in_the_future`.
+
 ## Attempts that failed
 
 Recording an emptying at both times when two clocks differ. A fourth tester showed that a fast clock then dates every later deadline in the future, where no true emptying overtakes it, and so lost saved adds.

@@ -635,3 +635,13 @@ mod known_issues {
         assert!(!shown.has_line(b"pen"), "the pen has outlived its cart");
     }
 }
+
+/// Such a deadline does not say when it was given, and its end stands in for that.
+#[test]
+fn a_deadline_of_an_earlier_version_dates_no_emptying_in_the_future() {
+    let mug = add_line(&Row::default(), 1, "mug");
+    let emptied = with_old_deadline(&mug).merge(&mug.seen());
+    let timeline = Timeline::at(&emptied, Timestamp(5), &|_| Row::default());
+    let spell = timeline.revivable().unwrap();
+    assert_eq!(spell.overtaken_near(Timestamp(5)), Timestamp(5));
+}

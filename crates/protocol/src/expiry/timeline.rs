@@ -222,7 +222,7 @@ impl<'a> Timeline<'a> {
     pub fn revivable(&self) -> Option<Revivable> {
         let spell = self.spells.last().filter(|it| it.state == State::Idle)?;
         (!spell.covered().is_empty() && self.overtaken_at(spell).is_none()).then(|| Revivable {
-            given: spell.given().max(),
+            given: spell.given().max().filter(|_| !spell.is_old()),
             until: spell.until,
         })
     }

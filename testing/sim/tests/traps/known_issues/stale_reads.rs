@@ -1,6 +1,6 @@
 //! A read misses a saved write, although a node that has the write, or knows better, is in reach. A refusal would do.
 
-use cartwheel_sim::{Revert, SlowLink, add, cart, millis, remove, seconds};
+use cartwheel_sim::{Cluster, Host, Revert, SlowLink, add, cart, millis, remove, seconds};
 
 use super::{A, B, C, answer_to, at_snapshot, cluster_of, read_strictly};
 use crate::{may_bring_rows, neighbours};
@@ -116,4 +116,59 @@ fn reads_find_a_write_that_most_of_an_old_cluster_took_on_old_disks() {
 #[should_panic = "the read missed a saved write"]
 fn a_strict_read_at_once_finds_a_holder_that_reaches_no_owner() {
     crate::marks::read_through_the_only_link_to_a_holder(1, millis(0));
+}
+
+/// Cuts every link of `host` but those to `reach`.
+fn leave_links(cluster: &mut Cluster, host: Host, reach: &[Host]) {
+    let others = Vec::from_iter(
+        cluster
+            .hosts()
+            .filter(|it| *it != host && !reach.contains(it)),
+    );
+    cluster.cut(&[host], &others);
+    cluster.cut(&others, &[host]);
+}
+
+/// That owner has the mark, so nobody looks for a bridge to the others.
+#[test]
+#[should_panic = "the read missed a saved write"]
+fn a_read_finds_a_holder_whose_only_owner_reaches_no_other() {
+    let key = cart("k");
+    let (mut cluster, [owner, other, _]) = crate::nine(&key);
+    let ([holder, _], [reader, _]) = (neighbours(&cluster, owner), neighbours(&cluster, other));
+    cluster.run_for(seconds(30));
+    leave_links(&mut cluster, owner, &[holder]);
+    leave_links(&mut cluster, holder, &[owner, reader]);
+    cluster.run_for(seconds(10));
+    assert_eq!(
+        answer_to(&mut cluster, owner, &key, add("mug", 1)),
+        "saved (degraded)"
+    );
+    cluster.run_for(seconds(5));
+    let shown = read_strictly(&mut cluster, reader, &key, 2);
+    assert_ne!(shown, "nothing", "the read missed a saved write");
+}
+
+/// The owner that has the write reaches a second, but the mark that it passes on is lost once.
+#[test]
+#[should_panic = "the read missed a saved write"]
+fn a_read_at_once_finds_a_write_whose_coordinator_reaches_one_owner() {
+    for first in 0..3 {
+        let key = cart("k");
+        let (mut cluster, owners) = crate::nine(&key);
+        let (owner, other) = (owners[first], owners[(first + 1) % 3]);
+        let ([writer, _], [reader, _]) = (neighbours(&cluster, owner), neighbours(&cluster, other));
+        cluster.run_for(seconds(30));
+        leave_links(&mut cluster, writer, &[owner]);
+        cluster.run_for(seconds(10));
+        cluster.hold(move |it| it.from == owner && ["mark", "relay"].contains(&it.kind));
+        assert_eq!(
+            answer_to(&mut cluster, writer, &key, add("mug", 1)),
+            "saved (degraded)"
+        );
+        cluster.take_held();
+        cluster.release();
+        let shown = read_strictly(&mut cluster, reader, &key, 2);
+        assert_ne!(shown, "nothing", "the read missed a saved write");
+    }
 }
