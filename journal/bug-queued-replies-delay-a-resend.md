@@ -1,6 +1,6 @@
-# Replies from a link that had been slow delayed a resend by four seconds
+# Replies from a link that was slow can delay a resend by four seconds
 
-*2027-01-06. Status: fixed. Found by random search.*
+*2027-01-06. Status: open. Found by random search.*
 
 ## How it showed
 
@@ -12,12 +12,18 @@ The link to that node had been slow until just before. It now answered in 5 ms, 
 
 ## Fix
 
-A reply is no news if the node has promptly answered a request that was sent later.
+None. That seed passes now only because [another fix](bug-power-cut-undoes-a-reads-sharing.md) has changed its course.
 
 ## Tests
 
-`a_late_reply_does_not_make_a_node_slow_that_has_promptly_answered_a_later_request`. The fix changes that seed's course before the add, so its passing shows nothing. With the fix switched on only once the add had begun, it took 0.44 s.
+`a_late_reply_does_not_make_a_node_slow_that_has_promptly_answered_a_later_request` is expected to fail.
 
 ## Cost
 
-None that was seen.
+None.
+
+## Attempts that failed
+
+Taking a reply for no news if the node has promptly answered a request that was sent later. Switched on once that add had begun, it cut the 4.2 s to 0.44. But `overload_does_not_grow_a_hot_cart` then failed, with a cart of ten actors,
+and seed 4000000000356 had a write of 3.1 s. Neither was traced, and both pass without it, so it was undone. The late write may be a bug of its own, which that change only brought to light.
+Heeding the prompt reply only in the pause before a resend has not been tried.
