@@ -1,7 +1,7 @@
-//! Data directories written by earlier builds, kept as bytes in `tests/formats/VERSION`.
+//! Data directories written by earlier builds, kept as bytes in `tests/formats`.
 //!
 //! If this fails, a change has made stored data unreadable. Raise the format version in the storage
-//! crate, teach the node to read the old one, and add a folder with `tests/formats/write`.
+//! crate, and teach the node to read the old one. `tests/formats/write` makes the archive of a format.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -12,7 +12,7 @@ use anyhow::Result;
 use cartwheel_harness::{Client, Cluster, Spec};
 use serde_json::{Value, json};
 
-use crate::{Run, cartwheel, spec};
+use crate::{BINARY, Run, cartwheel, expect_in, spec};
 
 fn formats() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats")
@@ -91,6 +91,16 @@ fn format_3_is_refused_with_advice() -> Result<()> {
         ..spec(1)
     })?;
     assert_directory_is_refused(&cluster, 3)
+}
+
+/// Every kind of row, in tables, logs, hints and a backup, on replicas that differ.
+#[test]
+fn the_clusters_that_earlier_builds_left_show_what_they_showed() -> Result<()> {
+    let said = Command::new(formats().join("check"))
+        .env("CARTWHEEL", BINARY)
+        .text()?;
+    expect_in(&said, "\n0 of ");
+    Ok(())
 }
 
 #[test]
