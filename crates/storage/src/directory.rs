@@ -12,7 +12,7 @@
 //! db-<fingerprint>.deleted/   one of those while it is being deleted
 //! ```
 //!
-//! The fingerprint is a hash of the identity. A folder's name outlives damage to any file, so a
+//! The fingerprint is a hash of the cluster and the node's name. A folder's name outlives damage to any file, so a
 //! node that has lost its `identity` can still tell its own data from a stranger's.
 
 use std::fs::{self, File, Permissions, TryLockError};
@@ -23,10 +23,14 @@ use std::path::{Path, PathBuf};
 use cartwheel_disk::DiskError;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::files::{create_private, failed, list, sync};
+use crate::files::{create_private, failed, list, rename, sync};
 
 /// The version of everything in a data directory, the protocol's keys and rows included.
-const FORMAT: &str = "4";
+const FORMAT: &str = "5";
+/// The formats that this build reads. A directory is relabelled and not rewritten, so it may hold entries of each.
+const READABLE: [&str; 2] = ["4", FORMAT];
+/// The format whose identity names the engine's folder in every later one, so that relabelling moves nothing.
+const FORMAT_OF_FOLDER_NAMES: &str = "4";
 const IDENTITY: &str = "identity";
 const ENGINE_PREFIX: &str = "db-";
 
@@ -64,9 +68,9 @@ pub enum OpenError {
         expected: String,
     },
     #[error(
-        "{dir} has format version {found}, and this build reads only version {FORMAT}: run the Cartwheel \
+        "{dir} has format version {found}, and this build reads only versions {}: run the Cartwheel \
          release that wrote it, or start a new cluster with an empty --data-dir and copy the data over \
-         through the API"
+         through the API", READABLE.join(" and ")
     )]
     UnknownFormat { dir: PathBuf, found: String },
     #[error(
@@ -78,11 +82,11 @@ pub enum OpenError {
     Disk { dir: PathBuf, source: DiskError },
 }
 
-/// Refuses a data directory or a backup that says it has another format. It changes nothing.
+/// Refuses a data directory or a backup in a format that this build cannot read. It changes nothing.
 pub fn check_format(root: &Path) -> Result<(), OpenError> {
     let dir = root.to_owned();
     match Label::read(root) {
-        Ok(Some(label)) if label.format != FORMAT => Err(OpenError::UnknownFormat {
+        Ok(Some(label)) if !label.is_readable() => Err(OpenError::UnknownFormat {
             dir,
             found: label.format,
         }),
@@ -145,6 +149,8 @@ pub struct Directory {
 impl Directory {
     /// A new directory gets its engine from `create` before it gets its identity. So one that has an identity and no
     /// engine has lost it.
+    ///
+    /// One of an earlier format is relabelled before anything else is written, so that builds that would misread it refuse it.
     pub fn claim(
         root: &Path,
         identity: &Identity,
@@ -170,7 +176,19 @@ impl Directory {
             lock,
         };
         match Label::read(root).map_err(disk)? {
-            Some(found) => directory.label.expect(found, dir())?,
+            Some(found) => {
+                let was = found.format.clone();
+                directory.label.expect(found, dir())?;
+                if was == FORMAT {
+                    // The last start may have ended before its relabelling was durable.
+                    sync(root).map_err(disk)?;
+                } else {
+                    directory.label.write(root).map_err(disk)?;
+                    tracing::info!(
+                        "the data directory had format {was}, and now has {FORMAT}, which earlier builds refuse"
+                    );
+                }
+            }
             None if directory.holds_a_stranger().map_err(disk)? => {
                 return Err(OpenError::OtherOwner { dir: dir() });
             }
@@ -221,6 +239,7 @@ impl Drop for Directory {
 
 /// What the identity file says. Every later format keeps these three lines and the checksum after
 /// them, so that this build can refuse it by name.
+#[derive(Clone)]
 struct Label {
     format: String,
     cluster: String,
@@ -249,7 +268,15 @@ impl Label {
     }
 
     fn folder(&self) -> String {
-        format!("{ENGINE_PREFIX}{}", self.fingerprint())
+        let named_after = Self {
+            format: FORMAT_OF_FOLDER_NAMES.into(),
+            ..self.clone()
+        };
+        format!("{ENGINE_PREFIX}{}", named_after.fingerprint())
+    }
+
+    fn is_readable(&self) -> bool {
+        READABLE.contains(&self.format.as_str())
     }
 
     /// `None` if the file is missing or damaged.
@@ -272,17 +299,18 @@ impl Label {
         (field("checksum ")? == label.fingerprint()).then_some(label)
     }
 
-    /// A crash may leave the file torn, which is damage like any other.
+    /// A crash leaves the old file or the new one.
     fn write(&self, root: &Path) -> io::Result<()> {
-        let mut file = File::create(root.join(IDENTITY))?;
+        let partial = root.join(IDENTITY).with_added_extension("partial");
+        let mut file = File::create(&partial)?;
         file.set_permissions(Permissions::from_mode(0o600))?;
         file.write_all(format!("{}checksum {}\n", self.lines(), self.fingerprint()).as_bytes())?;
         file.sync_all()?;
-        sync(root)
+        rename(&partial, &root.join(IDENTITY))
     }
 
     fn expect(&self, found: Self, dir: PathBuf) -> Result<(), OpenError> {
-        if found.format != self.format {
+        if !found.is_readable() {
             Err(OpenError::UnknownFormat {
                 dir,
                 found: found.format,

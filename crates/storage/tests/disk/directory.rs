@@ -124,3 +124,31 @@ fn one_written_by_an_earlier_build_still_opens() {
             .collect()
     );
 }
+
+/// A build of format 4 refuses whatever says another.
+#[test]
+fn one_of_an_earlier_format_is_relabelled_by_its_own_node_only() {
+    let node = Node::copy_of(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-4"));
+    let other = Identity {
+        node_name: "west-1".into(),
+        ..identity()
+    };
+    assert_refused(node.dir.path(), other, "--name east-1");
+
+    // What a crash in the middle of relabelling leaves.
+    fs::write(node.dir.path().join("identity.partial"), "form").unwrap();
+    let before = everything(&node.open()).unwrap();
+    let label = fs::read_to_string(node.dir.path().join("identity")).unwrap();
+    assert!(label.starts_with("format 5\n"), "{label}");
+    assert_eq!(before.len(), 25);
+    assert_eq!(everything(&node.open()).unwrap(), before);
+}
+
+#[test]
+fn one_that_cannot_be_relabelled_is_not_written_to() {
+    let node = Node::copy_of(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-4"));
+    fs::create_dir(node.dir.path().join("identity.partial")).unwrap();
+    let before = contents(node.dir.path());
+    assert!(Storage::open(node.dir.path(), identity(), Options::default()).is_err());
+    assert_eq!(contents(node.dir.path()), before);
+}
