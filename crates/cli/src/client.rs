@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail};
 use cartwheel_admin::api::Overview;
 use cartwheel_admin_client::{Advice, Trust};
 pub use cartwheel_admin_client::{Client, JSON};
+use cartwheel_runtime::files::text_of;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 
@@ -51,7 +52,8 @@ impl Connection {
         let (scheme, host) = self.addr.split_once("://").unwrap_or((implied, &self.addr));
         let token = match &self.token_file {
             Some(path) => Some(
-                fs::read_to_string(path)
+                fs::read(path)
+                    .map(|bytes| text_of(&bytes))
                     .with_context(|| format!("cannot read {}", path.display()))?,
             ),
             None => std::env::var("CARTWHEEL_TOKEN").ok(),

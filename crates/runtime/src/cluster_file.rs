@@ -1,8 +1,8 @@
 //! The cluster file: what every node of one cluster has in common.
 
-use std::fs::{self, OpenOptions};
-use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::fs;
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
@@ -13,6 +13,8 @@ use cartwheel_protocol::{DEFAULT_MAX_CART_BYTES, HIGHEST_MAX_CART_BYTES, Reads, 
 use cartwheel_ring::{ClusterHasher, Domain, Layout, SLOTS};
 use cartwheel_storage::RESTORED_AS;
 use serde::Deserialize;
+
+use crate::files::{IfExists, text_of, write_durably};
 
 const MAX_PARTITIONS: usize = SLOTS as usize;
 const MAX_DATACENTERS: usize = 16;
@@ -82,17 +84,6 @@ pub enum ClusterFileError {
     Wrong(PathBuf, String),
 }
 
-/// Writes a file that only its owner can read. It never replaces one.
-pub(crate) fn create_private(path: &Path, text: &str) -> io::Result<()> {
-    let mut file = OpenOptions::new()
-        .write(true)
-        .create_new(true)
-        .mode(0o600)
-        .open(path)?;
-    file.write_all(text.as_bytes())?;
-    file.sync_all()
-}
-
 fn unix_seconds() -> u64 {
     UNIX_EPOCH.elapsed().map_or(0, |age| age.as_secs())
 }
@@ -154,11 +145,9 @@ impl ClusterFile {
 
     pub fn load(path: &Path) -> Result<Self, ClusterFileError> {
         let read = || {
-            let file = fs::File::open(path)?;
-            Ok((
-                file.metadata()?.permissions().mode(),
-                io::read_to_string(file)?,
-            ))
+            let (mut file, mut bytes) = (fs::File::open(path)?, Vec::new());
+            file.read_to_end(&mut bytes)?;
+            Ok((file.metadata()?.permissions().mode(), text_of(&bytes)))
         };
         let (mode, text) = read().map_err(|error| ClusterFileError::Read(path.into(), error))?;
         if mode & 0o022 != 0 {
@@ -176,22 +165,26 @@ impl ClusterFile {
 
     /// Writes a file that only its owner can read. It never replaces one.
     pub fn create(&self, path: &Path) -> Result<(), ClusterFileError> {
-        create_private(path, &self.render()).map_err(|error| match error.kind() {
+        self.write(path, IfExists::Refuse)
+    }
+
+    /// Replaces a file in one step, so that a node never reads half of it. Its owner and mode stay.
+    pub fn replace(&self, path: &Path) -> Result<(), ClusterFileError> {
+        self.write(path, IfExists::Replace)
+    }
+
+    fn write(&self, path: &Path, if_exists: IfExists) -> Result<(), ClusterFileError> {
+        let text = self.render();
+        let written = write_durably(path, if_exists, |file| file.write_all(text.as_bytes()));
+        written.map_err(|error| match error.kind() {
             ErrorKind::AlreadyExists => ClusterFileError::Exists(path.into()),
             _ => ClusterFileError::Write(path.into(), error),
         })
     }
 
-    /// Replaces a file in one step, so that a node never reads half of it.
-    pub fn replace(&self, path: &Path) -> Result<(), ClusterFileError> {
-        let draft = path.with_added_extension(format!("{}.new", std::process::id()));
-        self.create(&draft)?;
-        fs::rename(&draft, path).map_err(|error| ClusterFileError::Write(path.into(), error))
-    }
-
-    /// Whether it is so old that nodes with empty disks are more likely wiped than new.
+    /// Whether it is so old that nodes with empty disks are more likely wiped than new. A date far ahead proves nothing either.
     pub(crate) fn is_old(&self) -> bool {
-        unix_seconds().saturating_sub(self.created) > NEW_FOR_SECONDS
+        unix_seconds().abs_diff(self.created) > NEW_FOR_SECONDS
     }
 
     /// N.

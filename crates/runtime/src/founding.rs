@@ -65,15 +65,12 @@ mod tests {
         assert!(FoundingNote::if_unwritten(&path, &first).is_none());
         assert!(FoundingNote::if_unwritten(&path, &second).is_some());
         assert!(FoundingNote::if_unwritten(&dir.path().join("no/cluster.toml"), &second).is_none());
-        assert!(
-            FoundingNote::if_unwritten(
-                &path,
-                &ClusterFile {
-                    created: 0,
-                    ..second
-                }
-            )
-            .is_none()
-        );
+        for created in [0, 1000 * second.created] {
+            let misdated = ClusterFile {
+                created,
+                ..second.clone()
+            };
+            assert!(FoundingNote::if_unwritten(&path, &misdated).is_none());
+        }
     }
 }

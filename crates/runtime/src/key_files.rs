@@ -1,7 +1,7 @@
 //! The files that admit nodes to a cluster: the operator's admission key, and a node's credential file.
 
 use std::fs;
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
@@ -10,7 +10,8 @@ use base64::prelude::BASE64_STANDARD as BASE64;
 use cartwheel_transport::{AdmissionKey, AdmissionPublicKey, Credential, NodeKey};
 use serde::Deserialize;
 
-use crate::cluster_file::{ClusterFile, Secret, create_private};
+use crate::cluster_file::{ClusterFile, Secret};
+use crate::files::{IfExists, text_of, write_durably};
 
 #[derive(Debug, thiserror::Error)]
 pub enum KeyFileError {
@@ -141,9 +142,14 @@ pub fn create_credential_file(path: &Path, key: &NodeKey) -> Result<(), KeyFileE
 }
 
 fn read(path: &Path) -> Result<String, KeyFileError> {
-    fs::read_to_string(path).map_err(|error| KeyFileError::Read(path.into(), error))
+    fs::read(path)
+        .map(|bytes| text_of(&bytes))
+        .map_err(|error| KeyFileError::Read(path.into(), error))
 }
 
 fn write(path: &Path, text: &str) -> Result<(), KeyFileError> {
-    create_private(path, text).map_err(|error| KeyFileError::Write(path.into(), error))
+    write_durably(path, IfExists::Refuse, |file| {
+        file.write_all(text.as_bytes())
+    })
+    .map_err(|error| KeyFileError::Write(path.into(), error))
 }

@@ -12,6 +12,7 @@ mod directory;
 mod disk;
 mod driver;
 mod entropy;
+pub mod files;
 mod founding;
 mod handle;
 pub mod huge_pages;

@@ -1,22 +1,24 @@
-//! Who may do what. The tokens file has a role and a secret on each line:
+//! Who may do what. The tokens file has a role and the hash of a secret on each line:
 //!
 //! ```text
-//! write 5f0c…   # the storefront
+//! write blake3:5f0c…   # the storefront
 //! ```
+//!
+//! So whoever takes the file from a machine has no token. A line may also have the secret itself in place of its hash.
 //!
 //! API tokens have nothing to do with the session tokens that writes return.
 
-use std::fs::OpenOptions;
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
+use cartwheel_runtime::files::{IfExists, text_of, write_durably};
 use clap::ValueEnum;
 
 use super::secret_file::{SecretFile, read_private};
 
 const MIN_SECRET_BYTES: usize = 16;
+const HASH_PREFIX: &str = "blake3:";
 
 /// Each role may also do what those before it may.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
@@ -91,7 +93,7 @@ impl ApiTokens {
                 };
             }
         };
-        let tokens = Self::parse(&String::from_utf8_lossy(&file.bytes));
+        let tokens = Self::parse(&text_of(&file.bytes));
         let describe = |fault| format!("the tokens file {} is wrong: {fault}", path.display());
         let exposure = file
             .ensure_private(path)
@@ -157,6 +159,17 @@ impl Grant {
         let Ok(role) = role else {
             bail!("line {number} must start with read, write, admin or metrics")
         };
+        if let Some(digits) = secret.strip_prefix(HASH_PREFIX) {
+            let Ok(proof) = blake3::Hash::from_hex(digits).map(Proof) else {
+                bail!("the hash on line {number} must have 64 hexadecimal digits")
+            };
+            return Ok(Some(Self { proof, role }));
+        }
+        // In quotes or capitals, a hash would pass for a secret, which anyone who reads the file could present.
+        ensure!(
+            !secret.to_ascii_lowercase().contains(HASH_PREFIX),
+            "the hash on line {number} must start with {HASH_PREFIX}"
+        );
         let is_long = secret.len() >= MIN_SECRET_BYTES;
         ensure!(
             is_long,
@@ -169,13 +182,18 @@ impl Grant {
     }
 }
 
-/// Adds a new token to a tokens file, which it creates if need be, and returns the secret.
+/// Adds a new token to a tokens file, which it creates if need be, and returns the secret. The file gets only its hash.
 pub fn add_token(path: &Path, role: Role, note: &str) -> anyhow::Result<String> {
     let old = if path.exists() {
         read_private(path)?
     } else {
         Vec::new()
     };
+    ensure!(
+        !old.contains(&0),
+        "{} is not in UTF-8: save it as that, and try again",
+        path.display()
+    );
     let secret = format!("{:032x}", rand::random::<u128>());
     let separator = if old.last().is_some_and(|byte| *byte != b'\n') {
         "\n"
@@ -187,15 +205,10 @@ pub fn add_token(path: &Path, role: Role, note: &str) -> anyhow::Result<String> 
     } else {
         format!("  # {}", note.escape_debug())
     };
-    let line = format!("{separator}{} {secret}{note}\n", role.name());
-    let file = OpenOptions::new()
-        .append(true)
-        .create(true)
-        .mode(0o600)
-        .open(path);
-    let written = file.and_then(|mut file| {
+    let Proof(hash) = Proof::of(secret.as_bytes());
+    let line = format!("{separator}{} {HASH_PREFIX}{hash}{note}\n", role.name());
+    let written = write_durably(path, IfExists::Append, |file| {
         file.write_all(line.as_bytes())
-            .and_then(|()| file.sync_all())
     });
     written.with_context(|| format!("cannot write {}", path.display()))?;
     Ok(secret)
@@ -222,6 +235,45 @@ mod tests {
 
         fs::set_permissions(&path, Permissions::from_mode(0o644)).unwrap();
         assert!(ApiTokens::read(&path).fault.unwrap().contains("chmod 600"));
+    }
+
+    #[test]
+    fn nothing_in_the_file_is_a_token() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("tokens");
+        let secret = add_token(&path, Role::Admin, "").unwrap();
+        let (text, tokens) = (fs::read_to_string(&path).unwrap(), ApiTokens::read(&path));
+        assert!(!text.contains(&secret));
+        for word in text.split_whitespace().chain(text.trim().split(':')) {
+            assert_eq!(tokens.role_of(Proof::of(word.as_bytes())), None);
+        }
+    }
+
+    #[test]
+    fn a_file_grants_the_same_however_an_editor_has_saved_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("tokens");
+        let (hashed, plain) = (
+            add_token(&path, Role::Read, "shop").unwrap(),
+            "p".repeat(16),
+        );
+        let text = format!("{}admin {plain}\n", fs::read_to_string(&path).unwrap());
+        let marked = format!("\u{feff}{text}");
+        let wide = Vec::from_iter(marked.encode_utf16().flat_map(u16::to_le_bytes));
+        let [cr, crlf] = ["\r", "\r\n"].map(|end| text.replace('\n', end).into_bytes());
+        for bytes in [marked.as_bytes(), &cr, &crlf, &wide] {
+            fs::write(&path, bytes).unwrap();
+            let added = add_token(&path, Role::Write, "");
+            let tokens = ApiTokens::read(&path);
+            let role_of = |secret: &str| tokens.role_of(Proof::of(secret.as_bytes()));
+            assert_eq!(tokens.fault, None);
+            assert_eq!(role_of(&hashed), Some(Role::Read));
+            assert_eq!(role_of(&plain), Some(Role::Admin));
+            match added {
+                Ok(added) => assert_eq!(role_of(&added), Some(Role::Write)),
+                Err(error) => assert!(bytes == wide && error.to_string().contains("UTF-8")),
+            }
+        }
     }
 
     #[test]
@@ -272,6 +324,8 @@ mod tests {
             ("\nhunter2hunter2hunter2", "line 2 must have a role"),
             ("hunter2hunter2hunter2 read", "must start with read"),
             ("read hunter2", "at least 16"),
+            ("read blake3:hunter2hunter2", "64 hexadecimal digits"),
+            ("read 'blake3:hunter2hunter2'", "must start with blake3:"),
         ] {
             let error = ApiTokens::parse(text).fault.unwrap();
             assert!(

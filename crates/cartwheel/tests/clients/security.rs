@@ -205,10 +205,9 @@ fn each_token_has_its_role_until_it_is_taken_away() -> Result<()> {
     assert_eq!(till.say("HINCRBY k mug 1")?, ":1");
 
     let next = new_token(&file, "write")?;
-    fs::write(
-        &file,
-        fs::read_to_string(&file)?.replace(&format!("write {writer}\n"), ""),
-    )?;
+    let text = fs::read_to_string(&file)?;
+    let writers_line = text.lines().find(|line| line.starts_with("write "));
+    fs::write(&file, text.replace(writers_line.unwrap(), ""))?;
     wait_for(
         "the old token to stop working, even on an open connection",
         PATIENCE,

@@ -5,6 +5,7 @@ mod backup_in_outage;
 mod commands;
 mod dashboard;
 mod documents;
+mod files;
 mod format;
 mod machine;
 mod metrics;
