@@ -1,8 +1,7 @@
 //! Moving a guest's cart into a shopper's own, as a shop does at login.
 //!
-//! An [`Attempt`] has the rules, and this module makes its reads and writes. A move cannot be undone, so it must not rest
-//! on a read that lacks a write. Any one owner may be alone in having a degraded write. So every read of the guest's cart
-//! is a strict read of all its owners, and the merge is refused if one is out of reach.
+//! An [`Attempt`] has the rules, and this module makes its reads and writes. Claims are saved on a majority of the
+//! guest's owners, and every read of that cart is a strict read of a majority, so of two attempts one sees the other.
 
 use std::time::{Duration, Instant};
 
@@ -27,7 +26,7 @@ const BACKUP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(Debug, thiserror::Error)]
 pub enum Inexact {
     #[error(
-        "a merge needs every owner of the guest's cart, and one is out of reach or catching up; this attempt moved nothing, so try again later"
+        "a merge needs most owners of the guest's cart, and they are out of reach or catching up; this attempt moved nothing, so try again later"
     )]
     OwnerMissing,
     #[error("the guest's cart kept changing; this attempt moved nothing, so try again")]
@@ -213,7 +212,7 @@ impl Merge {
         let (mut both_bytes, mut max_bytes) = (None, SMALL_ROW_BYTES);
         loop {
             let read = Read {
-                r: Some(store.checker.replicas),
+                r: Some(store.checker.replicas / 2 + 1),
                 strict: true,
                 evidence: Evidence::Clocks,
                 ..Read::of(self.guest.clone())

@@ -30,7 +30,7 @@ pub struct MergeReceipt {
 /// Move a guest's cart into this one
 ///
 /// Quantities add up, and details come along. After a 503 or no answer, send it again. No unit is added twice,
-/// however merges are repeated or overlap. It gets a 503 unless every owner of the guest's cart is in reach, and a 409
+/// however merges are repeated or overlap. It gets a 503 unless most owners of the guest's cart are in reach, and a 409
 /// while the lines are being merged into another cart.
 #[utoipa::path(
     post, path = "/v1/carts/{key}/merge-from/{guest}", tag = "carts",
