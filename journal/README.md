@@ -196,8 +196,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [One dot stands for a whole record](bug-one-dot-stands-for-a-record.md) (fixed): after an edit of one of a retried request's lines, a strict read could count the others twice.
 - [A failing Redis read made clients repeat the adds beside it](bug-tryagain-repeats-adds.md) (fixed): it gets `-TRYAGAIN` only where a resend is harmless, and fails before the client times out.
 - [A power cut undid a read's sharing of a record](bug-power-cut-undoes-a-reads-sharing.md) (fixed in part): with a lost disk as well, a retry brought a removed item back. Any read's context now carries about sixteen records.
-- [A power cut and a lost disk left half of a request](bug-power-cut-leaves-half-a-request.md) (open): burials overflow sooner than was thought, and a quorum read is no shield.
-- [A request was seen in part](bug-request-seen-in-part.md) (fixed, but for a copy that is very far behind): an edit repeats removals only in the lines that it replaces.
+- [A power cut and a lost disk left half of a request](bug-power-cut-leaves-half-a-request.md) (fixed): burials overflow sooner than was thought, and a quorum read is no shield.
+- [A request was seen in part](bug-request-seen-in-part.md) (fixed): an edit repeats removals only in the lines that it replaces.
 - [A retried put showed on two pages](bug-twins-on-two-pages.md) (fixed): a cursor carries the dots that its pages showed.
 - [An add to text can be saved and never show](bug-add-to-text-in-a-cut.md) (open).
 - [`HINCRBY` can give a wrong answer](bug-hincrby-answers-wrongly.md) (fixed): it is now refused on text, answered in turn, and nil when the quantity is not known.

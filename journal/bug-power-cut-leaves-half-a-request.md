@@ -1,6 +1,6 @@
 # A power cut and a lost disk left half of a request
 
-*2027-01-06. Status: open.*
+*2027-01-06. Status: fixed, since [burials have no cap](bug-request-seen-in-part.md#the-cap-is-gone).*
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A request was seen in part
 
-*2027-01-05. Status: fixed, but for a copy that is very far behind.*
+*2027-01-05. Status: fixed. The last case went with [the cap on burials](#the-cap-is-gone).*
 
 ## How it showed
 
@@ -59,3 +59,10 @@ A burial ends only dots that the edit used to end anyway, so it can lose nothing
   (`the_burials_in_a_token_are_bounded_and_count_towards_its_size`).
 - The limit of 256 counts fields too. So edits of 256 lines reach it on a copy that lacks a single dead dot.
 - Three planted bugs now need burials switched off as well, since either rule passes their stories alone. With only that, the code is as it was when those stories passed, so each still tests its own rule.
+
+## The cap is gone
+
+*2027-01-08.* Beyond 256 burials a stored row took their dots for dead, and that guess was the case that was left. We had taken the cap for a bound on the row. It was hardly one: a buried run and
+a dead run both take three bytes, so it saved only the four bytes of each edited field in each group of dots.
+
+A row now keeps every burial. One with over 24 asks the owners for their rows, as one with many gaps does, and `backfills` counts both. Only a fallback that reaches no owner goes on growing. No format has changed.

@@ -152,7 +152,7 @@ counters! {
     declined_no_disk,
     /// Deltas turned away because they made no sense
     declined_malformed,
-    /// Rows asked for because a copy had too many gaps
+    /// Rows asked for because a copy had too many gaps or burials
     backfills,
     /// Rows let go after every owner had them on disk
     rows_released,

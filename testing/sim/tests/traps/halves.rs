@@ -4,6 +4,7 @@ use cartwheel_checker::{Change, OperationId, Read, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, remove, seconds, set};
 
+use crate::sharing::show_from_memory;
 use crate::{may_bring_rows, neighbours, nine};
 
 const A: Host = 0;
@@ -168,4 +169,62 @@ fn a_removal_ends_the_older_versions_of_its_line_where_they_turn_up_later() {
         }
         assert_eq!(in_the_end(&mut cluster, &key), "nothing");
     }
+}
+
+/// No read is degraded, and the cart has had four removals. The fallbacks get edits of 151 lines, and count a line again for
+/// each later context, so they hold hundreds of burials.
+#[test]
+fn an_edit_after_a_quorum_read_and_a_power_cut_does_not_spread_half_of_a_request() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let a = cluster.owners(&key)[0];
+    let mut filling = on_every_owner("mug");
+    let lines = (0..153).map(|line| Change::Add(format!("line {line}"), 1));
+    filling.changes.extend(lines);
+    cluster.save(a, &key, filling);
+    let mut edits = Vec::new();
+    for shopper in 0..3 {
+        let line = |number| format!("line {}", 51 * shopper + number);
+        let removal = remove(cluster.read(a, &key), &line(0));
+        cluster.save(a, &key, Write { w: 3, ..removal });
+        let mut edit = remove(cluster.read(a, &key), &line(1));
+        (edit.changes).extend((2..51).map(|number| Change::Remove(line(number))));
+        edits.push(edit);
+    }
+    let mut swap = remove(cluster.read(a, &key), "mug");
+    swap.changes.push(Change::Add("pen".into(), 1));
+    let seen = show_from_memory(&mut cluster, &key, [swap]);
+    assert!(cluster.says(seen).ends_with("1 pen"));
+
+    let cut_off = &cluster.strangers(&key)[..2];
+    cluster.isolate(cut_off);
+    for edit in [set(seen, "hat", 1)].into_iter().chain(edits) {
+        cluster.save(cut_off[0], &key, edit);
+    }
+    cluster.heal();
+    cluster.run_for(seconds(5));
+    let left = in_the_end(&mut cluster, &key);
+    assert!(
+        left.contains("mug") != left.contains("pen"),
+        "half of a request stays for good: {left}"
+    );
+}
+
+#[test]
+fn a_fallback_with_many_burials_gets_the_row_from_an_owner() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let owners = cluster.owners(&key);
+    cluster.save(owners[0], &key, on_every_owner("mug"));
+    let removal = remove(cluster.read(owners[0], &key), "mug");
+    cluster.save(owners[0], &key, removal);
+    let mut edit = set(cluster.read(owners[0], &key), "hat", 1);
+    (edit.changes).extend((0..30).map(|line| Change::Remove(format!("line {line}"))));
+    cluster.isolate(&owners[1..]);
+    cluster.save(owners[0], &key, edit);
+    cluster.run_for(seconds(1));
+
+    let strangers = cluster.strangers(&key).into_iter();
+    let copies = Vec::from_iter(strangers.map(|host| cluster.stored(host, &key)));
+    assert!(copies.iter().any(|copy| copy.has_line(b"hat")));
+    assert!(copies.iter().all(|copy| copy.burial_count() == 0));
+    cluster.finish();
 }
