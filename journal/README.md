@@ -76,6 +76,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 - [Redis pipelines](redis-pipelines.md): commands run concurrently and stay in order for each key, and a queue beat futures by about a fifth.
 - [Stock Redis clients](stock-clients.md): pinging before giving out the cluster's map cut failover to about a second.
+- [Errors, statuses and commands keep the meanings that clients give them](words-that-clients-know.md): stock clients act on them unasked.
 - [Transactions](transactions.md): `MULTI` works on one key, after refusing it let discarded writes through.
 - [Strings and details](reserved-fields.md): they are fields that no client can name, and a key that got both a `SET` and an `HSET` shows both.
 - [Merging a guest's cart](merging-carts.md) (superseded): the merge first stored what it would move, so that a retry repeated exactly the same add.

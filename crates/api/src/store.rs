@@ -22,7 +22,7 @@ pub enum Failure {
     CannotList,
     /// Nothing was written.
     #[error(
-        "too few owners of this key are reachable and caught up; try again shortly, or send READONLY to accept stale answers"
+        "too few owners of this key are reachable and caught up; try again shortly, or send CART.STALE ON to accept stale answers"
     )]
     MayBeStale,
     #[error("this node is stopping; ask another")]

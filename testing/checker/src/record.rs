@@ -196,7 +196,7 @@ pub enum Outcome {
     },
     /// A write's answer.
     Saved { degraded: bool },
-    /// 503. A write may still appear.
+    /// 503 or 504. A write may still appear.
     Refused,
     /// 4xx. Nothing was written.
     Rejected,

@@ -135,7 +135,7 @@ fn ask(
         })
     })?;
     let is_refusal = |error: &str| {
-        ["UNCONFIRMED", "UNAVAILABLE"]
+        ["UNCONFIRMED", "UNAVAILABLE", "CLUSTERDOWN_"]
             .iter()
             .any(|code| error.starts_with(code))
     };

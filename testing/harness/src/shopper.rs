@@ -461,7 +461,7 @@ impl Shopper {
         let body = answer.as_ref().ok().and_then(|answer| answer.json().ok());
         let outcome = match (&answer, &body) {
             (_, Some(body)) => success(key, &request, body, door == Door::Http),
-            (Ok(answer), _) if answer.status == 503 => Outcome::Refused,
+            (Ok(answer), _) if matches!(answer.status, 503 | 504) => Outcome::Refused,
             (Ok(answer), _) if answer.body == NOT_A_NUMBER.as_bytes() => Outcome::NotANumber,
             (Ok(answer), _) => {
                 eprintln!(

@@ -23,7 +23,7 @@ use tower_service::Service;
 
 use super::body::{body_limit, read_body};
 use super::guard::Caller;
-use super::{Problem, Reservation, fast_path, problem};
+use super::{Problem, Reservation, fast_path, modifiers, problem};
 use crate::auth::{Proof, Role};
 use crate::limits::{ALLOWANCE_BYTES, Client, MemoryPermit, Pool, Rejection, WaitingOn};
 use crate::listener::{Shared, Stop, Stream};
@@ -150,6 +150,7 @@ async fn route(
             .authenticate(proof, role)
             .map_err(|_| too_many_connections())?;
     }
+    modifiers::check(&request)?;
     let (head, body) = request.into_parts();
     let mut request = Request::from_parts(head, Body::empty());
     let mut _body_permit = None;

@@ -20,7 +20,7 @@ use super::plain::{NotPlain, Plain};
 use super::{Problem, READY_PATH, Ready, Receipt, problem};
 use crate::limits::{ALLOWANCE_BYTES, Client, MemoryPermit, WaitingOn, read_within_budget};
 use crate::listener::{Shared, Stop, Stream};
-use crate::store::{self, Failure};
+use crate::store;
 
 const BUFFER_BYTES: usize = 1 << 10;
 const KEPT_BUFFER_BYTES: usize = 2 << 10;
@@ -134,22 +134,22 @@ async fn answer(
         .expect("a plain request reads or writes one cart")
         .clone();
     let mut permit = None;
-    let written: Result<_, Failure> = match request {
+    let written = match request {
         Request::Read(read) => {
             let outcome;
             (outcome, permit) = read_within_budget(&store.handle, client, read, None).await;
-            store::found(outcome).map(|found| put_json(&Cart::new(store, &key, &found), output))
+            store::found(outcome)
+                .map(|found| put_json(&Cart::new(store, &key, &found), output))
+                .map_err(Problem::from)
         }
-        Request::Write(write) => store
-            .write(client, write)
+        Request::Write(write) => Receipt::of(store, client, write)
             .await
-            .map(|saved| put_json(&Receipt::new(store, &key, &saved), output)),
+            .map(|receipt| put_json(&receipt, output)),
         _ => unreachable!("a plain request reads or writes one cart"),
     };
-    let Err(failure) = written else {
+    let Err(problem) = written else {
         return (StatusCode::OK, permit);
     };
-    let problem = Problem::from(failure);
     put_json(&problem, output);
     (problem.status(), None)
 }

@@ -60,6 +60,7 @@ pub async fn merge_carts(
     let no_writes = OwnWrites::new(&shared.limits);
     let Merged { token, degraded } = merge
         .run(&shared.store, reservation.client(), &no_writes)
-        .await?;
+        .await
+        .map_err(Problem::of_repeatable)?;
     Ok(Json(MergeReceipt { token, degraded }))
 }

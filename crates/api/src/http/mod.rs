@@ -10,6 +10,7 @@ mod fast_path;
 mod guard;
 mod listing;
 mod merge;
+mod modifiers;
 mod objects;
 mod parameters;
 mod plain;
@@ -24,8 +25,8 @@ use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use axum::{Json, Router};
 use bytes::Bytes;
-use cartwheel_protocol::{Saved, Write};
-use cartwheel_ring::Key;
+use cartwheel_causal::Change;
+use cartwheel_protocol::{Edit, Write};
 use serde::Serialize;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::{OpenApi, ToSchema};
@@ -42,6 +43,7 @@ pub(crate) use self::plain::Plain;
 pub use self::problem::Problem;
 pub use self::reservation::Reservation;
 pub use crate::check::{decode_page, encode_page};
+use crate::limits::Client;
 use crate::listener::Shared;
 use crate::store::Store;
 
@@ -149,14 +151,29 @@ struct Receipt {
 }
 
 impl Receipt {
-    fn new(store: &Store, key: &Key, saved: &Saved) -> Self {
-        let (token, context) = store.receipt(key, saved);
-        Self {
+    /// Makes the write.
+    async fn of(store: &Store, client: &Client, write: Write) -> Result<Self, Problem> {
+        let key = write.key.clone();
+        let problem = match is_safe_to_repeat(&write) {
+            true => Problem::of_repeatable,
+            false => Problem::from,
+        };
+        let saved = store.write(client, write).await.map_err(problem)?;
+        let (token, context) = store.receipt(&key, &saved);
+        Ok(Self {
             token,
             context,
             degraded: saved.degraded,
-        }
+        })
     }
+}
+
+/// A removal takes only what its context saw, however often it is made.
+fn is_safe_to_repeat(write: &Write) -> bool {
+    let removes = |change: &Change| matches!(change, Change::Remove { .. } | Change::Clear);
+    write.idempotency_key.is_some()
+        || matches!(write.edit, Edit::Delete)
+        || matches!(&write.edit, Edit::Cart(changes) if changes.iter().all(removes))
 }
 
 async fn save(
@@ -164,7 +181,7 @@ async fn save(
     reservation: &Reservation,
     write: Write,
 ) -> Result<Json<Receipt>, Problem> {
-    let key = write.key.clone();
-    let saved = shared.store.write(reservation.client(), write).await?;
-    Ok(Json(Receipt::new(&shared.store, &key, &saved)))
+    Receipt::of(&shared.store, reservation.client(), write)
+        .await
+        .map(Json)
 }

@@ -10,7 +10,7 @@ use httparse::Status;
 
 use super::extract::{IDEMPOTENCY_KEY, Query, key_in};
 use super::guard::Caller;
-use super::{READY_PATH, carts, decode_write};
+use super::{READY_PATH, carts, decode_write, modifiers};
 use crate::check::Checker;
 
 const MAX_BYTES: usize = 16 << 10;
@@ -76,6 +76,7 @@ impl<'a> Plain<'a> {
                 {
                     return None;
                 }
+                _ if modifiers::objection(header.name, header.value).is_some() => return None,
                 _ => continue,
             };
             slot.replace(header.value).is_none().then_some(())?;

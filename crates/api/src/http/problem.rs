@@ -38,6 +38,17 @@ impl Problem {
         }
     }
 
+    /// The failure of a request that counts once however often it is sent, which clients may therefore repeat unasked.
+    pub(super) fn of_repeatable(failure: Failure) -> Self {
+        let problem = Self::from(failure);
+        match problem.status() {
+            StatusCode::GATEWAY_TIMEOUT => {
+                Self::new(StatusCode::SERVICE_UNAVAILABLE, problem.detail)
+            }
+            _ => problem,
+        }
+    }
+
     pub(super) fn status(&self) -> StatusCode {
         StatusCode::from_u16(self.status).expect("it was made from one")
     }
@@ -68,6 +79,10 @@ impl From<Failure> for Problem {
             Failure::Wrong(_) | Failure::Abandoned => StatusCode::BAD_REQUEST,
             Failure::Refused(Refusal::IdempotencyKeyReused) => StatusCode::UNPROCESSABLE_ENTITY,
             Failure::Inexact(Inexact::Contested) => StatusCode::CONFLICT,
+            // Stock clients take a 503 to mean that nothing was done, and send the request again.
+            Failure::Refused(Refusal::Unconfirmed { .. })
+            | Failure::WriteStopped
+            | Failure::RenewedLate => StatusCode::GATEWAY_TIMEOUT,
             Failure::Refused(_)
             | Failure::Inexact(_)
             | Failure::CannotList
@@ -75,9 +90,7 @@ impl From<Failure> for Problem {
             | Failure::Backlogged
             | Failure::MayLackOwnWrite
             | Failure::ReadStopped
-            | Failure::RenewedLate
-            | Failure::MergeHeldBack
-            | Failure::WriteStopped => StatusCode::SERVICE_UNAVAILABLE,
+            | Failure::MergeHeldBack => StatusCode::SERVICE_UNAVAILABLE,
         };
         Self::new(status, failure)
     }
@@ -112,7 +125,14 @@ impl IntoResponses for Problem {
                 "4XX",
                 "The request is wrong or not allowed, and nothing was written",
             ),
-            ("503", "Too few nodes answered. A write may still appear"),
+            (
+                "503",
+                "Too few nodes answered. A write may still appear, but the request is safe to repeat",
+            ),
+            (
+                "504",
+                "Too few nodes confirmed a write. It may still appear, and a repeat could count twice",
+            ),
         ];
         meanings.map(describe).into()
     }

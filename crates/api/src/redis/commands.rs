@@ -13,7 +13,7 @@ use super::reply::Reply;
 use super::scan::{self, Survey};
 use super::transaction::Batch;
 use super::view::View;
-use super::{deadlines, hashes, own, quote, strings, syntax};
+use super::{deadlines, hashes, own, quote, scripts, strings, syntax};
 use crate::auth::Role;
 use crate::check::{Checker, MAX_CHANGES, Wrong};
 use crate::merge::Merge;
@@ -79,15 +79,16 @@ pub enum Chore {
     Ok,
     Ping,
     Quit,
-    ReadOnly,
-    ReadWrite,
     Select,
+    Stale,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Keys {
     None,
     First,
+    /// After a script and the number of its keys.
+    Third,
     All,
 }
 
@@ -165,6 +166,14 @@ static SPECS: &[Spec] = &[
     keyed("obj.put", -3, Role::Write, own::obj_put),
     keyed("obj.del", -3, Role::Write, own::obj_del),
     Spec {
+        keys: Keys::Third,
+        ..keyed("eval", -3, Role::Write, scripts::eval)
+    },
+    Spec {
+        keys: Keys::Third,
+        ..keyed("evalsha", -3, Role::Write, scripts::evalsha)
+    },
+    Spec {
         keys: Keys::None,
         ..keyed("scan", -2, Role::Read, scan::scan)
     },
@@ -198,8 +207,10 @@ static SPECS: &[Spec] = &[
     chore("info", -1, Chore::Info),
     chore("config", -2, Chore::Config),
     chore("select", 2, Chore::Select),
-    chore("readonly", 1, Chore::ReadOnly),
-    chore("readwrite", 1, Chore::ReadWrite),
+    chore("cart.stale", 2, Chore::Stale),
+    // Every node is a master, to which these mean nothing. Some clients send them unasked.
+    chore("readonly", 1, Chore::Ok),
+    chore("readwrite", 1, Chore::Ok),
     // Any node serves any key, so this has nothing to switch.
     chore("asking", 1, Chore::Ok),
 ];
@@ -234,6 +245,10 @@ impl Spec {
         SPECS.iter().find(|spec| is(name, spec.name))
     }
 
+    pub fn needs_the_node(&self) -> bool {
+        matches!(self.parser, Parser::Node(_))
+    }
+
     /// Parsers may index as many words as the arity promises.
     pub fn parse(&self, checker: &Checker, args: Args) -> Result<Command, Wrong> {
         let (words, arity) = (args.len() + 1, usize::from(self.arity.unsigned_abs()));
@@ -255,6 +270,7 @@ impl Spec {
         let (first, last, step) = match self.keys {
             Keys::None => (0, 0, 0),
             Keys::First => (1, 1, 1),
+            Keys::Third => (3, 3, 1),
             Keys::All => (1, -1, 1),
         };
         reply

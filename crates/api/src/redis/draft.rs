@@ -53,6 +53,8 @@ pub enum Step {
     },
     Remove(Vec<Field>),
     Delete,
+    /// `DEL`, if `GET` would show this.
+    DeleteIfString(Vec<u8>),
     SetString(SetString),
     /// `GETDEL`.
     TakeString,
@@ -289,6 +291,11 @@ impl<'a> Draft<'a> {
                 reply.flag(self.exists());
                 self.clear();
             }
+            Step::DeleteIfString(_) if self.is_only_a_hash() => _ = reply.wrong_type(),
+            Step::DeleteIfString(string) if self.string() == Some(string) => {
+                self.apply(&Step::Delete, reply)?
+            }
+            Step::DeleteIfString(_) => _ = reply.flag(false),
             Step::SetString(set) => self.set_string(set, reply)?,
             Step::TakeString => {
                 View::String.show(self, reply, self.max_reply_bytes)?;

@@ -1,6 +1,6 @@
 //! What Redis's own commands do about a degraded read, which their replies have no way to mark.
 //!
-//! By default, a command that shows what a key holds waits for the key's owners, and then fails with `TRYAGAIN`.
+//! By default, a command that shows what a key holds waits for the key's owners, and then fails with `CLUSTERDOWN_READ`.
 //! The read inside any other command is only there to give its write a context, and may be degraded.
 
 use cartwheel_protocol::{Read, Refusal, Request};
@@ -16,7 +16,7 @@ pub enum Freshness {
     /// An error is better than an answer that may be stale.
     #[default]
     Required,
-    /// The client has sent `READONLY`, or the node has `--redis-stale-reads`.
+    /// The client has sent `CART.STALE ON`, or the node has `--redis-stale-reads`.
     Waived,
 }
 
@@ -52,7 +52,7 @@ impl Freshness {
     }
 }
 
-/// Turns the refusal of such a read into the error that stock clients retry.
+/// Turns the refusal of such a read into the error that says how to get a stale answer.
 pub fn explain(failure: Failure) -> Failure {
     match failure {
         Failure::Refused(Refusal::OnlyDegraded) => Failure::MayBeStale,
@@ -62,8 +62,8 @@ pub fn explain(failure: Failure) -> Failure {
 
 /// The commands that a connection has sent since it last had nothing to wait for.
 ///
-/// On `TRYAGAIN` some stock clients resend a whole pipeline, and its adds would count again. So that error is given only
-/// if no other command of the burst writes.
+/// A client that knows `CLUSTERDOWN` by its prefix may resend a whole pipeline, and its adds would count again. So such
+/// an error is given only if no other command of the burst writes.
 #[derive(Debug, Default)]
 pub struct Burst {
     /// The first and the last of its commands that may write.

@@ -4,7 +4,7 @@
 //! bytes ─frame─▶ words ─session, commands─▶ work ─pipeline─▶ replies
 //! ```
 //!
-//! The commands are parsed in `hashes`, `strings`, `keys`, `deadlines`, `scan`, `own`, `cluster` and `info`. Those that only read are answered
+//! The commands are parsed in `hashes`, `strings`, `keys`, `deadlines`, `scan`, `scripts`, `own`, `cluster` and `info`. Those that only read are answered
 //! by `view`, and those that read and then write by `draft`. A command is dropped only if its client
 //! has closed the connection: see `presence`, `pauses` and `look_ahead`.
 
@@ -31,6 +31,7 @@ mod pipeline;
 mod reply;
 mod request_memory;
 mod scan;
+mod scripts;
 mod session;
 mod strings;
 mod transaction;

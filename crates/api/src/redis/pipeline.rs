@@ -239,8 +239,13 @@ impl<'a> Pipeline<'a> {
             Work::Batch(batch) => {
                 let turn = self.key_order.take(&batch.key, batch.access());
                 self.run(execution, async move {
+                    let shows_contents = batch.shows_contents();
                     match batch.run(execution, turn, &mut reply).await {
                         Ok(permit) => (Place::Answered(reply), permit),
+                        Err(failure) if shows_contents => {
+                            reply.failure_to_show(&failure);
+                            (Place::Answered(reply), None)
+                        }
                         Err(failure) => (answered(Err(failure), reply), None),
                     }
                 })

@@ -8,6 +8,13 @@ use cartwheel_protocol::Refusal;
 use crate::merge::Inexact;
 use crate::store::Failure;
 
+// Stock clients quietly resend on `TRYAGAIN` and `CLUSTERDOWN`, so the codes are our own.
+const UNAVAILABLE: &str = "UNAVAILABLE";
+const UNCONFIRMED: &str = "UNCONFIRMED";
+// But phpredis's cluster client gives `false`, as for a missing key, unless an error begins with `CLUSTERDOWN`.
+const LOUD_UNAVAILABLE: &str = "CLUSTERDOWN_READ";
+const LOUD_UNCONFIRMED: &str = "CLUSTERDOWN_UNCONFIRMED";
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Protocol {
     Resp2 = 2,
@@ -103,9 +110,20 @@ impl Reply {
         )
     }
 
-    /// On `TRYAGAIN` or `CLUSTERDOWN`, stock clients quietly resend the command. So a write that may appear gets a code of our own.
     pub fn failure(&mut self, failure: &Failure) -> &mut Self {
-        let code = match failure {
+        self.error(Self::code_of(failure), failure)
+    }
+
+    /// The failure of a command that answers with what a key holds, which must not pass for a missing key.
+    pub fn failure_to_show(&mut self, failure: &Failure) -> &mut Self {
+        match Self::code_of(failure) {
+            UNCONFIRMED => self.error(LOUD_UNCONFIRMED, failure),
+            code => self.error(code, failure),
+        }
+    }
+
+    fn code_of(failure: &Failure) -> &'static str {
+        match failure {
             Failure::Wrong(_)
             | Failure::Abandoned
             | Failure::Inexact(Inexact::Contested)
@@ -115,25 +133,30 @@ impl Reply {
             Failure::Refused(Refusal::Unconfirmed { .. })
             | Failure::WriteStopped
             | Failure::MergeHeldBack
-            | Failure::RenewedLate => "UNCONFIRMED",
+            | Failure::RenewedLate => UNCONFIRMED,
+            Failure::Inexact(_) => UNAVAILABLE,
             Failure::Refused(Refusal::Unavailable | Refusal::OnlyDegraded)
-            | Failure::Inexact(_)
+            | Failure::MayBeStale
             | Failure::CannotList
             | Failure::Backlogged
             | Failure::MayLackOwnWrite
-            | Failure::ReadStopped => "UNAVAILABLE",
+            | Failure::ReadStopped => LOUD_UNAVAILABLE,
             Failure::Refused(Refusal::OnlyAString) => "WRONGTYPE",
-            Failure::MayBeStale => "TRYAGAIN",
-        };
-        self.error(code, failure)
+        }
     }
 
-    /// If the reply that begins at `start` is `TRYAGAIN`, makes it an error that no stock client resends on.
+    /// If the reply that begins at `start` has `CLUSTERDOWN` in its code, makes it an error that no client resends on.
     pub fn forbid_resending(&mut self, start: usize) {
-        const CODE: &[u8] = b"-TRYAGAIN";
-        if self.bytes[start..].starts_with(CODE) {
-            self.bytes
-                .splice(start..start + CODE.len(), *b"-UNAVAILABLE");
+        for (loud, plain) in [
+            (LOUD_UNAVAILABLE, UNAVAILABLE),
+            (LOUD_UNCONFIRMED, UNCONFIRMED),
+        ] {
+            if let [b'-', error @ ..] = &self.bytes[start..]
+                && error.starts_with(loud.as_bytes())
+            {
+                self.bytes
+                    .splice(start + 1..=start + loud.len(), plain.bytes());
+            }
         }
     }
 

@@ -28,8 +28,10 @@ pub struct Session<'a> {
     proof: Option<Proof>,
     // What `--redis-stale-reads` gains, for one connection, and off for the same reason. Turn it on for connections
     // that only display carts. See journal/bug-redis-reads-were-stale-in-silence.md.
-    /// From `READONLY` until `READWRITE`.
+    /// From `CART.STALE ON` until `CART.STALE OFF`.
     takes_stale_reads: bool,
+    /// Its last `SELECT` was refused. Some clients ignore that, and would take database 0's keys for another's.
+    wants_another_database: bool,
     /// From `MULTI` until `EXEC` or `DISCARD`.
     transaction: Option<Transaction>,
     /// No more commands are to be taken.
@@ -46,6 +48,7 @@ impl<'a> Session<'a> {
             protocol: Protocol::Resp2,
             proof: None,
             takes_stale_reads: false,
+            wants_another_database: false,
             transaction: None,
             is_over: false,
         }
@@ -142,6 +145,7 @@ impl<'a> Session<'a> {
         bytes: usize,
         reply: &mut Reply,
     ) -> Result<Option<Work>, Wrong> {
+        self.wants_another_database |= is(name, "select") && args != [b"0"];
         let command = self.check(name, args, reply);
         if self.transaction.is_some() {
             return self.admit_in_transaction(name, command, bytes, reply);
@@ -228,6 +232,12 @@ impl<'a> Session<'a> {
         {
             return Ok(None);
         }
+        if self.wants_another_database && spec.needs_the_node() {
+            // Not `ERR`, for which phpredis gives `false`, as for a missing key.
+            let detail = "this connection asked for a database that does not exist; use database 0, or send SELECT 0";
+            reply.error("WRONGDB", detail);
+            return Ok(None);
+        }
         spec.parse(&self.shared.store.checker, args).map(Some)
     }
 
@@ -254,9 +264,14 @@ impl<'a> Session<'a> {
 
     fn answer(&mut self, chore: Chore, args: Args, reply: &mut Reply) -> Result<(), Wrong> {
         match (chore, args) {
-            (Chore::Ok, _) | (Chore::Select, [b"0"]) => _ = reply.status("OK"),
-            (Chore::ReadOnly | Chore::ReadWrite, _) => {
-                self.takes_stale_reads = matches!(chore, Chore::ReadOnly);
+            (Chore::Ok, _) => _ = reply.status("OK"),
+            (Chore::Stale, [word]) if is(word, "on") || is(word, "off") => {
+                self.takes_stale_reads = is(word, "on");
+                reply.status("OK");
+            }
+            (Chore::Stale, _) => return syntax("syntax error; use CART.STALE ON or OFF"),
+            (Chore::Select, [b"0"]) => {
+                self.wants_another_database = false;
                 reply.status("OK");
             }
             (Chore::Select, _) => {

@@ -166,6 +166,10 @@ impl Batch {
         }
     }
 
+    pub fn shows_contents(&self) -> bool {
+        self.steps.iter().any(Step::shows_contents)
+    }
+
     /// Whether it means something without a read, and so must not be refused for want of one.
     fn is_blind(&self) -> bool {
         self.steps.first().is_none_or(Step::is_blind)
@@ -196,7 +200,7 @@ impl Batch {
         let is_harmless =
             |step: &Step| step.changes() == 0 || step.is_blind() || step.is_plain_expire();
         let adds = self.steps.iter().any(|step| step.as_add().is_some());
-        self.steps.iter().any(Step::shows_contents) && !(adds && self.steps.iter().all(is_harmless))
+        self.shows_contents() && !(adds && self.steps.iter().all(is_harmless))
     }
 
     /// Writes the reply, and gives the permit for it if it is large.
@@ -303,7 +307,7 @@ impl Batch {
                 let matched = draft.match_lines(step).await;
                 draft.take(matched.as_ref().unwrap_or(step), replies)?;
             } else {
-                // Not `TRYAGAIN`, on which a client might send the adds again.
+                // Not `CLUSTERDOWN_READ`, on which a client might send the adds again.
                 replies.error("UNAVAILABLE", "the writes of this transaction are saved, but this read may have been stale; send it again by itself");
             }
             scheduler.take_break().await;

@@ -11,7 +11,7 @@ const ADVICE: &[(&str, &str)] = &[
     ),
     (
         "eval eval_ro evalsha evalsha_ro script fcall fcall_ro",
-        "there are no scripts; use MULTI on one key",
+        "there are no scripts, but for the one that releases a PHP session's lock; use MULTI on one key",
     ),
     (
         "watch",

@@ -240,13 +240,13 @@ fn both_doors_say_when_too_few_nodes_answer() -> Result<()> {
     assert_eq!(client.cart("alice")?.json()?["degraded"], true);
     assert_eq!(client.cart("alice?strict=true")?.status, 503);
     let refused = client.add("bob", "mug", 1)?;
-    assert_eq!(refused.status, 503);
+    assert_eq!(refused.status, 504);
     assert_has(String::from_utf8(refused.body)?, "may still appear");
 
     assert_has(redis.say("CART.GET alice")?, "[:1 ");
-    assert_has(redis.say("CART.GET alice STRICT")?, "-UNAVAILABLE ");
-    assert_has(redis.say("HGETALL alice")?, "-TRYAGAIN ");
-    redis.call("READONLY")?;
+    assert_has(redis.say("CART.GET alice STRICT")?, "-CLUSTERDOWN_READ ");
+    assert_has(redis.say("HGETALL alice")?, "-CLUSTERDOWN_READ ");
+    redis.call("CART.STALE ON")?;
     assert_eq!(redis.say("HGETALL alice")?, "[mug 1]");
     assert_eq!(redis.say("CART.ADD alice mug 1 W 1")?, ":2");
     // The second finds nothing to remove, but only because of the first, which was not saved.

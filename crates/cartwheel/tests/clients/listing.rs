@@ -102,7 +102,7 @@ fn one_scan_lists_every_cart_once_through_a_join_a_crash_and_a_leave() -> Result
         let ask = || scan_page(&mut Redis::connect(via)?, &from, "COUNT 20");
         let (next, page) = match ask() {
             // The newcomer cannot vote until it has synced with the dead owner. No other error is allowed.
-            Err(error) if is_west_dead && error.to_string().starts_with("-UNAVAILABLE") => {
+            Err(error) if is_west_dead && error.to_string().starts_with("-CLUSTERDOWN_READ") => {
                 cluster.restart("west-1")?;
                 is_west_dead = false;
                 ask()?
@@ -133,7 +133,7 @@ fn a_node_that_missed_some_writes_lists_what_a_read_would_show() -> Result<()> {
     for_each_key(&mut east, "DEL @", &old)?;
     for_each_key(&mut east, "SET @ text", &new)?;
     let mut west = Redis::connect(cluster.node("west-1").redis_addr)?;
-    assert_has(west.say("SCAN 0")?, "-UNAVAILABLE too few owners");
+    assert_has(west.say("SCAN 0")?, "-CLUSTERDOWN_READ too few owners");
     for_each_key(&mut east, "HSET @ mug 1", &old[..1])?;
     cluster.heal()?;
     assert_eq!(scan(&mut west, "COUNT 1000 TYPE string")?, new);
@@ -161,7 +161,7 @@ fn a_scan_gets_an_error_and_not_a_short_list_until_it_has_a_quorum_of_voters() -
     );
     let mut west = Redis::connect(cluster.node("west-1").redis_addr)?;
     for command in ["SCAN 0", "DBSIZE"] {
-        assert_has(west.say(command)?, "-UNAVAILABLE too few owners");
+        assert_has(west.say(command)?, "-CLUSTERDOWN_READ too few owners");
     }
 
     cluster.restart("central-1")?;

@@ -165,7 +165,10 @@ fn a_connection_that_has_forgotten_a_write_refuses_to_overtake_it_and_is_closed(
 
     stage.cluster.cut_off(&stage.owners)?;
     let reply = stage.redis.say("HSET 0 tv 2")?;
-    assert_has(reply, "-UNAVAILABLE an earlier write of this connection");
+    assert_has(
+        reply,
+        "-CLUSTERDOWN_READ an earlier write of this connection",
+    );
     assert!(stage.redis.receive().is_err());
     let mut fresh = Redis::connect(stage.cluster.node(&stage.door).redis_addr)?;
     assert_has(fresh.say("HSET 0 pen 1")?, ":1");

@@ -142,12 +142,13 @@ fn what_is_not_supported_is_an_error_and_does_nothing() -> Result<()> {
         "FLUSHALL",
         "WATCH k",
         "WAIT 1 0",
-        "SELECT 1",
         "CLIENT TRACKING ON",
         "CLUSTER FAILOVER",
+        "SELECT 1",
     ] {
         assert_has(redis.say(command)?, "-ERR ");
     }
+    assert_eq!(redis.say("SELECT 0")?, "+OK");
     assert_eq!(redis.say("EXISTS k")?, ":0");
     // Redisson repeats a script for ever if it is told "unknown command".
     assert_has(

@@ -43,7 +43,7 @@ fn a_disk_that_has_not_caught_up_says_what_to_remove_and_shows_no_quantity() -> 
     assert_eq!(west.say("DEL {k}1 {k}2")?, ":2");
     let transaction = ["MULTI", "HDEL {k}3 mug", "HINCRBY {k}3 pen 1", "EXEC"];
     assert_eq!(west.pipeline(&transaction)?[3].to_string(), "[:1 $-1]");
-    assert_has(west.say("HINCRBY {k}3 pen -1")?, "-UNAVAILABLE");
+    assert_has(west.say("HINCRBY {k}3 pen -1")?, "-CLUSTERDOWN_READ");
     cluster.restart_all(&others)?;
     cluster.settle()?;
     for (key, items) in [(1, json!({})), (2, json!({})), (3, json!({"pen": 41}))] {

@@ -12,7 +12,7 @@ use cartwheel_harness::{Cluster, Spec, wait_for};
 use crate::stock::with_client;
 use crate::{BINARY, NODE, PATIENCE, assert_has, connect, last_words, one_node, redis};
 
-fn stdout(output: Output) -> Result<String> {
+pub fn stdout(output: Output) -> Result<String> {
     ensure!(
         output.status.success(),
         "{}",

@@ -23,7 +23,8 @@ fn hide_a_checkout_from_the_west(cluster: &mut Cluster) -> Result<()> {
 }
 
 #[test]
-fn a_redis_read_that_would_be_degraded_fails_unless_its_connection_said_readonly() -> Result<()> {
+fn a_redis_read_that_would_be_degraded_fails_unless_its_connection_asked_for_stale_ones()
+-> Result<()> {
     let mut cluster = three_nodes()?;
     hide_a_checkout_from_the_west(&mut cluster)?;
     assert_eq!(redis(&cluster)?.say("HGETALL cart")?, "[]");
@@ -47,15 +48,22 @@ fn a_redis_read_that_would_be_degraded_fails_unless_its_connection_said_readonly
     let (only_reads, writing) = reads.split_at(reads.len() - 2);
     for reads in [only_reads, &writing[..1], &writing[1..]] {
         for (read, reply) in reads.iter().zip(west.pipeline(reads)?) {
-            assert_has(format!("{read} {reply}"), &format!("{read} -TRYAGAIN"));
+            assert_has(
+                format!("{read} {reply}"),
+                &format!("{read} -CLUSTERDOWN_READ"),
+            );
         }
     }
     let checkout = west.pipeline(&["MULTI", "HGETALL cart", "DEL cart", "EXEC"])?;
-    assert_has(&checkout[3], "-TRYAGAIN");
+    assert_has(&checkout[3], "-CLUSTERDOWN_READ");
     // This one can say so.
     assert_eq!(west.call("CART.GET cart")?.parts()[0].to_string(), ":1");
 
+    // Some clients send this on every connection.
     assert_eq!(west.say("READONLY")?, "+OK");
+    assert_has(west.say("HGETALL cart")?, "-CLUSTERDOWN_READ");
+    assert_has(west.say("CART.STALE maybe")?, "-ERR syntax");
+    assert_eq!(west.say("CART.STALE ON")?, "+OK");
     assert_eq!(west.say("HGETALL cart")?, "[mug 1]");
     for (read, reply) in reads.iter().zip(west.pipeline(&reads)?) {
         // This is a renewal too, of a key that may be out of sight, and the west has no second node to save it on.
@@ -64,12 +72,12 @@ fn a_redis_read_that_would_be_degraded_fails_unless_its_connection_said_readonly
             false => ensure!(!reply.to_string().starts_with('-'), "{read}: {reply}"),
         }
     }
-    assert_eq!(west.say("READWRITE")?, "+OK");
-    assert_has(west.say("HGETALL cart")?, "-TRYAGAIN");
+    assert_eq!(west.say("CART.STALE OFF")?, "+OK");
+    assert_has(west.say("HGETALL cart")?, "-CLUSTERDOWN_READ");
     Ok(())
 }
 
-/// On `TRYAGAIN` to a pipeline's first command, go-redis sends the whole pipeline again.
+/// A client that knows `CLUSTERDOWN` by its prefix may send the whole pipeline again.
 #[test]
 fn a_read_in_a_pipeline_that_writes_gets_no_error_that_clients_resend_on() -> Result<()> {
     let mut cluster = Cluster::start(Spec {
@@ -89,9 +97,13 @@ fn a_read_in_a_pipeline_that_writes_gets_no_error_that_clients_resend_on() -> Re
     ] {
         let replies = Vec::from_iter(west.pipeline(pipeline)?.iter().map(ToString::to_string));
         let has = |code| replies.iter().any(|reply| reply.starts_with(code));
-        ensure!(has("-UNAVAILABLE") && !has("-TRYAGAIN"), "{:?}", replies[0]);
+        ensure!(
+            has("-UNAVAILABLE") && !has("-CLUSTERDOWN_READ"),
+            "{:?}",
+            replies[0]
+        );
     }
-    assert_has(west.say("HGETALL cart")?, "-TRYAGAIN");
+    assert_has(west.say("HGETALL cart")?, "-CLUSTERDOWN_READ");
     Ok(())
 }
 
@@ -108,7 +120,10 @@ fn a_redis_read_waits_for_owners_that_are_paused() -> Result<()> {
     cluster.heal()?;
     // On a very slow machine, the west may have given up on them.
     let reply = west.receive()?.to_string();
-    ensure!(reply == "[]" || reply.starts_with("-TRYAGAIN"), "{reply}");
+    ensure!(
+        reply == "[]" || reply.starts_with("-CLUSTERDOWN_READ"),
+        "{reply}"
+    );
     Ok(())
 }
 
@@ -145,7 +160,7 @@ fn redis_writes_go_on_where_reads_fail() -> Result<()> {
     }
     let add_and_read = west.pipeline(&["MULTI", "HINCRBY cart mug 1", "HGETALL cart", "EXEC"])?;
     assert_has(&add_and_read[3], "[:3 -UNAVAILABLE");
-    assert_has(west.say("HGETALL cart")?, "-TRYAGAIN");
+    assert_has(west.say("HGETALL cart")?, "-CLUSTERDOWN_READ");
 
     cluster.heal()?;
     cluster.wait_for("the west to read again", |_| {
@@ -169,6 +184,6 @@ fn redis_reads_use_leases_if_the_cluster_has_local_reads() -> Result<()> {
         Ok(())
     })?;
     hide_a_checkout_from_the_west(&mut cluster)?;
-    assert_has(west.say("HGETALL cart")?, "-TRYAGAIN");
+    assert_has(west.say("HGETALL cart")?, "-CLUSTERDOWN_READ");
     Ok(())
 }

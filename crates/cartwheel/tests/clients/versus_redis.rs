@@ -579,6 +579,51 @@ fn commands_on_no_key_get_the_same_replies() -> Result<()> {
     Ok(())
 }
 
+const UNLOCK: &str = r#"if redis.call("get",KEYS[1]) == ARGV[1] then return redis.call("del",KEYS[1]) else return 0 end"#;
+/// `SCRIPT` stands for that script, and `SHA` for its hash.
+const UNLOCKING: [&str; 12] = [
+    "EVAL SCRIPT 1 lock mine",
+    "SET lock mine NX EX 1000",
+    "EVALSHA SHA 1 lock theirs",
+    "GET lock",
+    "EVALSHA SHA 1 lock mine",
+    "HSET lock mine mine",
+    "TTL lock",
+    "EVALSHA SHA 1 lock mine",
+    "HLEN lock",
+    "SET lock 7",
+    "EVAL SCRIPT 1 lock 7",
+    "EXISTS lock",
+];
+
+#[test]
+fn the_unlock_script_gets_the_same_replies() -> Result<()> {
+    let cluster = crate::one_node(&[])?;
+    let ((_server, mut real), mut ours) = (real_redis_in_mode(&cluster, "no")?, redis(&cluster)?);
+    real.send(&crate::resp::frame(
+        ["SCRIPT", "LOAD", UNLOCK].map(str::as_bytes),
+    ))?;
+    let sha = real.receive()?.to_string();
+    for command in UNLOCKING {
+        let frame = crate::resp::frame(command.split(' ').map(|word| match word {
+            "SCRIPT" => UNLOCK.as_bytes(),
+            "SHA" => sha.as_bytes(),
+            word => word.as_bytes(),
+        }));
+        let [got, expected] = [&mut ours, &mut real].map(|redis| {
+            redis.send(&frame).unwrap();
+            redis.receive().unwrap().to_string()
+        });
+        // After an error's code, Redis names the line of the script.
+        assert_eq!(
+            got.split(' ').next(),
+            expected.split(' ').next(),
+            "{command}"
+        );
+    }
+    Ok(())
+}
+
 /// A command that is added must be compared with Redis here, unless it is Cartwheel's own.
 #[test]
 fn every_command_is_documented_and_compared() -> Result<()> {
@@ -594,7 +639,11 @@ fn every_command_is_documented_and_compared() -> Result<()> {
             "docs/redis-commands.md lacks {name}"
         );
         let on_no_key = [&SAME_REPLIES[..], &SAME_KINDS, &CLUSTER_REPLIES].concat();
-        let mut sent = compared.iter().map(String::as_str).chain(on_no_key);
+        let mut sent = compared
+            .iter()
+            .map(String::as_str)
+            .chain(on_no_key)
+            .chain(UNLOCKING);
         assert!(
             name.contains('.') || sent.any(|words| words.split(' ').next() == Some(&name)),
             "{name} is never sent"

@@ -118,7 +118,7 @@ fn prometheus_scrapes_a_cluster_and_raises_the_alarm() -> Result<()> {
     );
 
     cluster.kill_all(&["central-1", "west-1"])?;
-    assert_eq!(client.add("ada", "mug", 1)?.status, 503);
+    assert_eq!(client.add("ada", "mug", 1)?.status, 504);
     for alert in [
         r#""CartwheelWritesRefused",alertstate="firing""#,
         r#""CartwheelDataCenterUnreachable",dc="west""#,

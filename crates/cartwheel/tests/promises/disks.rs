@@ -18,7 +18,7 @@ fn a_node_that_cannot_write_to_its_disk_confirms_nothing_and_recovers() -> Resul
     for name in cluster.names() {
         assert_eq!(
             cluster.client(&name).add("refused", "mug", 1)?.status,
-            503,
+            504,
             "through {name}"
         );
     }
@@ -120,7 +120,7 @@ fn a_full_disk_loses_nothing_that_it_confirmed() -> Result<()> {
         {
             200 => saved.push(key),
             status => {
-                assert_eq!(status, 503);
+                assert_eq!(status, 504);
                 break;
             }
         }

@@ -35,7 +35,7 @@ fn the_last_two_of_nine_save_every_write_and_one_of_them_is_enough_to_keep_it() 
     });
 
     cluster.kill("west-3")?;
-    assert_eq!(cluster.client("east-2").add("alone", "mug", 1)?.status, 503);
+    assert_eq!(cluster.client("east-2").add("alone", "mug", 1)?.status, 504);
     cluster
         .client("east-2")
         .add("alone-with-w-1?w=1", "mug", 1)?
@@ -119,7 +119,7 @@ fn a_redis_add_or_set_needs_no_owner_and_a_redis_remove_does() -> Result<()> {
         [ask("HSET cart pen 5")?, ask("HSET cart pen 2")?],
         [":1\r\n", ":0\r\n"]
     );
-    assert!(ask("HDEL cart mug")?.starts_with("-UNAVAILABLE"));
+    assert!(ask("HDEL cart mug")?.starts_with("-CLUSTERDOWN_READ"));
     cluster.restart_all(&owners)?;
     expect_on_all_owners(
         &mut cluster,
