@@ -41,6 +41,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Placement](placement.md): consistent hashing with bounded loads keeps the fullest node within 1.16 times the mean.
 - [Mirrors](mirrors.md): members are placed by a number within their data center, which takes a node's peers from 135 to 2.
 - [Keeping copies apart](machines-and-racks.md): within a data center, copies share a machine or a rack only when they must.
+- [Host names](host-names.md): one name counted as one seed, so new nodes founded a second cluster. Each address is now a seed.
 - [Spreading the member list](member-lists.md): founding 600 nodes takes a twentieth of the gossip, and a join costs a node the same at any size.
 - [Catching up](catching-up.md): one stored bit for each partition decides when a restarted, wiped or new node may serve reads.
 - [Previous owners](previous-owners.md): a voter tells a newcomer whom to catch up from, so that a dead stranger holds nobody up.

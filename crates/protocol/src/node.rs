@@ -366,6 +366,12 @@ impl Node {
             && (self.layout().all_partitions()).any(|it| self.local.has_holes_in(it))
     }
 
+    /// Replaces [`Settings::seeds`], when a name has gained or lost an address.
+    pub fn set_seeds(&mut self, seeds: BTreeMap<usize, u64>) {
+        self.gossip.follow_seeds(&seeds);
+        self.local.settings.seeds = seeds;
+    }
+
     pub fn set_pacing(&mut self, pacing: Pacing) {
         self.local.pacer.retune(pacing);
     }

@@ -45,7 +45,7 @@ pub enum Output {
 pub enum Destination {
     /// Its address is in [`Node::members`](crate::Node::members).
     Member(NodeId),
-    /// An index into the seeds that the node was started with. It may be the node's own address.
+    /// One of the [seeds](crate::Settings::seeds). It may be the node's own address.
     Seed(usize),
     /// Whoever listens at this record's address, which is not the one that the member list has for the name.
     Process(Arc<Member>),

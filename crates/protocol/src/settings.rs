@@ -1,5 +1,6 @@
 //! What a node is told when it starts.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
@@ -24,10 +25,9 @@ pub struct Settings {
     pub r: usize,
     pub w: usize,
     pub reads: Reads,
-    /// How many seeds the driver has addresses for.
-    pub seeds: usize,
-    /// A number for each seed, which shows that an answer came from its address. No peer must be able to guess them.
-    pub seed_challenges: Vec<u64>,
+    /// The number of each seed, which stands for one address for as long as the node runs, with its challenge. That shows
+    /// that an answer came from the address, so no peer must be able to guess it.
+    pub seeds: BTreeMap<usize, u64>,
     /// Whether the driver is sure that no earlier life of this node knew a founded cluster. Only then may
     /// one be founded with some seeds down, since those may be the ones that remember.
     pub expects_new_cluster: bool,
@@ -75,8 +75,7 @@ impl Settings {
             r,
             w,
             reads: Reads::default(),
-            seeds: 0,
-            seed_challenges: Vec::new(),
+            seeds: BTreeMap::new(),
             expects_new_cluster: false,
             is_executor: false,
             cache_bytes: 128 << 20,

@@ -1,85 +1,22 @@
 //! Turns the node's destinations into addresses: members' from the member list, seeds' from DNS.
 
-use std::net::{SocketAddr, ToSocketAddrs};
-use std::str::FromStr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use cartwheel_protocol::Destination;
 use cartwheel_ring::{Member, Members, NodeId};
 use cartwheel_transport::{Card, Peers, To};
 use foldhash::HashMap;
-use tokio::net::lookup_host;
-use tokio::sync::watch;
-use tokio::time::sleep;
 
-const RESOLVE_EVERY: Duration = Duration::from_secs(10);
-const RETRY_AFTER: Duration = Duration::from_secs(1);
-
-/// `HOST:PORT`. The host need not exist yet, and may move.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Seed(String);
-
-impl FromStr for Seed {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let is_host = |host: &str| !host.is_empty() && !host.contains([':', '/', ' ']);
-        let is_named = text
-            .rsplit_once(':')
-            .is_some_and(|(host, port)| is_host(host) && port.parse::<u16>().is_ok());
-        match is_named || text.parse::<SocketAddr>().is_ok() {
-            true => Ok(Self(text.to_owned())),
-            false => Err("a seed is another node's peer address, as HOST:PORT"),
-        }
-    }
-}
-
-impl Seed {
-    /// Where it is now. This blocks.
-    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> + use<> {
-        self.0.to_socket_addrs().unwrap_or_default()
-    }
-
-    fn follow(self, is_ipv4: bool) -> watch::Receiver<Option<SocketAddr>> {
-        let (found, address) = watch::channel(self.0.parse().ok());
-        if address.borrow().is_none() {
-            tokio::spawn(self.keep_resolving(is_ipv4, found));
-        }
-        address
-    }
-
-    /// A name with several addresses stands for each of them in turn.
-    async fn keep_resolving(self, is_ipv4: bool, found: watch::Sender<Option<SocketAddr>>) {
-        for turn in (0_usize..).take_while(|_| !found.is_closed()) {
-            let all = lookup_host(&self.0).await.into_iter().flatten();
-            let mut usable: Vec<_> = all.filter(|addr| addr.is_ipv4() == is_ipv4).collect();
-            usable.sort();
-            if usable.is_empty() {
-                if turn == 0 {
-                    tracing::warn!(
-                        seed = self.0,
-                        "a seed's name has no address yet; still trying"
-                    );
-                }
-                sleep(RETRY_AFTER).await;
-            } else {
-                found.send_replace(Some(usable[turn % usable.len()]));
-                sleep(RESOLVE_EVERY).await;
-            }
-        }
-    }
-}
+use crate::seeds::Seeds;
 
 pub(crate) struct Directory {
-    seeds: Vec<watch::Receiver<Option<SocketAddr>>>,
+    pub seeds: Seeds,
     introduced: HashMap<NodeId, Arc<Member>>,
     digest: u64,
 }
 
 impl Directory {
-    pub fn new(seeds: Vec<Seed>, is_ipv4: bool) -> Self {
-        let seeds = seeds.into_iter().map(|seed| seed.follow(is_ipv4)).collect();
+    pub fn new(seeds: Seeds) -> Self {
         Self {
             seeds,
             introduced: HashMap::default(),
@@ -87,14 +24,10 @@ impl Directory {
         }
     }
 
-    pub fn is_seed(&self, addr: SocketAddr) -> bool {
-        self.seeds.iter().any(|seed| *seed.borrow() == Some(addr))
-    }
-
     pub fn find(&self, destination: Destination) -> Option<To> {
         match destination {
             Destination::Member(id) => Some(To::Member(id.0)),
-            Destination::Seed(index) => self.seeds.get(index)?.borrow().map(To::Seed),
+            Destination::Seed(seed) => self.seeds.address_of(seed).map(To::Seed),
             Destination::Process(record) => record.peer_addr.parse().ok().map(To::Seed),
         }
     }
@@ -161,7 +94,7 @@ mod tests {
         let mut members = Members::default();
         members.merge(Arc::new(honest.clone()));
         members.merge(Arc::new(thief.clone()));
-        let mut directory = Directory::new(Vec::new(), true);
+        let mut directory = Directory::new(Seeds::follow(Vec::new(), ([127, 0, 0, 1], 0).into()));
         assert!(directory.lags_on_revocation(&members, thief.id()));
         assert!(!directory.lags_on_revocation(&members, honest.id()));
 

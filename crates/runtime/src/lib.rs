@@ -11,6 +11,7 @@ mod context_keys;
 mod directory;
 mod disk;
 mod driver;
+mod endpoint;
 mod entropy;
 pub mod files;
 mod founding;
@@ -21,6 +22,7 @@ pub mod meter;
 mod readers;
 mod revocation;
 mod rhythm;
+mod seeds;
 
 pub use cartwheel_protocol::{Departure, PauseEpoch};
 pub use cartwheel_transport::{
@@ -29,9 +31,9 @@ pub use cartwheel_transport::{
 };
 pub use cluster_file::{ClusterFile, ClusterFileError, Secret, check_name};
 pub use context_keys::ContextKeys;
-pub use directory::Seed;
 pub use disk::Scrub;
 pub use driver::{Driver, Parts};
+pub use endpoint::Endpoint;
 pub use founding::FoundingNote;
 pub use handle::{Aside, Handle, Pending, REJECTED, Room, Stopped};
 pub use key_files::{KeyFileError, create_credential_file, load_credential_file};

@@ -64,7 +64,11 @@ impl Standing {
 }
 
 fn are_believed(notices: &[&Notice], node: &Node, directory: &Directory) -> bool {
-    let seeds = || notices.iter().filter(|it| directory.is_seed(it.addr));
+    let seeds = || {
+        notices
+            .iter()
+            .filter(|it| directory.seeds.contains(it.addr))
+    };
     let is_member = |notice: &&&Notice| {
         let listed = node.members().get(NodeId::of(&notice.from.name));
         listed.is_some_and(|listed| !listed.phase.is_gone())

@@ -68,7 +68,10 @@ fn plan(machine: &node::Args, number: u16) -> Result<Plan> {
             "--redis-addr",
             clients.redis_addr.map(|addr| addr.to_string()),
         ),
-        ("--advertise-peer", machine.advertise_peer.clone()),
+        (
+            "--advertise-peer",
+            machine.advertise_peer.as_ref().map(ToString::to_string),
+        ),
         ("--advertise-http", clients.advertise_http.clone()),
         ("--advertise-redis", clients.advertise_redis.clone()),
     ] {

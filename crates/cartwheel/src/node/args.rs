@@ -1,13 +1,12 @@
 //! The flags of `cartwheel node`.
 
-use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
 use cartwheel_protocol::{Pacing, Settings};
 use cartwheel_ring::Member;
-use cartwheel_runtime::{ClusterFile, Scrub, Seed, check_name};
+use cartwheel_runtime::{ClusterFile, Endpoint, Scrub, check_name};
 use clap::value_parser;
 
 const MIB: u64 = 1 << 20;
@@ -46,10 +45,10 @@ pub struct Args {
     pub peer_addr: SocketAddr,
     /// Where other nodes find it [default: --peer-addr; for a wildcard, the IP that reaches a seed]
     #[arg(long, value_name = "HOST:PORT")]
-    pub advertise_peer: Option<String>,
-    /// Another node's peer address. It may be down, or this node's own
+    pub advertise_peer: Option<Endpoint>,
+    /// Another node's peer address, or a name for several. It may be down, or this node's own
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
-    pub seed: Vec<Seed>,
+    pub seed: Vec<Endpoint>,
     /// A TOML file of further settings, named as the flags are
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
@@ -182,43 +181,5 @@ impl Args {
             bytes_per_second: self.background.scrub_rate,
             rest_between_passes,
         }
-    }
-
-    /// Where other nodes find one that listens at `bound`.
-    pub fn advertised_peer(&self, bound: SocketAddr) -> Result<SocketAddr> {
-        let is_usable =
-            |addr: &SocketAddr| addr.is_ipv4() == bound.is_ipv4() && !addr.ip().is_unspecified();
-        if let Some(given) = &self.advertise_peer {
-            let found = given
-                .to_socket_addrs()
-                .into_iter()
-                .flatten()
-                .find(is_usable);
-            return found
-                .with_context(|| format!("--advertise-peer {given} is no address like {bound}"));
-        }
-        if is_usable(&bound) {
-            return Ok(bound);
-        }
-        // Connecting a datagram socket sends nothing. It only asks the kernel for the route.
-        let ip_towards = |seed| {
-            let probe = UdpSocket::bind((bound.ip(), 0)).ok()?;
-            probe
-                .connect(seed)
-                .and_then(|()| probe.local_addr())
-                .ok()
-                .map(|addr| addr.ip())
-        };
-        let ips = self
-            .seed
-            .iter()
-            .flat_map(Seed::addresses)
-            .filter(is_usable)
-            .filter_map(ip_towards);
-        let ip = ips.min_by_key(|ip| ip.is_loopback()).context(
-            "--peer-addr is a wildcard, and no seed shows which IP the other nodes can reach: \
-             give --advertise-peer HOST:PORT",
-        )?;
-        Ok(SocketAddr::new(ip, bound.port()))
     }
 }

@@ -5,10 +5,12 @@ mod credential;
 mod latest_file;
 mod logging;
 mod no_member;
+mod own_address;
 mod rejection;
 pub mod settings;
 
 use std::io;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
@@ -53,8 +55,8 @@ pub fn run(args: Args) -> Result<()> {
             args.peer_addr
         )
     })?;
-    let peer_addr = args.advertised_peer(sockets.addr())?;
-    let listen = || -> Result<(Listeners, Member)> {
+    let mut peer_addr = own_address::find(&args, sockets.addr())?;
+    let listen = |peer_addr: SocketAddr| -> Result<(Listeners, Member)> {
         let listeners = Listeners::bind(args.clients.clone())?;
         let (http_addr, redis_addr) = listeners.advertised(peer_addr.ip());
         let me = Member {
@@ -70,7 +72,7 @@ pub fn run(args: Args) -> Result<()> {
         };
         Ok((listeners, me))
     };
-    let (listeners, me) = listen()?;
+    let (listeners, me) = listen(peer_addr)?;
     let identity = Identity {
         cluster_id: cluster.identity(),
         node_name: name.clone(),
@@ -107,9 +109,12 @@ pub fn run(args: Args) -> Result<()> {
     };
     let bind_again = || Sockets::bind(bound_addr).context("cannot listen for peers again");
     let mut ending = run(parts(sockets, &me), Some(listeners))?;
-    if ending == Ending::Readmitted {
+    while let Ending::Readmitted | Ending::Moved(_) = ending {
+        if let Ending::Moved(addr) = ending {
+            peer_addr = addr;
+        }
         latest.reload();
-        let (listeners, me) = listen()?;
+        let (listeners, me) = listen(peer_addr)?;
         ending = run(parts(bind_again()?, &me), Some(listeners))?;
     }
     if ending == Ending::Replaced {
@@ -167,6 +172,8 @@ enum Ending {
     Replaced,
     /// Its disk said that it was no member, but it has joined again since the disk was copied.
     Readmitted,
+    /// The name that it advertises has this address now.
+    Moved(SocketAddr),
     /// It was no member when it started, or has found that it was removed.
     NoMember(Reason),
 }
@@ -190,9 +197,23 @@ async fn serve(
             .peers()
             .set_links(serde_json::from_str(links).context("--links is not a list of links")?)?;
     }
+    let is_executor = listeners.is_none();
+    // An executor's name is its successor's.
+    let name = args.advertise_peer.clone().filter(|_| !is_executor);
+    let moving = tokio::spawn(own_address::stop_on_move(
+        name,
+        own.bound,
+        own.advertised,
+        handle.clone(),
+    ));
+    let mut signals = Vec::new();
     for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
-        tokio::spawn(stop_on(signal(kind)?, handle.clone()));
+        signals.push(tokio::spawn(stop_on(signal(kind)?, handle.clone())));
     }
+    let new_address = async || {
+        let has_moved = moving.is_finished() && !signals.iter().any(|it| it.is_finished());
+        has_moved.then_some(moving)?.await.ok()?
+    };
     tokio::spawn(reload_secrets_on(
         signal(SignalKind::hangup())?,
         latest.clone(),
@@ -208,7 +229,6 @@ async fn serve(
         });
     }
 
-    let is_executor = listeners.is_none();
     let Some(listeners) = listeners.filter(|_| driver.departure().is_none()) else {
         tracing::warn!(
             departure = ?driver.departure(),
@@ -217,6 +237,9 @@ async fn serve(
         driver.run_until(handle.stopping()).await;
         if let Some(revocation) = driver.revocation() {
             return Ok(Ending::NoMember(Reason::Revoked(revocation)));
+        }
+        if let Some(addr) = new_address().await {
+            return Ok(Ending::Moved(addr));
         }
         return Ok(match driver.departure() {
             None => Ending::Readmitted,
@@ -242,7 +265,7 @@ async fn serve(
     Ok(match driver.departure() {
         Some(Departure::Replaced) => Ending::Replaced,
         Some(Departure::Removed) => Ending::NoMember(Reason::Departed(Departure::Removed)),
-        Some(Departure::Left) | None => Ending::Stopped,
+        Some(Departure::Left) | None => new_address().await.map_or(Ending::Stopped, Ending::Moved),
     })
 }
 

@@ -9,7 +9,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use cartwheel_runtime::{Handle, Seed};
+use cartwheel_runtime::{Endpoint, Handle};
 use rand::seq::IteratorRandom;
 use tokio::net::TcpSocket;
 use tokio::task::spawn_blocking;
@@ -28,7 +28,7 @@ pub struct OwnAddresses {
 }
 
 /// Runs for as long as the node does.
-pub async fn watch(handle: Handle, seeds: Vec<Seed>, own: OwnAddresses) {
+pub async fn watch(handle: Handle, seeds: Vec<Endpoint>, own: OwnAddresses) {
     let (mut listener, mut silent_checks) = (None, 0u32);
     loop {
         sleep(CHECK_INTERVAL).await;
@@ -93,7 +93,7 @@ fn suspects_if_alone(node: &cartwheel_protocol::Node) -> Option<Suspects> {
     })
 }
 
-async fn choose(suspects: Suspects, seeds: Vec<Seed>, own: OwnAddresses) -> Vec<SocketAddr> {
+async fn choose(suspects: Suspects, seeds: Vec<Endpoint>, own: OwnAddresses) -> Vec<SocketAddr> {
     let is_suspect = move |seed: &SocketAddr| match suspects.seeds {
         SuspectSeeds::All => true,
         SuspectSeeds::AtOtherIps => own.advertised.is_some_and(|own| own.ip() != seed.ip()),
@@ -102,7 +102,7 @@ async fn choose(suspects: Suspects, seeds: Vec<Seed>, own: OwnAddresses) -> Vec<
     let resolve_and_choose = move || {
         let all = seeds
             .iter()
-            .flat_map(Seed::addresses)
+            .flat_map(|seed| seed.addresses(own.bound))
             .filter(is_suspect)
             .chain(suspects.members);
         all.filter(|addr| Some(*addr) != own.advertised)

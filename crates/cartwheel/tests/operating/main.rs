@@ -7,6 +7,7 @@ mod dashboard;
 mod documents;
 mod files;
 mod format;
+mod host_names;
 mod machine;
 mod metrics;
 mod release;

@@ -93,9 +93,9 @@ fn revocation_of(members: &Members, peer: NodeId) -> Option<u64> {
 }
 
 impl Hearing {
-    pub fn new(local: &Local, seeds: usize) -> Self {
+    pub fn new(local: &Local) -> Self {
         Self {
-            inquest: Inquest::new(local, seeds),
+            inquest: Inquest::new(local),
             claims: BTreeMap::new(),
         }
     }

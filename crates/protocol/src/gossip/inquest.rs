@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use cartwheel_ring::{Incarnation, Member, Members, NodeId, Phase};
 
+use super::seeds::Rota;
 use crate::local::Local;
 use crate::membership::{greeting, random_members};
 use crate::message::{GossipMessage, Testimony};
@@ -55,7 +56,8 @@ pub(super) struct Inquest {
     is_surely_new: bool,
     next_round: Time,
     /// Who has answered at each seed's address. That may be this node.
-    seeds: Vec<Option<NodeId>>,
+    seeds: BTreeMap<usize, NodeId>,
+    rota: Rota,
     first_seed_answered: Option<Time>,
     has_waited_for_seeds: bool,
     answers: BTreeMap<NodeId, Answer>,
@@ -65,18 +67,23 @@ pub(super) struct Inquest {
 }
 
 impl Inquest {
-    pub fn new(local: &Local, seeds: usize) -> Self {
+    pub fn new(local: &Local) -> Self {
         Self {
             began: local.real_now,
             is_surely_new: local.settings.expects_new_cluster,
             next_round: local.real_now,
-            seeds: vec![None; seeds],
+            seeds: BTreeMap::new(),
+            rota: Rota::default(),
             first_seed_answered: None,
             has_waited_for_seeds: false,
             answers: BTreeMap::new(),
             believed: BTreeSet::new(),
             hearsay: Vec::new(),
         }
+    }
+
+    pub fn follow_seeds(&mut self, seeds: &BTreeMap<usize, u64>) {
+        self.seeds.retain(|seed, _| seeds.contains_key(seed));
     }
 
     pub fn believes(&self, peer: NodeId) -> bool {
@@ -123,9 +130,9 @@ impl Inquest {
             known,
             challenge,
         };
-        for (seed, answered) in self.seeds.iter().enumerate() {
-            if *answered != Some(local.me) {
-                let message = Message::new(question(Some(challenge_for(local, seed))));
+        for seed in self.rota.take(&local.settings.seeds) {
+            if self.seeds.get(&seed) != Some(&local.me) {
+                let message = Message::new(question(Some(local.settings.seeds[&seed])));
                 local.outputs.push_back(Output::Send {
                     to: Destination::Seed(seed),
                     traffic: Traffic::Gossip,
@@ -153,15 +160,15 @@ impl Inquest {
     /// was readmitted is accused by all, and is cleared in this way: the transport then lets only its new credential answer.
     pub fn hear(&mut self, local: &Local, testimony: Testimony) -> Option<Arc<Member>> {
         let (witness, members) = (testimony.sender.id(), local.view.members());
-        let is_asked = |seed: &usize| testimony.challenge == Some(challenge_for(local, *seed));
-        let seed = (0..self.seeds.len()).find(is_asked);
+        let is_asked = |(_, challenge): &(_, &u64)| testimony.challenge == Some(**challenge);
+        let seed = local.settings.seeds.iter().find(is_asked).map(|it| *it.0);
         let is_chosen = seed.is_some() || (local.view.founded && local.view.is_present(witness));
         // A credential also admits names with a suffix, which no revocation names.
         if !is_chosen || has_suffix(&testimony.sender) {
             return None;
         }
         if let Some(seed) = seed {
-            self.seeds[seed] = Some(witness);
+            self.seeds.insert(seed, witness);
         }
         if witness == local.me {
             return None;
@@ -196,13 +203,13 @@ impl Inquest {
     pub fn has_heard_half(&self, local: &Local) -> bool {
         let mut heard = credible(&self.answers, local.view.members());
         heard.insert(local.me);
-        let seeds = self.seeds.iter().flatten();
+        let seeds = self.seeds.values();
         let has_other_seed = seeds
             .clone()
             .any(|it| *it != local.me && heard.contains(it));
         let seeds = seeds.filter(|seed| heard.contains(seed)).count();
         let members = heard.iter().filter(|node| local.view.is_present(**node));
-        (has_other_seed && 2 * seeds >= self.seeds.len())
+        (has_other_seed && 2 * seeds >= local.settings.seeds.len())
             || 2 * members.count() >= local.view.present().len()
     }
 
@@ -219,11 +226,11 @@ impl Inquest {
     pub fn review(&mut self, local: &Local) -> Finding {
         let credible = credible(&self.answers, local.view.members());
         let count = |includes: &dyn Fn(NodeId) -> bool| {
-            let answered = self.seeds.iter().flatten();
+            let answered = self.seeds.values();
             answered.filter(|seed| includes(**seed)).count()
         };
         let own_seeds = count(&|seed| seed == local.me);
-        let other_seeds = self.seeds.len() - own_seeds;
+        let other_seeds = local.settings.seeds.len() - own_seeds;
         let credible_seeds = count(&|seed| credible.contains(&seed));
         let waited = self.first_seed_answered.map(|at| local.real_now - at);
         // A node with no member list refuses writes while it waits.
@@ -234,13 +241,13 @@ impl Inquest {
         };
         self.has_waited_for_seeds |= 2 * credible_seeds > other_seeds || waited >= Some(patience);
 
-        let seeds = self.seeds.iter().flatten().copied();
+        let seeds = self.seeds.values().copied();
         let believed: BTreeSet<_> = seeds
             .filter(|seed| self.has_waited_for_seeds && credible.contains(seed))
             .collect();
         let has_informed_seed = believed.iter().any(|seed| self.answers[seed].is_informed);
         let has_most_seeds = !believed.is_empty()
-            && 2 * (credible_seeds + own_seeds) > self.seeds.len()
+            && 2 * (credible_seeds + own_seeds) > local.settings.seeds.len()
             && waited >= Some(COLD_START_PATIENCE);
         let other_members =
             local.view.present().len() - usize::from(local.view.is_present(local.me));
@@ -255,7 +262,7 @@ impl Inquest {
         let is_founding_seed = self.is_surely_new
             && !local.view.founded
             && own_seeds > 0
-            && 2 * (credible_seeds + own_seeds) >= self.seeds.len();
+            && 2 * (credible_seeds + own_seeds) >= local.settings.seeds.len();
 
         if is_founding_seed
             || has_informed_seed
@@ -367,9 +374,4 @@ pub(super) fn is_revocation_news(members: &Members, record: &Member) -> bool {
 fn revoked(members: &Members) -> impl Iterator<Item = &Arc<Member>> {
     let all = members.all().map(|(_, record)| record);
     all.filter(|record| record.revoked_until.is_some())
-}
-
-fn challenge_for(local: &Local, seed: usize) -> u64 {
-    let challenges = &local.settings.seed_challenges;
-    challenges.get(seed).copied().unwrap_or(seed as u64)
 }

@@ -51,14 +51,7 @@ impl UncheckedOrders {
         local.wall_clock.at(now).max(at_least)
     }
 
-    pub fn add(
-        &mut self,
-        local: &Local,
-        seeds: usize,
-        name: NodeId,
-        number: u64,
-        listed: Option<u64>,
-    ) {
+    pub fn add(&mut self, local: &Local, name: NodeId, number: u64, listed: Option<u64>) {
         if self.orders.len() < MAX_UNCHECKED || self.orders.contains_key(&name) {
             let (given, dated) = (local.real_now, self.date(local, local.real_now));
             let order = Order {
@@ -68,7 +61,7 @@ impl UncheckedOrders {
                 dated,
             };
             self.orders.insert(name, order);
-            self.inquest = Some(Inquest::new(local, seeds));
+            self.inquest = Some(Inquest::new(local));
             self.agreed_then = local.agreement.time;
         }
     }

@@ -16,9 +16,11 @@ mod known_issues;
 mod late_orders;
 mod outvoted;
 mod roll;
+mod seeds;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +32,7 @@ use self::inquest::{Finding, Inquest, is_made_up, is_revocation_news};
 use self::late_orders::UncheckedOrders;
 use self::outvoted::Votes;
 pub use self::roll::RollCall;
+use self::seeds::Rota;
 use crate::expiry::Asked;
 use crate::local::{Local, ReplyTo};
 use crate::membership::reconciliation::{self, reconcile, redraw_interval};
@@ -59,11 +62,9 @@ const MAX_PRESENT: usize = 1 << 16;
 /// None is ever forgotten. A credential does not expire, so its revocation must not. And a node that has been away would
 /// bring back a member whose record was gone.
 const MAX_NAMES: usize = 1 << 20;
-const MAX_SEEDS: usize = 256;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Seed {
-    Silent,
     Reached,
     Myself,
 }
@@ -76,7 +77,9 @@ pub(crate) enum Dismissal {
 }
 
 pub(crate) struct Gossip {
-    seeds: Vec<Seed>,
+    /// Those that are not silent.
+    seeds: BTreeMap<usize, Seed>,
+    rota: Rota,
     /// Absent once the node is informed.
     inquest: Option<Inquest>,
     /// Present while dismissals are held.
@@ -104,10 +107,10 @@ pub(crate) struct Gossip {
 
 impl Gossip {
     pub fn new(local: &Local) -> Self {
-        let seeds = local.settings.seeds.min(MAX_SEEDS);
         Self {
-            seeds: vec![Seed::Silent; seeds],
-            inquest: Some(Inquest::new(local, seeds)),
+            seeds: BTreeMap::new(),
+            rota: Rota::default(),
+            inquest: Some(Inquest::new(local)),
             hearing: None,
             orders: Orders::default(),
             unchecked: UncheckedOrders::default(),
@@ -125,6 +128,18 @@ impl Gossip {
         }
     }
 
+    /// Forgets what has been heard from addresses that are seeds no more.
+    pub fn follow_seeds(&mut self, seeds: &BTreeMap<usize, u64>) {
+        self.seeds.retain(|seed, _| seeds.contains_key(seed));
+        self.inquests().for_each(|it| it.follow_seeds(seeds));
+    }
+
+    fn inquests(&mut self) -> impl Iterator<Item = &mut Inquest> {
+        let hearing = self.hearing.as_mut().map(|it| &mut it.inquest);
+        let others = hearing.into_iter().chain(&mut self.unchecked.inquest);
+        self.inquest.iter_mut().chain(others)
+    }
+
     /// Whether the node has caught up on revocations, so that the transport keeps every removed machine out.
     pub fn is_informed(&self) -> bool {
         self.inquest.is_none()
@@ -136,8 +151,7 @@ impl Gossip {
 
     /// The node may have missed a removal.
     pub fn reopen_inquest(&mut self, local: &Local) {
-        self.inquest
-            .get_or_insert_with(|| Inquest::new(local, self.seeds.len()));
+        self.inquest.get_or_insert_with(|| Inquest::new(local));
     }
 
     /// Call before each message of a peer is handled. A node that has been cut off has missed as much as one that was paused.
@@ -180,7 +194,7 @@ impl Gossip {
         if record.id() == from || !local.view.founded || !is_grave {
             return Some(record);
         }
-        let begin = || Hearing::new(local, self.seeds.len());
+        let begin = || Hearing::new(local);
         let hearing = self.hearing.get_or_insert_with(begin);
         let seconded = hearing.hold(members, from, record)?;
         if is_revocation_news(members, &seconded) {
@@ -216,7 +230,7 @@ impl Gossip {
         self.consider_founding(local);
         self.consider_leaving(local);
         local.awaits_seeds &=
-            local.view.present() == [local.me] && self.seeds.contains(&Seed::Silent);
+            local.view.present() == [local.me] && self.seeds.len() < local.settings.seeds.len();
         if local.view.founded && local.store.is_open() && local.partitions.catching_up().is_empty()
         {
             local.name.mark_caught_up();
@@ -241,15 +255,16 @@ impl Gossip {
                 .for_each(|node| ping_at_random(local, node));
             ping_witnesses(local);
         }
-        if !self.seeds.is_empty() && local.now >= self.next_seed_ping {
+        if !local.settings.seeds.is_empty() && local.now >= self.next_seed_ping {
             // Every address that the node knows may be out of date, as when a whole cluster has moved.
             let is_lost = !local.view.founded || !local.name.has_caught_up();
             self.next_seed_ping = local.now + seed_interval(local);
-            let one = local.rng.usize(..self.seeds.len());
+            let seeds = &local.settings.seeds;
+            let one = local.rng.usize(..seeds.len());
             for seed in if is_lost {
-                0..self.seeds.len()
+                self.rota.take(seeds)
             } else {
-                one..one + 1
+                Vec::from_iter(seeds.keys().nth(one).copied())
             } {
                 let ping = GossipMessage::Ping(greeting(local, local.now, Some(seed as u32)));
                 let (to, message) = (Destination::Seed(seed), Message::new(ping));
@@ -336,17 +351,17 @@ impl Gossip {
                 let is_current = agrees && theirs.sent >= self.changed;
                 self.is_echoed |=
                     is_current && from != local.me && theirs.sender.phase == Phase::Active;
-                if let Some(seed) = theirs
-                    .seed
-                    .and_then(|seed| self.seeds.get_mut(seed as usize))
+                if let Some(seed) = theirs.seed.map(|seed| seed as usize)
+                    && local.settings.seeds.contains_key(&seed)
                     && agrees
                     && (from == local.me || is_believed)
                 {
-                    *seed = if from == local.me {
+                    let state = if from == local.me {
                         Seed::Myself
                     } else {
                         Seed::Reached
                     };
+                    self.seeds.insert(seed, state);
                 }
                 if is_believed && theirs.founded && sent >= self.changed {
                     self.votes.note(local, from, theirs.members);
@@ -563,11 +578,7 @@ impl Gossip {
         // Once a witness is listed as revoked, nobody accuses it any more, and it would seem credible.
         for record in &records {
             if is_revocation_news(local.view.members(), record) {
-                let hearing = self.hearing.as_mut().map(|it| &mut it.inquest);
-                let others = hearing.into_iter().chain(&mut self.unchecked.inquest);
-                for inquest in self.inquest.iter_mut().chain(others) {
-                    inquest.dismiss(record.id());
-                }
+                self.inquests().for_each(|it| it.dismiss(record.id()));
             }
         }
         let news = local.accept(with_replaced(local, records));
@@ -625,17 +636,20 @@ impl Gossip {
         if local.view.founded {
             return;
         }
-        let count = |state| self.seeds.iter().filter(|seed| **seed == state).count();
+        let silent = local.settings.seeds.len() - self.seeds.len();
         let layout = &local.settings.layout;
         let is_whole = (0..layout.datacenters.len())
             .all(|dc| local.view.ring().members_in(dc) >= layout.replicas_per_dc);
         let is_vouched_for = self.is_echoed || layout.replicas() == 1;
         let may_be_silent = if local.settings.expects_new_cluster {
-            count(Seed::Reached)
+            self.seeds
+                .values()
+                .filter(|it| **it == Seed::Reached)
+                .count()
         } else {
             0
         };
-        if is_whole && is_vouched_for && count(Seed::Silent) <= may_be_silent {
+        if is_whole && is_vouched_for && silent <= may_be_silent {
             // A member that holds its name was in a cluster before this node founded one.
             local.is_founding =
                 (local.view.members().all()).all(|(_, it)| it.incarnation.term == 0);
@@ -674,8 +688,7 @@ impl Gossip {
         if let Dismissal::Remove { revoked_until } = order {
             let id = NodeId::of(name);
             let listed = local.view.members().get(id).and_then(|it| it.revoked_until);
-            self.unchecked
-                .add(local, self.seeds.len(), id, revoked_until, listed);
+            self.unchecked.add(local, id, revoked_until, listed);
         }
         Ok(())
     }

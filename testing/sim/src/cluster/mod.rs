@@ -360,7 +360,7 @@ impl Cluster {
             r,
             w,
             reads,
-            seeds,
+            seeds: (0..seeds).zip(0..).collect(),
             cache_bytes,
             max_cart_bytes,
             repair_interval,
