@@ -1,0 +1,1 @@
+"""What `scripts/test` runs. `plan` lists the jobs, and `pool` gives them cores."""

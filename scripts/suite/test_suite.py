@@ -1,0 +1,76 @@
+"""The runner must never call a failure a success, nor put a live test beside what could starve it."""
+
+import itertools
+import os
+import tempfile
+import unittest
+from pathlib import Path
+
+from .plan import count_doc_tests, count_tests, part_of
+from .pool import Job, Kind, Pool, live_groups
+
+CORES = frozenset(os.sched_getaffinity(0))
+
+
+def shell(name, script, kind=Kind.BATCH, **settings):
+    return Job(name, ["sh", "-c", script], kind, **settings)
+
+
+def run(*jobs, pool=Pool, cores=CORES):
+    with tempfile.TemporaryDirectory() as logs:
+        return {it.job.name: (it.passed, it.failed) for it in pool(cores, live_groups(cores), Path(logs)).run(jobs)}
+
+
+class Verdicts(unittest.TestCase):
+    def test_a_test_passes_only_if_it_says_so_and_ends_well(self):
+        scripts = {
+            "passes": "echo 1 passed, 0 failed",
+            "fails": "echo 0 passed, 1 failed; exit 101",
+            "is not found": "echo 0 passed, 0 failed",
+            "exits early": "true",
+            "crashes at its end": "echo 1 passed, 0 failed; kill -9 $$",
+        }
+        self.assertEqual(
+            run(*(shell(name, script, count=count_tests) for name, script in scripts.items())),
+            {"passes": (1, 0), "fails": (0, 1), "is not found": (0, 1), "exits early": (0, 1), "crashes at its end": (1, 1)},
+        )
+
+    def test_a_job_that_hangs_fails(self):
+        self.assertEqual(run(shell("hangs", "sleep 1000", limit=0.1)), {"hangs": (0, 1)})
+
+    def test_what_needs_a_failed_build_fails_too(self):
+        build = shell("build", "false", then=lambda _: [shell("test", "true")])
+        self.assertEqual(run(build, shell("lint", "true", after=[build])), {"build": (0, 1), "lint": (0, 1)})
+
+    def test_the_jobs_that_a_build_lists_are_run(self):
+        build = shell("build", "echo true false; echo noise >&2", then=lambda output: [shell(it, it) for it in output.split()])
+        self.assertEqual(run(build), {"build": (0, 0), "true": (0, 0), "false": (0, 1)})
+
+    def test_doc_tests_are_summed_and_a_tests_own_children_are_not(self):
+        output = "test result: ok. 2 passed; 0 failed; 0 ignored\ntest result: FAILED. 0 passed; 1 failed; 0 ignored\n"
+        self.assertEqual((count_doc_tests(output), count_tests(output)), ((2, 1), (0, 1)))
+
+
+class Placement(unittest.TestCase):
+    def test_a_test_of_a_new_crate_is_live(self):
+        self.assertEqual(part_of("new/lib/anything"), "live")
+
+    def test_live_tests_get_whole_groups_or_a_whole_small_machine(self):
+        sizes = {count: [len(group) for group in live_groups(frozenset(range(count)))] for count in (1, 2, 6, 8, 32)}
+        self.assertEqual(sizes, {1: [1], 2: [2], 6: [6], 8: [4], 32: [4] * 5})
+
+    def test_every_job_runs_and_a_live_one_shares_cores_only_with_its_kind(self):
+        class Watched(Pool):
+            def wait(self):
+                for process in (it for it in self.running if it.job.kind.is_live):
+                    there = [other.job.kind for other in self.running if other.cores & process.cores]
+                    assert there == [Kind.ALONE] or (set(there) == {Kind.LIVE} and len(there) <= len(process.cores)), there
+                return super().wait()
+
+        for count in (2, 8, 32):
+            jobs = [shell(f"{kind.name}-{number}", "sleep 0.01", kind) for kind, number in itertools.product(Kind, range(25))]
+            self.assertEqual(run(*jobs, pool=Watched, cores=frozenset(sorted(CORES)[:count])), {job.name: (0, 0) for job in jobs})
+
+    def test_a_job_stays_on_the_cores_that_it_was_given(self):
+        job = shell("pinned", f"grep -x 'Cpus_allowed_list:.{max(CORES)}' /proc/self/status")
+        self.assertEqual(run(job, cores=frozenset([max(CORES)])), {"pinned": (0, 0)})
