@@ -38,6 +38,7 @@ mod leases;
 mod listing;
 mod local;
 mod marks;
+mod meanings;
 mod membership;
 mod message;
 mod message_kinds;
@@ -68,7 +69,8 @@ pub use expiry::{
 pub use gossip::RollCall;
 pub use identity::{Departure, PauseDetector, PauseEpoch};
 pub use listing::{List, Listed, ListedKey, Place};
-pub use message::{Message, NotAMessage, OLDEST_PEER_VERSION, WIRE_VERSION};
+pub use meanings::Meaning;
+pub use message::{Kind, Message, NotAMessage, OLDEST_PEER_VERSION, WIRE_VERSION};
 pub use message_kinds::{KindSent, MessagesSent};
 pub use node::Node;
 pub use output::{Destination, Output, Traffic};

@@ -1,34 +1,43 @@
 //! The kinds of message, and how many of each a driver has sent.
 
-use crate::Message;
+use std::fmt;
 
-/// Turns one table of patterns and names into the methods that name and number a message's kind.
+use crate::{Kind, Message};
+
+/// Turns one table of patterns and names into [`Kind`], and the method that tells a message's kind.
 macro_rules! message_kinds {
-    (match body { $($pattern:pat => $name:literal,)* }) => {
-        /// The name of every kind of message.
-        pub(crate) const KINDS: &[&str] = &[$($name),*];
-
-        /// The name of this message's kind, for metrics and for tests.
-        pub fn kind(&self) -> &'static str {
-            Self::KINDS[self.kind_index()]
+    (match body { $($pattern:pat => $kind:ident: $name:literal,)* }) => {
+        /// Which message it is, for metrics and for tests. Most tests want its [`Meaning`](crate::Meaning) instead.
+        #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+        pub enum Kind {
+            $($kind,)*
         }
 
-        pub(crate) fn kind_index(&self) -> usize {
-            match &self.body {
-                $($pattern => const { crate::message_kinds::index_of($name) },)*
+        impl Kind {
+            pub(crate) const ALL: &[Self] = &[$(Self::$kind),*];
+
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(Self::$kind => $name,)*
+                }
+            }
+        }
+
+        impl Message {
+            pub fn kind(&self) -> Kind {
+                match &self.body {
+                    $($pattern => Kind::$kind,)*
+                }
             }
         }
     };
 }
 pub(crate) use message_kinds;
 
-/// Finds a name in [`Message::KINDS`], at compile time.
-pub(crate) const fn index_of(name: &str) -> usize {
-    let mut index = 0;
-    while !Message::KINDS[index].eq_ignore_ascii_case(name) {
-        index += 1;
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
     }
-    index
 }
 
 /// What has been sent of one kind of message.
@@ -42,12 +51,12 @@ pub struct KindSent {
 
 /// Counts the messages that a driver sends, by kind. The driver keeps it, since only the driver encodes them.
 #[derive(Debug, Clone)]
-pub struct MessagesSent([KindSent; Message::KINDS.len()]);
+pub struct MessagesSent([KindSent; Kind::ALL.len()]);
 
 impl Default for MessagesSent {
     fn default() -> Self {
         Self(std::array::from_fn(|index| KindSent {
-            kind: Message::KINDS[index],
+            kind: Kind::ALL[index].name(),
             messages: 0,
             bytes: 0,
         }))
@@ -56,9 +65,13 @@ impl Default for MessagesSent {
 
 impl MessagesSent {
     pub fn count(&mut self, message: &Message, bytes: usize) {
-        let sent = &mut self.0[message.kind_index()];
+        let sent = &mut self.0[message.kind() as usize];
         sent.messages += 1;
         sent.bytes += bytes as u64;
+    }
+
+    pub fn of(&self, kind: Kind) -> KindSent {
+        self.0[kind as usize]
     }
 
     /// Every kind, sent or not, and always in the same order.
@@ -74,8 +87,9 @@ mod tests {
 
     #[test]
     fn no_two_kinds_share_a_name() {
-        for (index, name) in Message::KINDS.iter().enumerate() {
-            assert_eq!(index_of(name), index, "{name}");
+        for kind in Kind::ALL {
+            let is_namesake = |it: &&Kind| it.name().eq_ignore_ascii_case(kind.name());
+            assert_eq!(Kind::ALL.iter().find(is_namesake), Some(kind));
         }
     }
 

@@ -90,7 +90,7 @@ pub fn message(input: &[u8]) {
     };
     let mut cluster = small_cluster();
     let (kind, bytes) = (message.kind(), input.to_vec());
-    cluster.deliver(Packet {
+    cluster.deliver_packet(Packet {
         sent: cluster.now(),
         from: 1,
         to: 0,
@@ -107,13 +107,13 @@ pub fn message(input: &[u8]) {
 pub fn conversation(input: &[u8]) {
     let mut cluster = small_cluster();
     let (edits, mut sent) = (Edit::all(input), Vec::new());
-    cluster.tamper(move |packet| {
+    cluster.tamper(move |item, packet| {
         // Counted by kind, so that the rare kinds are as easy to hit as pings.
         let kind = sent
             .iter()
-            .position(|(kind, _)| *kind == packet.kind)
+            .position(|(kind, _)| *kind == item.kind())
             .unwrap_or_else(|| {
-                sent.push((packet.kind, 0_u8));
+                sent.push((item.kind(), 0_u8));
                 sent.len() - 1
             });
         let number = sent[kind].1;

@@ -26,11 +26,12 @@ mod tally;
 use std::time::Duration;
 
 pub use by_hand::{add, cart, expire, lower, object, put, remove, set};
+pub use cartwheel_protocol::{Kind, Meaning};
 pub use cluster::{
-    Bottleneck, Cluster, Cpu, DiskSpeed, Host, Packet, Revert, Shape, SlowLink, Snapshot, Uplink,
-    Weather, WireCounts,
+    Bottleneck, Cluster, Count, Cpu, DiskSpeed, Host, Item, Packet, Revert, Shape, SlowLink,
+    Snapshot, Uplink, Weather, WireCounts,
 };
-pub use tally::Tally;
+pub use tally::{CounterSums, Tally};
 
 pub const fn millis(millis: u64) -> Duration {
     Duration::from_millis(millis)

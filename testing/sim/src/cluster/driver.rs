@@ -208,7 +208,7 @@ impl Cluster {
             0
         };
         self.charge(from, 0, bytes.len());
-        let mut packet = Packet {
+        let packet = Packet {
             from,
             to,
             sender,
@@ -218,26 +218,9 @@ impl Cluster {
             bytes,
             sent: self.now,
         };
-        if let Some(tamper) = &mut self.network.tamper {
-            tamper(&mut packet);
+        if let Some(packet) = self.intercept(packet, [message]) {
+            self.transmit(packet);
         }
-
-        if self
-            .network
-            .holding
-            .as_ref()
-            .is_some_and(|(rule, _)| rule(&packet))
-        {
-            trace!(
-                self,
-                "{} -> {} held: {}",
-                self.name(from),
-                self.name(to),
-                packet.kind
-            );
-            return self.network.held.push(packet);
-        }
-        self.transmit(packet);
     }
 
     fn receive(
@@ -263,7 +246,7 @@ impl Cluster {
         }
         let Ok(message) = Message::decode(&bytes) else {
             return assert!(
-                self.network.tamper.is_some(),
+                self.script.is_tampering(),
                 "a node sent what no node can decode"
             );
         };

@@ -4,13 +4,13 @@
 use std::time::Duration;
 
 use cartwheel_checker::{self as history, Fault, FaultKind, Write};
-use cartwheel_protocol::{Node, Settings, Traffic};
+use cartwheel_protocol::{Node, Settings};
 use cartwheel_ring::Key;
 
 use super::disk::{Entries, VirtualDisk};
 use super::machine::{Pause, Process};
 use super::network::Cut;
-use super::{Arrival, Cluster, DiskSpeed, Event, Host, Packet, Standing, Weather, add};
+use super::{Cluster, DiskSpeed, Event, Host, Standing, Weather, add};
 use crate::seconds;
 
 const SEEDS: usize = 5;
@@ -176,8 +176,8 @@ impl Cluster {
     pub fn store_only_on_coordinator(&mut self, host: Host, key: &Key, write: Write) {
         let before = self.stored(host, key);
         // The coordinator stores its own copy only after a peer has answered it.
-        self.hold(move |packet| {
-            packet.from == host && (packet.traffic == Traffic::Background || packet.kind == "store")
+        self.hold(move |item| {
+            item.from == host && (item.carries_write() || item.perhaps().is_background())
         });
         self.begin(host, key, write);
         assert!(self.run_until(seconds(1), |cluster| cluster.stored(host, key) != before));
@@ -216,41 +216,6 @@ impl Cluster {
         let over = self.network.storm.take();
         self.end_fault(over.map(|(_, fault)| fault));
         self.network.storm = storm.map(|storm| (storm, self.begin_trouble_everywhere()));
-    }
-
-    /// From now on, keeps back the messages that `rule` picks, in place of any earlier rule.
-    pub fn hold(&mut self, rule: impl Fn(&Packet) -> bool + 'static) {
-        let fault = self.network.holding.take().map(|(_, fault)| fault);
-        let fault = fault.unwrap_or_else(|| self.begin_trouble_everywhere());
-        self.network.holding = Some((Box::new(rule), fault));
-    }
-
-    pub fn held(&self) -> &[Packet] {
-        &self.network.held
-    }
-
-    /// Hands over the messages held so far, to be delivered or lost.
-    pub fn take_held(&mut self) -> Vec<Packet> {
-        std::mem::take(&mut self.network.held)
-    }
-
-    /// Stops holding messages, and delivers those that are still held.
-    pub fn release(&mut self) {
-        let over = self.network.holding.take();
-        self.end_fault(over.map(|(_, fault)| fault));
-        self.take_held()
-            .into_iter()
-            .for_each(|packet| self.deliver(packet));
-    }
-
-    /// At once, through any cut.
-    pub fn deliver(&mut self, packet: Packet) {
-        self.handle(packet.to, Event::Arrival(Arrival::by_hand(packet)));
-    }
-
-    /// Shows `tamper` every message as it is sent, to count or to change.
-    pub fn tamper(&mut self, tamper: impl FnMut(&mut Packet) + 'static) {
-        self.network.tamper = Some(Box::new(tamper));
     }
 
     /// Every sync fails, and may or may not have written its batch.
@@ -381,7 +346,7 @@ impl Cluster {
         fault
     }
 
-    fn begin_trouble_everywhere(&mut self) -> usize {
+    pub(super) fn begin_trouble_everywhere(&mut self) -> usize {
         let all = self.history.setup.nodes.clone();
         self.begin_fault(FaultKind::Cut {
             from: all.clone(),

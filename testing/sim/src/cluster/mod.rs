@@ -16,22 +16,26 @@ mod cold_reads;
 mod disk;
 mod driver;
 mod exceptions;
+mod expectations;
 mod expiry;
 mod faults;
 mod fingerprint;
 mod full_carts;
 mod identity;
 mod inbox;
+mod item;
 mod links;
 mod machine;
 mod network;
 mod operator;
+mod script;
 mod slowness;
 mod transport;
 mod under_load;
 mod uplinks;
 mod verdict;
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use cartwheel_checker as history;
@@ -46,19 +50,22 @@ pub(crate) use agenda::Agenda;
 use clients::Clients;
 pub use faults::Snapshot;
 pub use identity::Revert;
+pub use item::Item;
 use links::Links;
 pub use machine::Host;
 use machine::Machine;
 pub(crate) use machine::Standing;
 use network::Network;
 pub use network::{Packet, Weather};
+pub use script::Count;
+use script::Script;
 pub use slowness::{Bottleneck, Cpu, DiskSpeed, SlowLink};
 use transport::Arrival;
 use uplinks::Uplinks;
 pub use uplinks::{Uplink, WireCounts};
 
 use crate::ledger::Ledger;
-use crate::{Tally, millis, seconds};
+use crate::{CounterSums, Tally, millis, seconds};
 
 const DATACENTERS: [&str; 3] = ["a", "b", "c"];
 /// How long the runtime waits between attempts to open a failed disk.
@@ -162,7 +169,7 @@ enum Event {
 
 pub struct Cluster {
     shape: Shape,
-    layout: Layout,
+    layout: Rc<Layout>,
     now: Time,
     rng: Rng,
     /// What nodes are stirred with. No revert puts it back.
@@ -175,6 +182,7 @@ pub struct Cluster {
     hosts: HashMap<NodeId, Host>,
     addresses: HashMap<String, Host>,
     network: Network,
+    script: Script,
     links: Links,
     uplinks: Uplinks,
     /// The entries in the history for what was only slow.
@@ -235,7 +243,7 @@ impl Cluster {
         let mut cluster = Self {
             ledger: Ledger::new(layout.clone(), shape.w, shape.audit),
             shape,
-            layout,
+            layout: Rc::new(layout),
             now: Time::default(),
             rng: Rng::with_seed(seed),
             entropy: Rng::with_seed(!seed),
@@ -245,6 +253,7 @@ impl Cluster {
             hosts: HashMap::default(),
             addresses: HashMap::default(),
             network: Network::default(),
+            script: Script::default(),
             links: Links::default(),
             uplinks: Uplinks::default(),
             slow_faults: Vec::new(),
@@ -326,12 +335,12 @@ impl Cluster {
     }
 
     /// The sum of the [`Counters`] of every node that has run.
-    pub fn counters(&self) -> Tally {
+    pub fn counters(&self) -> CounterSums {
         let mut tally = self.past_counters.clone();
         self.hosts()
             .filter_map(|host| self.node(host))
             .for_each(|node| add(&mut tally, &node.counters()));
-        tally
+        CounterSums(tally)
     }
 
     pub fn gossip_bytes(&self) -> u64 {
@@ -339,7 +348,7 @@ impl Cluster {
     }
 
     /// What all the nodes that have run have sent.
-    pub fn messages_sent(&self) -> &MessagesSent {
+    pub(crate) fn messages_sent(&self) -> &MessagesSent {
         &self.messages_sent
     }
 
@@ -355,7 +364,7 @@ impl Cluster {
             ..
         } = self.shape;
         let expects_new_cluster = !self.machines[host].has_founding_note;
-        let usual = Settings::new(self.machines[host].member.clone(), self.layout.clone());
+        let usual = Settings::new(self.machines[host].member.clone(), self.layout().clone());
         Settings {
             r,
             w,

@@ -1,8 +1,8 @@
-//! What can befall a message: cuts, the weather, and a script that holds it back.
+//! What can befall a message: cuts and the weather.
 
 use std::time::Duration;
 
-use cartwheel_protocol::Traffic;
+use cartwheel_protocol::{Kind, Traffic};
 use cartwheel_ring::NodeId;
 use fastrand::Rng;
 
@@ -17,8 +17,8 @@ pub struct Packet {
     pub sender: NodeId,
     pub receiver: Option<NodeId>,
     pub traffic: Traffic,
-    /// [`Message::kind`](cartwheel_protocol::Message::kind).
-    pub kind: &'static str,
+    /// For the trace.
+    pub(crate) kind: Kind,
     pub bytes: Vec<u8>,
     pub sent: cartwheel_protocol::Time,
 }
@@ -58,19 +58,12 @@ impl Cut {
     }
 }
 
-type Rule = Box<dyn Fn(&Packet) -> bool>;
-type Tamper = Box<dyn FnMut(&mut Packet)>;
-
 #[derive(Default)]
 pub struct Network {
     pub weather: Weather,
     /// Worse weather that prevails for now, with its entry in the history.
     pub storm: Option<(Weather, usize)>,
     pub cuts: Vec<Cut>,
-    /// Picks out messages to be kept in `held`.
-    pub holding: Option<(Rule, usize)>,
-    pub held: Vec<Packet>,
-    pub tamper: Option<Tamper>,
 }
 
 impl Network {

@@ -18,7 +18,7 @@ use stories::{Cast, Disturbance};
 pub use stories::{STORIES, Story};
 
 use crate::search::reason;
-use crate::{Cluster, Packet, Shape, add, seconds};
+use crate::{Cluster, Item, Shape, add, seconds};
 
 /// A story that is still sending after this many messages is only retrying.
 const LONGEST: usize = 40;
@@ -92,11 +92,19 @@ impl Story {
         let cast = Cast::of(&cluster);
         (self.scene)(&mut cluster, &cast);
 
-        let watches = self.watches;
-        cluster.hold(move |packet| watches.contains(&packet.kind));
+        let (watches, if_any) = (self.watches, self.watches_if_any);
+        // A departure may keep a kind from being sent, but the story as it is written must have them all.
+        let is_watched = move |item: &Item| {
+            watches.iter().any(|kind| item.is(*kind)) || if_any.contains(&item.kind())
+        };
+        if script.is_empty() {
+            cluster.hold(is_watched);
+        } else {
+            cluster.hold_if_any(is_watched);
+        }
         (self.begin)(&mut cluster, &cast);
         let (mut script, mut kept, mut options) =
-            (script.iter().peekable(), Vec::<Packet>::new(), Vec::new());
+            (script.iter().peekable(), Vec::<Item>::new(), Vec::new());
         let mut waiting = VecDeque::new();
         for step in 0..LONGEST {
             if waiting.is_empty() && !cluster.run_until(QUIET, |cluster| !cluster.held().is_empty())
@@ -104,21 +112,19 @@ impl Story {
                 break;
             }
             waiting.extend(cluster.take_held());
-            let mut packet = waiting.pop_front();
+            let mut item = waiting.pop_front();
             while let Some((_, departure)) = script.next_if(|(at, _)| *at == step) {
                 match departure {
-                    Departure::Lose => packet = None,
-                    Departure::Double => kept.extend(
-                        packet
-                            .take()
-                            .inspect(|packet| cluster.deliver(packet.clone())),
-                    ),
-                    Departure::Keep => kept.extend(packet.take()),
+                    Departure::Lose => item = None,
+                    Departure::Double => {
+                        kept.extend(item.take().inspect(|item| cluster.deliver(item.clone())))
+                    }
+                    Departure::Keep => kept.extend(item.take()),
                     Departure::Wake => cluster.deliver(kept.remove(0)),
                     Departure::Disturb((_, disturb)) => disturb(&mut cluster, &cast),
                 }
             }
-            if script.peek().is_none() && packet.is_some() {
+            if script.peek().is_none() && item.is_some() {
                 let wake = (!kept.is_empty()).then_some(Departure::Wake);
                 let disturbances = self.disturbances.iter().copied().map(Departure::Disturb);
                 let all = [Departure::Lose, Departure::Double, Departure::Keep]
@@ -127,16 +133,14 @@ impl Story {
                     .chain(disturbances);
                 options.extend(all.map(|departure| (step, departure)));
             }
-            packet
-                .into_iter()
-                .for_each(|packet| cluster.deliver(packet));
+            item.into_iter().for_each(|item| cluster.deliver(item));
         }
 
         cluster.release();
         waiting
             .into_iter()
             .chain(kept)
-            .for_each(|packet| cluster.deliver(packet));
+            .for_each(|item| cluster.deliver(item));
         cluster.finish();
         // A dot that is wrongly thought free does no harm until it is issued.
         for host in cluster

@@ -2,13 +2,15 @@
 
 use cartwheel_ring::Key;
 
-use crate::{Cluster, Host, add, cart, millis, seconds};
+use crate::{Cluster, Host, Kind, add, cart, millis, seconds};
 
 pub(super) type Disturbance = (&'static str, fn(&mut Cluster, &Cast));
 
 pub struct Story {
     pub name: &'static str,
-    pub(super) watches: &'static [&'static str],
+    pub(super) watches: &'static [Kind],
+    /// The kinds that it sends only after a mishap.
+    pub(super) watches_if_any: &'static [Kind],
     /// What has happened before anything is watched, and what then sets the story going.
     pub(super) scene: fn(&mut Cluster, &Cast),
     pub(super) begin: fn(&mut Cluster, &Cast),
@@ -43,7 +45,8 @@ impl Cast {
 pub const STORIES: [Story; 3] = [
     Story {
         name: "dots come too late, are returned, and are allocated again",
-        watches: &["allocate", "allocated", "cancel", "store"],
+        watches: &[Kind::Allocate, Kind::Allocated, Kind::Cancel, Kind::Store],
+        watches_if_any: &[],
         scene: |cluster, cast| {
             cluster.pause(cast.owner);
             cluster.begin(cast.other, &cast.key, add("mug", 1));
@@ -76,7 +79,8 @@ pub const STORIES: [Story; 3] = [
     },
     Story {
         name: "two fallbacks hand a hint to the owners",
-        watches: &["offer", "give", "handed"],
+        watches: &[Kind::Offer, Kind::Give, Kind::Handed],
+        watches_if_any: &[],
         scene: |cluster, cast| {
             cluster.isolate(&[cast.owner, cast.far_owner]);
             cluster.save(cast.other, &cast.key, add("mug", 1));
@@ -87,7 +91,8 @@ pub const STORIES: [Story; 3] = [
     },
     Story {
         name: "a leaving owner hands over to its successor",
-        watches: &["records", "survey", "offer", "give", "handed", "fetched"],
+        watches: &[Kind::Records, Kind::Survey, Kind::Handed, Kind::Fetched],
+        watches_if_any: &[Kind::Offer, Kind::Give],
         scene: |cluster, cast| _ = cluster.save(cast.owner, &cast.key, add("mug", 1)),
         begin: |cluster, cast| _ = cluster.leave(cast.far_owner, cast.far_owner),
         disturbances: HANDOFF_DISTURBANCES,

@@ -40,7 +40,7 @@ pub fn gossip(nodes: usize) -> Gossip {
     let began = cluster.now();
     // The seeds hear from everyone before they answer, or each node would draw rings of its own for
     // every list on the way, and thousands of nodes do not fit in one process then.
-    cluster.hold(|packet| packet.kind != "ping");
+    cluster.hold(|item| !item.pings());
     cluster.run_for(seconds(1));
     cluster.take_held();
     cluster.release();

@@ -89,7 +89,7 @@ pub fn run(seed: u64, trace: bool) -> Run {
     let (faults, counters) = (cluster.faults().clone(), cluster.counters());
     Run {
         faults,
-        counters,
+        counters: counters.0,
         coverage,
         simulated: cluster.now() - Time::default(),
         fingerprint: cluster.fingerprint(),

@@ -4,9 +4,9 @@
 //! takes minutes to simulate. Here gossip is held back so that the list spreads in a few rounds, from one node.
 //! Messages are only delayed or lost, so if the protocol stops suiting this script, founding is merely slow again.
 
-use cartwheel_protocol::{Node, Traffic};
+use cartwheel_protocol::{Kind, Node};
 
-use crate::{Cluster, Host, Packet, millis, seconds};
+use crate::{Cluster, Host, Item, millis, seconds};
 
 /// The seed that everyone learns the member list from.
 const HUB: Host = 0;
@@ -20,7 +20,7 @@ const LONGEST_WAIT_SECONDS: u32 = 120;
 pub(super) fn found_quickly(cluster: &mut Cluster) {
     (0..SEEDS).for_each(|seed| cluster.start(seed));
     cluster.run_for(seconds(1));
-    cluster.hold(|packet| !is_ping_to_hub(packet));
+    cluster.hold_if_any(|item| !is_ping_to_hub(item));
     cluster.hosts().for_each(|host| cluster.start(host));
 
     let mut postponed = Vec::new();
@@ -41,9 +41,7 @@ pub(super) fn found_quickly(cluster: &mut Cluster) {
         }
     }
     cluster.release();
-    postponed
-        .into_iter()
-        .for_each(|packet| cluster.deliver(packet));
+    postponed.into_iter().for_each(|item| cluster.deliver(item));
     cluster.settle();
     wait_for_quiet(cluster);
 }
@@ -64,31 +62,30 @@ fn wait_for_quiet(cluster: &mut Cluster) {
 
 /// The hub hears from everyone. Then each node gets the hub's latest answer, and asks the hub for what it lacks. All
 /// other gossip is lost, and all that is not gossip is postponed.
-fn gossip_through_hub(cluster: &mut Cluster, postponed: &mut Vec<Packet>) {
-    cluster.hold(|packet| !is_ping_to_hub(packet));
+fn gossip_through_hub(cluster: &mut Cluster, postponed: &mut Vec<Item>) {
+    cluster.hold_if_any(|item| !is_ping_to_hub(item));
     cluster.run_for(millis(600));
     let mut answers = take_gossip(cluster, postponed);
-    answers.retain(|packet| packet.from == HUB && packet.kind == "pong");
+    answers.retain(|item| item.from == HUB && item.perhaps().answers_ping());
     answers.reverse();
-    answers.sort_by_key(|packet| packet.to);
-    answers.dedup_by_key(|packet| packet.to);
+    answers.sort_by_key(|item| item.to);
+    answers.dedup_by_key(|item| item.to);
 
-    let is_with_hub = |packet: &Packet| packet.from == HUB || packet.to == HUB;
-    cluster
-        .hold(move |packet| !(matches!(packet.kind, "buckets" | "records") && is_with_hub(packet)));
-    answers
-        .into_iter()
-        .for_each(|packet| cluster.deliver(packet));
+    let is_with_hub = |item: &Item| item.from == HUB || item.to == HUB;
+    cluster.hold_if_any(move |item| {
+        !((item.is(Kind::Buckets) || item.carries_news_of_members()) && is_with_hub(item))
+    });
+    answers.into_iter().for_each(|item| cluster.deliver(item));
     cluster.run_for(millis(200));
     take_gossip(cluster, postponed);
 }
 
-fn take_gossip(cluster: &mut Cluster, postponed: &mut Vec<Packet>) -> Vec<Packet> {
+fn take_gossip(cluster: &mut Cluster, postponed: &mut Vec<Item>) -> Vec<Item> {
     let mut held = cluster.take_held();
-    postponed.extend(held.extract_if(.., |packet| packet.traffic != Traffic::Gossip));
+    postponed.extend(held.extract_if(.., |item| !item.perhaps().is_gossip()));
     held
 }
 
-fn is_ping_to_hub(packet: &Packet) -> bool {
-    packet.kind == "ping" && packet.to == HUB
+fn is_ping_to_hub(item: &Item) -> bool {
+    item.pings() && item.to == HUB
 }

@@ -126,7 +126,7 @@ fn a_write_is_not_refused_without_a_try_of_every_member() {
         };
         cluster.slow_links_of(&[LONER], link);
         // Nothing but this node's own search shows it that the peer is back.
-        cluster.hold(|packet| packet.kind == "ping");
+        cluster.hold(|item| item.pings());
         let write = cluster.begin(LONER, &key, add("mug", 1));
         cluster.wait(write);
         let answer = cluster.says(write);

@@ -1,10 +1,9 @@
 //! A node cannot tell that its disk is old, so it catches up before it answers or votes.
 
 use cartwheel_checker::{Read, Write};
-use cartwheel_protocol::Traffic;
-use cartwheel_sim::{Cluster, Shape, add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Kind, Shape, add, cart, millis, seconds};
 
-use crate::{beside, cart_bound_for, may_bring_rows, neighbours, nine, three};
+use crate::{beside, cart_bound_for, neighbours, nine, three};
 
 /// Whether the owner that keeps its disk still remembers the previous owners. If it does not, the story also keeps
 /// the leaver out of reach for a while, so that no sync with it happens by luck.
@@ -58,7 +57,7 @@ fn an_acknowledgement_from_before_a_wipe_does_not_complete_a_write_after_the_syn
         let key = cart("k");
         let (mut cluster, [a, b, c]) = nine(&key);
         let [coordinator, _] = neighbours(&cluster, c);
-        cluster.hold(move |packet| packet.kind == "store" && packet.to != a);
+        cluster.hold(move |item| item.carries_write() && item.to != a);
         let write = cluster.begin(coordinator, &key, add("mug", 1));
         cluster.run_for(millis(50));
         assert_eq!(cluster.holders(&key), [a]);
@@ -66,13 +65,13 @@ fn an_acknowledgement_from_before_a_wipe_does_not_complete_a_write_after_the_syn
         let late = cluster
             .take_held()
             .into_iter()
-            .find(|packet| packet.to == b)
+            .find(|item| item.to == b)
             .unwrap();
 
         cluster.wipe(a);
         cluster.start(a);
         cluster.run_for(millis(wait));
-        cluster.hold(|packet| packet.kind == "store");
+        cluster.hold(|item| item.carries_write());
         cluster.deliver(late);
         cluster.run_for(millis(50));
         cluster.resume(coordinator);
@@ -123,7 +122,7 @@ fn a_restart_during_an_outage_ends_in_degraded_service_and_two_at_once_in_refusa
 fn a_coordinator_on_an_old_ring_gets_only_degraded_answers() {
     let (mut cluster, [a, b, _]) = three();
     let key = cart_bound_for(&cluster, &["a2"]);
-    cluster.hold(move |packet| packet.to == a && packet.traffic == Traffic::Gossip);
+    cluster.hold(move |item| item.to == a && item.is_gossip());
     cluster.join(0);
     cluster.run_for(millis(300));
     assert_ne!(cluster.owners_at(a, &key), cluster.owners_at(b, &key));
@@ -141,7 +140,7 @@ fn new_owners_do_not_vote_on_the_word_of_predecessors_that_never_moved_in() {
     let (mut cluster, old) = three();
     let key = cart_bound_for(&cluster, &["a2", "b2", "c2"]);
     cluster.save(old[0], &key, add("mug", 1));
-    cluster.hold(move |packet| old.contains(&packet.from) && may_bring_rows(packet));
+    cluster.hold(move |item| old.contains(&item.from) && item.may_bring_rows());
     let second = [0, 1, 2].map(|dc| cluster.join(dc));
     cluster.run_for(seconds(5));
 
@@ -204,7 +203,7 @@ fn wipe_an_owner_while_another_leaves(guide: Guide) {
     cluster.run_for(seconds(3));
     cluster.wipe(b);
     cluster.mend_all();
-    cluster.hold(move |packet| packet.from == c && packet.kind == "survey");
+    cluster.hold(move |item| item.from == c && item.hands_off());
     cluster.leave(c, c);
     if guide == Guide::HasRestarted {
         cluster.run_for(millis(500));
@@ -234,7 +233,7 @@ fn a_row_that_was_released_is_fetched_again_though_the_disk_still_shows_it() {
             ..add("mug", 1)
         },
     );
-    cluster.hold(|packet| packet.kind == "survey");
+    cluster.hold(|item| item.hands_off());
     let newcomer = cluster.join(0);
     cluster.run_for(seconds(5));
 
@@ -285,7 +284,7 @@ fn an_owner_that_missed_a_whole_ring_does_not_vote_without_its_writes() {
         cluster.crash(newcomer);
         cluster.remove(newcomer, b);
     }
-    cluster.hold(may_bring_rows);
+    cluster.hold(|item| item.may_bring_rows());
     cuts.into_iter().for_each(|cut| cluster.mend(cut));
     cluster.run_for(seconds(10));
     cluster.mend_all();
@@ -369,7 +368,7 @@ fn regain_a_partition_on_an_old_disk(guide: Guide) {
     let old = cluster.snapshot(a);
     let newcomer = cluster.join(0);
     cluster.settle();
-    cluster.hold(move |packet| [a, c].contains(&packet.to) && may_bring_rows(packet));
+    cluster.hold(move |item| [a, c].contains(&item.to) && item.may_bring_write());
     let write = cluster.save(b, &key, add("mug", 1));
     assert_eq!(cluster.says(write), "saved");
     cluster.run_for(seconds(3));
@@ -377,8 +376,9 @@ fn regain_a_partition_on_an_old_disk(guide: Guide) {
     cluster.roll_back(old);
     cluster.wipe(b);
     cluster.take_held();
-    cluster
-        .hold(move |packet| packet.from == newcomer && matches!(packet.kind, "survey" | "nudge"));
+    cluster.hold(move |item| {
+        item.from == newcomer && (item.hands_off() || item.perhaps().is(Kind::Nudge))
+    });
     cluster.leave(newcomer, c);
     if guide == Guide::HasRestarted {
         cluster.run_for(millis(200));
@@ -402,8 +402,7 @@ fn regain_a_partition_on_an_old_disk(guide: Guide) {
 #[test]
 fn a_degraded_read_that_takes_any_copy_has_what_owners_that_are_catching_up_hold() {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), crate::three());
-    cluster
-        .hold(move |packet| crate::may_bring_rows(packet) && (packet.to == a || packet.from == a));
+    cluster.hold(move |item| item.may_bring_write() && (item.to == a || item.from == a));
     cluster.save(b, &key, add("mug", 1));
     cluster.restart(b);
     cluster.restart(c);

@@ -113,12 +113,12 @@ fn a_read_that_finds_two_puts_with_one_dot_loses_neither() {
         let mut cluster = with_a_first_version(&key);
         cluster.save(A, &key, put(None, before));
         revert_with_the_witness(&mut cluster, || with_a_first_version(&key));
-        cluster.hold(|packet| packet.kind == "fetched" && packet.from == C);
+        cluster.hold_if_any(|item| item.answers_pull() && item.from == C);
         cluster.run_for(seconds(2));
         cluster.isolate(&[C]);
         cluster.save(A, &key, put(None, after));
         cluster.run_for(seconds(5));
-        cluster.hold(|packet| packet.kind == "fetched");
+        cluster.hold(|item| item.answers_pull());
         cluster.mend_all();
         cluster.run_for(seconds(1));
         cluster.read_with(

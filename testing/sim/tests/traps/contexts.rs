@@ -3,7 +3,7 @@
 use cartwheel_checker::{Change, Read, Write};
 use cartwheel_sim::{add, cart, object, put, remove, seconds, set};
 
-use crate::{may_bring_rows, nine, three};
+use crate::{nine, three};
 
 fn delete(seen: u64) -> Write {
     Write {
@@ -49,7 +49,7 @@ fn a_delete_buries_the_ancestors_of_the_version_it_saw() {
         },
     );
     let first = cluster.read(a, &key);
-    cluster.hold(move |packet| packet.to == c && may_bring_rows(packet));
+    cluster.hold(move |item| item.to == c && item.may_bring_write());
     cluster.save(a, &key, put(Some(first), "second"));
     let second = cluster.read(a, &key);
     cluster.run_for(seconds(3));
@@ -73,7 +73,7 @@ fn a_delete_buries_the_ancestors_of_the_version_it_saw() {
 #[test]
 fn a_set_stands_alone_on_a_replica_that_missed_the_add() {
     let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
-    cluster.hold(move |packet| packet.to == c && may_bring_rows(packet));
+    cluster.hold(move |item| item.to == c && item.may_bring_write());
     cluster.save(a, &key, add("mug", 3));
     let seen = cluster.read(a, &key);
     cluster.save(c, &key, set(seen, "mug", 2));

@@ -21,13 +21,12 @@ fn begin_read(cluster: &mut Cluster, host: Host, key: &Key, read: Read) -> Opera
 fn a_hot_cart_that_is_behind_is_sent_few_messages_however_many_requests_wait() {
     let key = cart("k");
     let (mut cluster, owners) = nine(&key);
-    let (coordinator, sent) = (cluster.strangers(&key)[0], Rc::new(Cell::new(0)));
-    let count = sent.clone();
-    cluster.tamper(move |packet| {
-        let costs_a_row = matches!(packet.kind, "read" | "allocate" | "store");
-        count.set(count.get() + usize::from(costs_a_row && owners.contains(&packet.to)));
+    let coordinator = cluster.strangers(&key)[0];
+    let sent = cluster.count(move |item| {
+        let costs_a_row = item.asks_for_read() || item.asks_for_dots() || item.carries_write();
+        costs_a_row && owners.contains(&item.to)
     });
-    cluster.hold(|packet| matches!(packet.kind, "found" | "stored"));
+    cluster.hold(|item| item.answers_read() || item.confirms_disk());
     let mut requests = Vec::new();
     for number in 0..1000 {
         requests.push(cluster.begin(coordinator, &key, add(&format!("item{}", number / 10), 1)));
@@ -63,15 +62,14 @@ fn a_hot_cart_that_is_behind_is_sent_few_messages_however_many_requests_wait() {
 #[test]
 fn one_slow_convoy_holds_the_next_back_though_few_are_under_way() {
     let (key, (mut cluster, [a, ..])) = (cart("k"), three());
-    cluster.hold(|packet| {
-        packet.kind == "found" || packet.kind == "read" && packet.traffic == Traffic::Hedge
-    });
+    cluster
+        .hold(|item| item.answers_read() || item.asks_for_read() && item.traffic == Traffic::Hedge);
     let slow = begin_read(&mut cluster, a, &key, Read::default());
     cluster.run_for(millis(20));
     let its_answer = cluster
         .take_held()
         .into_iter()
-        .find(|packet| packet.kind == "found")
+        .find(|item| item.answers_read())
         .unwrap();
     cluster.run_for(millis(400));
     begin_read(&mut cluster, a, &key, Read::default());
@@ -90,7 +88,7 @@ fn one_slow_convoy_holds_the_next_back_though_few_are_under_way() {
 #[test]
 fn a_reader_does_not_share_a_read_that_began_before_it_asked() {
     let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
-    cluster.hold(move |packet| packet.to == a && matches!(packet.kind, "found" | "store"));
+    cluster.hold(move |item| item.to == a && (item.answers_read() || item.carries_write()));
     let early =
         Vec::from_iter((0..CROWD).map(|_| begin_read(&mut cluster, a, &key, Read::default())));
     cluster.run_for(millis(15));
@@ -144,10 +142,10 @@ fn a_convoy_takes_no_more_than_a_message_and_an_allocation_can_hold() {
     let (mut cluster, [a, ..]) = three();
     let largest = Rc::new(Cell::new(0));
     let seen = largest.clone();
-    cluster.tamper(move |packet| {
+    cluster.watch(move |item| {
         seen.set(
             seen.get()
-                .max(packet.bytes.len() * usize::from(packet.kind == "store")),
+                .max(item.bytes() * usize::from(item.carries_write())),
         )
     });
     let mut writes = Vec::new();

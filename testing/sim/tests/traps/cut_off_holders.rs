@@ -5,8 +5,6 @@ use cartwheel_protocol::Reads;
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
 
-use crate::may_bring_rows;
-
 /// The story gives what its last read showed.
 fn assert_fresh(story: impl Fn(&Key, Reads) -> String) {
     for reads in [Reads::Quorum, Reads::Local] {
@@ -58,7 +56,7 @@ fn a_write_whose_grantor_is_lost_just_after_it_has_acknowledged_is_read_at_the_h
     assert_fresh(|key, reads| {
         let (mut cluster, [a, b, c]) = with_c_cut_off_from_a(key, reads, 1);
         // Or a repair might happen to bring it the write.
-        cluster.hold(move |packet| packet.to == c && may_bring_rows(packet));
+        cluster.hold_if_any(move |item| item.to == c && item.may_bring_rows());
         let write = cluster.begin(a, key, add("mug", 1));
         let b_has_it = |cluster: &Cluster| cluster.stored(b, key).quantity(b"mug") > 0;
         assert!(cluster.run_until(seconds(1), b_has_it));

@@ -6,7 +6,7 @@ use cartwheel_sim::{
     Bottleneck, Cluster, Cpu, DiskSpeed, Host, Shape, SlowLink, add, cart, millis, seconds,
 };
 
-use crate::{may_bring_rows, neighbours, nine, three};
+use crate::{neighbours, nine, three};
 
 fn steady(fsync_millis: u64) -> DiskSpeed {
     DiskSpeed {
@@ -99,7 +99,7 @@ fn the_last_two_working_disks_of_a_hundred_and_fifty_are_found_in_time() {
 fn issuers_that_answer_all_else_are_passed_over_in_time() {
     let key = cart("k");
     let (mut cluster, _) = nine(&key);
-    cluster.hold(|packet| packet.kind == "allocated");
+    cluster.hold(|item| item.grants_dots());
     let coordinator = cluster.strangers(&key)[0];
     let writes = Vec::from_iter((0..40).map(|_| cluster.begin(coordinator, &key, add("mug", 1))));
     // Their replies to these keep the owners from seeming silent. Most of the two seconds must be left for storing.
@@ -246,7 +246,7 @@ fn an_acknowledgement_from_a_disk_since_wiped_is_no_copy() {
     assert_eq!(cluster.holders(&key), [early]);
     cluster.wipe(early);
     cluster.start(early);
-    cluster.hold(move |packet| packet.to == early && crate::may_bring_rows(packet));
+    cluster.hold(move |item| item.to == early && item.may_bring_write());
     cluster.run_for(seconds(3));
 
     cluster.mend_disk(late);
@@ -296,7 +296,7 @@ fn so_are_writes_that_still_wait_for_their_dots() {
         cluster.run_for(millis(15));
     }
     cluster.run_for(millis(100));
-    cluster.hold(|packet| packet.kind == "allocated");
+    cluster.hold(|item| item.grants_dots());
     let gone = cluster.begin(writer, &key, add("mug", 1));
     cluster.run_for(seconds(3));
     cluster.give_up(gone);
@@ -315,8 +315,8 @@ fn a_malformed_delta_is_not_sent_again_and_is_not_taken_for_a_slow_disk() {
         ..Shape::default()
     };
     let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
-    cluster.tamper(|packet| {
-        if packet.kind == "store" {
+    cluster.tamper(|item, packet| {
+        if item.carries_write() {
             let name = packet
                 .bytes
                 .windows(3)
@@ -353,8 +353,8 @@ fn a_retry_that_meets_its_twin_among_hung_disks_does_not_search_for_fallbacks_tw
         .filter(|host| ![first, second].contains(host))
         .for_each(|host| cluster.hang_disk(host));
     // Neither attempt can get the other's dots from an issuer.
-    cluster.hold(move |packet| {
-        packet.kind == "allocate" || (packet.kind == "store" && owners.contains(&packet.to))
+    cluster.hold(move |item| {
+        item.asks_for_dots() || (item.carries_write() && owners.contains(&item.to))
     });
     let attempts = [first, second].map(|host| {
         cluster.begin(
@@ -407,17 +407,17 @@ fn an_owner_back_on_an_old_disk_does_not_vote_while_its_acknowledgement_may_coun
         let (mut cluster, [a, b, c]) = nine(&key);
         let ([coordinator, _], old) = (neighbours(&cluster, c), cluster.snapshot(a));
         cluster.hang_disk(coordinator);
-        cluster.hold(move |packet| packet.kind == "store" && packet.to != a);
+        cluster.hold(move |item| item.carries_write() && item.to != a);
         let write = cluster.begin(coordinator, &key, add("mug", 1));
         cluster.run_for(millis(50));
         assert_eq!(cluster.holders(&key), [a]);
         let late = cluster
             .take_held()
             .into_iter()
-            .find(|packet| packet.to == b)
+            .find(|item| item.to == b)
             .unwrap();
 
-        cluster.hold(move |packet| packet.from == coordinator && may_bring_rows(packet));
+        cluster.hold(move |item| item.from == coordinator && item.may_bring_write());
         cluster.roll_back(old);
         cluster.start(a);
         cluster.run_for(millis(wait));
@@ -456,7 +456,7 @@ fn late_news_of_a_disk_that_has_been_mended_since_refuses_nothing() {
         ..add("mug", 1)
     };
     cluster.slow_link(&[c], &[a], delayed(4000));
-    cluster.hold(|packet| packet.kind == "declined");
+    cluster.hold(|item| item.declines());
     cluster.fill_disk(c);
     cluster.begin(a, &cart("earlier"), on_all.clone());
     cluster.run_for(seconds(5));
@@ -470,7 +470,7 @@ fn late_news_of_a_disk_that_has_been_mended_since_refuses_nothing() {
 fn a_peers_requests_are_as_good_a_sign_of_life_as_its_pings() {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
     cluster.slow_link(&[a], &[b, c], delayed(7000));
-    cluster.hold(move |packet| packet.to == a && packet.kind != "store" && packet.kind != "stored");
+    cluster.hold(move |item| item.to == a && !item.carries_write() && !item.confirms_disk());
     let write = cluster.begin(a, &key, add("mug", 1));
     for _ in 0..8 {
         cluster.begin(
@@ -492,9 +492,8 @@ fn a_peers_requests_are_as_good_a_sign_of_life_as_its_pings() {
 #[test]
 fn a_delta_that_no_datagram_delivers_to_a_prompt_node_goes_by_stream() {
     let (key, (mut cluster, [a, ..])) = (cart("k"), three());
-    cluster.hold(|packet| {
-        packet.kind == "store" && packet.traffic != cartwheel_protocol::Traffic::Ordered
-    });
+    cluster
+        .hold(|item| item.carries_write() && item.traffic != cartwheel_protocol::Traffic::Ordered);
     save_in_time(&mut cluster, a, &key);
     cluster.finish();
 }

@@ -1,9 +1,9 @@
 //! No dot is issued twice: if one were, two adds would merge into one.
 
 use cartwheel_checker::Write;
-use cartwheel_sim::{Cluster, Shape, add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Kind, Shape, add, cart, millis, seconds};
 
-use crate::{cart_bound_for, may_bring_rows, neighbours, nine, three};
+use crate::{cart_bound_for, neighbours, nine, three};
 
 #[test]
 fn an_issuer_on_an_old_disk_does_not_repeat_its_dots() {
@@ -22,7 +22,7 @@ fn an_issuer_on_an_old_disk_does_not_repeat_its_dots() {
 fn an_issuer_remembers_dots_that_its_row_does_not_show() {
     let key = cart("k");
     let (mut cluster, [a, ..]) = nine(&key);
-    cluster.hold(move |packet| packet.to == a && may_bring_rows(packet));
+    cluster.hold(move |item| item.to == a && item.may_bring_write());
     for coordinator in neighbours(&cluster, a) {
         cluster.save(coordinator, &key, add("mug", 1));
     }
@@ -78,13 +78,13 @@ fn nor_does_one_that_can_reach_only_its_witness() {
     let key = cart_bound_for(&three().0, &["a2"]);
     let (mut cluster, [a, ..]) = three();
     // Otherwise the neighbour that joins would become its witness.
-    cluster.hold(move |packet| packet.from == a && packet.kind == "open chain");
+    cluster.hold(move |item| item.from == a && item.is(Kind::OpenChain));
     cluster.save(a, &key, add("mug", 1));
     cluster.join(0);
     cluster.run_for(seconds(10));
     assert!(cluster.stored(a, &key).is_empty());
 
-    cluster.hold(move |packet| packet.from == a && packet.kind != "step");
+    cluster.hold(move |item| item.from == a && !item.asks_witness());
     let write = Write {
         w: 1,
         ..add("mug", 1)
@@ -106,7 +106,7 @@ fn flood_an_issuer(neighbour: usize) {
     let (mut cluster, [a, ..]) = nine(&key);
     let beside = neighbours(&cluster, a);
     let (coordinator, flooder) = (beside[neighbour], beside[1 - neighbour]);
-    cluster.hold(move |packet| packet.to == flooder || packet.to == a && may_bring_rows(packet));
+    cluster.hold(move |item| item.to == flooder || item.to == a && item.may_bring_write());
     cluster.save(coordinator, &key, add("mug", 1));
 
     for number in 0..17_000 {
@@ -126,16 +126,14 @@ fn a_return_that_arrives_twice_is_honoured_once() {
     let key = cart("k");
     let (mut cluster, [a, ..]) = nine(&key);
     let [impatient, other] = neighbours(&cluster, a);
-    cluster.hold(move |packet| {
-        (packet.from == a && packet.kind == "allocated") || packet.kind == "cancel"
-    });
+    cluster.hold(move |item| (item.from == a && item.grants_dots()) || item.returns_dots());
     cluster.save(impatient, &key, add("mug", 1));
     let (mut cancellations, late): (Vec<_>, _) = cluster
         .take_held()
         .into_iter()
-        .partition(|it| it.kind == "cancel");
-    cluster.hold(|packet| packet.kind == "cancel");
-    late.into_iter().for_each(|packet| cluster.deliver(packet));
+        .partition(|it| it.returns_dots());
+    cluster.hold_if_any(|item| item.returns_dots());
+    late.into_iter().for_each(|item| cluster.deliver(item));
 
     let given_back = cancellations.remove(0);
     for _ in 0..2 {
@@ -158,7 +156,7 @@ fn returned_dots_that_no_write_needs_leave_no_gap() {
     let (mut cluster, [a, ..]) = nine(&key);
     let [impatient, _] = neighbours(&cluster, a);
     cluster.save(a, &key, add("mug", 1));
-    cluster.hold(move |packet| packet.from == a && packet.kind == "allocated");
+    cluster.hold(move |item| item.from == a && item.grants_dots());
     cluster.save(impatient, &key, add("mug", 7));
     cluster.release();
     cluster.run_for(seconds(2));
@@ -174,7 +172,7 @@ fn a_replica_that_stores_a_write_and_falls_silent_does_not_double_it() {
     let key = cart("k");
     let (mut cluster, [a, b, _]) = nine(&key);
     let [coordinator, _] = neighbours(&cluster, a);
-    cluster.hold(move |packet| packet.from == a && packet.kind != "allocated");
+    cluster.hold(move |item| item.from == a && !item.perhaps().grants_dots());
     cluster.save(coordinator, &key, add("mug", 1));
     cluster.run_for(seconds(1));
     assert!(cluster.holders(&key).contains(&a));

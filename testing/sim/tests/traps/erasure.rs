@@ -54,9 +54,7 @@ fn a_copy_keeps_its_name_and_its_other_values_when_repair_brings_a_nameless_dele
         },
     );
     // Only repair is left to tell it, and it hears first.
-    cluster.hold(move |packet| {
-        matches!(packet.kind, "store" | "mend") || (packet.kind == "fetched" && packet.from == c)
-    });
+    cluster.hold(move |item| item.pushes_rows() || (item.answers_pull() && item.from == c));
     cluster.mend_all();
     cluster.run_for(seconds(40));
     assert_eq!(cluster.bytes_in_entries_with(c, b"deleted value"), 0);

@@ -6,11 +6,11 @@ use cartwheel_checker::{Change, Read, Request, Write};
 use cartwheel_protocol::{Deadline, Reads, unexpired};
 use cartwheel_ring::Key;
 use cartwheel_sim::{
-    Cluster, DiskSpeed, Host, Packet, Shape, add, cart, expire, millis, remove, seconds,
+    Cluster, DiskSpeed, Host, Item, Shape, add, cart, expire, millis, remove, seconds,
 };
 
 use crate::known_issues::cluster_of;
-use crate::{may_bring_rows, neighbours, nine, three};
+use crate::{neighbours, nine, three};
 
 const DAY: i64 = 86_400_000;
 
@@ -19,10 +19,6 @@ pub fn mug_for(lifetime: Duration, cluster: &mut Cluster, via: Host, key: &Key) 
     cluster.save(via, key, add("mug", 1));
     let read = cluster.read_time(via, key);
     cluster.save(via, key, expire(read, Some(lifetime)));
-}
-
-fn is_read(packet: &Packet) -> bool {
-    packet.kind == "read"
 }
 
 /// Whether a host's disk says that the mug has expired.
@@ -90,7 +86,7 @@ fn a_lifetime_gets_its_time_although_one_owners_clock_is_wrong_and_another_owner
     let (key, mut cluster) = (cart("k"), cluster_of(3));
     let [a, b, c] = cluster.owners(&key).try_into().unwrap();
     cluster.set_wall_clock(b, -30_000);
-    cluster.hold(move |packet| packet.to == c && is_read(packet));
+    cluster.hold(move |item| item.to == c && item.asks_for_read());
     mug_for(seconds(20), &mut cluster, a, &key);
     let deadline = Deadline::of(&cluster.stored(a, &key));
     assert!(matches!(deadline, Some(Deadline::At(_))), "{deadline:?}");
@@ -127,7 +123,7 @@ fn a_read_that_began_before_the_deadline_expires_nothing() {
     mug_for(millis(500), &mut cluster, a, &key);
     let seen = cluster.read_time(c, &key);
     cluster.set_wall_clock(a, DAY);
-    cluster.hold(move |packet| is_read(packet) || (packet.to == b && may_bring_rows(packet)));
+    cluster.hold(move |item| item.asks_for_read() || (item.to == b && item.may_bring_write()));
     cluster.submit_timed_read(
         a,
         &key,
@@ -138,12 +134,12 @@ fn a_read_that_began_before_the_deadline_expires_nothing() {
     );
     cluster.save(c, &key, expire(seen, None));
     cluster.run_for(millis(500));
-    let is_question_for_b = |packet: &Packet| is_read(packet) && (packet.from, packet.to) == (a, b);
+    let is_question_for_b = |item: &Item| item.asks_for_read() && (item.from, item.to) == (a, b);
     cluster
         .take_held()
         .into_iter()
         .filter(is_question_for_b)
-        .for_each(|packet| cluster.deliver(packet));
+        .for_each(|item| cluster.deliver(item));
     cluster.run_for(seconds(1));
     cluster.release();
     assert_eq!(cluster.shows(c, &key), "1 mug");
@@ -169,7 +165,7 @@ fn a_slow_clocks_note_takes_no_write_made_after_the_deadline() {
     mug_for(seconds(1), &mut cluster, b, &key);
     cluster.set_wall_clock(a, -DAY);
     cluster.save(b, &key, add("pen", 1));
-    cluster.hold(is_read);
+    cluster.hold_if_any(|item| item.asks_for_read());
     cluster.run_for(seconds(1));
     cluster.save(b, &key, add("pot", 1));
     cluster.run_for(millis(100));
@@ -181,18 +177,20 @@ fn a_slow_clocks_note_takes_no_write_made_after_the_deadline() {
 #[test]
 fn an_owner_that_hears_of_a_deadline_after_it_has_passed_vouches_for_nothing() {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
-    cluster.hold(move |packet| packet.to == c && may_bring_rows(packet));
+    cluster.hold(move |item| item.to == c && item.may_bring_write());
     mug_for(millis(200), &mut cluster, b, &key);
     cluster.set_wall_clock(a, -DAY);
-    cluster.hold(move |packet| is_read(packet) || (packet.to == c && may_bring_rows(packet)));
+    cluster.hold(move |item| {
+        item.perhaps().asks_for_read() || (item.to == c && item.may_bring_write())
+    });
     cluster.run_for(millis(200));
     cluster.save(c, &key, add("pot", 1));
     cluster.run_for(millis(50));
     let rows = cluster
         .take_held()
         .into_iter()
-        .filter(|packet| !is_read(packet));
-    rows.for_each(|packet| cluster.deliver(packet));
+        .filter(|item| !item.perhaps().asks_for_read());
+    rows.for_each(|item| cluster.deliver(item));
     cluster.release();
     assert_eq!(cluster.shows(b, &key), "1 pot");
     cluster.finish();
@@ -214,7 +212,7 @@ fn a_salvaged_disk_vouches_for_nothing_that_had_fallen_due() {
         cluster.set_wall_clock(a, -DAY);
         cluster.run_for(millis(100));
         let before = cluster.snapshot(b);
-        cluster.hold(is_read);
+        cluster.hold(|item| item.asks_for_read());
         cluster.run_for(seconds(1));
         cluster.save(c, &key, add("pot", 1));
         cluster.run_for(millis(100));
@@ -243,8 +241,8 @@ fn a_line_that_one_owner_missed_expires_on_the_word_of_the_other_two() {
     let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
     mug_for(millis(500), &mut cluster, a, &key);
     cluster.run_for(millis(50));
-    cluster.hold(move |packet| {
-        (is_read(packet) && packet.from != a) || (packet.to == b && may_bring_rows(packet))
+    cluster.hold(move |item| {
+        (item.asks_for_read() && item.from != a) || (item.to == b && item.may_bring_write())
     });
     cluster.save(a, &key, add("pen", 1));
     cluster.run_for(millis(500));
@@ -258,12 +256,12 @@ fn a_note_that_turns_up_after_an_expiry_was_saved_hides_no_line_from_only_some_r
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
     mug_for(millis(500), &mut cluster, a, &key);
     cluster.run_for(millis(50));
-    cluster.hold(move |packet| {
-        (is_read(packet) && packet.to == c) || (packet.to == b && may_bring_rows(packet))
+    cluster.hold(move |item| {
+        (item.perhaps().asks_for_read() && item.to == c) || (item.to == b && item.may_bring_write())
     });
     cluster.save(a, &key, add("pen", 1));
     cluster.run_for(millis(500));
-    cluster.hold(move |packet| is_read(packet) && packet.to == c);
+    cluster.hold(move |item| item.asks_for_read() && item.to == c);
     assert_eq!(cluster.shows(a, &key), "1 pen");
     cluster.release();
     let timed = cluster.read_time(c, &key);
@@ -278,7 +276,7 @@ fn a_deadline_that_is_replaced_while_a_sweep_gives_it_a_time_takes_nothing() {
     cluster.isolate(&[a]);
     let untimed = cluster.read_time(a, &key);
     cluster.mend_all();
-    cluster.hold(move |packet| is_read(packet) && packet.from != a);
+    cluster.hold_if_any(move |item| item.asks_for_read() && item.from != a);
     cluster.save(a, &key, expire(untimed, Some(seconds(60))));
     let read = cluster.read_time(a, &key);
     cluster.release();
@@ -296,7 +294,7 @@ fn an_expiry_that_cannot_be_saved_is_shown_only_as_degraded() {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
     mug_for(millis(500), &mut cluster, a, &key);
     cluster.run_for(millis(50));
-    cluster.hold(move |packet| (is_read(packet) && packet.from != a) || may_bring_rows(packet));
+    cluster.hold(move |item| (item.asks_for_read() && item.from != a) || item.may_bring_write());
     cluster.run_for(millis(440));
     let read = cluster.submit(
         a,
@@ -324,10 +322,14 @@ fn a_read_that_finds_an_expiry_on_one_owner_saves_it_before_it_shows_it() {
     cluster.set_wall_clock(slow, -DAY);
     // Only one coordinator at a time gets its reads and writes through, and not to every node.
     let allow_only = |cluster: &mut Cluster, from: Host, reads: Vec<Host>, stores: Vec<Host>| {
-        cluster.hold(move |packet| match packet.kind {
-            "read" => packet.from != from || !reads.contains(&packet.to),
-            "store" => packet.from != from || !stores.contains(&packet.to),
-            _ => may_bring_rows(packet),
+        cluster.hold(move |item| {
+            if item.asks_for_read() {
+                item.from != from || !reads.contains(&item.to)
+            } else if item.carries_write() {
+                item.from != from || !stores.contains(&item.to)
+            } else {
+                item.may_bring_rows()
+            }
         })
     };
     allow_only(&mut cluster, first, vec![a, b, c], vec![a]);
@@ -372,10 +374,14 @@ fn half_expired_under_leases(key: &Key, reached: &[usize]) -> (Cluster, [Host; 3
     cluster.run_for(seconds(1));
     let reached = Vec::from_iter(reached.iter().map(|place| owners[*place]));
     let is_reached = reached.clone();
-    cluster.hold(move |packet| match packet.kind {
-        "read" => packet.from != first,
-        "store" => !is_reached.contains(&packet.to),
-        _ => matches!(packet.kind, "mend" | "fetched" | "give"),
+    cluster.hold(move |item| {
+        if item.asks_for_read() {
+            item.from != first
+        } else if item.carries_write() {
+            !is_reached.contains(&item.to)
+        } else {
+            item.perhaps().carries_rows()
+        }
     });
     cluster.run_for(seconds(1));
     cluster.submit(
@@ -391,9 +397,12 @@ fn half_expired_under_leases(key: &Key, reached: &[usize]) -> (Cluster, [Host; 3
     }));
     cluster.crash(first);
     // From now on only the first owner's requests get through.
-    cluster.hold(move |packet| match packet.kind {
-        "read" | "store" => packet.from != owners[0],
-        _ => matches!(packet.kind, "mend" | "fetched" | "give"),
+    cluster.hold(move |item| {
+        if item.asks_for_read() || item.carries_write() {
+            item.from != owners[0]
+        } else {
+            item.perhaps().carries_rows()
+        }
     });
     (cluster, owners)
 }
@@ -493,7 +502,7 @@ fn other_owners_take_over_from_one_whose_horizon_has_stopped() {
     let keys: Vec<Key> = (0..30).map(|number| cart(&number.to_string())).collect();
     keys.iter()
         .for_each(|key| mug_for(seconds(5), &mut cluster, a, key));
-    cluster.hold(move |packet| packet.kind == "ping" && packet.from == a);
+    cluster.hold(move |item| item.pings() && item.from == a);
     cluster.run_for(seconds(50));
     assert!(
         keys.iter()

@@ -1,11 +1,10 @@
 //! A node that has been replaced, removed or copied, or has left, is still running, or is started again.
 
 use cartwheel_checker::{Read, Write};
-use cartwheel_protocol::Traffic;
 use cartwheel_ring::NodeId;
-use cartwheel_sim::{Cluster, Host, Packet, Shape, add, cart, millis, remove, seconds};
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, remove, seconds};
 
-use crate::{may_bring_rows, neighbours, nine, three};
+use crate::{neighbours, nine, three};
 
 fn run_until_settled(cluster: &mut Cluster, host: Host) {
     assert!(cluster.run_until(seconds(30), |cluster| {
@@ -38,7 +37,7 @@ fn a_replaced_node_that_wakes_shows_nothing_stale_and_gives_up_its_name() {
     cluster.pause(a);
     let successor = cluster.replace(a);
     run_until_settled(&mut cluster, successor);
-    cluster.hold(move |packet| [a, c].contains(&packet.to) && may_bring_rows(packet));
+    cluster.hold(move |item| [a, c].contains(&item.to) && item.may_bring_write());
     let seen = cluster.read(b, &key);
     cluster.save(b, &key, remove(seen, "mug"));
     cluster.cut(&[b, successor], &[a]);
@@ -129,27 +128,20 @@ fn late_messages_from_a_holder_that_has_stopped_do_not_keep_its_name_from_a_chal
     let (mut cluster, [a, b, _]) = three();
     // The holder pings its own address, which is a seed, and answers a first challenger.
     let challenger = cluster.replace(a);
-    cluster.hold(move |packet| packet.from == a && [a, challenger].contains(&packet.to));
+    cluster.hold(move |item| item.from == a && [a, challenger].contains(&item.to));
     cluster.run_for(seconds(1));
     cluster.crash(challenger);
     cluster.run_for(seconds(40));
     let late = cluster.take_held();
     cluster.release();
-    assert!(
-        late.iter().any(|packet| packet.to == a)
-            && late.iter().any(|packet| packet.to == challenger)
-    );
+    assert!(late.iter().any(|item| item.to == a) && late.iter().any(|item| item.to == challenger));
 
     cluster.crash(a);
     cluster.start(challenger);
     for _ in 0..50 {
         cluster.run_for(millis(100));
-        late.iter().for_each(|packet| {
-            cluster.deliver(Packet {
-                to: challenger,
-                ..packet.clone()
-            })
-        });
+        late.iter()
+            .for_each(|item| cluster.deliver_to(challenger, item.clone()));
     }
     assert_eq!(cluster.counters().get("names_taken"), 1);
     assert_eq!(
@@ -245,7 +237,7 @@ fn a_challenger_that_asks_a_dead_holder_hears_of_a_later_one_that_is_running() {
 fn a_write_that_two_replaced_owners_confirm_is_missed_by_reads_until_they_hand_it_over() {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
     let is_old = move |host| host == a || host == c;
-    cluster.hold(move |packet| is_old(packet.to) != is_old(packet.from));
+    cluster.hold(move |item| is_old(item.to) != is_old(item.from));
     for successor in [a, c].map(|host| cluster.replace(host)) {
         run_until_settled(&mut cluster, successor);
     }
@@ -269,11 +261,10 @@ fn a_replaced_node_makes_no_quorum_for_a_coordinator_that_has_not_heard() {
             ..add("mug", 1)
         },
     );
-    cluster.hold(move |packet| {
+    cluster.hold(move |item| {
         let is_of_pair = |host| host == a || host == unaware;
-        let is_news =
-            packet.traffic == Traffic::Gossip && is_of_pair(packet.to) && !is_of_pair(packet.from);
-        is_news || (packet.to == b && matches!(packet.kind, "store" | "mend" | "fetched" | "give"))
+        let is_news = item.is_gossip() && is_of_pair(item.to) && !is_of_pair(item.from);
+        is_news || (item.to == b && item.carries_rows())
     });
     let successor = cluster.replace(a);
     // Its contest and its catching up add up to about five seconds.
@@ -301,7 +292,7 @@ fn a_replaced_node_makes_no_quorum_for_a_coordinator_that_has_not_heard() {
 #[test]
 fn peers_take_nothing_from_a_node_that_they_know_to_be_replaced() {
     let (key, (mut cluster, [a, ..])) = (cart("k"), three());
-    cluster.hold(move |packet| packet.to == a);
+    cluster.hold(move |item| item.to == a);
     let successor = cluster.replace(a);
     run_until_settled(&mut cluster, successor);
     cluster.begin(a, &key, add("mug", 1));
@@ -411,7 +402,7 @@ fn a_replacement_that_is_paused_as_it_starts_does_not_take_the_name_back_from_it
             .term
     };
     // It never hears that the cluster has heard of it.
-    cluster.hold(move |packet| packet.to == second && matches!(packet.kind, "ping" | "pong"));
+    cluster.hold(move |item| item.to == second && (item.pings() || item.answers_ping()));
     assert!(cluster.run_until(seconds(5), |cluster| term(cluster) == 2));
     cluster.pause(second);
     cluster.take_held();
@@ -541,7 +532,7 @@ fn a_node_that_has_caught_up_gives_way_to_a_replacement_that_never_heard_of_it()
 #[test]
 fn a_paused_node_gives_way_to_a_replacement_that_never_heard_of_it() {
     tie_with_a_replacement(|cluster, second| {
-        cluster.hold(move |packet| packet.to == second && packet.traffic != Traffic::Gossip);
+        cluster.hold(move |item| item.to == second && !item.is_gossip());
         cluster.run_for(seconds(10));
         assert!(!cluster.node(second).unwrap().status().settled);
         cluster.pause(second);
@@ -561,14 +552,13 @@ fn tie_with_a_replacement(live_and_stop: impl Fn(&mut Cluster, Host)) {
         let [first, witness, stale] = [0, 1, 4];
         cluster.isolate(&[stale]);
         assert!(cluster.remove_alive(stale, witness));
-        cluster.hold(move |packet| packet.to == stale || packet.from == stale);
+        cluster.hold_if_any(move |item| item.to == stale || item.from == stale);
         cluster.crash(first);
         let second = cluster.replace(first);
         live_and_stop(&mut cluster, second);
         cluster.mend_all();
-        cluster.hold(move |packet| {
-            (packet.to > second || packet.to == stale)
-                != (packet.from > second || packet.from == stale)
+        cluster.hold(move |item| {
+            (item.to > second || item.to == stale) != (item.from > second || item.from == stale)
         });
         let third = cluster.replace(second);
         // Now the third is among its seeds.
@@ -623,7 +613,7 @@ fn two_replaced_owners_that_reach_only_each_other_are_a_quorum_until_they_hear()
             },
         );
         let is_old = move |host| host == a || host == c;
-        cluster.hold(move |packet| is_old(packet.to) != is_old(packet.from));
+        cluster.hold(move |item| is_old(item.to) != is_old(item.from));
         if are_replaced {
             [a, c]
                 .into_iter()
@@ -663,7 +653,7 @@ fn remove_while_running(story: impl Fn(&mut Cluster, [Host; 3])) {
         },
     );
     cluster.shows(a, &key);
-    cluster.hold(move |packet| packet.to == a);
+    cluster.hold(move |item| item.to == a);
     assert!(cluster.remove_alive(a, b));
     cluster.run_for(millis(300));
     let successor = cluster.owners_at(b, &key)[0];
@@ -716,7 +706,7 @@ fn a_write_that_only_a_removed_node_confirms_is_degraded() {
 fn owners_do_not_vouch_for_a_removed_node_that_has_only_missed_the_gossip() {
     let key = cart("k");
     let (mut cluster, [a, b, _]) = nine(&key);
-    cluster.hold(move |packet| packet.to == a && packet.kind == "records");
+    cluster.hold(move |item| item.to == a && item.carries_news_of_members());
     assert!(cluster.remove_alive(a, b));
     cluster.run_for(seconds(4));
     cluster.save(
@@ -847,7 +837,7 @@ fn a_restored_copy_calls_no_member_of_the_cluster_that_it_came_from() {
 #[test]
 fn a_request_that_waited_for_a_replaced_node_ends_with_its_process() {
     let (key, (mut cluster, [a, ..])) = (cart("k"), three());
-    cluster.hold(move |packet| packet.to == a);
+    cluster.hold(move |item| item.to == a);
     let successor = cluster.replace(a);
     run_until_settled(&mut cluster, successor);
     // With no disk to note the news on, the node exits the moment that its successor answers.

@@ -2,9 +2,9 @@
 
 use cartwheel_checker::{Change, OperationId, Write};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Packet, Shape, add, cart, millis, remove, seconds, set};
+use cartwheel_sim::{Cluster, Host, Item, Shape, add, cart, millis, remove, seconds, set};
 
-use crate::{may_bring_rows, neighbours};
+use crate::neighbours;
 
 /// Room for exactly three lines with names of three bytes.
 const LIMIT: usize = 3 * (24 + 3);
@@ -102,7 +102,7 @@ fn an_issuer_that_missed_a_clear_refuses_nothing() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     let behind = 2;
     fill(&mut cluster, &key);
-    cluster.hold(move |packet| packet.to == behind && may_bring_rows(packet));
+    cluster.hold(move |item| item.to == behind && item.may_bring_write());
     let seen = cluster.read(0, &key);
     cluster.save(0, &key, clear(seen));
     cluster.save(behind, &key, add("ink", 1));
@@ -156,8 +156,8 @@ fn a_split_takes_a_cart_past_its_limit_and_it_can_still_be_added_to_edited_and_c
 }
 
 /// Anything but a new write.
-fn may_spread_a_record(packet: &Packet) -> bool {
-    packet.kind == "share" || (packet.kind != "store" && may_bring_rows(packet))
+fn may_spread_a_record(item: &Item) -> bool {
+    item.perhaps().shares_records() || (!item.carries_write() && item.perhaps().may_bring_rows())
 }
 
 /// A keyed add of ink, which is also returned, is stored, and its record is on the owner `holder` alone. The ink is then removed, and the cart filled.
@@ -168,7 +168,7 @@ fn full_after_a_write_recorded_on(holder: Host, key: &Key) -> (Cluster, Write) {
         context: Some(cluster.read(holder, key)),
         ..keyed(add("ink", 1))
     };
-    cluster.hold(may_bring_rows);
+    cluster.hold(|item| item.may_bring_write());
     let seen = cluster.save(
         holder,
         key,
@@ -178,7 +178,7 @@ fn full_after_a_write_recorded_on(holder: Host, key: &Key) -> (Cluster, Write) {
         },
     );
     cluster.run_for(seconds(3));
-    cluster.hold(may_spread_a_record);
+    cluster.hold_if_any(may_spread_a_record);
     cluster.take_held();
     cluster.save(
         holder,
@@ -228,7 +228,7 @@ fn a_retry_is_not_refused_while_the_only_owner_with_its_record_is_away() {
 fn a_lost_request_to_an_owner_lets_no_keyed_write_into_a_full_cart() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     fill(&mut cluster, &key);
-    cluster.hold(|packet| packet.kind == "allocate");
+    cluster.hold(|item| item.asks_for_dots());
     let write = cluster.begin(0, &key, keyed(add("ink", 1)));
     assert!(cluster.run_until(seconds(1), |cluster| !cluster.held().is_empty()));
     cluster.take_held();
@@ -242,7 +242,7 @@ fn a_lost_request_to_an_owner_lets_no_keyed_write_into_a_full_cart() {
 fn a_write_is_accepted_in_time_if_its_cart_cannot_be_read() {
     let (key, mut cluster) = (cart("k"), cluster_of(2));
     fill(&mut cluster, &key);
-    cluster.hold(|packet| packet.kind == "found");
+    cluster.hold(|item| item.answers_read());
     let write = cluster.begin(cluster.strangers(&key)[0], &key, add("ink", 1));
     cluster.run_for(seconds(1));
     assert_eq!(cluster.says(write), "saved");
@@ -254,7 +254,7 @@ fn a_write_is_accepted_in_time_if_its_cart_cannot_be_read() {
 fn a_cart_far_over_its_limit_does_not_grow_by_being_slow_to_read() {
     let (key, mut cluster) = (cart("k"), cluster_of(2));
     let stranger = cluster.strangers(&key)[0];
-    cluster.hold(|packet| packet.kind == "found");
+    cluster.hold(|item| item.answers_read());
     cluster.save(
         stranger,
         &key,
@@ -315,7 +315,7 @@ fn cluster_with_real_limit(nodes_per_dc: usize) -> Cluster {
 #[test]
 fn writes_that_are_made_at_once_take_a_cart_only_a_little_past_its_limit() {
     let (key, mut cluster) = (cart("k"), cluster_with_real_limit(2));
-    cluster.hold(|packet| packet.kind == "store");
+    cluster.hold(|item| item.carries_write());
     let begin = |number| cluster.begin(number as Host % 6, &key, large_add(number));
     let writes = Vec::from_iter((0..60).map(begin));
     cluster.run_for(millis(300));
@@ -333,7 +333,7 @@ fn a_write_is_not_refused_for_others_that_were_promised_room_and_never_came() {
     let owner = cluster.owners(&key)[0];
     let beside_it = |host: &Host| cluster.dc(*host) == cluster.dc(owner);
     let stranger = cluster.strangers(&key).into_iter().find(beside_it).unwrap();
-    cluster.hold(move |packet| packet.kind == "store" && packet.from == stranger);
+    cluster.hold(move |item| item.carries_write() && item.from == stranger);
     for number in 0..2 {
         cluster.begin(stranger, &key, large_add(number));
         cluster.run_for(millis(20));
@@ -373,7 +373,7 @@ fn over_the_ceiling_a_retry_is_put_to_every_owner_in_reach() {
             context: Some(cluster.read(holder, &key)),
             ..keyed(large_add(0))
         };
-        cluster.hold(may_bring_rows);
+        cluster.hold(|item| item.may_bring_write());
         let seen = cluster.save(holder, &key, first.clone());
         cluster.run_for(seconds(3));
         cluster.hold(may_spread_a_record);
@@ -431,7 +431,7 @@ fn a_hot_cart_takes_ordinary_adds_while_large_writes_are_promised_room_and_lost(
         .hosts()
         .partition(|host| cluster.dc(*host) != 0 || cluster.owners(&key).contains(host));
     let senders = lost.clone();
-    cluster.hold(move |packet| packet.kind == "store" && senders.contains(&packet.from));
+    cluster.hold(move |item| item.carries_write() && senders.contains(&item.from));
     for host in lost {
         cluster.begin(host, &key, large_add(0));
         cluster.run_for(millis(20));
@@ -484,7 +484,7 @@ fn the_retry_of_a_write_that_was_saved_on_fallbacks_is_not_refused() {
         "saved (degraded)"
     );
     fill(&mut cluster, &key);
-    cluster.hold(move |packet| fallbacks.contains(&packet.from) && may_bring_rows(packet));
+    cluster.hold(move |item| fallbacks.contains(&item.from) && item.may_bring_rows());
     cluster.mend_all();
     cluster.run_for(seconds(10));
     let retry = answer_to(&mut cluster, owner, &key, keyed(add("ink", 1)));

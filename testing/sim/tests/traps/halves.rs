@@ -5,7 +5,7 @@ use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, remove, seconds, set};
 
 use crate::sharing::show_from_memory;
-use crate::{may_bring_rows, neighbours, nine};
+use crate::{neighbours, nine};
 
 const A: Host = 0;
 const B: Host = 1;
@@ -73,7 +73,7 @@ fn a_degraded_read_does_not_show_half_of_a_request_that_a_later_edit_has_spread(
     cluster.save(A, &key, on_every_owner("mug"));
     let mut swap = remove(cluster.read(A, &key), "mug");
     swap.changes.push(Change::Add("pen".into(), 1));
-    cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+    cluster.hold(|item| item.to == C && item.may_bring_write());
     cluster.save(A, &key, swap);
     let seen = cluster.read(A, &key);
     assert_eq!(cluster.says(seen), "1 pen");
@@ -107,7 +107,7 @@ fn an_edit_of_every_line_in_its_context_does_not_spread_half_of_a_request() {
     let of_nothing = cluster.read(A, &key);
     cluster.save(A, &key, on_every_owner("mug"));
     let swap = swapping(cluster.read(A, &key), "mug", "pen");
-    cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+    cluster.hold(|item| item.to == C && item.may_bring_write());
     cluster.save(A, &key, swap);
     let updated = cluster.save(A, &key, set(of_nothing, "hat", 1));
     cluster.isolate(&[C]);
@@ -151,7 +151,7 @@ fn a_removal_ends_the_older_versions_of_its_line_where_they_turn_up_later() {
     for has_edit_between in [false, true] {
         let (key, mut cluster) = (cart("k"), cluster_of(1));
         let on_c = |write| Write { w: 1, ..write };
-        cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+        cluster.hold(|item| item.to == C && item.may_bring_write());
         cluster.save(A, &key, add("mug", 1));
         let swap = swapping(cluster.read(A, &key), "mug", "mug");
         let mut seen = show_and_lose(&mut cluster, &key, swap, "1 mug");

@@ -1,14 +1,10 @@
 //! A row is let go only when every owner has it, and replicas come together with no reads to help.
 
-use std::cell::Cell;
-use std::rc::Rc;
-
 use cartwheel_checker::Write;
-use cartwheel_protocol::Traffic;
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Host, Kind, Shape, add, cart, millis, seconds};
 
-use crate::{beside, cart_bound_for, may_bring_rows, neighbours, nine, three};
+use crate::{beside, cart_bound_for, neighbours, nine, three};
 
 /// A write that only fallbacks have. The owners are still cut off.
 fn hinted(key: &Key) -> (Cluster, [Host; 3], Vec<Host>) {
@@ -19,14 +15,6 @@ fn hinted(key: &Key) -> (Cluster, [Host; 3], Vec<Host>) {
     cluster.run_for(seconds(2));
     let fallbacks = cluster.holders(key);
     (cluster, owners, fallbacks)
-}
-
-/// How many messages of a kind are sent from now on.
-fn count(cluster: &mut Cluster, kind: &'static str) -> Rc<Cell<usize>> {
-    let sent = Rc::new(Cell::new(0));
-    let counter = sent.clone();
-    cluster.tamper(move |packet| counter.update(|sent| sent + usize::from(packet.kind == kind)));
-    sent
 }
 
 #[test]
@@ -81,15 +69,13 @@ fn a_write_that_arrives_during_a_handoff_is_not_let_go_with_it() {
     let (mut cluster, owners, fallbacks) = hinted(&key);
     cluster.mend_all();
     // The coordinator shares a degraded write with the owners too, which would make up for its loss.
-    cluster.hold(move |packet| {
-        matches!(packet.kind, "give" | "store" | "mend") && owners.contains(&packet.to)
-    });
+    cluster.hold(move |item| item.carries_rows() && owners.contains(&item.to));
     cluster.run_for(seconds(1));
     let gives = cluster.take_held();
 
     cluster.save(fallbacks[0], &key, add("pen", 1));
     cluster.run_for(millis(100));
-    gives.into_iter().for_each(|packet| cluster.deliver(packet));
+    gives.into_iter().for_each(|item| cluster.deliver(item));
     cluster.run_for(seconds(2));
     cluster.take_held();
     cluster.finish();
@@ -108,15 +94,18 @@ fn two_groups_that_each_take_the_other_for_the_owners_do_not_both_let_go() {
             ..add("mug", 1)
         },
     );
-    cluster.hold(|packet| packet.kind == "survey");
+    cluster.hold(|item| item.hands_off());
     let new = [0, 1, 2].map(|dc| cluster.join(dc));
     cluster.run_for(seconds(5));
     assert_eq!(cluster.holders(&key).len(), 6);
 
     // The newcomers are told to leave again, and the old owners do not hear of it.
-    cluster.hold(move |packet| match packet.traffic {
-        Traffic::Gossip => old.contains(&packet.to),
-        _ => matches!(packet.kind, "survey" | "handed"),
+    cluster.hold(move |item| {
+        if item.is_gossip() {
+            old.contains(&item.to)
+        } else {
+            item.hands_off() || item.is(Kind::Handed)
+        }
     });
     new.iter()
         .for_each(|host| assert!(cluster.leave(*host, new[0])));
@@ -126,8 +115,8 @@ fn two_groups_that_each_take_the_other_for_the_owners_do_not_both_let_go() {
         let handoffs = cluster
             .take_held()
             .into_iter()
-            .filter(|packet| packet.traffic != Traffic::Gossip);
-        handoffs.for_each(|packet| cluster.deliver(packet));
+            .filter(|item| !item.is_gossip());
+        handoffs.for_each(|item| cluster.deliver(item));
         cluster.run_for(millis(10));
     }
     assert_eq!(
@@ -154,7 +143,7 @@ fn hints_merge_on_disk_and_are_replayed_once_for_each_key() {
         .sum();
     assert_eq!(hints, 1);
 
-    let gives = count(&mut cluster, "give");
+    let gives = cluster.count(|item| item.hands_off() && item.carries_rows());
     cluster.finish();
     assert!(
         gives.get() <= 1,
@@ -195,7 +184,7 @@ fn merkle_repair_alone_mends_a_replica_that_missed_writes() {
 #[test]
 fn a_read_mends_the_replica_that_it_found_behind() {
     let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
-    cluster.hold(move |packet| packet.to == c && may_bring_rows(packet));
+    cluster.hold(move |item| item.to == c && item.may_bring_write());
     cluster.save(a, &key, add("mug", 1));
     assert_eq!(cluster.shows(c, &key), "1 mug");
     cluster.run_for(millis(200));
@@ -217,8 +206,8 @@ fn a_new_owner_copies_each_row_once_from_its_own_data_center() {
             },
         );
     }
-    cluster.tamper(move |packet| {
-        assert!(!matches!(packet.kind, "fetched" | "give") || packet.from == a)
+    cluster.watch(move |item| {
+        assert!(!(item.is_background() && item.carries_rows()) || item.from == a)
     });
     cluster.join(0);
     cluster.finish();
@@ -246,16 +235,12 @@ fn becoming_an_owner_cancels_a_handoff() {
         },
     );
     // The two far owners are surveyed last, and their answers are kept. Only a survey with a hash is so long.
-    cluster.hold(move |packet| {
-        packet.kind == "survey" && packet.bytes.len() > 45 && far.contains(&packet.to)
-    });
+    cluster.hold(move |item| item.is(Kind::Survey) && item.bytes() > 45 && far.contains(&item.to));
     let newcomer = cluster.join(0);
     assert!(cluster.run_until(seconds(10), |cluster| cluster.held().len() == 2));
     let surveys = cluster.take_held();
-    cluster.hold(|packet| packet.kind == "handed");
-    surveys
-        .into_iter()
-        .for_each(|packet| cluster.deliver(packet));
+    cluster.hold(|item| item.is(Kind::Handed));
+    surveys.into_iter().for_each(|item| cluster.deliver(item));
     cluster.run_for(millis(40));
     assert!(cluster.held().len() >= 2 && cluster.holders(&key).contains(&a));
 
@@ -274,7 +259,7 @@ fn a_write_that_no_owner_got_does_not_wait_for_an_owner_that_stays_away() {
     let (mut cluster, [a, b, c]) = nine(&key);
     cluster.crash(c);
     cluster.run_for(seconds(10));
-    cluster.hold(move |packet| packet.kind == "store" && [a, b].contains(&packet.to));
+    cluster.hold(move |item| item.carries_write() && [a, b].contains(&item.to));
     cluster.save(neighbours(&cluster, c)[0], &key, add("mug", 1));
     cluster.run_for(seconds(3));
     cluster.take_held();
@@ -347,7 +332,7 @@ fn a_hint_is_not_let_go_because_another_key_at_its_position_covers_it() {
             ..add("mug", 1)
         },
     );
-    cluster.hold(move |packet| packet.kind == "store" && owners.contains(&packet.to));
+    cluster.hold(move |item| item.carries_write() && owners.contains(&item.to));
     cluster.save(fallback, &second, add("mug", 1));
     cluster.run_for(seconds(5));
     cluster.take_held();
@@ -384,7 +369,7 @@ fn a_replica_that_is_behind_is_walked_by_one_peer_at_a_time() {
         write_to_all(&mut cluster);
         cluster.isolate(&[behind]);
         write_to_all(&mut cluster);
-        let walked = count(&mut cluster, "describe");
+        let walked = cluster.count(|item| item.is(Kind::Describe));
         cluster.finish();
         assert!(
             walked.get() <= PARTITIONS.into(),
@@ -453,7 +438,7 @@ fn a_write_keeps_w_copies_when_its_owners_are_fewer() {
         cluster.settle();
         assert_eq!(cluster.holders(&key).len(), 3);
     }
-    let surveys = count(&mut cluster, "survey");
+    let surveys = cluster.count(|item| item.hands_off());
     cluster.run_for(seconds(60));
     assert_eq!(surveys.get(), 0, "the cluster is not at rest");
 

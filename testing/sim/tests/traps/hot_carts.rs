@@ -8,7 +8,9 @@ use cartwheel_causal::Row;
 use cartwheel_checker::{Change, Write};
 use cartwheel_protocol::Traffic;
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Cpu, Host, Shape, SlowLink, add, cart, millis, remove, seconds, set};
+use cartwheel_sim::{
+    Cluster, Cpu, Host, Meaning, Shape, SlowLink, add, cart, millis, remove, seconds, set,
+};
 
 use crate::{neighbours, nine, three};
 
@@ -130,16 +132,16 @@ fn a_copy_that_gets_half_the_writes_asks_for_the_whole_row() {
     let mut most = 0;
     for number in 0..300 {
         // It is not sent again, either.
-        cluster.hold(move |packet| packet.to == c && packet.kind == "store");
+        cluster.hold(move |item| item.to == c && item.carries_write());
         cluster.save(a, &key, add("mug", 1));
         let first = cluster
             .take_held()
             .into_iter()
-            .rfind(|packet| packet.traffic == Traffic::Request);
+            .rfind(|item| item.traffic == Traffic::Request);
         first
             .filter(|_| number % 2 == 0)
             .into_iter()
-            .for_each(|packet| cluster.deliver(packet));
+            .for_each(|item| cluster.deliver(item));
         most = most.max(cluster.stored(c, &key).run_count());
     }
     cluster.run_for(seconds(1));
@@ -293,9 +295,7 @@ fn a_cancellation_that_is_lost_is_repeated_until_its_dots_are_back() {
     let key = cart("k");
     let (mut cluster, [a, ..]) = nine(&key);
     let [impatient, _] = neighbours(&cluster, a);
-    cluster.hold(move |packet| {
-        (packet.from == a && packet.kind == "allocated") || packet.kind == "cancel"
-    });
+    cluster.hold(move |item| (item.from == a && item.grants_dots()) || item.returns_dots());
     cluster.save(impatient, &key, add("mug", 1));
     cluster.run_for(seconds(5));
     cluster.take_held();
@@ -315,7 +315,7 @@ fn an_issuer_grants_a_window_of_dots_and_holds_back_further_requests() {
             .filter(|host| !hot.owners.contains(host) && hot.cluster.dc(*host) == 0),
     );
     hot.cluster.run_for(millis(100));
-    hot.cluster.hold(move |packet| packet.from == issuer);
+    hot.cluster.hold(move |item| item.from == issuer);
     for &coordinator in coordinators.iter().cycle().take(3 * coordinators.len()) {
         hot.cluster.begin(coordinator, &hot.key, add("item0", 1));
     }
@@ -427,26 +427,26 @@ fn writes_to_a_hot_cart_are_saved_within_two_seconds_whoever_falls_silent() {
 /// The nodes go on answering pings, and everything else.
 #[test]
 fn a_write_to_a_hot_cart_is_saved_within_two_seconds_if_only_its_dots_or_its_steps_are_lost() {
-    for kind in ["allocated", "ruled"] {
+    for lost in [Meaning::GrantsDots, Meaning::WitnessesStep] {
         let mut hot = HotCart::in_cluster_of(10);
         let writer = *hot.cluster.strangers(&hot.key).last().unwrap();
         let witness = Rc::new(Cell::new(None));
         let owners = hot.owners.clone();
         hot.cluster.run_for(millis(200));
-        hot.cluster.hold(move |packet| {
-            let is_meant = packet.to == writer && packet.kind == kind;
+        hot.cluster.hold(move |item| {
+            let is_meant = item.to == writer && item.means(lost);
             is_meant
-                && match kind {
-                    "allocated" => owners.contains(&packet.from),
+                && match lost {
+                    Meaning::GrantsDots => owners.contains(&item.from),
                     _ => witness
-                        .replace(witness.get().or(Some(packet.from)))
-                        .is_none_or(|it| it == packet.from),
+                        .replace(witness.get().or(Some(item.from)))
+                        .is_none_or(|it| it == item.from),
                 }
         });
         let write = hot.cluster.begin(writer, &hot.key, add("item0", 1));
         hot.cluster.run_for(seconds(2));
         let answer = hot.cluster.says(write);
-        assert!(answer.starts_with("saved"), "{kind}: {answer}");
+        assert!(answer.starts_with("saved"), "{lost:?}: {answer}");
     }
 }
 

@@ -7,8 +7,6 @@ use cartwheel_checker::{Change, OperationId, Outcome, Read, Request, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, remove, seconds};
 
-use crate::may_bring_rows;
-
 const NAME_BYTES: usize = 300;
 const ITEMS: usize = 600;
 
@@ -58,9 +56,9 @@ fn items_shown(cluster: &Cluster, read: OperationId) -> usize {
 fn measure_messages(cluster: &mut Cluster) -> Rc<Cell<usize>> {
     let total = Rc::new(Cell::new(0));
     let meter = total.clone();
-    cluster.tamper(move |packet| {
-        if packet.traffic != cartwheel_protocol::Traffic::Gossip {
-            total.set(total.get() + packet.bytes.len());
+    cluster.watch(move |item| {
+        if !item.is_gossip() {
+            total.set(total.get() + item.bytes());
         }
     });
     meter
@@ -193,8 +191,8 @@ fn a_read_mends_an_owner_that_lacks_some_of_a_large_cart() {
     let [a, _, behind] = cluster.owners(&key).try_into().unwrap();
     let strangers = cluster.strangers(&key);
     let stranger = strangers[0];
-    cluster.hold(move |packet| {
-        (packet.to == behind || strangers.contains(&packet.to)) && packet.kind == "store"
+    cluster.hold(move |item| {
+        (item.to == behind || strangers.contains(&item.to)) && item.carries_write()
     });
     cluster.save(a, &key, adding(0..100));
     cluster.run_for(seconds(5));
@@ -215,7 +213,7 @@ fn a_read_mends_an_owner_that_lacks_some_of_a_large_cart() {
 #[test]
 fn a_read_merges_from_each_replica_what_only_that_one_has() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
-    cluster.hold(may_bring_rows);
+    cluster.hold(|item| item.may_bring_write());
     cluster.save(
         0,
         &key,

@@ -3,7 +3,7 @@
 
 use cartwheel_checker::{Change, Write};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, seconds};
+use cartwheel_sim::{Cluster, Host, Kind, Shape, add, cart, seconds};
 
 use crate::{beside, cart_bound_for, three};
 
@@ -70,7 +70,7 @@ fn an_owner_that_never_moved_in_hands_back_its_few_rows_in_small_steps() {
     let (mut cluster, [a, ..]) = three();
     let key = cart_bound_for(&cluster, &["a2"]);
     fill(&mut cluster, a, &key, 0..ROWS, 3);
-    cluster.hold(|packet| packet.kind == "compare");
+    cluster.hold(|item| item.is(Kind::Compare));
     let newcomer = cluster.join(0);
     cluster.run_for(seconds(1));
     fill(&mut cluster, newcomer, &key, 0..20, 2);
@@ -103,7 +103,7 @@ fn a_cart_of_thirty_mebibytes_reaches_a_replica_that_missed_it() {
     );
     cluster.run_for(seconds(3));
 
-    cluster.tamper(|packet| assert!(packet.bytes.len() < 64 << 20));
+    cluster.watch(|item| assert!(item.bytes() < 64 << 20));
     cluster.start(2);
     assert!(cluster.run_until(seconds(120), |cluster| {
         cluster.node(2).unwrap().status().settled

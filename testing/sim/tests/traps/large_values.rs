@@ -1,11 +1,9 @@
 //! Large values cross a slow link once each, and wait for it in nobody's way.
 
-use std::cell::Cell;
-use std::rc::Rc;
-
 use cartwheel_checker::{OperationId, Read, Request, Write};
 use cartwheel_sim::{
-    Bottleneck, Cluster, DiskSpeed, Host, Shape, SlowLink, add, cart, millis, object, put, seconds,
+    Bottleneck, Cluster, Count, DiskSpeed, Host, Kind, Meaning, Shape, SlowLink, add, cart, millis,
+    object, put, seconds,
 };
 
 use crate::three;
@@ -32,15 +30,9 @@ fn throttle(cluster: &mut Cluster, from: Host) {
     }
 }
 
-/// Counts the messages of one kind that carry a large value.
-fn count_large(cluster: &mut Cluster, kind: &'static str) -> Rc<Cell<usize>> {
-    let count = Rc::new(Cell::new(0));
-    let counting = count.clone();
-    cluster.tamper(move |packet| {
-        counting
-            .set(counting.get() + usize::from(packet.kind == kind && packet.bytes.len() > 1 << 20));
-    });
-    count
+/// Counts the items with some meaning that carry a large value.
+fn count_large(cluster: &mut Cluster, meaning: Meaning) -> Count {
+    cluster.count(move |item| item.means(meaning) && item.bytes() > 1 << 20)
 }
 
 fn begin_puts(cluster: &mut Cluster, host: Host, count: usize) -> Vec<OperationId> {
@@ -65,7 +57,7 @@ fn a_burst_of_large_puts_is_sent_once_and_degrades_nothing() {
     };
     let mut cluster = Cluster::settled(shape, 0);
     throttle(&mut cluster, 0);
-    let sent = count_large(&mut cluster, "store");
+    let sent = count_large(&mut cluster, Meaning::CarriesWrite);
     let writes = begin_puts(&mut cluster, 0, 90);
     // The links need 38 s.
     cluster.run_for(seconds(45));
@@ -95,7 +87,7 @@ fn small_writes_pass_large_ones() {
 #[test]
 fn a_large_delta_that_is_lost_is_sent_again() {
     let (mut cluster, [a, ..]) = three();
-    cluster.hold(|packet| packet.kind == "store");
+    cluster.hold(|item| item.carries_write());
     let write = begin_puts(&mut cluster, a, 1)[0];
     cluster.run_for(millis(50));
     assert_eq!(cluster.take_held().len(), 2);
@@ -162,7 +154,7 @@ fn a_large_page_is_sent_once_however_late_and_again_if_it_is_lost() {
         ..SlowLink::default()
     };
     let fault = cluster.slow_link(&owners, &[reader], slow);
-    let sent = count_large(&mut cluster, "found");
+    let sent = count_large(&mut cluster, Meaning::AnswersRead);
     let from_all = Read {
         r: 3,
         strict: true,
@@ -174,7 +166,7 @@ fn a_large_page_is_sent_once_however_late_and_again_if_it_is_lost() {
 
     cluster.mend_link(fault);
     cluster.run_for(seconds(5));
-    cluster.hold(|packet| packet.kind == "found");
+    cluster.hold(|item| item.answers_read());
     let read = cluster.submit(reader, &key, Request::Read(from_all));
     cluster.run_for(millis(20));
     assert!(!cluster.take_held().is_empty());
@@ -209,14 +201,8 @@ fn copies_of_a_middling_page_do_not_pile_up_on_a_slow_stream() {
         strict: true,
         ..Read::default()
     });
-    let (pages, notes) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(0)));
-    let counts = [("found", pages.clone()), ("already sent", notes.clone())];
-    cluster.tamper(move |packet| {
-        counts
-            .iter()
-            .filter(|(kind, _)| packet.kind == *kind)
-            .for_each(|(_, count)| count.set(count.get() + 1));
-    });
+    let pages = cluster.count(|item| item.answers_read());
+    let notes = cluster.count(|item| item.is(Kind::AlreadySent));
     let reads: Vec<_> = (0..4)
         .map(|_| cluster.submit(reader, &key, read.clone()))
         .collect();
@@ -247,7 +233,7 @@ fn a_large_keyed_put_is_sent_once_to_slow_disks() {
     // A batch is then in flight, so the delta and the first probe share the next.
     cluster.begin(owners[0], &cart("small"), add("mug", 1));
     cluster.run_for(millis(50));
-    let sent = count_large(&mut cluster, "store");
+    let sent = count_large(&mut cluster, Meaning::CarriesWrite);
     cluster.save(
         owners[0],
         &object("k"),

@@ -5,11 +5,11 @@ use std::time::Duration;
 use cartwheel_checker::{OperationId, Read, Request, Write};
 use cartwheel_protocol::Reads;
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Revert, Shape, add, cart, millis, remove, seconds};
+use cartwheel_sim::{Cluster, Host, Kind, Revert, Shape, add, cart, millis, remove, seconds};
 
 use crate::lease_faults::leased_only_from_b;
 use crate::leases::{A, B, C, reads_locally};
-use crate::{may_bring_rows, neighbours};
+use crate::neighbours;
 
 /// The story gives what its last read showed. The cart had only a pen before the write that the read must reflect.
 pub fn assert_fresh(story: impl Fn(&Key, Reads) -> String) {
@@ -102,8 +102,12 @@ fn a_holder_that_was_suspended_with_its_clock_lends_its_neighbours_no_vote() {
         let mut cluster = serving_on(key, reads, 3);
         let [a, _, c] = cluster.owners(key).try_into().unwrap();
         let since = cluster.now();
-        cluster
-            .hold(move |packet| packet.to == c && !matches!(packet.kind, "read" | "time" | "pong"));
+        cluster.hold(move |item| {
+            item.to == c
+                && !(item.asks_for_read()
+                    || item.perhaps().is(Kind::Time)
+                    || item.perhaps().answers_ping())
+        });
         cluster.pause(c);
         save(&mut cluster, a, key, add("mug", 1));
         cluster.resume_with_stopped_clock(c, since);
@@ -164,7 +168,7 @@ fn several_steps_of_the_grantors_clock_do_not_end_a_lease_before_the_holder_stop
         cluster.cut(&[A], &[C]);
         cluster.cut(&[C], &[A]);
         cluster.run_for(seconds(4));
-        cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+        cluster.hold_if_any(|item| item.to == C && item.may_bring_rows());
         let write = cluster.begin(A, key, add("mug", 1));
         for _ in 0..4 {
             cluster.run_for(millis(4));
@@ -189,7 +193,7 @@ fn twenty_steps_of_the_grantors_clock_do_not_end_a_lease_early() {
         let key = cart("k");
         let mut cluster = leased_only_from_b(&key);
         cluster.run_for(millis(25 * phase));
-        cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+        cluster.hold_if_any(|item| item.to == C && item.may_bring_rows());
         for _ in 0..20 {
             cluster.jump_clock(B, millis(125));
             let read = Read {
@@ -215,7 +219,7 @@ fn read_after(cluster: &mut Cluster, write: OperationId, holder: Host, key: &Key
 pub fn lose_holder_and_grantor(key: &Key, reads: Reads, delay: Duration) -> String {
     let mut cluster = serving(key, reads);
     cluster.cut(&[A], &[C]);
-    cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+    cluster.hold(|item| item.to == C && item.may_bring_write());
     let delaying = (!delay.is_zero()).then(|| cluster.cut(&[A], &[B]));
     let write = cluster.begin(A, key, add("mug", 1));
     if let Some(cut) = delaying {

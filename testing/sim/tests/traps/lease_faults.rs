@@ -6,7 +6,6 @@ use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Revert, Shape, add, cart, millis, seconds};
 
 use crate::leases::{A, B, C, reads_locally, three_leased};
-use crate::may_bring_rows;
 
 /// C is cut off from A, so that its only lease is from B, and no write that A coordinates reaches it.
 pub fn leased_only_from_b(key: &Key) -> Cluster {
@@ -47,7 +46,7 @@ fn a_step_of_the_grantors_clock_does_not_end_a_lease_before_the_holder_stops_usi
             let key = cart("k");
             let mut cluster = leased_only_from_b(&key);
             cluster.run_for(millis(10 * phase));
-            cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+            cluster.hold_if_any(|item| item.to == C && item.may_bring_rows());
             let write = cluster.begin(A, &key, add("mug", 1));
             cluster.run_for(millis(1));
             cluster.jump_clock(B, step);
@@ -62,7 +61,7 @@ fn a_step_of_the_grantors_clock_does_not_end_a_lease_before_the_holder_stops_usi
 fn a_grantor_that_has_lost_its_disk_lends_no_vote_until_it_has_caught_up() {
     let key = cart("k");
     let mut cluster = leased_only_from_b(&key);
-    cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+    cluster.hold_if_any(|item| item.to == C && item.may_bring_rows());
     cluster.save(A, &key, add("mug", 1));
     cluster.wipe(B);
     cluster.take_held();
@@ -84,7 +83,7 @@ fn a_reverted_grantor_does_not_bring_back_an_epoch_that_it_had_revoked() {
         cluster
     };
     let mut cluster = at_snapshot();
-    cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+    cluster.hold(|item| item.to == C && item.may_bring_rows());
     cluster.save(A, &key, add("mug", 1));
     cluster.revert(B, at_snapshot(), Revert::ClockRunsOn);
     for _ in 0..20 {
@@ -99,7 +98,7 @@ fn a_reverted_grantor_does_not_bring_back_an_epoch_that_it_had_revoked() {
 fn a_write_waits_out_the_lease_of_a_holder_that_has_been_removed_and_has_not_heard() {
     let key = cart("k");
     let mut cluster = leased_only_from_b(&key);
-    cluster.hold(|packet| packet.to == C && packet.kind != "grant lease");
+    cluster.hold(|item| item.to == C && !item.perhaps().grants_lease());
     assert!(cluster.remove_alive(C, B));
     let has_heard = |cluster: &Cluster| cluster.owners_at(A, &key) == [A, B];
     assert!(cluster.run_until(millis(200), has_heard));
@@ -113,7 +112,7 @@ fn a_write_waits_out_the_lease_of_a_holder_that_has_been_removed_and_has_not_hea
 fn a_sync_that_began_in_an_earlier_epoch_does_not_count_for_the_next() {
     let key = cart("k");
     let mut cluster = before_any_lease(&key);
-    cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+    cluster.hold(|item| item.to == C && item.may_bring_write());
     cluster.read(C, &key);
     cluster.run_for(millis(400));
     let old_replies = cluster.take_held();
@@ -155,12 +154,13 @@ fn a_holder_counts_a_retried_write_once_although_it_has_no_record_of_the_first_a
         ..add("mug", 1)
     };
     let mut cluster = before_any_lease(&key);
-    cluster.hold(|packet| packet.to == C && matches!(packet.kind, "store" | "deliver"));
+    cluster
+        .hold(|item| item.to == C && (item.carries_write() || item.perhaps().delivers_records()));
     cluster.save(A, &key, add_once());
     cluster.read(C, &cart("other"));
     cluster.run_for(seconds(1));
     assert!(reads_locally(&mut cluster, C, &key));
-    cluster.hold(|packet| packet.to == C && packet.kind == "deliver");
+    cluster.hold_if_any(|item| item.to == C && item.delivers_records());
     cluster.save(B, &key, add_once());
     assert_eq!(cluster.shows(C, &key), "1 mug, 1 pen");
     cluster.finish();

@@ -5,8 +5,6 @@ use cartwheel_protocol::Reads;
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
 
-use crate::may_bring_rows;
-
 pub const A: Host = 0;
 pub const B: Host = 1;
 pub const C: Host = 2;
@@ -83,7 +81,7 @@ fn a_strict_read_and_a_read_of_every_owner_use_no_lease() {
             ..Read::default()
         }
     ));
-    cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+    cluster.hold(|item| item.to == C && item.may_bring_write());
     cluster.save(
         A,
         &key,
@@ -122,9 +120,8 @@ fn a_read_of_three_needs_two_leases() {
         ..Read::default()
     };
     assert!(is_local(&mut cluster, A, &key, of_three()));
-    cluster.hold(|packet| {
-        packet.to == A
-            && (packet.kind == "found" || (packet.kind == "grant lease" && packet.from != B))
+    cluster.hold(|item| {
+        item.to == A && (item.answers_read() || (item.grants_lease() && item.from != B))
     });
     cluster.run_for(seconds(1));
     let before = cluster.counters().get("leased_reads");
@@ -139,7 +136,7 @@ fn a_read_of_three_needs_two_leases() {
 fn a_write_that_cannot_reach_a_holder_has_its_leases_revoked_and_waits_them_out() {
     let key = cart("k");
     let mut cluster = three_leased(&key);
-    cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+    cluster.hold(|item| item.to == C && item.may_bring_write());
     let write = cluster.save(A, &key, add("mug", 1));
     assert_eq!(cluster.says(write), "saved");
     assert_eq!(cluster.shows(C, &key), "1 mug, 1 pen");
@@ -151,7 +148,7 @@ fn a_write_that_cannot_reach_a_holder_has_its_leases_revoked_and_waits_them_out(
 fn a_holder_that_gets_a_new_lease_uses_it_only_after_it_has_synced() {
     let key = cart("k");
     let mut cluster = three_leased(&key);
-    cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+    cluster.hold(|item| item.to == C && item.may_bring_write());
     cluster.save(A, &key, add("mug", 1));
     let epochs = cluster.counters().get("lease_epochs");
     cluster.run_for(seconds(5));
@@ -168,8 +165,7 @@ fn a_holder_that_was_paused_does_not_use_the_lease_that_it_had() {
     let key = cart("k");
     let mut cluster = three_leased(&key);
     cluster.pause(C);
-    cluster
-        .hold(|packet| packet.to == C && (may_bring_rows(packet) || packet.kind == "grant lease"));
+    cluster.hold(|item| item.to == C && (item.may_bring_write() || item.perhaps().grants_lease()));
     cluster.save(A, &key, add("mug", 1));
     cluster.resume(C);
     assert_eq!(cluster.shows(C, &key), "1 mug, 1 pen");
@@ -180,14 +176,13 @@ fn a_holder_that_was_paused_does_not_use_the_lease_that_it_had() {
 fn a_grant_that_arrives_late_is_good_only_for_a_term_from_when_it_was_asked_for() {
     let key = cart("k");
     let mut cluster = three_leased(&key);
-    cluster
-        .hold(|packet| packet.to == C && (may_bring_rows(packet) || packet.kind == "grant lease"));
+    cluster.hold(|item| item.to == C && (item.may_bring_write() || item.grants_lease()));
     cluster.run_for(millis(150));
     cluster.save(A, &key, add("mug", 1));
     let grants = cluster
         .take_held()
         .into_iter()
-        .filter(|packet| packet.kind == "grant lease");
+        .filter(|item| item.grants_lease());
     grants.for_each(|grant| cluster.deliver(grant));
     cluster.run_for(millis(1));
     assert_eq!(cluster.shows(C, &key), "1 mug, 1 pen");
@@ -214,7 +209,7 @@ fn a_dead_holder_delays_writes_once_and_the_others_go_on_reading_locally() {
 fn a_holder_whose_acknowledgements_stay_lost_delays_writes_ever_more_seldom() {
     let key = cart("k");
     let mut cluster = three_leased(&key);
-    cluster.hold(|packet| packet.from == C && packet.kind == "stored");
+    cluster.hold(|item| item.from == C && item.confirms_disk());
     let mut delayed = 0;
     for _ in 0..240 {
         let began = cluster.now();
@@ -234,11 +229,11 @@ fn a_write_waits_for_the_very_process_that_holds_the_lease() {
     let key = cart("k");
     let mut cluster = three_leased(&key);
     let successor = C + 1;
-    cluster.hold(move |packet| {
-        let concerns_b = packet.to == B || packet.from == B;
-        let is_old = packet.to == C || packet.from == C;
-        let is_new = packet.to == successor || packet.from == successor;
-        (is_old && !concerns_b) || (concerns_b && (is_new || packet.kind == "records"))
+    cluster.hold(move |item| {
+        let concerns_b = item.to == B || item.from == B;
+        let is_old = item.to == C || item.from == C;
+        let is_new = item.to == successor || item.from == successor;
+        (is_old && !concerns_b) || (concerns_b && (is_new || item.carries_news_of_members()))
     });
     assert_eq!(cluster.replace(C), successor);
     cluster.run_for(seconds(5));

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use cartwheel_protocol::{Pacing, Traffic};
+use cartwheel_protocol::Pacing;
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, seconds};
 
 const CAP: u64 = 40_000;
@@ -62,10 +62,10 @@ fn replay(nodes_per_dc: usize, is_powered_off: bool) -> Vec<u64> {
         Vec::from_iter(cluster.hosts().map(|host| cluster.dc(host))),
     );
     let counted = sent.clone();
-    cluster.tamper(move |packet| {
-        if packet.traffic == Traffic::Background && dcs[packet.from] != dcs[packet.to] {
-            counted.borrow_mut()[3 - dcs[packet.from] - dcs[packet.to]] +=
-                packet.bytes.len() as u64 + FRAMING_BYTES;
+    cluster.watch(move |item| {
+        if item.is_background() && dcs[item.from] != dcs[item.to] {
+            counted.borrow_mut()[3 - dcs[item.from] - dcs[item.to]] +=
+                item.bytes() as u64 + FRAMING_BYTES;
         }
     });
     cluster.heal();

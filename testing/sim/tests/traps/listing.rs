@@ -8,7 +8,7 @@ use cartwheel_sim::{
     Cluster, Host, Shape, Weather, add, cart, expire, millis, object, put, remove, seconds,
 };
 
-use crate::{beside, cart_bound_for, may_bring_rows, nine, three};
+use crate::{beside, cart_bound_for, nine, three};
 
 fn page_of_carts(
     cluster: &mut Cluster,
@@ -75,7 +75,7 @@ fn a_listing_leaves_out_deleted_keys_and_doubts_those_on_which_the_owners_differ
     empty(&mut cluster, a, &cart("deleted"));
     cluster.run_for(seconds(1));
 
-    cluster.hold(move |packet| packet.to == c && may_bring_rows(packet));
+    cluster.hold(move |item| item.to == c && item.may_bring_write());
     empty(&mut cluster, a, &cart("deleted late"));
     cluster.save(a, &cart("new"), add("mug", 1));
     cluster.save(a, &cart("changed"), add("pen", 1));
@@ -100,7 +100,7 @@ fn a_listing_doubts_a_key_whose_deadline_has_passed_though_one_clock_is_slow() {
     cluster.set_wall_clock(a, -86_400_000);
     assert_eq!(listed(&mut cluster, a).unwrap(), "brief, lasting");
     // The sweep would otherwise expire it first.
-    cluster.hold(|packet| packet.kind == "read");
+    cluster.hold_if_any(|item| item.asks_for_read());
     cluster.run_for(seconds(2));
     assert_eq!(listed(&mut cluster, a).unwrap(), "brief?, lasting");
     cluster.release();
@@ -114,11 +114,11 @@ fn a_listing_doubts_a_key_whose_deadline_has_passed_though_one_clock_is_slow() {
 #[test]
 fn an_owner_that_has_not_caught_up_has_no_vote_in_a_listing() {
     let (mut cluster, [a, b, c]) = three();
-    cluster.hold(move |packet| packet.to == c && may_bring_rows(packet));
+    cluster.hold(move |item| item.to == c && item.may_bring_write());
     cluster.save(b, &cart("k"), add("mug", 1));
     cluster.crash(a);
     cluster.wipe(a);
-    cluster.hold(move |packet| packet.to != b && may_bring_rows(packet));
+    cluster.hold(move |item| item.to != b && item.may_bring_write());
     cluster.start(a);
     cluster.run_for(seconds(5));
     assert_eq!(listed(&mut cluster, c).unwrap(), "k?");
@@ -132,8 +132,7 @@ fn an_owner_that_has_not_caught_up_has_no_vote_in_a_listing() {
 #[test]
 fn an_owner_lists_the_rows_that_it_has_caught_up_on_before_they_reach_its_disk() {
     let (mut cluster, [a, b, c]) = three();
-    cluster
-        .hold(move |packet| packet.to == c && matches!(packet.kind, "store" | "mend" | "fetched"));
+    cluster.hold(move |item| item.to == c && item.carries_rows());
     cluster.save(b, &cart("k"), add("mug", 1));
     cluster.crash(a);
     cluster.wipe(a);
@@ -156,11 +155,10 @@ fn an_owner_lists_the_rows_that_it_has_caught_up_on_before_they_reach_its_disk()
 fn a_former_owner_that_has_not_heard_of_its_successor_finds_no_quorum_for_a_listing() {
     let (mut cluster, [a, b, c]) = three();
     let key = cart_bound_for(&cluster, &["a2"]);
-    let is_listing = |kind| matches!(kind, "list" | "listed");
-    cluster.hold(move |packet| {
-        let is_cut = [packet.from, packet.to].contains(&a)
-            && (!is_listing(packet.kind) || [packet.from, packet.to].contains(&b));
-        is_cut || (packet.to == c && matches!(packet.kind, "store" | "mend" | "fetched"))
+    cluster.hold(move |item| {
+        let is_cut = [item.from, item.to].contains(&a)
+            && (!item.lists_keys() || [item.from, item.to].contains(&b));
+        is_cut || (item.to == c && item.carries_rows())
     });
     let successor = cluster.join(0);
     cluster.run_for(seconds(20));
@@ -177,11 +175,10 @@ fn a_former_owner_that_has_not_heard_of_its_successor_finds_no_quorum_for_a_list
 fn a_removed_owner_that_has_not_heard_of_its_removal_finds_no_quorum_for_a_listing() {
     let (mut cluster, [a, b, c]) = three();
     let key = cart_bound_for(&cluster, &["a2"]);
-    let is_listing = |kind| matches!(kind, "list" | "listed");
-    cluster.hold(move |packet| {
-        let is_cut = [packet.from, packet.to].contains(&a)
-            && (!is_listing(packet.kind) || [packet.from, packet.to].contains(&b));
-        is_cut || (packet.to == c && matches!(packet.kind, "store" | "mend" | "fetched"))
+    cluster.hold(move |item| {
+        let is_cut = [item.from, item.to].contains(&a)
+            && (!item.lists_keys() || [item.from, item.to].contains(&b));
+        is_cut || (item.to == c && item.carries_rows())
     });
     let successor = cluster.join(0);
     cluster.run_for(seconds(5));
@@ -203,11 +200,7 @@ fn a_removed_owner_that_has_not_heard_of_its_removal_finds_no_quorum_for_a_listi
 fn a_strict_listing_is_refused_while_a_keys_only_copies_are_on_owners_that_are_down() {
     let (mut cluster, [a, b, c]) = three();
     let key = cart_bound_for(&cluster, &["a2"]);
-    cluster.hold(move |packet| {
-        [a, b].contains(&packet.from)
-            && matches!(packet.kind, "store" | "mend" | "fetched")
-            && packet.to == c
-    });
+    cluster.hold(move |item| [a, b].contains(&item.from) && item.carries_rows() && item.to == c);
     let write = cluster.save(a, &key, add("mug", 1));
     assert_eq!(
         (cluster.says(write).as_str(), cluster.holders(&key)),
@@ -241,8 +234,7 @@ fn a_strict_listing_is_refused_while_a_keys_only_copies_are_on_owners_that_are_d
 fn a_listing_is_degraded_but_whole_while_one_owner_is_new_and_another_is_down() {
     let (mut cluster, [a, b, c]) = three();
     let key = cart_bound_for(&cluster, &["a2"]);
-    cluster
-        .hold(move |packet| packet.to == c && matches!(packet.kind, "store" | "mend" | "fetched"));
+    cluster.hold(move |item| item.to == c && item.carries_rows());
     cluster.save(a, &key, add("mug", 1));
     cluster.crash(b);
     cluster.join(0);

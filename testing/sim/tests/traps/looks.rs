@@ -159,7 +159,7 @@ fn a_removal_is_saved_in_time_though_its_look_is_not_answered() {
     let (mut cluster, [a, ..]) = nine(&key);
     mug_for(seconds(60), &mut cluster, a, &key);
     let read = cluster.read(a, &key);
-    cluster.hold(|packet| packet.kind == "read");
+    cluster.hold(|item| item.asks_for_read());
     let removal = cluster.begin(a, &key, remove(read, "mug"));
     cluster.run_for(seconds(1));
     assert_eq!(cluster.says(removal), "saved");
@@ -198,7 +198,7 @@ fn a_dated_add_brings_no_deadline_back_to_a_cart_that_was_emptied_out_of_sight()
         let [d, e] = neighbours(&cluster, c);
         cluster.isolate(&[c, d, e]);
         if !is_look_answered {
-            cluster.hold(|packet| packet.kind == "read");
+            cluster.hold(|item| item.asks_for_read());
         }
         cluster.save(a, &key, clear(old));
         if !is_look_answered {
@@ -362,7 +362,7 @@ fn an_edit_with_an_old_context_brings_back_no_deadline_that_was_dropped() {
             let key = cart("k");
             let (mut cluster, a, old) = pen_beside_a_dropped_deadline(&key, way);
             if !is_look_answered {
-                cluster.hold(|packet| packet.kind == "read");
+                cluster.hold(|item| item.asks_for_read());
             }
             let changes = [Change::Add("hat".into(), 1), Change::Remove("mug".into())];
             cluster.save(a, &key, edit(old, &changes));
@@ -395,13 +395,13 @@ fn edit_after_a_clear_that_had_no_look(is_its_look_answered: bool) {
     let old = cluster.read(a, &key);
     cluster.run_for(millis(100));
     give_deadline(&mut cluster, a, &key, 4);
-    cluster.hold(|packet| packet.kind == "read");
+    cluster.hold(|item| item.asks_for_read());
     cluster.save(a, &key, clear(old));
     cluster.release();
     cluster.save(a, &key, add("pen", 1));
     let changes = [Change::Add("hat".into(), 1), Change::Remove("mug".into())];
     if !is_its_look_answered {
-        cluster.hold(|packet| packet.kind == "read");
+        cluster.hold(|item| item.asks_for_read());
     }
     cluster.save(a, &key, edit(old, &changes));
     cluster.release();

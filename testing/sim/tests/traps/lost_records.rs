@@ -2,9 +2,9 @@
 
 use cartwheel_checker::{Read, Write};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Packet, Shape, add, cart, millis, remove, seconds};
+use cartwheel_sim::{Cluster, Host, Item, Shape, add, cart, millis, remove, seconds};
 
-use crate::{cart_bound_for, may_bring_rows};
+use crate::cart_bound_for;
 
 const A: Host = 0;
 const B: Host = 1;
@@ -37,7 +37,7 @@ fn read_strictly(cluster: &mut Cluster, host: Host, key: &Key, r: u8) -> String 
 
 /// The record is on A and B, which is safe. C gets the dots by repair.
 fn save_without_c(cluster: &mut Cluster, key: &Key) {
-    cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+    cluster.hold(|item| item.to == C && item.may_bring_write());
     cluster.save(A, key, add_once("mug"));
     cluster.run_for(seconds(5));
     cluster.take_held();
@@ -47,7 +47,7 @@ fn save_without_c(cluster: &mut Cluster, key: &Key) {
 
 /// The retry is on B and C, and A's copy of it is slow.
 fn retry_without_a(cluster: &mut Cluster, key: &Key) {
-    cluster.hold(|packet| packet.to == A && may_bring_rows(packet));
+    cluster.hold(|item| item.to == A && item.may_bring_write());
     cluster.save(C, key, add_once("mug"));
     let shown = read_strictly(cluster, C, key, 3);
     assert_eq!(shown, "1 mug", "a retry counts twice");
@@ -101,7 +101,7 @@ fn a_strict_read_does_not_count_a_retry_twice_after_two_owners_are_removed() {
         .into_iter()
         .find(|it| *it != kept)
         .unwrap();
-    cluster.hold(move |packet| packet.to == kept && may_bring_rows(packet));
+    cluster.hold(move |item| item.to == kept && item.may_bring_write());
     cluster.save(heir, &key, add_once("mug"));
     assert_eq!(read_strictly(&mut cluster, heir, &key, 3), "1 mug");
     cluster.finish();
@@ -116,7 +116,7 @@ fn a_strict_read_does_not_count_a_retry_twice_after_two_predecessors_are_wiped()
         save_on_every_owner(&mut cluster, &key);
         let [a, b, kept] = cluster.owners(&key).try_into().unwrap();
         let [heir, _] = [a, b].map(|predecessor| {
-            cluster.hold(move |it| it.from == predecessor && it.kind == "deliver");
+            cluster.hold(move |it| it.from == predecessor && it.delivers_records());
             let heir = cluster.join(cluster.dc(predecessor));
             cluster.run_for(wiped_after);
             cluster.wipe(predecessor);
@@ -126,7 +126,7 @@ fn a_strict_read_does_not_count_a_retry_twice_after_two_predecessors_are_wiped()
             cluster.settle();
             heir
         });
-        cluster.hold(move |packet| packet.to == kept && may_bring_rows(packet));
+        cluster.hold(move |item| item.to == kept && item.may_bring_write());
         cluster.save(heir, &key, add_once("mug"));
         assert_eq!(read_strictly(&mut cluster, heir, &key, 3), "1 mug");
         cluster.finish();
@@ -138,7 +138,7 @@ fn a_wiped_owner_does_not_vote_until_it_has_the_records_that_every_owner_had() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     save_on_every_owner(&mut cluster, &key);
     cluster.wipe(B);
-    cluster.hold(|packet| packet.kind == "deliver");
+    cluster.hold(|item| item.delivers_records());
     cluster.start(B);
     cluster.run_for(seconds(20));
     assert_eq!(read_strictly(&mut cluster, C, &key, 3), "refused");
@@ -202,10 +202,9 @@ fn a_record_outlives_the_disk_that_was_delivering_it() {
     for is_wiped in [true, false] {
         let (key, mut cluster) = (cart("k"), cluster_of(1));
         let old = cluster.snapshot(B);
-        let is_slow = |packet: &Packet| {
-            packet.kind == "store" || (packet.to == C && packet.kind == "deliver")
-        };
-        cluster.hold(move |packet| is_slow(packet) || packet.kind == "fetch");
+        let is_slow =
+            |item: &Item| item.carries_write() || (item.to == C && item.delivers_records());
+        cluster.hold(move |item| is_slow(item) || item.pulls_rows());
         cluster.save(
             B,
             &key,
@@ -235,18 +234,18 @@ fn a_record_that_a_read_has_shared_outlives_the_disk_that_it_came_from() {
     for is_wiped in [true, false] {
         let (key, mut cluster) = (cart("k"), cluster_of(1));
         let old = cluster.snapshot(B);
-        let is_slow = |packet: &Packet| {
-            matches!(packet.kind, "store" | "mend")
-                || (packet.to == C && matches!(packet.kind, "deliver" | "share"))
+        let is_slow = |item: &Item| {
+            item.pushes_rows()
+                || (item.to == C && (item.delivers_records() || item.shares_records()))
         };
-        cluster.hold(move |packet| is_slow(packet) || may_bring_rows(packet));
+        cluster.hold(move |item| is_slow(item) || item.perhaps().may_bring_rows());
         let on_b = Write {
             w: 1,
             ..add_once("mug")
         };
         cluster.save(B, &key, on_b);
         assert_eq!(read_strictly(&mut cluster, B, &key, 3), "1 mug");
-        cluster.hold(move |packet| is_slow(packet) || packet.kind == "fetch");
+        cluster.hold(move |item| is_slow(item) || item.pulls_rows());
         cluster.run_for(seconds(10));
         cluster.hold(is_slow);
         assert!(cluster.run_until(seconds(60), |cluster| cluster.holders(&key).len() == 3));
@@ -267,7 +266,7 @@ fn a_wiped_owner_does_not_vote_while_its_records_are_on_their_way() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     save_without_c(&mut cluster, &key);
     cluster.wipe(B);
-    cluster.hold(|packet| packet.from == A && packet.kind == "deliver");
+    cluster.hold(|item| item.from == A && item.delivers_records());
     cluster.start(B);
     cluster.run_for(seconds(10));
     cluster.isolate(&[A]);
@@ -309,7 +308,7 @@ fn a_removal_after_a_degraded_read_takes_the_retry_too() {
 fn the_owner_that_was_away_is_sent_no_dormant_records() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     save_without_c(&mut cluster, &key);
-    cluster.hold(|packet| packet.kind == "deliver");
+    cluster.hold_if_any(|item| item.delivers_records());
     cluster.restart(C);
     cluster.settle();
     assert!(cluster.held().is_empty());

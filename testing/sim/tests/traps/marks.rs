@@ -6,13 +6,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use cartwheel_checker::{Read, Request, Write};
-use cartwheel_protocol::{List, Place, Reads, Traffic};
+use cartwheel_protocol::{List, Place, Reads};
 use cartwheel_ring::{Key, Member, Members, NodeId, Partition, Ring, Space};
 use cartwheel_sim::{
-    Bottleneck, Cluster, Host, Packet, Shape, SlowLink, add, cart, millis, remove, seconds,
+    Bottleneck, Cluster, Host, Item, Kind, Shape, SlowLink, add, cart, millis, remove, seconds,
 };
 
-use crate::{beside, cart_bound_for, may_bring_rows, neighbours, nine, three};
+use crate::{beside, cart_bound_for, neighbours, nine, three};
 
 fn answer_to(cluster: &mut Cluster, host: Host, key: &Key, write: Write) -> String {
     let write = cluster.begin(host, key, write);
@@ -37,8 +37,8 @@ fn data_center_of(cluster: &Cluster, owner: Host) -> Vec<Host> {
     [&neighbours(cluster, owner)[..], &[owner]].concat()
 }
 
-/// Saves a mug on the small side of a cut. Hints are then held back, as they are behind a long backlog.
-fn save_in_a_cut(cluster: &mut Cluster, side: &[Host], key: &Key) {
+/// Saves a mug on the small side of a cut.
+fn save_on_the_small_side(cluster: &mut Cluster, side: &[Host], key: &Key) {
     // A holder that has just started makes reads take more care.
     cluster.run_for(seconds(30));
     cluster.isolate(side);
@@ -47,7 +47,12 @@ fn save_in_a_cut(cluster: &mut Cluster, side: &[Host], key: &Key) {
         answer_to(cluster, side[0], key, add("mug", 1)),
         "saved (degraded)"
     );
-    cluster.hold(may_bring_rows);
+}
+
+/// The same. Hints are then held back, as they are behind a long backlog.
+fn save_in_a_cut(cluster: &mut Cluster, side: &[Host], key: &Key) {
+    save_on_the_small_side(cluster, side, key);
+    cluster.hold(|item| item.may_bring_rows());
 }
 
 fn heal(cluster: &mut Cluster) {
@@ -110,7 +115,7 @@ fn a_read_under_a_lease_finds_a_write_that_only_fallbacks_have() {
         cluster.shows(a, &key);
         cluster.run_for(seconds(1));
     }
-    cluster.hold(may_bring_rows);
+    cluster.hold(|item| item.may_bring_rows());
     heal(&mut cluster);
     assert_eq!(cluster.shows(a, &key), "1 mug");
     cluster.finish();
@@ -121,7 +126,8 @@ fn the_third_owner_is_heard_in_place_of_holders_that_have_died() {
     let key = cart("k");
     let (mut cluster, [a, _, c]) = nine(&key);
     let side = data_center_of(&cluster, c);
-    save_in_a_cut(&mut cluster, &side, &key);
+    save_on_the_small_side(&mut cluster, &side, &key);
+    cluster.hold_if_any(|item| item.may_bring_rows());
     side[..2].iter().for_each(|host| cluster.crash(*host));
     heal(&mut cluster);
     assert_eq!(read_strictly(&mut cluster, a, &key, 2), "1 mug");
@@ -163,8 +169,8 @@ fn marks_outlast_the_restart_of_each_owner_in_turn() {
     heal(&mut cluster);
     cluster.take_held();
     cluster.release();
-    let is_handoff = |kind| matches!(kind, "survey" | "offer" | "give" | "store");
-    cluster.hold(move |packet| packet.kind == "mark" || is_handoff(packet.kind));
+    let is_handoff = |item: &Item| item.hands_off() || item.perhaps().carries_write();
+    cluster.hold(move |item| item.announces_holder() || is_handoff(item));
     for owner in owners {
         cluster.restart(owner);
         cluster.run_for(seconds(10));
@@ -194,16 +200,17 @@ fn a_read_heeds_the_marks_of_owners_that_catch_up_while_it_waits() {
     heal(&mut cluster);
     cluster.cut(&[reader], &[c]);
     cluster.run_for(seconds(5));
-    cluster.hold(|packet| packet.kind == "mark" || may_bring_rows(packet));
+    cluster.hold(|item| item.announces_holder() || item.may_bring_rows());
     [a, b].into_iter().for_each(|owner| cluster.restart(owner));
     cluster.run_for(seconds(1));
     let read = cluster.submit(reader, &key, Request::Read(strictly(2)));
     cluster.run_for(millis(100));
-    let is_handoff = |kind| matches!(kind, "survey" | "offer" | "give" | "store" | "mark");
-    cluster.hold(move |packet| is_handoff(packet.kind));
+    let is_handoff =
+        |item: &Item| item.hands_off() || item.perhaps().carries_write() || item.announces_holder();
+    cluster.hold(move |item| is_handoff(item));
     let mut held = cluster.take_held();
-    held.retain(|packet| !is_handoff(packet.kind));
-    held.into_iter().for_each(|packet| cluster.deliver(packet));
+    held.retain(|item| !is_handoff(item));
+    held.into_iter().for_each(|item| cluster.deliver(item));
     cluster.wait(read);
     assert_eq!(cluster.says(read), "1 mug");
     cluster.finish();
@@ -218,7 +225,7 @@ fn holders_remind_owners_that_have_all_restarted_together() {
     heal(&mut cluster);
     cluster.take_held();
     cluster.release();
-    cluster.hold(|packet| matches!(packet.kind, "survey" | "offer" | "give" | "store"));
+    cluster.hold(|item| item.hands_off() || item.perhaps().carries_write());
     owners.iter().for_each(|owner| cluster.restart(*owner));
     cluster.run_for(seconds(10));
     assert_eq!(read_strictly(&mut cluster, owners[1], &key, 2), "1 mug");
@@ -232,14 +239,14 @@ fn read_across_a_handoff(meanwhile: impl Fn(&mut Cluster, Host)) {
     let fallbacks = neighbours(&cluster, a);
     save_in_a_cut(&mut cluster, &fallbacks, &key);
     heal(&mut cluster);
-    cluster.hold(move |packet| packet.kind == "read" && fallbacks.contains(&packet.to));
+    cluster.hold(move |item| item.asks_for_read() && fallbacks.contains(&item.to));
     let read = cluster.submit(b, &key, Request::Read(strictly(2)));
     cluster.run_for(millis(200));
     let mut held = cluster.take_held();
     cluster.release();
-    cluster.hold(move |packet| packet.kind == "read" && packet.from == b);
-    held.retain(|packet| packet.kind != "read");
-    held.into_iter().for_each(|packet| cluster.deliver(packet));
+    cluster.hold_if_any(move |item| item.asks_for_read() && item.from == b);
+    held.retain(|item| !item.asks_for_read());
+    held.into_iter().for_each(|item| cluster.deliver(item));
     let have_let_go = |it: &Cluster| {
         fallbacks
             .iter()
@@ -249,8 +256,8 @@ fn read_across_a_handoff(meanwhile: impl Fn(&mut Cluster, Host)) {
     meanwhile(&mut cluster, b);
     let mut held = cluster.take_held();
     cluster.release();
-    held.retain(|packet| fallbacks.contains(&packet.to));
-    held.into_iter().for_each(|packet| cluster.deliver(packet));
+    held.retain(|item| fallbacks.contains(&item.to));
+    held.into_iter().for_each(|item| cluster.deliver(item));
     cluster.wait(read);
     assert_eq!(cluster.says(read), "1 mug");
     cluster.finish();
@@ -306,7 +313,7 @@ fn more_keys_than_a_partition_has_marks_for_are_all_found() {
     for key in &keys {
         cluster.save(fallbacks[0], key, add("mug", 1));
     }
-    cluster.hold(may_bring_rows);
+    cluster.hold(|item| item.may_bring_rows());
     heal(&mut cluster);
     assert!(cluster.node(b).unwrap().status().marks <= 257);
     for key in &keys {
@@ -411,7 +418,7 @@ fn a_read_waits_for_slow_owners_that_have_a_saved_write() {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
     cluster.slow_links_of(&[b, c], slow());
     cluster.run_for(seconds(10));
-    cluster.hold(move |packet| packet.to == a && may_bring_rows(packet));
+    cluster.hold(move |item| item.to == a && item.may_bring_write());
     cluster.save(b, &key, add("mug", 1));
     assert_eq!(cluster.shows(a, &key), "1 mug");
     cluster.finish();
@@ -424,16 +431,13 @@ fn a_write_through_a_node_that_has_not_heard_of_new_owners_is_read_at_once() {
     let key = cart_bound_for(&cluster, &["a4", "b4", "c4"]);
     let previous = cluster.owners(&key);
     let [coordinator, _] = neighbours(&cluster, previous[0]);
-    cluster.hold(move |packet| {
-        packet.to == coordinator && packet.traffic == Traffic::Gossip && packet.kind != "pong"
-    });
     let joiners = [0, 1, 2].map(|dc| cluster.join(dc));
-    cluster.hold(move |packet| {
-        packet.to == coordinator && (packet.kind == "records" || joiners.contains(&packet.from))
+    cluster.hold(move |item| {
+        item.to == coordinator && (item.carries_news_of_members() || joiners.contains(&item.from))
     });
     cluster.run_for(seconds(20));
     assert_eq!(cluster.owners_at(coordinator, &key), previous);
-    cluster.hold(|packet| packet.traffic == Traffic::Background);
+    cluster.hold(|item| item.is_background());
     cluster.save(coordinator, &key, add("mug", 1));
     assert_eq!(read_strictly(&mut cluster, joiners[1], &key, 2), "1 mug");
 }
@@ -443,8 +447,9 @@ fn an_owner_that_is_back_is_asked_until_it_has_passed_on_its_marks() {
     let key = cart("k");
     let (mut cluster, [a, _, c]) = nine(&key);
     let side = data_center_of(&cluster, c);
-    save_in_a_cut(&mut cluster, &side, &key);
-    cluster.hold(|packet| packet.kind == "mark" || may_bring_rows(packet));
+    save_on_the_small_side(&mut cluster, &side, &key);
+    cluster.hold_if_any(|item| item.may_bring_rows());
+    cluster.hold(|item| item.announces_holder() || item.may_bring_rows());
     heal(&mut cluster);
     assert_eq!(read_strictly(&mut cluster, a, &key, 2), "1 mug");
     cluster.finish();
@@ -459,7 +464,7 @@ fn an_add_is_told_of_the_units_that_only_fallbacks_have() {
     heal(&mut cluster);
     cluster.take_held();
     cluster.release();
-    cluster.hold(|packet| packet.traffic == Traffic::Background);
+    cluster.hold(|item| item.is_background());
     let write = cluster.save(a, &key, add("mug", 1));
     assert_eq!(cluster.operation(write).reported, Some(2));
     cluster.finish();
@@ -477,7 +482,7 @@ fn a_write_through_a_newcomer_is_not_answered_while_a_previous_owner_may_still_v
     let key = cart_bound_for(&cluster, &["c4"]);
     let previous = cluster.owners(&key)[2];
     cluster.run_for(seconds(2));
-    cluster.hold(move |packet| packet.to == previous);
+    cluster.hold(move |item| item.to == previous);
     let newcomer = cluster.join(2);
     let knows_the_ring = |it: &Cluster| it.owners_at(newcomer, &key).len() == 3;
     assert!(cluster.run_until(seconds(1), knows_the_ring));
@@ -526,21 +531,28 @@ fn marks_are_sent_to_an_owner_that_catches_up_and_not_back_to_the_voters() {
     let key = cart_bound_for(&nine(&cart("k")).0, &["a4"]);
     let (mut cluster, [_, _, c]) = nine(&key);
     let side = data_center_of(&cluster, c);
-    save_in_a_cut(&mut cluster, &side, &key);
+    save_on_the_small_side(&mut cluster, &side, &key);
+    cluster.hold_if_any(|item| item.may_bring_rows());
     cluster.release();
     for number in 0..100 {
         cluster.save(c, &beside(&key, number), add("mug", 1));
     }
-    cluster.hold(may_bring_rows);
+    cluster.hold(|item| item.may_bring_rows());
     heal(&mut cluster);
     let new = cluster.join(0);
-    cluster.hold(move |packet| match packet.kind {
-        "compared" => packet.to != new && packet.bytes.len() > 1000,
-        kind => matches!(kind, "survey" | "offer" | "give" | "store"),
+    cluster.hold(move |item| {
+        if item.is(Kind::Compared) {
+            item.to != new && item.bytes() > 1000
+        } else {
+            item.hands_off() || item.perhaps().carries_write()
+        }
     });
     cluster.run_for(seconds(20));
     assert!(cluster.node(new).unwrap().status().marks >= 100);
-    let is_needless = cluster.held().iter().any(|it| it.kind == "compared");
+    let is_needless = cluster
+        .held()
+        .iter()
+        .any(|it| it.perhaps().is(Kind::Compared));
     assert!(!is_needless, "a voter was sent marks");
     cluster.finish();
 }
@@ -622,7 +634,8 @@ fn an_owner_that_is_heard_from_again_is_in_reach_before_it_has_replied() {
         let key = cart("k");
         let (mut cluster, [a, _, c]) = nine(&key);
         let side = data_center_of(&cluster, c);
-        save_in_a_cut(&mut cluster, &side, &key);
+        save_on_the_small_side(&mut cluster, &side, &key);
+        cluster.hold_if_any(|item| item.may_bring_rows());
         side[..2].iter().for_each(|host| cluster.crash(*host));
         cluster.run_for(millis(phase));
         heal(&mut cluster);
@@ -672,7 +685,7 @@ fn a_read_is_degraded_rather_than_ask_dozens_of_holders() {
     for pair in strangers.chunks(2).take(20) {
         cluster.save(pair[0], &key, add("mug", 1));
     }
-    cluster.hold(may_bring_rows);
+    cluster.hold(|item| item.may_bring_write());
     cluster.mend_all();
     cluster.run_for(seconds(5));
     let owner = cluster.owners(&key)[0];
@@ -701,12 +714,12 @@ fn a_busy_carts_holders_are_asked_only_until_its_owners_have_the_degraded_writes
     for w in [1, 2].repeat(1100) {
         cluster.save(c, &key, Write { w, ..add("mug", 1) });
     }
-    cluster.hold(may_bring_rows);
+    cluster.hold(|item| item.may_bring_rows());
     cluster.mend_all();
     cluster.run_for(seconds(5));
     assert_eq!(read_strictly(&mut cluster, a, &key, 2), "2200 mug");
 
-    cluster.hold(|packet| packet.traffic == Traffic::Background);
+    cluster.hold(|item| item.is_background());
     cluster.read_with(a, &key, strictly(3));
     cluster.run_for(seconds(1));
     let asked = cluster.counters().get("holders_asked");
@@ -724,8 +737,9 @@ fn a_strict_read_finds_a_degraded_removal_of_an_item_that_its_context_took_for_g
     let side = data_center_of(&cluster, c);
     let fallbacks = &side[..2];
     cluster.save(a, &key, add("hat", 1));
-    save_in_a_cut(&mut cluster, &side, &key);
-    cluster.hold(|packet| packet.traffic == Traffic::Background);
+    save_on_the_small_side(&mut cluster, &side, &key);
+    cluster.hold_if_any(|item| item.may_bring_rows());
+    cluster.hold(|item| item.is_background());
     heal(&mut cluster);
     assert_eq!(read_strictly(&mut cluster, a, &key, 3), "1 hat, 1 mug");
     let with_mug = cluster.read(a, &key);
@@ -746,7 +760,7 @@ fn a_strict_read_finds_a_degraded_removal_of_an_item_that_its_context_took_for_g
         answer_to(&mut cluster, fallbacks[0], &key, second),
         "saved (degraded)"
     );
-    cluster.hold(may_bring_rows);
+    cluster.hold(|item| item.may_bring_rows());
     heal(&mut cluster);
     cluster.run_for(seconds(5));
     assert_eq!(read_strictly(&mut cluster, a, &key, 2), "1 hat");
@@ -770,12 +784,9 @@ fn founders() -> Cluster {
 
 #[test]
 fn marks_do_not_go_round_for_as_long_as_rings_differ() {
-    let sent = |cluster: &Cluster| {
-        let mut kinds = cluster.messages_sent().iter();
-        kinds.find(|it| it.kind == "mark").unwrap().messages
-    };
+    let sent = |cluster: &Cluster| cluster.sent(Kind::Mark).messages;
     let mut cluster = founders();
-    cluster.hold(|packet| packet.kind == "records");
+    cluster.hold(|item| item.carries_news_of_members());
     for host in cluster.hosts() {
         cluster.begin(host, &cart(&format!("k{}", host % 10)), add("mug", 1));
     }
@@ -792,11 +803,10 @@ fn a_read_does_not_ask_the_previous_owners_of_every_ring_that_it_hears_of() {
     let mut cluster = founders();
     let asked = Rc::new(RefCell::new(BTreeSet::new()));
     let seen = asked.clone();
-    cluster.hold(move |packet| {
-        if packet.kind == "read" {
-            seen.borrow_mut().insert((packet.from, packet.to));
+    cluster.watch(move |item| {
+        if item.asks_for_read() {
+            seen.borrow_mut().insert((item.from, item.to));
         }
-        false
     });
     for host in cluster.hosts() {
         cluster.submit(host, &cart("k"), Request::Read(strictly(2)));
@@ -818,9 +828,8 @@ fn owners_that_confirm_no_marks_are_sent_few() {
     for number in 0..250 {
         cluster.save(c, &beside(&key, number), add("mug", 1));
     }
-    let is_mark =
-        move |packet: &Packet| packet.kind == "mark" && (packet.from, packet.to) == (c, a);
-    cluster.hold(move |packet| is_mark(packet) || may_bring_rows(packet));
+    let is_mark = move |item: &Item| item.announces_holder() && (item.from, item.to) == (c, a);
+    cluster.hold(move |item| is_mark(item) || item.may_bring_rows());
     heal(&mut cluster);
     cluster.take_held();
     cluster.run_for(seconds(4));

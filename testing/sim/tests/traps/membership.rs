@@ -1,7 +1,6 @@
 //! Only joins, leaves and removals change the ring, and there is only ever one cluster.
 
 use cartwheel_checker::Write;
-use cartwheel_protocol::Traffic;
 use cartwheel_ring::{NodeId, Phase};
 use cartwheel_sim::{Cluster, Shape, add, cart, millis, remove, seconds};
 
@@ -46,12 +45,12 @@ fn a_previous_owner_hands_on_a_delete_that_reaches_it_after_it_has_handed_over()
     );
     let seen = cluster.read(b, &key);
     let before = cluster.snapshot(b);
-    cluster.hold(|packet| packet.kind == "store");
+    cluster.hold(|item| item.carries_write());
     cluster.begin(b, &key, remove(seen, "mug"));
     let late = cluster
         .take_held()
         .into_iter()
-        .find(|packet| packet.to == a)
+        .find(|item| item.to == a)
         .unwrap();
     cluster.roll_back(before);
     cluster.join(0);
@@ -121,21 +120,21 @@ fn a_new_cluster_is_founded_with_some_seeds_down() {
 fn a_leaver_does_not_exit_on_the_word_of_another_leaver() {
     let mut cluster = Cluster::settled(Shape::default(), 0);
     let (first, second) = (7, 8);
-    cluster.hold(|packet| packet.kind == "survey");
+    cluster.hold(|item| item.hands_off());
     cluster.leave(first, 0);
     cluster.leave(second, 0);
     cluster.run_for(seconds(4));
     // The first can hand over, but then only the second hears that it has.
-    cluster.hold(move |packet| {
-        let is_gossip = packet.traffic == Traffic::Gossip;
-        packet.from == second && packet.to != first && (is_gossip || packet.kind == "survey")
-            || packet.from == first && packet.to != second && is_gossip
+    cluster.hold(move |item| {
+        let is_gossip = item.is_gossip();
+        item.from == second && item.to != first && (is_gossip || item.hands_off())
+            || item.from == first && item.to != second && is_gossip
     });
     let surveys = cluster
         .take_held()
         .into_iter()
-        .filter(|packet| packet.from == first);
-    surveys.for_each(|packet| cluster.deliver(packet));
+        .filter(|item| item.from == first);
+    surveys.for_each(|item| cluster.deliver(item));
     cluster.run_for(seconds(10));
     let id = NodeId::of(cluster.name(first));
     assert!(
@@ -182,18 +181,16 @@ fn nodes_that_disagree_about_who_is_reachable_do_not_flood_each_other() {
 fn nor_on_a_word_that_is_not_on_disk() {
     for seed in 0..8 {
         let (mut cluster, leaver, witness) = (Cluster::settled(Shape::default(), seed), 8, 7);
-        cluster.hold(|packet| packet.kind == "survey");
+        cluster.hold(|item| item.hands_off());
         cluster.leave(leaver, 0);
         cluster.run_for(seconds(4));
         // The two hear each other's gossip, and nobody else hears theirs.
         let is_of_pair = move |host| host == leaver || host == witness;
-        cluster.hold(move |packet| {
-            packet.traffic == Traffic::Gossip && is_of_pair(packet.from) && !is_of_pair(packet.to)
-        });
+        cluster.hold(move |item| item.is_gossip() && is_of_pair(item.from) && !is_of_pair(item.to));
         cluster
             .take_held()
             .into_iter()
-            .for_each(|packet| cluster.deliver(packet));
+            .for_each(|item| cluster.deliver(item));
         let id = cluster.node(leaver).unwrap().id();
         assert!(cluster.run_until(seconds(30), |cluster| {
             cluster
@@ -226,8 +223,8 @@ fn a_ping_in_another_nodes_name_is_dropped() {
     );
     let forger = cluster.node(1).expect("it runs").id();
     let outsider = cluster.join(0);
-    cluster.tamper(move |packet| {
-        if packet.from == outsider {
+    cluster.tamper(move |item, packet| {
+        if item.from == outsider {
             packet.sender = forger;
         }
     });
@@ -249,9 +246,8 @@ fn member_lists_come_to_agree_across_a_link_that_only_streams_get_through() {
             .filter(|host| cluster.dc(*host) == cluster.dc(far_owner)),
     );
     cluster.save(leaver, &key, add("mug", 1));
-    cluster.hold(move |packet| {
-        packet.traffic == Traffic::Gossip && far.contains(&packet.from) != far.contains(&packet.to)
-    });
+    cluster
+        .hold(move |item| item.is_gossip() && far.contains(&item.from) != far.contains(&item.to));
     cluster.leave(leaver, leaver);
     let id = cluster.node(leaver).unwrap().id();
     assert!(cluster.run_until(seconds(30), |cluster| {

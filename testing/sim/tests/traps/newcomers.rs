@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use cartwheel_checker::Read;
-use cartwheel_protocol::{Status, Traffic};
+use cartwheel_protocol::Status;
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Packet, Shape, add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Host, Item, Kind, Shape, add, cart, millis, seconds};
 
 use crate::{cart_bound_for, three};
 
@@ -79,13 +79,13 @@ fn assert_votes_nowhere(cluster: &Cluster, host: Host) {
 }
 
 /// Records the sender and receiver of every message of one kind.
-fn record(cluster: &mut Cluster, kind: &'static str) -> Rc<RefCell<Vec<(Host, Host)>>> {
+fn record(cluster: &mut Cluster, kind: Kind) -> Rc<RefCell<Vec<(Host, Host)>>> {
     let seen = Rc::new(RefCell::new(Vec::new()));
     let writer = seen.clone();
-    cluster.tamper(move |packet| {
+    cluster.watch(move |item| {
         writer
             .borrow_mut()
-            .extend((packet.kind == kind).then_some((packet.from, packet.to)))
+            .extend(item.is(kind).then_some((item.from, item.to)))
     });
     seen
 }
@@ -214,7 +214,7 @@ fn a_voter_that_has_lost_count_of_the_previous_owners_names_none() {
     carts(200).for_each(|key| _ = cluster.save(b, &key, add("mug", 1)));
     cluster.isolate(&[a]);
     // The leavers stay members, because they cannot hand their rows over.
-    cluster.hold(|packet| packet.kind == "survey");
+    cluster.hold(|item| item.hands_off());
     for _ in 0..24 {
         let joiner = join_without(&mut cluster, 0, a);
         cluster.run_for(seconds(4));
@@ -256,10 +256,7 @@ fn a_voter_remembers_a_previous_owner_until_it_has_that_owners_writes() {
     let key = cart_bound_for(&cluster, &["a2"]);
     cluster.run_for(millis(100));
     let old = cluster.snapshot(b);
-    cluster.hold(move |packet| {
-        packet.kind == "survey"
-            || (packet.to == c && matches!(packet.kind, "store" | "mend" | "fetched"))
-    });
+    cluster.hold(move |item| item.hands_off() || (item.to == c && item.carries_rows()));
     cluster.save(a, &key, add("mug", 1));
     let joiner = cluster.join(0);
     cluster.run_for(seconds(5) + 2 * cluster.shape().repair_interval);
@@ -313,7 +310,7 @@ fn previous_owners_keep_their_rows_until_their_successors_vote() {
     cluster.run_for(seconds(30));
     assert_eq!(cluster.owners_at(a, &key), joiners);
 
-    cluster.hold(|packet| packet.kind == "survey");
+    cluster.hold(|item| item.hands_off());
     cluster.crash(a);
     cluster.crash(b);
     joiners
@@ -351,12 +348,12 @@ fn join_beside_slow_predecessors(is_first_answer_prompt: bool) {
         .for_each(|(_, key)| _ = cluster.save(0, key, add("mug", 1)));
     cluster.run_for(seconds(3));
     cluster.settle();
-    let seen = Rc::new(RefCell::new(BTreeSet::new()));
+    let seen = Rc::new(RefCell::new(Vec::new()));
     let (writer, joiner) = (seen.clone(), cluster.hosts().len());
-    cluster.tamper(move |packet| {
+    cluster.watch(move |item| {
         writer
             .borrow_mut()
-            .extend((packet.from == joiner).then_some((packet.kind, packet.to)))
+            .extend((item.from == joiner).then(|| item.clone()))
     });
     assert_eq!(cluster.join(0), joiner);
     // The predecessors are slow to answer, so they do not win merely by being nearer.
@@ -365,10 +362,10 @@ fn join_beside_slow_predecessors(is_first_answer_prompt: bool) {
         .filter(|host| cluster.dc(*host) == 0)
         .collect();
     let answered = RefCell::new(BTreeSet::new());
-    cluster.hold(move |packet| {
-        let is_first = || packet.to == joiner && answered.borrow_mut().insert(packet.from);
-        packet.kind == "compared"
-            && nearby.contains(&packet.from)
+    cluster.hold(move |item| {
+        let is_first = || item.to == joiner && answered.borrow_mut().insert(item.from);
+        item.is(Kind::Compared)
+            && nearby.contains(&item.from)
             && !(is_first_answer_prompt && is_first())
     });
     cluster.run_for(seconds(1));
@@ -382,14 +379,14 @@ fn join_beside_slow_predecessors(is_first_answer_prompt: bool) {
     let sent = |wanted| {
         seen.borrow()
             .iter()
-            .filter(|(kind, _)| *kind == wanted)
-            .map(|(_, to)| *to)
+            .filter(|item| item.is(wanted))
+            .map(|item| item.to)
             .collect::<BTreeSet<_>>()
     };
-    assert_eq!(sent("compare"), concerned);
+    assert_eq!(sent(Kind::Compare), concerned);
     assert_eq!(
         Vec::from_iter(BTreeSet::from_iter(
-            sent("fetch").into_iter().map(|to| cluster.dc(to))
+            sent(Kind::Fetch).into_iter().map(|to| cluster.dc(to))
         )),
         [0]
     );
@@ -404,7 +401,7 @@ fn one_owner_of_each_partition_takes_the_census_of_a_founding_a_few_members_at_a
         ..Shape::default()
     };
     let mut cluster = Cluster::new(shape, 0);
-    let comparisons = record(&mut cluster, "compare");
+    let comparisons = record(&mut cluster, Kind::Compare);
     let (mut pairs, mut most_at_once) = (BTreeSet::new(), 0);
     for _ in 0..100 {
         cluster.run_for(millis(200));
@@ -443,7 +440,7 @@ fn a_wiped_owner_catches_up_under_writes_while_members_come_and_go() {
         .for_each(|key| _ = cluster.save(1, key, add("mug", 1)));
     cluster.wipe(wiped);
     cluster.start(wiped);
-    cluster.hold(move |packet| packet.to == wiped && packet.kind == "fetched");
+    cluster.hold(move |item| item.to == wiped && item.answers_pull());
 
     let mut writes = keys.iter().cycle();
     let mut joiner = None;
@@ -491,7 +488,7 @@ fn mirrors_that_join_together_vote_although_a_stranger_is_dead() {
 #[test]
 fn mirrors_that_join_together_vote_although_members_change_during_their_move() {
     let (mut cluster, key) = before_three_mirrors_join();
-    cluster.hold(|packet| packet.kind == "fetched");
+    cluster.hold(|item| item.answers_pull());
     let joiners = [0, 1, 2].map(|dc| cluster.join(dc));
     cluster.run_for(seconds(10));
     for dc in 0..3 {
@@ -530,7 +527,7 @@ fn new_owners_vote_although_their_guides_have_restarted_and_a_stranger_is_dead()
     let guides = cluster.owners(&key);
     cluster.save(guides[0], &key, add("mug", 1));
     cluster.crash(*cluster.strangers(&key).last().unwrap());
-    cluster.hold(|packet| packet.kind == "fetched");
+    cluster.hold(|item| item.answers_pull());
     let joiners = [0, 1, 2].map(|dc| cluster.join(dc));
     cluster.run_for(seconds(10));
     guides.into_iter().for_each(|guide| cluster.restart(guide));
@@ -548,7 +545,7 @@ fn reads_find_the_writes_that_two_joiners_took_while_they_knew_only_each_other()
     let (mut cluster, [a, b, c]) = three();
     let new = [cluster.join(0), cluster.join(0)];
     // Repair and handoffs are slow, so only marks can lead a read to the writes.
-    let is_paced = |it: &Packet| it.traffic == Traffic::Background;
+    let is_paced = |it: &Item| it.is_background();
     cluster.hold(move |it| new.contains(&it.from) != new.contains(&it.to));
     cluster.run_for(millis(10));
     let keys = Vec::from_iter((0..16).map(|it| cart(&format!("k{it}"))));

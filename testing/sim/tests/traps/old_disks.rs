@@ -4,7 +4,7 @@ use cartwheel_checker::Write;
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, remove, seconds};
 
-use crate::{cart_bound_for, may_bring_rows, neighbours, nine};
+use crate::{cart_bound_for, neighbours, nine};
 
 const A: Host = 0;
 const B: Host = 1;
@@ -51,7 +51,7 @@ fn two_owners_on_empty_disks_do_not_answer_on_each_others_word() {
     [A, B].into_iter().for_each(|host| cluster.start(host));
     // They hear from C that there is a cluster, and lose it again before they have its rows.
     cluster.mend_all();
-    cluster.hold(|packet| may_bring_rows(packet) && (packet.from == C || packet.to == C));
+    cluster.hold(|item| item.may_bring_rows() && (item.from == C || item.to == C));
     cluster.run_for(seconds(1));
     cluster.isolate(&[C]);
     assert_never_shows(&mut cluster, A, &key, "nothing");
@@ -85,7 +85,7 @@ fn three_new_owners_do_not_answer_on_each_others_word() {
     );
     let key = cart_bound_for(&cluster, &["a2", "b2", "c2"]);
     cluster.save(A, &key, on_every_owner("mug"));
-    cluster.hold(|packet| packet.from <= C && may_bring_rows(packet));
+    cluster.hold(|item| item.from <= C && item.may_bring_rows());
     let joiners = [0, 1, 2].map(|dc| cluster.join(dc));
     cluster.run_for(seconds(5));
     cluster.isolate(&joiners);
@@ -116,7 +116,7 @@ fn a_degraded_read_repairs_owners_that_may_not_answer() {
     let key = cart("k");
     let (mut cluster, [a, b, c]) = nine(&key);
     let [reader, _] = neighbours(&cluster, b);
-    cluster.hold(move |packet| packet.from == a && may_bring_rows(packet));
+    cluster.hold(move |item| item.from == a && item.may_bring_write());
     let to_one_node = Write {
         w: 1,
         ..add("mug", 1)
@@ -149,7 +149,7 @@ fn reads_find_a_write_that_two_old_disks_took_under_their_old_ring() {
         if they_restart {
             [a, b].into_iter().for_each(|it| cluster.restart(it));
         }
-        cluster.hold(may_bring_rows);
+        cluster.hold(|item| item.may_bring_rows());
         cluster.mend_all();
         cluster.run_for(seconds(5));
         assert_eq!(
@@ -174,7 +174,7 @@ fn reads_find_a_write_that_three_old_disks_took_under_their_old_ring() {
     old.iter().for_each(|it| cluster.start(*it));
     cluster.run_for(seconds(20));
     cluster.save(old[0], &key, add("mug", 1));
-    cluster.hold(may_bring_rows);
+    cluster.hold(|item| item.may_bring_rows());
     cluster.mend_all();
     cluster.run_for(seconds(5));
     let shown = cluster.shows(reader, &key);
@@ -206,7 +206,7 @@ pub fn hand_a_write_to_three_old_disks(nodes_per_dc: usize, successors: [&str; 3
     inner_cuts.into_iter().for_each(|it| cluster.mend(it));
     cluster.run_for(seconds(60));
     assert!(cluster.stored(fallbacks[0], &key).is_empty());
-    cluster.hold(may_bring_rows);
+    cluster.hold(|item| item.may_bring_rows());
     cluster.mend_all();
     cluster.run_for(seconds(5));
     let shown = cluster.shows(reader, &key);

@@ -3,9 +3,9 @@
 use cartwheel_checker::{Read, Request, Write};
 use cartwheel_protocol::Node;
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Packet, Shape, add, cart, millis, remove, seconds};
+use cartwheel_sim::{Cluster, Host, Item, Shape, add, cart, millis, remove, seconds};
 
-use crate::{may_bring_rows, neighbours};
+use crate::neighbours;
 
 const A: Host = 0;
 const B: Host = 1;
@@ -72,7 +72,7 @@ fn two_replaced_owners_that_are_in_reach_hide_no_write() {
         "saved"
     );
     // Pings are lost, as they may be. Every other message from here on is a chance to tell the two.
-    cluster.hold(|packet| packet.kind == "ping");
+    cluster.hold_if_any(|item| item.pings());
     cluster.mend_all();
     // A few round trips are allowed, since no news can come sooner.
     for _ in 0..10 {
@@ -92,7 +92,7 @@ fn a_member_that_is_cut_off_with_two_replaced_owners_gives_no_stale_strict_read(
     let [member, _] = neighbours(&cluster, a);
     cluster.save(b, &key, on_every_owner("pen"));
     let is_cut_off = move |host| [a, c, member].contains(&host);
-    cluster.hold(move |packet| is_cut_off(packet.to) != is_cut_off(packet.from));
+    cluster.hold(move |item| is_cut_off(item.to) != is_cut_off(item.from));
     [a, c]
         .into_iter()
         .for_each(|host| _ = cluster.replace(host));
@@ -115,7 +115,7 @@ fn a_read_that_is_under_way_at_a_heal_does_not_keep_the_votes_of_replaced_owners
         let [member, _] = neighbours(&cluster, a);
         cluster.save(b, &key, on_every_owner("pen"));
         let is_cut_off = move |host| [a, c, member].contains(&host);
-        cluster.hold(move |packet| is_cut_off(packet.to) != is_cut_off(packet.from));
+        cluster.hold(move |item| is_cut_off(item.to) != is_cut_off(item.from));
         for host in [a, c] {
             cluster.replace(host);
         }
@@ -198,7 +198,7 @@ fn three_removed_owners_that_are_cut_off_together_give_no_stale_strict_read() {
 fn reads_find_the_writes_that_a_node_held_while_it_took_its_name() {
     let mut cluster = Cluster::settled(shape(3), 0);
     let is_cut_off = |host| [A, B, 6].contains(&host);
-    let is_cut = move |it: &Packet| is_cut_off(it.from) != is_cut_off(it.to);
+    let is_cut = move |it: &Item| is_cut_off(it.from) != is_cut_off(it.to);
     cluster.hold(is_cut);
     cluster.run_for(seconds(4));
     let new = [A, B].map(|host| cluster.replace(host));
@@ -229,7 +229,7 @@ fn a_read_does_not_count_a_retry_twice_just_after_replaced_owners_are_back() {
         let [a, b, _] = cluster.owners(&key).try_into().unwrap();
         let [member, _, reader] = cluster.strangers(&key)[3..].try_into().unwrap();
         let is_cut_off = move |host| [a, b, member].contains(&host);
-        cluster.hold(move |packet| is_cut_off(packet.to) != is_cut_off(packet.from));
+        cluster.hold(move |item| is_cut_off(item.to) != is_cut_off(item.from));
         [a, b].into_iter().for_each(|it| _ = cluster.replace(it));
         cluster.run_for(seconds(5));
         let add_once = || Write {
@@ -297,7 +297,7 @@ fn a_read_does_not_count_a_retry_twice_whose_first_record_was_settled_on_two_rep
         let [a, b, c] = cluster.owners(&key).try_into().unwrap();
         let [member, _, reader] = cluster.strangers(&key)[3..].try_into().unwrap();
         let is_cut_off = move |host| [a, b, member].contains(&host);
-        cluster.hold(move |packet| is_cut_off(packet.to) != is_cut_off(packet.from));
+        cluster.hold(move |item| is_cut_off(item.to) != is_cut_off(item.from));
         cluster.save(member, &key, add_once());
         [a, b].into_iter().for_each(|it| _ = cluster.replace(it));
         cluster.run_for(seconds(5));
@@ -331,9 +331,9 @@ fn two_replaced_owners_hand_off_no_row_without_the_records_that_only_they_have()
         ..add("mug", 1)
     };
     let is_cut_off = move |host| [a, b].contains(&host);
-    cluster.hold(move |it| it.kind == "store" && !is_cut_off(it.to));
+    cluster.hold(move |it| it.carries_write() && !is_cut_off(it.to));
     cluster.save(a, &key, add_once());
-    cluster.hold(move |it| is_cut_off(it.to) != is_cut_off(it.from) && may_bring_rows(it));
+    cluster.hold(move |it| is_cut_off(it.to) != is_cut_off(it.from) && it.may_bring_write());
     cluster.run_for(seconds(2));
     cluster.hold(move |it| is_cut_off(it.to) != is_cut_off(it.from));
     [a, b].into_iter().for_each(|it| _ = cluster.replace(it));
@@ -342,7 +342,7 @@ fn two_replaced_owners_hand_off_no_row_without_the_records_that_only_they_have()
     cluster.run_for(seconds(130));
     let retry_alone = cluster.stored(c, &key);
     cluster.take_held();
-    cluster.hold(move |it| it.kind == "deliver" && is_cut_off(it.from));
+    cluster.hold(move |it| it.delivers_records() && is_cut_off(it.from));
     assert!(cluster.run_until(seconds(60), |it| it.stored(c, &key) != retry_alone));
     assert_eq!(cluster.shows(c, &key), "1 mug", "a retry counts twice");
     cluster.finish();

@@ -4,7 +4,7 @@ use cartwheel_checker::{Change, OperationId, Outcome, Read, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, millis, object, put};
 
-use crate::{may_bring_rows, three};
+use crate::three;
 
 /// Seven versions, two to a page, of which `lagging` never hears that the first six were deleted. The
 /// third owner is down. Also returns the last delete.
@@ -20,7 +20,7 @@ fn one_live_version_behind_three_dead_pages(key: &Key) -> (Cluster, [Host; 2], O
             },
         );
     }
-    cluster.hold(move |packet| packet.to == lagging && may_bring_rows(packet));
+    cluster.hold(move |item| item.to == lagging && item.may_bring_write());
     let deletes = [(); 3].map(|()| {
         let page = cluster.read_with(
             down,
@@ -96,7 +96,7 @@ fn a_version_is_shown_once_wherever_its_twin_turns_up_and_whenever() {
             );
         }
         let cut = cluster.cut(&[c], &[a]);
-        cluster.hold(move |packet| packet.to == c && may_bring_rows(packet));
+        cluster.hold(move |item| item.to == c && item.may_bring_write());
         cluster.save(a, &key, keyed.clone());
         let early_page = cluster.read(b, &key);
         cluster.save(c, &key, Write { w: 1, ..keyed });
@@ -148,7 +148,7 @@ fn nor_is_it_shown_again_by_replicas_that_have_not_heard_of_its_twin() {
                 },
             );
         }
-        cluster.hold(move |packet| packet.from == c);
+        cluster.hold(move |item| item.from == c);
         cluster.save(
             c,
             &key,
@@ -198,8 +198,8 @@ fn a_page_is_not_empty_because_a_replica_filled_its_own_with_twins_that_were_sho
         let (key, mut cluster) = (object("k"), Cluster::settled(shape, seed));
         let [a, b, c] = [0, 1, 2];
         // Only C's witness is in its reach. With none, each of its writes would have an actor of its own.
-        cluster.hold(move |packet| {
-            (packet.from == c || packet.to == c) && !matches!(packet.kind, "step" | "ruled")
+        cluster.hold(move |item| {
+            (item.from == c || item.to == c) && !(item.asks_witness() || item.witnesses_step())
         });
         for (host, others) in [(a, ["large3", "large4"]), (c, ["large5", "large6"])] {
             for (number, name) in [(1, "large1"), (2, "large2")] {
@@ -276,8 +276,8 @@ fn a_put_that_is_retried_between_two_pages_is_shown_once() {
             w: 1,
             ..put(None, "v")
         };
-        cluster.hold(move |packet| {
-            packet.to == second && (may_bring_rows(packet) || packet.kind == "share")
+        cluster.hold(move |item| {
+            item.to == second && (item.may_bring_write() || item.perhaps().shares_records())
         });
         cluster.save(first, &key, attempt.clone());
         for name in ["large1", "large2", "large3"] {
@@ -318,8 +318,8 @@ fn a_page_is_not_empty_because_it_began_with_the_retry_of_a_put_that_was_shown()
             w: 1,
             ..put(None, &format!("large{number}"))
         };
-        cluster.hold(move |packet| {
-            packet.to == second && (may_bring_rows(packet) || packet.kind == "share")
+        cluster.hold(move |item| {
+            item.to == second && (item.may_bring_write() || item.shares_records())
         });
         for number in 1..=4 {
             cluster.save(first, &key, attempt(number));

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use cartwheel_checker::Write;
 use cartwheel_ring::NodeId;
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Host, Kind, Shape, add, cart, millis, seconds};
 
 /// The number of a member, as `observer` sees it.
 fn number(cluster: &Cluster, observer: Host, name: &str) -> Option<u32> {
@@ -17,11 +17,8 @@ fn number(cluster: &Cluster, observer: Host, name: &str) -> Option<u32> {
 
 /// What has been sent to spread and reconcile member lists, for each node.
 fn list_bytes_per_node(cluster: &Cluster) -> u64 {
-    let of_lists = cluster
-        .messages_sent()
-        .iter()
-        .filter(|sent| matches!(sent.kind, "buckets" | "records"));
-    of_lists.map(|sent| sent.bytes).sum::<u64>() / cluster.hosts().len() as u64
+    (cluster.sent(Kind::Buckets).bytes + cluster.sent(Kind::Records).bytes)
+        / cluster.hosts().len() as u64
 }
 
 #[test]
@@ -175,11 +172,11 @@ fn a_node_that_missed_a_join_is_sent_that_one_record() {
         ),
         10,
     );
-    cluster.hold(move |packet| packet.to == unaware || packet.from == unaware);
+    cluster.hold(move |item| item.to == unaware || item.from == unaware);
     cluster.join(0);
     cluster.run_for(millis(1500));
     cluster.take_held();
-    cluster.hold(|packet| packet.kind == "buckets");
+    cluster.hold_if_any(|item| item.is(Kind::Buckets));
     cluster.run_for(seconds(2));
     assert_eq!(number(&cluster, unaware, "a21"), Some(20));
     cluster.finish();

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use cartwheel_checker::{Read, Write};
 use cartwheel_protocol::Traffic;
-use cartwheel_sim::{Cluster, Packet, Shape, Weather, add, cart, millis, object, put, seconds};
+use cartwheel_sim::{Cluster, Item, Shape, Weather, add, cart, millis, object, put, seconds};
 
 use crate::{neighbours, nine, three};
 
@@ -117,7 +117,7 @@ fn with_a_data_center_out_a_lost_question_is_asked_again_within_the_latency_limi
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
     cluster.crash(c);
     (0..50).for_each(|_| _ = cluster.read(a, &key));
-    cluster.hold(move |packet| packet.to == b && packet.traffic == Traffic::Request);
+    cluster.hold(move |item| item.to == b && item.traffic == Traffic::Request);
     let began = cluster.now();
     assert_eq!(cluster.shows(a, &key), "nothing");
     assert!(cluster.now() - began < millis(50));
@@ -215,15 +215,15 @@ fn a_read_waits_for_its_tokens_write_to_arrive_rather_than_fetch_it() {
 #[test]
 fn reads_keep_away_from_an_owner_that_is_working_through_a_queue() {
     let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
-    let read_from_b = move |packet: &Packet| packet.to == b && packet.kind == "read";
-    cluster.hold(move |packet| packet.from == b);
+    let read_from_b = move |item: &Item| item.to == b && item.asks_for_read();
+    cluster.hold(move |item| item.from == b);
     cluster.run_for(seconds(3));
     // Old replies begin to come, and none yet to anything new.
     cluster
         .take_held()
         .into_iter()
-        .for_each(|packet| cluster.deliver(packet));
-    cluster.hold(move |packet| packet.from == b || read_from_b(packet));
+        .for_each(|item| cluster.deliver(item));
+    cluster.hold(move |item| item.from == b || read_from_b(item));
     assert_eq!(cluster.shows(a, &key), "nothing");
     assert!(!cluster.held().iter().any(read_from_b));
 
@@ -266,7 +266,7 @@ fn neighbours_too_slow_to_be_chosen_as_fallbacks_cause_no_refusal() {
     cluster.run_for(seconds(5));
 
     // They answer everything, but only now and then: often enough to stay reachable.
-    cluster.hold(move |packet| beside.contains(&packet.from) && packet.to == a);
+    cluster.hold(move |item| beside.contains(&item.from) && item.to == a);
     let mut writes = Vec::new();
     for tenth in 0..60 {
         writes.push(cluster.begin(a, &key, add("mug", 1)));
@@ -275,7 +275,7 @@ fn neighbours_too_slow_to_be_chosen_as_fallbacks_cause_no_refusal() {
             cluster
                 .take_held()
                 .into_iter()
-                .for_each(|packet| cluster.deliver(packet));
+                .for_each(|item| cluster.deliver(item));
         }
     }
     cluster.release();
@@ -293,7 +293,7 @@ fn neighbours_too_slow_to_be_chosen_as_fallbacks_cause_no_refusal() {
 #[test]
 fn acknowledgements_that_each_take_three_seconds_save_a_write() {
     let (key, (mut cluster, [a, ..])) = (cart("k"), three());
-    cluster.hold(|packet| packet.kind == "stored");
+    cluster.hold(|item| item.confirms_disk());
     let (write, mut on_their_way) = (cluster.begin(a, &key, add("mug", 1)), VecDeque::new());
     for _ in 0..20 {
         cluster.run_for(seconds(1));
@@ -303,7 +303,7 @@ fn acknowledgements_that_each_take_three_seconds_save_a_write() {
                 .pop_front()
                 .into_iter()
                 .flatten()
-                .for_each(|packet| cluster.deliver(packet));
+                .for_each(|item| cluster.deliver(item));
         }
     }
     assert_eq!(cluster.says(write), "saved");

@@ -12,7 +12,7 @@ fn a_read_without_the_memory_ends_at_the_first_copy_that_is_too_large() {
     let key = cart("k");
     let (mut cluster, [a, b, c]) = nine(&key);
     cluster.save(a, &key, add(&"x".repeat(1000), 1));
-    cluster.hold(move |packet| packet.kind == "found" && [b, c].contains(&packet.from));
+    cluster.hold_if_any(move |item| item.answers_read() && [b, c].contains(&item.from));
     cluster.limit_reads(Some(1000));
     for coordinator in [a, neighbours(&cluster, a)[0]] {
         let began = cluster.now();

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use cartwheel_checker::{Read, Request};
 use cartwheel_ring::NodeId;
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Host, Item, Kind, Shape, add, cart, millis, seconds};
 
 /// A cluster whose data centers are large enough to be found down as a whole, and the hosts of the last one.
 fn twenty_four() -> (Cluster, Vec<Host>) {
@@ -32,9 +32,9 @@ fn idle_nodes_find_within_five_seconds_that_a_data_center_is_cut_off() {
     // The silence begins with the first ping that happens to go there.
     let asked = Rc::new(RefCell::new(BTreeSet::new()));
     let (noted, side) = (asked.clone(), away.clone());
-    cluster.tamper(move |packet| {
-        if side.contains(&packet.to) && !side.contains(&packet.from) && packet.kind == "ping" {
-            noted.borrow_mut().insert(packet.from);
+    cluster.watch(move |item| {
+        if side.contains(&item.to) && !side.contains(&item.from) && item.pings() {
+            noted.borrow_mut().insert(item.from);
         }
     });
     cluster.run_for(seconds(1));
@@ -58,13 +58,16 @@ fn a_data_center_that_is_cut_off_is_sent_only_the_usual_gossip() {
     cluster.isolate(&away);
     cluster.run_for(seconds(20));
 
-    let sent = Rc::new(RefCell::new(Vec::new()));
-    let (noted, side) = (sent.clone(), away.clone());
-    cluster.tamper(move |packet| {
-        if side.contains(&packet.to) && !side.contains(&packet.from) {
-            noted.borrow_mut().push(packet.kind);
-        }
-    });
+    let mut count = |rule: fn(&Item) -> bool| {
+        let side = away.clone();
+        cluster
+            .count(move |item| side.contains(&item.to) && !side.contains(&item.from) && rule(item))
+    };
+    let (all, pings, glances) = (
+        count(|_| true),
+        count(|item| item.pings()),
+        count(|item| item.is(Kind::Glance)),
+    );
     for number in 0..600 {
         cluster.begin(
             writers[number % writers.len()],
@@ -73,13 +76,9 @@ fn a_data_center_that_is_cut_off_is_sent_only_the_usual_gossip() {
         );
         cluster.run_for(millis(50));
     }
-    let sent = sent.take();
-    assert_eq!(
-        BTreeSet::from_iter(sent.iter().copied()),
-        ["glance", "ping"].into()
-    );
+    let pings = pings.get();
+    assert_eq!(all.get(), pings + glances.get());
     // In those 30 s each writer pings 100 members, of which about 35 are away, and three seeds.
-    let pings = sent.iter().filter(|kind| **kind == "ping").count();
     assert!(pings < 45 * writers.len(), "{pings} pings");
     cluster.finish();
 }

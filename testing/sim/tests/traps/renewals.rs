@@ -3,7 +3,9 @@
 use cartwheel_checker::{Change, OperationId, Write};
 use cartwheel_protocol::falls_due;
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, expire, lower, millis, remove, seconds};
+use cartwheel_sim::{
+    Cluster, Host, Kind, Shape, add, cart, expire, lower, millis, remove, seconds,
+};
 
 use crate::expiry::{has_mug, mug_for};
 use crate::{neighbours, nine, three};
@@ -184,7 +186,7 @@ fn renewals_that_follow_each_other_on_fallbacks_hold_together() {
 fn a_fallback_that_is_in_reach_is_waited_for_until_it_has_handed_its_renewal_over() {
     let key = cart("k");
     let (mut cluster, a, ..) = renewal_on_fallbacks(&key);
-    cluster.hold(|packet| packet.kind == "give");
+    cluster.hold(|item| item.is(Kind::Give));
     cluster.mend_all();
     cluster.run_for(seconds(60));
     cluster.release();
@@ -230,9 +232,8 @@ fn a_sweep_hears_every_owner_that_is_not_left_out() {
         cluster.isolate(&[owner, fallback]);
         renew(&mut cluster, owner, &key, 3600);
         cluster.crash(fallback);
-        cluster.hold(move |packet| {
-            packet.from == owner && matches!(packet.kind, "found" | "fetched" | "mend" | "store")
-        });
+        cluster
+            .hold(move |item| item.from == owner && (item.carries_rows() || item.answers_read()));
         cluster.mend_all();
         cluster.run_for(seconds(60));
         cluster.release();
@@ -286,7 +287,9 @@ fn a_renewal_holds_on_an_owner_that_goes_down_after_the_fallback_beside_it_has_l
     renew(&mut cluster, c, &key, 3600);
     cluster.wipe(fallback);
     cluster.start(fallback);
-    cluster.hold(move |packet| packet.from == c && matches!(packet.kind, "fetched" | "store"));
+    cluster.hold(move |item| {
+        item.from == c && (item.answers_pull() || item.perhaps().carries_write())
+    });
     cluster.mend_all();
     cluster.run_for(seconds(25));
     cluster.crash(c);
@@ -303,7 +306,7 @@ fn a_deadline_is_saved_on_w_nodes_although_its_client_asks_for_fewer() {
     let (key, (mut cluster, [a, ..])) = (cart("k"), three());
     mug_for(seconds(10), &mut cluster, a, &key);
     let read = cluster.read_time(a, &key);
-    cluster.hold(|packet| packet.kind == "store");
+    cluster.hold(|item| item.carries_write());
     let renewal = cluster.begin(
         a,
         &key,
@@ -479,7 +482,7 @@ fn a_disk_that_moves_to_another_machine_is_no_second_clock() {
     );
     renew(&mut cluster, 1, &key, 1);
     cluster.set_wall_clock(0, -DAY);
-    cluster.hold(|packet| packet.kind == "read");
+    cluster.hold(|item| item.asks_for_read());
     cluster.run_for(seconds(2));
     cluster.save(
         1,

@@ -1,7 +1,6 @@
 //! The quantity that an add reports, as `HINCRBY` does, is a read.
 
 use cartwheel_checker::Write;
-use cartwheel_protocol::Traffic;
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, SlowLink, add, cart, millis, remove, seconds};
 
@@ -56,7 +55,7 @@ fn an_old_disk_has_no_say_in_the_quantity_that_an_add_reports() {
 #[test]
 fn an_add_reports_what_the_owners_that_confirmed_it_know() {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
-    cluster.hold(move |packet| packet.to == c && crate::may_bring_rows(packet));
+    cluster.hold(move |item| item.to == c && item.may_bring_write());
     cluster.save(a, &key, add("mug", 3));
     let seen = cluster.read(b, &key);
     cluster.save(b, &key, remove(seen, "mug"));
@@ -109,7 +108,7 @@ fn a_mug_on_slow_fallbacks(key: &Key, delay: u64) -> (Cluster, Host) {
     cluster.isolate(&fallbacks);
     cluster.run_for(seconds(10));
     cluster.save(fallbacks[0], key, add("mug", 1));
-    cluster.hold(|packet| packet.traffic == Traffic::Background);
+    cluster.hold(|item| item.is_background());
     cluster.mend_all();
     cluster.slow_links_of(&fallbacks, late_by(delay));
     cluster.run_for(seconds(15));
@@ -167,7 +166,7 @@ pub fn a_mug_and_three_new_owners() -> (Cluster, Key) {
     let mut cluster = Cluster::settled(shape, 0);
     let key = cart_bound_for(&cluster, &["a4", "b4", "c4"]);
     cluster.save(0, &key, add("mug", 1));
-    cluster.hold(|packet| packet.kind == "fetched");
+    cluster.hold(|item| item.answers_pull());
     (0..3).for_each(|dc| _ = cluster.join(dc));
     cluster.run_for(seconds(2));
     (cluster, key)
@@ -197,11 +196,11 @@ fn an_add_is_not_told_its_quantity_by_previous_owners() {
 fn an_add_is_not_told_a_short_quantity_by_its_only_fit_owner() {
     let key = cart("k");
     let (mut cluster, [a, b, c]) = nine(&key);
-    cluster.hold(move |packet| packet.to == c && crate::may_bring_rows(packet));
+    cluster.hold(move |item| item.to == c && item.may_bring_write());
     cluster.save(a, &key, add("mug", 40));
     cluster.crash(a);
     cluster.take_held();
-    cluster.hold(|packet| packet.traffic == Traffic::Background);
+    cluster.hold(|item| item.is_background());
     cluster.restart(b);
     let added = cluster.save(c, &key, add("mug", 1));
     let reported = cluster.operation(added).reported;

@@ -4,7 +4,7 @@ use cartwheel_checker::{Read, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, object, put, remove, seconds, set};
 
-use crate::{beside, cart_bound_for, may_bring_rows, neighbours, nine, three};
+use crate::{beside, cart_bound_for, neighbours, nine, three};
 
 fn add_once(item: &str) -> Write {
     Write {
@@ -16,7 +16,7 @@ fn add_once(item: &str) -> Write {
 #[test]
 fn a_first_attempt_that_hides_on_its_crashed_coordinator_is_not_doubled() {
     let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
-    cluster.hold(|packet| packet.kind == "store");
+    cluster.hold(|item| item.carries_write());
     cluster.begin(a, &key, add_once("mug"));
     assert!(cluster.run_until(seconds(1), |cluster| cluster.holders(&key) == [a]));
     cluster.crash(a);
@@ -61,8 +61,8 @@ fn a_node_that_wakes_from_a_pause_asks_the_owners_that_were_down_before_it() {
 
     let paused = cluster.begin(a, &key, add_once("mug"));
     cluster.save(b, &key, add_once("mug"));
-    cluster.hold(move |packet| {
-        packet.from == a && packet.kind == "store" && ![b, c].contains(&packet.to)
+    cluster.hold_if_any(move |item| {
+        item.from == a && item.carries_write() && ![b, c].contains(&item.to)
     });
     cluster.resume(a);
     cluster.wait(paused);
@@ -143,7 +143,7 @@ fn a_retry_across_a_split_does_not_undo_a_removal() {
 #[test]
 fn an_owner_that_alone_has_a_record_is_not_settled() {
     let (key, (mut cluster, [a, ..])) = (cart("k"), three());
-    cluster.hold(|packet| matches!(packet.kind, "store" | "deliver"));
+    cluster.hold(|item| item.carries_write() || item.delivers_records());
     cluster.save(
         a,
         &key,
@@ -182,7 +182,7 @@ fn twin_puts_are_one_version() {
 #[test]
 fn a_retry_saves_its_alias_before_it_is_answered() {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
-    cluster.hold(move |packet| packet.from != b && packet.to != b && may_bring_rows(packet));
+    cluster.hold(move |item| item.from != b && item.to != b && item.may_bring_write());
     cluster.save(a, &key, add_once("mug"));
     cluster.save(c, &key, add_once("mug"));
     assert_eq!(cluster.stored(c, &key).aliases().count(), 1);
@@ -194,7 +194,7 @@ fn a_retry_saves_its_alias_before_it_is_answered() {
 #[test]
 fn no_reader_sees_an_attempt_whose_only_record_a_crash_can_erase() {
     let (key, (mut cluster, [a, ..])) = (cart("k"), three());
-    cluster.hold(|packet| packet.kind == "store");
+    cluster.hold(|item| item.carries_write());
     cluster.hang_disk(a);
     cluster.begin(a, &key, add_once("mug"));
     // Long enough for the coordinator to hear from a peer, and so to begin storing its own copy.
@@ -216,7 +216,7 @@ fn no_reader_sees_an_attempt_whose_only_record_a_crash_can_erase() {
 fn a_wiped_owner_does_not_vouch_for_having_met_no_twin() {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
     cluster.run_for(seconds(70 * 60));
-    cluster.hold(move |packet| packet.to == c && packet.kind == "store");
+    cluster.hold(move |item| item.to == c && item.carries_write());
     cluster.save(a, &key, add_once("mug"));
     cluster.run_for(seconds(5));
     cluster.take_held();
@@ -287,27 +287,27 @@ fn two_reports_that_are_seconds_apart_are_no_majority() {
     let [coordinator, _] = neighbours(&cluster, b);
     cluster.hang_disk(coordinator);
     let before = cluster.snapshot(a);
-    cluster.hold(move |packet| packet.to != a && packet.kind == "store");
+    cluster.hold(move |item| item.to != a && item.carries_write());
     let first = cluster.begin(coordinator, &key, add_once("mug"));
     cluster.run_for(millis(100));
-    cluster.hold(|packet| packet.kind == "store");
+    cluster.hold(|item| item.carries_write());
     cluster.roll_back(before);
     cluster.start(a);
     cluster.run_for(seconds(8));
     let late = cluster
         .take_held()
         .into_iter()
-        .find(|packet| packet.to == b)
+        .find(|item| item.to == b)
         .unwrap();
     cluster.deliver(late);
-    cluster.hold(move |packet| [a, c].contains(&packet.to) && packet.kind == "store");
+    cluster.hold(move |item| [a, c].contains(&item.to) && item.carries_write());
     cluster.wait(first);
     cluster.run_for(seconds(10));
     cluster.take_held();
     // A crash might let the hung batch reach the disk, and the coordinator would then deliver the record.
     cluster.wipe(coordinator);
 
-    cluster.hold(move |packet| ![a, c].contains(&packet.to) && packet.kind == "store");
+    cluster.hold(move |item| ![a, c].contains(&item.to) && item.carries_write());
     cluster.save(c, &key, add_once("mug"));
     cluster.run_for(seconds(10));
     cluster.take_held();
@@ -326,7 +326,7 @@ fn nor_does_it_for_an_attempt_that_waited_most_of_an_hour_at_a_paused_node() {
     cluster.pause(paused);
     let first = cluster.begin(paused, &key, add_once("mug"));
     cluster.run_for(seconds(5));
-    cluster.hold(move |packet| packet.to == c && packet.kind == "store");
+    cluster.hold(move |item| item.to == c && item.carries_write());
     cluster.save(a, &key, add_once("mug"));
     cluster.run_for(seconds(5));
     cluster.take_held();
@@ -371,7 +371,7 @@ fn a_retry_that_reaches_new_owners_before_the_records_do_brings_nothing_back() {
     let seen = cluster.read(a, &key);
     cluster.save(a, &key, remove(seen, "mug"));
     cluster.run_for(seconds(1));
-    cluster.hold(|packet| packet.kind == "deliver");
+    cluster.hold(|item| item.delivers_records());
     let successors = [0, 1, 2].map(|dc| cluster.join(dc));
     cluster.run_for(seconds(20));
     cluster.save(successors[0], &key, add_once("mug"));
@@ -424,7 +424,7 @@ fn many_records_wait_until_their_owner_has_accepted_an_empty_chunk() {
         cluster.save(a, &beside(&key, number), add_once("mug"));
     }
     cluster.run_for(seconds(1));
-    cluster.hold(|packet| packet.kind == "deliver");
+    cluster.hold(|item| item.delivers_records());
     cluster.join(0);
     assert!(cluster.run_until(seconds(20), |cluster| !cluster.held().is_empty()));
     assert_eq!(cluster.counters().get("records_delivered"), 0);

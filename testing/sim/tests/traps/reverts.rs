@@ -2,9 +2,9 @@
 
 use cartwheel_checker::{Read, Write};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Revert, Shape, add, cart, millis, remove, seconds, set};
+use cartwheel_sim::{Cluster, Host, Kind, Revert, Shape, add, cart, millis, remove, seconds, set};
 
-use crate::{may_bring_rows, three};
+use crate::three;
 
 const A: Host = 0;
 const B: Host = 1;
@@ -79,12 +79,12 @@ fn revert_with_one_witness(
     let mut cluster = at_snapshot(&key);
     cluster.cut(&[A], &[C]);
     before(&mut cluster);
-    cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+    cluster.hold(|item| item.to == C && item.may_bring_write());
     let write = cluster.save(B, &key, add("mug", 1));
     assert_eq!(cluster.says(write), "saved");
     cluster.run_for(seconds(3));
     cluster.mend_all();
-    cluster.hold(|packet| packet.from == B && (may_bring_rows(packet) || packet.kind == "found"));
+    cluster.hold(|item| item.from == B && (item.may_bring_rows() || item.perhaps().answers_read()));
     silence(&mut cluster);
     cluster.revert(A, at_snapshot(&key), Revert::ClockRunsOn);
     cluster
@@ -128,11 +128,11 @@ fn a_witness_that_was_unreachable_at_the_snapshot_is_waited_for() {
     cluster.mend_all();
     cluster.cut(&[reverted], &[stale]);
     cluster.run_for(seconds(3));
-    cluster.hold(move |packet| packet.to == stale && may_bring_rows(packet));
+    cluster.hold(move |item| item.to == stale && item.may_bring_write());
     cluster.save(witness, &key, add("mug", 1));
     cluster.run_for(seconds(3));
     // Only its answer to the check can tell the node, once what it has already sent has arrived.
-    cluster.hold(move |packet| packet.from == witness && packet.kind != "checked");
+    cluster.hold(move |item| item.from == witness && !item.is(Kind::Checked));
     cluster.run_for(millis(50));
     cluster.mend_all();
     cluster.revert(reverted, at_snapshot(), Revert::ClockRunsOn);
@@ -258,7 +258,7 @@ fn a_peer_that_missed_the_check_and_knows_only_a_later_life_makes_the_node_catch
     cluster.run_for(seconds(1));
     assert_eq!(cluster.node(A).unwrap().counters().reverts, 0);
     cluster.mend_all();
-    cluster.hold(|packet| packet.from == A);
+    cluster.hold(|item| item.from == A);
     cluster.run_for(seconds(3));
     assert_eq!(cluster.node(A).unwrap().counters().reverts, 1);
     cluster.mend_all();
@@ -350,7 +350,7 @@ fn a_write_that_is_under_way_in_a_snapshot_is_not_made_again() {
     let [coordinator, _] = crate::neighbours(&cluster, owner);
     let at_snapshot = || {
         let (mut cluster, _) = crate::nine(&key);
-        cluster.hold(|packet| packet.kind == "allocate");
+        cluster.hold(|item| item.asks_for_dots());
         cluster.begin(coordinator, &key, add("mug", 1));
         assert!(cluster.run_until(millis(5), |cluster| {
             cluster.can_snapshot_machine(coordinator)
@@ -436,7 +436,7 @@ fn a_reverted_node_keeps_the_saved_writes_beside_one_that_it_gives_up() {
             },
             0,
         );
-        cluster.hold(|packet| packet.from == A && may_bring_rows(packet));
+        cluster.hold(|item| item.from == A && item.may_bring_write());
         cluster.save(
             A,
             &key,
@@ -486,7 +486,7 @@ fn a_write_that_a_reverted_node_gives_up_does_not_take_away_the_only_copy_of_a_v
             },
             0,
         );
-        cluster.hold(|packet| packet.from == A && may_bring_rows(packet));
+        cluster.hold(|item| item.from == A && item.may_bring_write());
         cluster.save(
             A,
             &key,
@@ -548,7 +548,7 @@ fn a_late_message_does_not_let_a_reverted_node_store_a_dot_that_it_has_issued_tw
             },
         );
         cluster.run_for(seconds(1));
-        cluster.hold(|packet| packet.from == B && packet.to == A);
+        cluster.hold(|item| item.from == B && item.to == A);
         assert!(cluster.run_until(seconds(5), |it| !it.held().is_empty()
             && it.can_snapshot_machine(A)));
         let late = cluster.take_held();
@@ -569,7 +569,7 @@ fn a_late_message_does_not_let_a_reverted_node_store_a_dot_that_it_has_issued_tw
     cluster.isolate(&[A]);
     let write = cluster.begin(A, &key, add("tv", 1));
     cluster.run_for(millis(1));
-    late.into_iter().for_each(|packet| cluster.deliver(packet));
+    late.into_iter().for_each(|item| cluster.deliver(item));
     cluster.run_for(millis(100));
     cluster.mend_all();
     cluster.wait(write);
@@ -583,7 +583,7 @@ fn a_write_from_the_lost_past_may_arrive_after_an_unseen_revert() {
     let key = cart("k");
     let mut cluster = at_snapshot(&key);
     cluster.run_for(seconds(3));
-    cluster.hold(|packet| packet.from == A && packet.kind == "store");
+    cluster.hold(|item| item.from == A && item.carries_write());
     // With another fsync under way, the mug does not reach even A's own disk.
     cluster.begin(A, &cart("other"), add("hat", 1));
     // Each write first takes a round trip to the witness.
@@ -597,7 +597,7 @@ fn a_write_from_the_lost_past_may_arrive_after_an_unseen_revert() {
     cluster.run_for(seconds(2));
     from_lost_past
         .into_iter()
-        .for_each(|packet| cluster.deliver(packet));
+        .for_each(|item| cluster.deliver(item));
     cluster.finish();
     assert_eq!(cluster.shows(A, &key), "1 mug, 1 pen");
 }
@@ -633,7 +633,7 @@ fn a_node_that_was_cut_off_after_an_unseen_revert_finds_out_from_the_first_messa
 fn a_late_message_from_many_restarts_ago_is_no_proof_of_a_revert() {
     let key = cart("k");
     let mut cluster = at_snapshot(&key);
-    cluster.hold(|packet| packet.from == B && packet.to == A);
+    cluster.hold(|item| item.from == B && item.to == A);
     cluster.save(B, &key, add("mug", 1));
     let late = cluster.take_held();
     assert!(!late.is_empty());
@@ -642,7 +642,7 @@ fn a_late_message_from_many_restarts_ago_is_no_proof_of_a_revert() {
         cluster.restart(B);
         cluster.settle();
     }
-    late.into_iter().for_each(|packet| cluster.deliver(packet));
+    late.into_iter().for_each(|item| cluster.deliver(item));
     cluster.finish();
     assert_eq!(cluster.counters().get("reverts"), 0);
 }
@@ -708,7 +708,7 @@ fn nodes_that_restart_behind_slow_streams_do_not_keep_making_each_other_catch_up
         ..Shape::default()
     };
     let mut cluster = Cluster::settled(shape, 0);
-    cluster.hold(|packet| packet.traffic == cartwheel_protocol::Traffic::Background);
+    cluster.hold(|item| item.is_background());
     let (mut late, mut doubts) = (std::collections::VecDeque::new(), Vec::new());
     for tenth in 0..450 {
         if (50..104).contains(&tenth) && tenth % 3 == 0 {
@@ -718,7 +718,7 @@ fn nodes_that_restart_behind_slow_streams_do_not_keep_making_each_other_catch_up
         late.push_back(cluster.take_held());
         if late.len() > 30 {
             let due = late.pop_front().unwrap();
-            due.into_iter().for_each(|packet| cluster.deliver(packet));
+            due.into_iter().for_each(|item| cluster.deliver(item));
         }
         doubts.push(cluster.counters().get("reverts"));
     }

@@ -6,9 +6,8 @@
 use std::time::Duration;
 
 use cartwheel_checker::Write;
-use cartwheel_protocol::Traffic;
 use cartwheel_ring::{Key, NodeId, Phase};
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Host, Kind, Shape, add, cart, millis, seconds};
 
 /// The first five of nine hosts are everybody's seeds.
 const SEEDS: [Host; 5] = [0, 1, 2, 3, 4];
@@ -252,8 +251,8 @@ fn nodes_that_wake_with_no_seed_in_reach_save_writes() {
 #[test]
 fn a_node_whose_questions_are_dropped_as_datagrams_asks_on_streams() {
     let mut cluster = nine();
-    cluster.hold(|packet| {
-        packet.traffic == Traffic::Gossip && matches!(packet.kind, "question" | "testimony")
+    cluster.hold(|item| {
+        item.is_gossip() && (item.is(Kind::Question) || item.perhaps().is(Kind::Testimony))
     });
     cluster.restart(VICTIM);
     let is_informed = |cluster: &Cluster| cluster.node(VICTIM).unwrap().is_informed();

@@ -143,7 +143,7 @@ fn owners_are_not_settled_until_they_have_a_write_that_only_an_owner_that_was_mo
         }
         cluster.run_for(seconds(2));
         let owner = arrive(&mut cluster);
-        cluster.hold(move |packet| packet.to == owner && matches!(packet.kind, "fetched" | "give"));
+        cluster.hold(move |item| item.to == owner && item.is_background() && item.carries_rows());
         cluster.run_for(seconds(20));
 
         let is_its_own = |key: &Key| cluster.owners_at(owner, key).contains(&owner);

@@ -6,10 +6,10 @@ use std::rc::Rc;
 use cartwheel_checker::{Change, OperationId, Read, Request, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{
-    Cluster, Host, Shape, SlowLink, add, cart, millis, object, put, remove, seconds, set,
+    Cluster, Host, Kind, Shape, SlowLink, add, cart, millis, object, put, remove, seconds, set,
 };
 
-use crate::{cart_bound_for, may_bring_rows};
+use crate::cart_bound_for;
 
 const A: Host = 0;
 const B: Host = 1;
@@ -78,7 +78,7 @@ fn in_the_end(cluster: &mut Cluster, key: &Key) -> String {
 fn a_retry_does_not_bring_back_a_removed_item_when_the_disk_with_the_first_record_is_lost() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     cluster.store_only_on_coordinator(A, &key, add_once("mug"));
-    cluster.hold(|packet| packet.from == A && matches!(packet.kind, "store" | "deliver"));
+    cluster.hold_if_any(|item| item.from == A && (item.carries_write() || item.delivers_records()));
     cluster.mend_all();
     let seen = cluster.read(A, &key);
     assert_eq!(cluster.says(seen), "1 mug");
@@ -112,7 +112,7 @@ pub fn show_from_memory(
     // A power cut may spare the batch that is being written, so these disks are first kept busy.
     cluster.begin(a, key, add("ink", 1));
     cluster.run_for(millis(100));
-    cluster.hold(|packet| packet.kind == "store");
+    cluster.hold(|item| item.carries_write());
     for write in writes {
         cluster.begin(a, key, write);
     }
@@ -152,7 +152,7 @@ fn a_strict_read_does_not_count_a_retry_twice_on_new_owners() {
     let key = cart_bound_for(&cluster, &["a2", "b2", "c2"]);
     cluster.save(A, &key, add_once("mug"));
     cluster.run_for(seconds(1));
-    cluster.hold(|packet| packet.kind == "deliver");
+    cluster.hold(|item| item.delivers_records());
     let successors = [0, 1, 2].map(|dc| cluster.join(dc));
     cluster.run_for(seconds(20));
     cluster.save(successors[0], &key, add_once("mug"));
@@ -193,7 +193,7 @@ fn a_request_with_two_changes_is_not_seen_in_part() {
     let mut swap = remove(seen, "mug");
     swap.changes.push(Change::Add("pen".into(), 1));
     cluster.store_only_on_coordinator(A, &key, swap);
-    cluster.hold(|packet| packet.from == A && may_bring_rows(packet));
+    cluster.hold_if_any(|item| item.from == A && item.may_bring_rows());
     cluster.mend_all();
     let seen = cluster.read(A, &key);
     assert_eq!(cluster.says(seen), "1 pen");
@@ -214,7 +214,8 @@ fn a_request_with_two_changes_is_not_seen_in_part() {
 fn a_row_that_is_fetched_brings_its_unsettled_record() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     cluster.store_only_on_coordinator(A, &key, add_once("mug"));
-    cluster.hold(|packet| packet.from == A && matches!(packet.kind, "store" | "deliver"));
+    cluster
+        .hold(|item| item.from == A && (item.carries_write() || item.perhaps().delivers_records()));
     cluster.mend_all();
     assert!(cluster.run_until(seconds(60), |cluster| cluster.holders(&key).len() > 1));
     cluster.wipe(A);
@@ -229,7 +230,7 @@ fn a_row_that_is_fetched_brings_its_unsettled_record() {
 /// moves by itself.
 fn with_retries_on_one_owner(key: &Key, writes: impl Iterator<Item = Write> + Clone) -> Cluster {
     let mut cluster = cluster_of(1);
-    cluster.hold(|packet| (packet.from == C || packet.to == C) && may_bring_rows(packet));
+    cluster.hold(|item| (item.from == C || item.to == C) && item.may_bring_write());
     for write in writes {
         cluster.begin(A, key, write.clone());
         cluster.begin(C, key, on_one_node(write));
@@ -267,7 +268,7 @@ fn a_read_shows_twin_puts_as_one_version_before_their_records_are_delivered() {
 fn a_record_is_still_unsettled_after_a_restart() {
     let key = cart("k");
     let mut cluster = with_retries_on_one_owner(&key, adds(1));
-    cluster.hold(|packet| matches!(packet.kind, "store" | "deliver"));
+    cluster.hold(|item| item.perhaps().carries_write() || item.delivers_records());
     cluster.crash(C);
     cluster.take_held();
     cluster.start(C);
@@ -282,21 +283,23 @@ fn a_record_is_still_unsettled_after_a_restart() {
 fn a_record_is_not_settled_until_its_aliases_have_come_back() {
     let key = cart("k");
     let mut cluster = with_retries_on_one_owner(&key, adds(1));
-    cluster.hold(|packet| {
-        let is_delivery = packet.kind.starts_with("deliver") || packet.kind == "marker";
-        let is_row = may_bring_rows(packet) && !is_delivery && packet.kind != "echo";
-        is_row || (packet.to == C && packet.kind == "read")
+    cluster.hold(|item| {
+        let is_delivery = item.perhaps().delivers_records()
+            || item.is(Kind::Delivered)
+            || item.perhaps().is(Kind::Marker);
+        let is_row = item.may_bring_rows() && !is_delivery && !item.is(Kind::Echo);
+        is_row || (item.to == C && item.asks_for_read())
     });
     let read = cluster.submit(A, &key, Request::Read(strict(3)));
     cluster.run_for(millis(100));
-    for packet in cluster.take_held() {
-        if packet.kind == "deliver" {
-            cluster.deliver(packet);
+    for item in cluster.take_held() {
+        if item.delivers_records() {
+            cluster.deliver(item);
         }
     }
     let is_settled = |cluster: &Cluster| cluster.node(C).unwrap().status().unsettled_records == 0;
     assert!(cluster.run_until(seconds(1), is_settled));
-    cluster.hold(may_bring_rows);
+    cluster.hold(|item| item.may_bring_rows());
     cluster.wait(read);
     assert_eq!(cluster.says(read), "1 mug");
     cluster.finish();
@@ -307,12 +310,12 @@ fn a_record_is_not_settled_until_its_aliases_have_come_back() {
 fn a_new_owner_that_lacks_its_predecessors_records_settles_none() {
     let key = cart_bound_for(&cluster_of(1), &["a2"]);
     let mut cluster = with_retries_on_one_owner(&key, adds(1));
-    cluster.hold(|packet| {
+    cluster.hold(|item| {
         let is_between_old_owners =
-            (packet.from == C && packet.to < C) || packet.to == C && packet.from < C;
-        (is_between_old_owners && may_bring_rows(packet))
-            || (packet.kind == "deliver" && packet.from != C)
-            || matches!(packet.kind, "fetched" | "give")
+            (item.from == C && item.to < C) || item.to == C && item.from < C;
+        (is_between_old_owners && item.may_bring_rows())
+            || (item.delivers_records() && item.from != C)
+            || (item.is_background() && item.carries_rows())
     });
     cluster.join(0);
     cluster.run_for(seconds(10));
@@ -324,11 +327,11 @@ fn a_new_owner_that_lacks_its_predecessors_records_settles_none() {
 fn a_read_that_cannot_share_a_record_is_degraded_and_a_strict_one_waits() {
     let key = cart("k");
     let mut cluster = with_retries_on_one_owner(&key, adds(1));
-    cluster.hold(|packet| may_bring_rows(packet) || packet.kind == "share");
+    cluster.hold(|item| item.may_bring_rows() || item.shares_records());
     let waiting = cluster.submit(C, &key, Request::Read(strict(2)));
     assert!(cluster.shows(C, &key).ends_with("(degraded)"));
     assert_eq!(cluster.says(waiting), "waiting");
-    cluster.hold(may_bring_rows);
+    cluster.hold(|item| item.may_bring_rows());
     cluster.wait(waiting);
     assert_eq!(cluster.says(waiting), "1 mug");
     cluster.finish();
@@ -350,7 +353,7 @@ fn a_row_with_very_many_unsettled_records_waits_for_them() {
         cluster.run_for(millis(1));
     }
     cluster.run_for(seconds(10));
-    cluster.hold(|packet| matches!(packet.kind, "store" | "deliver"));
+    cluster.hold(|item| item.perhaps().carries_write() || item.delivers_records());
     cluster.mend_all();
     cluster.run_for(seconds(30));
     assert_eq!(cluster.stored(A, &key).quantity(b"mug"), ADDS);
@@ -366,7 +369,7 @@ fn a_row_with_very_many_unsettled_records_waits_for_them() {
 fn reads_pay_nothing_for_settled_records_or_for_an_owner_that_is_only_behind() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     cluster.save(A, &key, on_every_owner("mug"));
-    cluster.hold(|packet| packet.to == C && may_bring_rows(packet));
+    cluster.hold(|item| item.to == C && item.may_bring_write());
     let mut swap = add_once("pen");
     swap.context = Some(cluster.read(A, &key));
     swap.changes.push(Change::Remove("mug".into()));
@@ -384,11 +387,11 @@ fn an_updated_context_does_not_spread_half_of_a_request_that_only_its_issuer_has
     let seen = cluster.read(A, &key);
     let mut swap = remove(seen, "mug");
     swap.changes.push(Change::Add("pen".into(), 1));
-    cluster.hold(|packet| packet.from == A && may_bring_rows(packet));
+    cluster.hold(|item| item.from == A && item.may_bring_write());
     cluster.save(A, &key, on_one_node(swap));
     cluster.run_for(seconds(2));
     cluster.take_held();
-    cluster.hold(|packet| packet.from == A && may_bring_rows(packet) && packet.kind != "store");
+    cluster.hold_if_any(|item| item.from == A && item.may_bring_rows() && !item.carries_write());
     let seen = cluster.save(A, &key, set(seen, "hat", 1));
     cluster.wipe(A);
     cluster.take_held();
@@ -407,7 +410,7 @@ fn reads_that_share_over_a_narrow_stream_are_all_answered() {
         cluster.save(A, key, on_every_owner("pen"));
     }
     let seen = Vec::from_iter(keys.iter().map(|key| cluster.read(A, key)));
-    cluster.hold(|packet| packet.from == A && may_bring_rows(packet));
+    cluster.hold(|item| item.from == A && item.may_bring_write());
     for (key, seen) in keys.iter().zip(seen) {
         let mut write = on_one_node(remove(seen, "pen"));
         let items = (0..20).map(|number| format!("{number:0100}"));
@@ -463,7 +466,7 @@ fn pens_after_a_retry(is_mug_removed: bool) -> String {
     if is_mug_removed {
         cluster.save(B, &key, remove(seen, "mug"));
     }
-    cluster.hold(|packet| packet.from == A && may_bring_rows(packet));
+    cluster.hold(|item| item.from == A && item.may_bring_write());
     cluster.mend_all();
     cluster.run_for(seconds(2));
     let shown = read_strictly(&mut cluster, A, &key, 2);
@@ -522,15 +525,14 @@ fn a_read_shares_only_what_the_owners_that_it_heard_lack() {
     let seen = cluster.read(A, &key);
     let mut swap = remove(seen, "mug");
     swap.changes.push(Change::Add("pen".into(), 1));
-    cluster.hold(|packet| packet.from == A && may_bring_rows(packet));
+    cluster.hold(|item| item.from == A && item.may_bring_write());
     cluster.save(A, &key, on_one_node(swap));
     let shares = Rc::new(RefCell::new(Vec::new()));
     let sizes = shares.clone();
-    cluster.hold(move |packet| {
-        if packet.kind == "share" {
-            sizes.borrow_mut().push(packet.bytes.len());
+    cluster.watch(move |item| {
+        if item.shares_records() {
+            sizes.borrow_mut().push(item.bytes());
         }
-        packet.from == A && may_bring_rows(packet)
     });
     let seen = cluster.read(A, &key);
     assert!(cluster.says(seen).ends_with("1 pen"));
@@ -553,14 +555,14 @@ fn an_owner_that_restarts_in_the_middle_of_a_read_is_not_left_with_half_of_a_req
     let mut swap = on_one_node(remove(seen, "mug"));
     swap.changes.extend(remove(seen, "cup").changes);
     swap.changes.push(Change::Add("hat".into(), 1));
-    cluster.hold(|packet| may_bring_rows(packet) || packet.kind == "share");
+    cluster.hold(|item| item.may_bring_write() || item.shares_records());
     cluster.save(A, &key, swap);
     cluster.slow_disk(B, millis(300));
     cluster.begin(B, &cart("other"), on_one_node(add("ink", 1)));
     cluster.run_for(millis(20));
     cluster.begin(B, &key, on_one_node(remove(seen, "mug")));
     cluster.run_for(millis(80));
-    let is_share = |packet: &cartwheel_sim::Packet| packet.kind == "share" && packet.to == B;
+    let is_share = |item: &cartwheel_sim::Item| item.shares_records() && item.to == B;
     cluster.submit(A, &key, Request::Read(strict(2)));
     assert!(cluster.run_until(millis(150), |cluster| cluster.held().iter().any(is_share)));
     let share = cluster.take_held().into_iter().find(is_share).unwrap();
@@ -587,7 +589,7 @@ fn copies_of_a_page_that_is_read_again_do_not_pile_up_in_a_slow_stream() {
     for write in adds(100) {
         cluster.save(C, &key, on_one_node(write));
     }
-    cluster.hold(|packet| may_bring_rows(packet) || packet.kind == "deliver");
+    cluster.hold(|item| item.may_bring_rows());
     let link = SlowLink {
         stream_bytes_per_second: Some(100),
         ..SlowLink::default()
@@ -634,8 +636,9 @@ fn a_degraded_read_just_after_a_heal_does_not_count_a_retry_twice() {
     cluster.store_only_on_coordinator(A, &key, add_once("mug"));
     cluster.save(C, &key, add_once("mug"));
     cluster.run_for(seconds(9));
-    cluster.hold(|packet| {
-        matches!(packet.kind, "deliver" | "share") || (packet.from == A && packet.kind == "fetched")
+    cluster.hold(|item| {
+        (item.delivers_records() || item.perhaps().shares_records())
+            || (item.from == A && item.answers_pull())
     });
     cluster.mend_all();
     cluster.run_for(seconds(25));
@@ -652,15 +655,14 @@ fn a_degraded_read_just_after_a_heal_does_not_count_a_retry_twice() {
 #[test]
 fn a_write_that_is_stored_again_brings_its_record() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
-    cluster.hold(|packet| {
-        packet.traffic == cartwheel_protocol::Traffic::Background
-            || (packet.kind == "store" && (packet.from == A || packet.to == C))
+    cluster.hold(|item| {
+        item.is_background() || (item.carries_write() && (item.from == A || item.to == C))
     });
     cluster.save(A, &key, on_one_node(add_once("mug")));
     cluster.save(B, &key, add_once("mug"));
     cluster.run_for(millis(10));
     let mut held = cluster.take_held().into_iter();
-    let again = held.rfind(|it| (it.from, it.to, it.kind) == (B, C, "store"));
+    let again = held.rfind(|it| (it.from, it.to) == (B, C) && it.carries_write());
     cluster.deliver(again.unwrap());
     cluster.run_for(millis(50));
     assert!(cluster.stored(C, &key).aliased_spans().count() > 0);
@@ -681,7 +683,7 @@ fn retry_and_read_under_a_lease(cut: std::time::Duration) -> Cluster {
     cluster.isolate(&[C]);
     cluster.save(A, &key, add_once("mug"));
     cluster.run_for(cut);
-    cluster.hold(|packet| packet.to == C && packet.kind == "deliver");
+    cluster.hold_if_any(|item| item.to == C && item.delivers_records());
     cluster.mend_all();
     for _ in 0..30 {
         cluster.read(C, &key);
@@ -720,9 +722,9 @@ fn a_read_under_a_lease_does_not_count_a_retry_twice_after_a_short_cut() {
 #[test]
 fn a_slow_read_does_not_count_a_retry_twice_whose_twin_was_reported_after_its_answer() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
-    cluster.hold(|packet| {
-        packet.traffic == cartwheel_protocol::Traffic::Background
-            || (packet.to == A && matches!(packet.kind, "store" | "read") && packet.from != A)
+    cluster.hold(|item| {
+        item.perhaps().is_background()
+            || (item.to == A && (item.carries_write() || item.asks_for_read()) && item.from != A)
     });
     cluster.save(B, &key, add_once("mug"));
     let read = cluster.submit(B, &key, Request::Read(strict(3)));
@@ -733,7 +735,7 @@ fn a_slow_read_does_not_count_a_retry_twice_whose_twin_was_reported_after_its_an
     assert!(cluster.stored(B, &key).aliased_spans().count() > 0);
 
     let mut held = cluster.take_held().into_iter();
-    cluster.deliver(held.rfind(|it| it.kind == "read").unwrap());
+    cluster.deliver(held.rfind(|it| it.asks_for_read()).unwrap());
     cluster.wait(read);
     assert_eq!(cluster.says(read), "1 mug", "a retry counts twice");
 }
@@ -745,7 +747,7 @@ fn a_degraded_read_does_not_count_a_retry_twice_on_an_owner_that_had_the_first_a
     cluster.isolate(&[A]);
     cluster.save(C, &key, add_once("mug"));
     cluster.run_for(seconds(9));
-    cluster.hold(|packet| packet.to == A && packet.kind == "deliver");
+    cluster.hold_if_any(|item| item.to == A && item.delivers_records());
     cluster.mend_all();
     let is_repaired = |cluster: &Cluster| !cluster.stored(A, &key).is_empty();
     assert!(cluster.run_until(seconds(60), is_repaired));
@@ -807,7 +809,7 @@ fn a_read_that_gives_up_its_second_round_finds_the_twins_of_the_records_that_it_
     for number in 1..20 {
         cluster.save(C, &key, on_one_node(keyed(number, add("pen", 1))));
     }
-    cluster.hold(|packet| may_bring_rows(packet) || packet.kind == "reread");
+    cluster.hold(|item| item.may_bring_write() || item.is(Kind::Reread));
     let read = cluster.read_with(A, &key, of_every_owner());
     assert_eq!(cluster.says(read), "1 mug, 19 pen (degraded)");
 }
@@ -816,7 +818,7 @@ fn a_read_that_gives_up_its_second_round_finds_the_twins_of_the_records_that_it_
 #[test]
 fn a_read_repair_brings_the_record_of_an_attempt_that_has_just_been_settled() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
-    cluster.hold(|packet| packet.traffic == cartwheel_protocol::Traffic::Background);
+    cluster.hold(|item| item.is_background());
     cluster.cut(&[A], &[C]);
     cluster.cut(&[C], &[A]);
     cluster.save(C, &key, add_once("mug"));

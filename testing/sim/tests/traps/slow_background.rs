@@ -1,12 +1,9 @@
 //! Catching up, repair and handoff make headway on any link or disk that works at all, and send nothing twice.
 
-use std::cell::Cell;
-use std::rc::Rc;
-
 use cartwheel_checker::{Read, Write};
-use cartwheel_protocol::Traffic;
 use cartwheel_sim::{
-    Bottleneck, Cluster, DiskSpeed, Host, Shape, SlowLink, add, cart, millis, object, put, seconds,
+    Bottleneck, Cluster, Count, DiskSpeed, Host, Kind, Shape, SlowLink, add, cart, millis, object,
+    put, seconds,
 };
 
 use crate::{neighbours, nine, three};
@@ -21,14 +18,10 @@ const THIN: SlowLink = SlowLink {
 };
 
 /// Counts the background messages from one host to another that carry such a value.
-fn count_large(cluster: &mut Cluster, from: Host, to: Host) -> Rc<Cell<u32>> {
-    let count = Rc::new(Cell::new(0));
-    let counted = count.clone();
-    cluster.tamper(move |packet| {
-        let is_large = packet.traffic == Traffic::Background && packet.bytes.len() > 1 << 20;
-        counted.set(counted.get() + u32::from(is_large && (packet.from, packet.to) == (from, to)));
-    });
-    count
+fn count_large(cluster: &mut Cluster, from: Host, to: Host) -> Count {
+    cluster.count(move |item| {
+        (item.from, item.to) == (from, to) && item.is_background() && item.bytes() > 1 << 20
+    })
 }
 
 fn is_catching_up(cluster: &Cluster, host: Host) -> bool {
@@ -116,7 +109,7 @@ fn a_reply_that_is_really_lost_is_asked_for_again() {
     let (mut cluster, [a, _, c]) = three();
     cluster.save(a, &cart("ada"), add("mug", 1));
     cluster.wipe(c);
-    cluster.hold(|packet| packet.kind == "fetched");
+    cluster.hold(|item| item.answers_pull());
     cluster.start(c);
     assert!(cluster.run_until(seconds(5), |cluster| !cluster.held().is_empty()));
     cluster.take_held();
@@ -155,13 +148,13 @@ fn a_stalled_peer_keeps_no_partition_from_being_fetched_from_another() {
     let (mut cluster, [a, _, c]) = three();
     cluster.save(a, &key, add("mug", 1));
     cluster.wipe(c);
-    cluster.hold(|packet| packet.kind == "fetched");
+    cluster.hold(|item| item.answers_pull());
     cluster.start(c);
     assert!(cluster.run_until(seconds(5), |cluster| !cluster.held().is_empty()));
 
     // Its stream has stopped for good, and it goes on answering pings.
     let stalled = cluster.held()[0].from;
-    cluster.hold(move |packet| packet.from == stalled && packet.traffic == Traffic::Background);
+    cluster.hold(move |item| item.from == stalled && item.is_background());
     cluster.run_for(seconds(12));
     assert!(!cluster.stored(c, &key).is_empty());
     cluster.finish();
@@ -176,8 +169,7 @@ fn an_owner_whose_disk_hangs_keeps_no_hint_from_the_others() {
     cluster.begin(b, &cart("{ada}2"), add("pen", 1));
     cluster.run_for(seconds(3));
     // Nothing that the coordinator stores or shares arrives, so only a handoff can bring them the row.
-    cluster
-        .hold(move |packet| matches!(packet.kind, "store" | "mend") && [a, c].contains(&packet.to));
+    cluster.hold(move |item| item.pushes_rows() && [a, c].contains(&item.to));
     cluster.save(coordinator, &key, add("mug", 1));
     cluster.run_for(seconds(25));
     assert!(!cluster.stored(a, &key).is_empty() && !cluster.stored(c, &key).is_empty());
@@ -280,9 +272,7 @@ fn a_removed_node_can_hand_a_large_cart_over_a_thin_link_too() {
     cluster.start(a);
     cluster.run_for(seconds(5));
     // As in a large cluster, where its own pings seldom reach any one member.
-    cluster.hold(move |packet| {
-        packet.from == a && packet.traffic != Traffic::Background && packet.kind != "pong"
-    });
+    cluster.hold(move |item| item.from == a && !item.is_background() && !item.answers_ping());
     assert!(cluster.run_until(seconds(500), |cluster| cluster.holders(&key).contains(&b)));
     cluster.finish_slowly();
     assert_eq!(cluster.shows(b, &key), format!("1 {item}"));
@@ -309,12 +299,7 @@ fn a_start_is_announced_for_good_across_a_link_that_gossip_fills() {
     cluster.slow_link(&far, &near, link);
     cluster.run_for(seconds(5));
     near[..2].iter().for_each(|host| cluster.restart(*host));
-    let told = |cluster: &Cluster| -> u64 {
-        let sent = cluster.messages_sent().iter();
-        sent.filter(|it| it.kind == "started")
-            .map(|it| it.bytes)
-            .sum()
-    };
+    let told = |cluster: &Cluster| cluster.sent(Kind::Started).bytes;
     cluster.run_for(seconds(60));
     let before = told(&cluster);
     cluster.run_for(seconds(60));

@@ -1,8 +1,5 @@
 //! On a path with a small MTU, messages that are meant for datagrams go by stream. The protocols must not mind.
 
-use std::cell::Cell;
-use std::rc::Rc;
-
 use cartwheel_sim::{Cluster, SlowLink, add, cart, seconds};
 
 use crate::three;
@@ -59,9 +56,7 @@ fn second_tries_do_not_pile_up_on_a_slow_stream() {
         ..SlowLink::default()
     };
     cluster.slow_link(&[a], &[b, c], link);
-    let acknowledged = Rc::new(Cell::new(0));
-    let counted = acknowledged.clone();
-    cluster.tamper(move |packet| counted.set(counted.get() + u64::from(packet.kind == "stored")));
+    let acknowledged = cluster.count(|item| item.confirms_disk());
     let write = |number: u32| add(&format!("{number}{}", "x".repeat(400)), 1);
     let writes: Vec<_> = (0..6)
         .map(|number| cluster.begin(a, &cart(&number.to_string()), write(number)))
@@ -72,7 +67,7 @@ fn second_tries_do_not_pile_up_on_a_slow_stream() {
 
     cluster.run_for(seconds(3600));
     // A copy that comes very late is refused as a repeat.
-    let copies = acknowledged.get() + cluster.counters().get("messages_repeated");
+    let copies = acknowledged.get() as u64 + cluster.counters().get("messages_repeated");
     // Only the tries of the first second or so, fewer than ten, should have been queued.
     assert!(
         copies < 6 * 2 * 10,

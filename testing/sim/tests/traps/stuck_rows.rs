@@ -3,7 +3,7 @@
 use cartwheel_checker::{Change, Write};
 use cartwheel_protocol::Pacing;
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Packet, Shape, add, cart, seconds};
+use cartwheel_sim::{Cluster, Host, Item, Shape, add, cart, seconds};
 
 use crate::beside;
 
@@ -27,8 +27,8 @@ fn add_megabytes(megabytes: usize) -> Write {
     }
 }
 
-fn is_large(packet: &Packet) -> bool {
-    packet.bytes.len() > 2 << 20
+fn is_large(item: &Item) -> bool {
+    item.bytes() > 2 << 20
 }
 
 /// Carts on both sides of `key` in its partition, and some in other partitions.
@@ -79,7 +79,7 @@ fn a_node_votes_everywhere_else_while_one_row_cannot_reach_it() {
 #[test]
 fn repair_mends_other_carts_while_one_row_cannot_arrive_and_the_node_is_not_settled() {
     let (key, mut cluster) = (cart("k"), Cluster::settled(shape(1), 0));
-    cluster.hold(|packet| packet.to == 2 && (is_large(packet) || packet.kind == "store"));
+    cluster.hold(|item| item.to == 2 && (is_large(item) || item.carries_write()));
     cluster.save(0, &key, add_megabytes(3));
     for item in ["mug", "pen"] {
         cluster.run_for(seconds(30));
@@ -134,7 +134,7 @@ fn paying_for_a_large_row_stops_no_other_background_work() {
         let key = cart("k");
         let mut cluster = missed(Shape { pacing, ..shape(1) }, &key, 8);
         cluster.crash(1);
-        cluster.hold(|packet| packet.to == 2 && packet.kind == "store");
+        cluster.hold(|item| item.to == 2 && item.carries_write());
         cluster.start(2);
         let has_come =
             |cluster: &Cluster| cluster.node(2).unwrap().counters().fetched_bytes > 1 << 20;
@@ -165,7 +165,7 @@ fn slow_pace() -> Pacing {
 
 /// Whether repair brings `host` some writes that it misses, within three rounds.
 fn is_repaired(cluster: &mut Cluster, host: Host, keys: &[Key]) -> bool {
-    cluster.hold(move |packet| packet.to == host && packet.kind == "store");
+    cluster.hold(move |item| item.to == host && item.carries_write());
     let through = cluster.hosts().find(|it| *it != host).unwrap();
     add_to_all(cluster, through, keys, "pen");
     cluster.run_until(seconds(30), |it| all_have(it, host, keys, "pen"))
@@ -176,12 +176,12 @@ fn repair_goes_on_while_a_second_large_row_waits_for_the_first_to_be_paid_for() 
     let (key, pacing) = (cart("k"), slow_pace());
     let large = [key.clone(), beside(&key, NEIGHBOURS)];
     let mut cluster = Cluster::settled(Shape { pacing, ..shape(1) }, 0);
-    cluster.hold(|packet| packet.to == 2 && (is_large(packet) || packet.kind == "store"));
+    cluster.hold(|item| item.to == 2 && (is_large(item) || item.perhaps().carries_write()));
     for key in &large {
         cluster.save(0, key, add_megabytes(8));
     }
     cluster.restart(0);
-    cluster.hold(|packet| packet.to == 2 && packet.kind == "store");
+    cluster.hold_if_any(|item| item.to == 2 && item.carries_write());
     let fetched = |cluster: &Cluster| cluster.node(2).unwrap().counters().fetched_bytes;
     assert!(cluster.run_until(seconds(60), |it| fetched(it) > 1 << 20));
     cluster.run_for(seconds(40));
@@ -239,7 +239,7 @@ mod known_issues {
     #[should_panic = "other carts waited for the large row"]
     fn repair_goes_on_while_a_large_row_crosses_a_slow_link() {
         let (key, mut cluster) = (cart("k"), Cluster::settled(shape(1), 0));
-        cluster.hold(|packet| packet.to == 2 && (is_large(packet) || packet.kind == "store"));
+        cluster.hold(|item| item.to == 2 && (is_large(item) || item.carries_write()));
         cluster.save(0, &key, add_megabytes(3));
         cluster.crash(1);
         let link = SlowLink {
@@ -249,7 +249,7 @@ mod known_issues {
         cluster.slow_links_of(&[2], link);
         cluster.run_for(seconds(30));
         cluster.take_held();
-        cluster.hold(|packet| packet.to == 2 && packet.kind == "store");
+        cluster.hold(|item| item.to == 2 && item.carries_write());
         cluster.run_for(seconds(60));
 
         let (others, item) = (others(&key), "x".repeat(1000));

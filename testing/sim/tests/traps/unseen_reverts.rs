@@ -7,10 +7,10 @@ use std::time::Duration;
 use cartwheel_checker::{Read, Request, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{
-    Cluster, Host, Packet, Revert, Shape, SlowLink, add, cart, millis, remove, seconds,
+    Cluster, Host, Item, Meaning, Revert, Shape, SlowLink, add, cart, millis, remove, seconds,
 };
 
-use crate::{cart_bound_for, may_bring_rows, neighbours};
+use crate::{cart_bound_for, neighbours};
 
 const A: Host = 0;
 const B: Host = 1;
@@ -74,9 +74,9 @@ fn assert_no_dot_was_used_twice(cluster: &Cluster) {
     assert_eq!(cluster.counters().get("dot_collisions"), 0);
 }
 
-/// Runs `ask` at A, and takes B's first reply of that kind off the network.
-fn late_reply(cluster: &mut Cluster, kind: &'static str, ask: impl Fn(&mut Cluster)) -> Packet {
-    cluster.hold(move |packet| packet.from == B && packet.to == A && packet.kind == kind);
+/// Runs `ask` at A, and takes B's first reply with that meaning off the network.
+fn late_reply(cluster: &mut Cluster, meaning: Meaning, ask: impl Fn(&mut Cluster)) -> Item {
+    cluster.hold(move |item| item.from == B && item.to == A && item.means(meaning));
     ask(cluster);
     assert!(cluster.run_until(seconds(1), |cluster| !cluster.held().is_empty()));
     let late = cluster.take_held().remove(0);
@@ -89,7 +89,7 @@ fn late_reply(cluster: &mut Cluster, kind: &'static str, ask: impl Fn(&mut Clust
 fn a_late_echo_from_the_lost_past_ends_no_saved_write() {
     let key = cart("k");
     let mut cluster = at_snapshot(&key, 1);
-    let late = late_reply(&mut cluster, "found", |cluster| {
+    let late = late_reply(&mut cluster, Meaning::AnswersRead, |cluster| {
         let read = Read {
             r: 2,
             ..Read::default()
@@ -115,7 +115,7 @@ fn a_late_echo_from_the_lost_past_ends_no_saved_write() {
 fn a_late_acknowledgement_from_the_lost_past_confirms_no_other_write() {
     let key = cart("k");
     let mut cluster = at_snapshot(&key, 1);
-    let late = late_reply(&mut cluster, "stored", |cluster| {
+    let late = late_reply(&mut cluster, Meaning::ConfirmsDisk, |cluster| {
         cluster.save(A, &key, add("mug", 1));
     });
     cluster.run_for(seconds(3));
@@ -228,7 +228,7 @@ fn at_snapshot_deaf_to_b(key: &Key) -> Cluster {
 /// again. But A then uses them up before B can say so, and its echo of B has not gone back.
 fn revert_behind_a_one_way_cut(key: &Key, revert: Revert) -> Cluster {
     let mut cluster = at_snapshot_deaf_to_b(key);
-    cluster.hold(|packet| packet.to == B && may_bring_rows(packet));
+    cluster.hold(|item| item.to == B && item.may_bring_write());
     assert_eq!(answer_to(&mut cluster, A, key, add("mug", 1)), "saved");
     cluster.run_for(seconds(3));
     cluster.crash(C);
@@ -305,7 +305,7 @@ fn revert_in_mid_write(key: Key, neighbour: usize) {
         let mut cluster = at_snapshot(&key, 3);
         let issuer = cluster.owners(&key)[0];
         let coordinator = neighbours(&cluster, issuer)[neighbour];
-        cluster.hold(|packet| packet.kind == "allocated");
+        cluster.hold(|item| item.grants_dots());
         let write = cluster.begin(coordinator, &key, add("mug", 1));
         assert!(cluster.run_until(millis(5), |cluster| !cluster.held().is_empty()));
         (cluster, write, coordinator)
@@ -313,7 +313,7 @@ fn revert_in_mid_write(key: Key, neighbour: usize) {
     let (mut cluster, write, coordinator) = at_snapshot();
     let [issuer, b, c] = cluster.owners(&key).try_into().unwrap();
     let reply = cluster.take_held().remove(0);
-    cluster.hold(move |packet| packet.to == issuer && may_bring_rows(packet));
+    cluster.hold(move |item| item.to == issuer && item.may_bring_write());
     let cut = cluster.cut(&[coordinator], &[issuer]);
     cluster.deliver(reply);
     cluster.wait(write);
@@ -324,12 +324,11 @@ fn revert_in_mid_write(key: Key, neighbour: usize) {
     [b, c].into_iter().for_each(|host| cluster.restart(host));
 
     // The coordinator hears nothing that it does not need.
-    cluster.hold(move |packet| {
-        let is_needed =
-            packet.kind == "ruled" || packet.kind == "allocated" && packet.from != issuer;
-        packet.to == issuer && may_bring_rows(packet)
-            || packet.to == coordinator && !is_needed
-            || packet.from == coordinator && packet.kind == "store"
+    cluster.hold(move |item| {
+        let is_needed = item.witnesses_step() || item.grants_dots() && item.from != issuer;
+        item.to == issuer && item.may_bring_rows()
+            || item.to == coordinator && !is_needed
+            || item.from == coordinator && item.perhaps().carries_write()
     });
     cluster.run_for(millis(50));
     cluster.revert(coordinator, at_snapshot().0, Revert::ClockGoesBack);
@@ -349,7 +348,7 @@ fn a_reverted_issuer_declares_no_dots_dead_that_it_had_given_to_a_write() {
         let mut cluster = at_snapshot(&key, 3);
         let issuer = cluster.owners(&key)[0];
         let [coordinator, _] = neighbours(&cluster, issuer);
-        cluster.hold(move |packet| packet.from == issuer && packet.kind == "allocated");
+        cluster.hold(move |item| item.from == issuer && item.grants_dots());
         cluster.save(coordinator, &key, add("mug", 1));
         cluster.take_held();
         cluster.release();
@@ -627,8 +626,9 @@ fn a_reverted_node_catches_up_if_only_a_member_that_is_down_could_tell_it() {
     let [first, second, third] = owners.try_into().unwrap();
     cluster.hold(move |it| {
         let is_from_the_write = it.from == stranger && it.to != third;
-        let may_mend = may_bring_rows(it) && [first, third].contains(&it.to) && !is_from_the_write;
-        may_mend || (it.from == second && it.kind == "found" && it.to == first)
+        let may_mend =
+            it.may_bring_write() && [first, third].contains(&it.to) && !is_from_the_write;
+        may_mend || (it.from == second && it.answers_read() && it.to == first)
     });
     let seen = cluster.read(stranger, &key);
     let answer = answer_to(&mut cluster, stranger, &key, remove(seen, "pen"));
@@ -840,8 +840,8 @@ fn late_messages_set_off_no_endless_round_of_catching_up() {
         for _ in 0..how_many * 200 {
             cluster.run_for(millis(5));
             late.push_back(cluster.take_held());
-            for packet in late.pop_front().unwrap() {
-                cluster.deliver(packet);
+            for item in late.pop_front().unwrap() {
+                cluster.deliver(item);
             }
         }
     };

@@ -4,15 +4,15 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use cartwheel_checker::{OperationId, Read, Request, Write};
-use cartwheel_protocol::{List, Place, Traffic};
+use cartwheel_protocol::{List, Place};
 use cartwheel_ring::{Partition, Space};
 use cartwheel_sim::{
-    Bottleneck, Cluster, Cpu, Host, Packet, Shape, SlowLink, add, cart, expire, millis, object,
-    put, seconds,
+    Bottleneck, Cluster, Cpu, Host, Item, Shape, SlowLink, add, cart, expire, millis, object, put,
+    seconds,
 };
 
 use super::{A, B, C, add_once, answer_to, at_snapshot, cluster_of, read_strictly, shape};
-use crate::{cart_bound_for, may_bring_rows};
+use crate::cart_bound_for;
 
 /// No message is lost.
 #[test]
@@ -46,7 +46,7 @@ fn new_owners_vote_although_they_and_their_guides_have_restarted_and_a_stranger_
     let guides = cluster.owners(&key);
     cluster.save(guides[0], &key, add("mug", 1));
     cluster.crash(*cluster.strangers(&key).last().unwrap());
-    cluster.hold(|packet| packet.kind == "fetched");
+    cluster.hold(|item| item.answers_pull());
     let joiners = [0, 1, 2].map(|dc| cluster.join(dc));
     cluster.run_for(seconds(10));
     guides
@@ -200,7 +200,7 @@ fn a_retry_that_must_be_stored_again_is_saved_in_time_although_datagrams_are_los
         };
         let strangers = cluster.strangers(&key);
         let (coordinator, lossy, first) = (strangers[0], strangers[1], strangers[5]);
-        let is_paced = |it: &Packet| it.traffic == Traffic::Background;
+        let is_paced = |it: &Item| it.is_background();
         cluster.isolate(&[first]);
         cluster.save(first, &key, once(1, first_key));
         cluster.hold(is_paced);
@@ -219,7 +219,7 @@ fn a_retry_that_must_be_stored_again_is_saved_in_time_although_datagrams_are_los
         assert!(cluster.run_until(millis(1800), is_last_round));
         let lost = Cell::new(0);
         cluster.hold(move |it| {
-            let is_confirmation = (it.kind, it.from, it.to) == ("stored", lossy, coordinator);
+            let is_confirmation = (it.from, it.to) == (lossy, coordinator) && it.confirms_disk();
             is_paced(it) || (is_confirmation && lost.replace(lost.get() + 1) < 4)
         });
         cluster.wait(write);
@@ -360,8 +360,8 @@ fn a_listing_is_answered_although_streams_leave_no_room_for_datagrams() {
 fn a_read_ends_its_second_round_although_streams_leave_no_room_for_datagrams() {
     let read_after = |has_add: bool, uploaders: &[Host]| {
         let (key, mut cluster) = (cart("k"), cluster_of(1));
-        let is_photo = |packet: &Packet| packet.bytes.len() > 1000;
-        cluster.hold(move |packet| may_bring_rows(packet) && !is_photo(packet));
+        let is_photo = |item: &Item| item.bytes() > 1000;
+        cluster.hold_if_any(move |item| item.may_bring_rows() && !is_photo(item));
         if has_add {
             cluster.save(
                 A,

@@ -3,7 +3,7 @@
 use cartwheel_sim::{Cluster, Host, Revert, SlowLink, add, cart, millis, remove, seconds};
 
 use super::{A, B, C, answer_to, at_snapshot, cluster_of, read_strictly};
-use crate::{may_bring_rows, neighbours};
+use crate::neighbours;
 
 /// Nothing is cut or down. A's peers have been silent for half a second, and their answers are on the way.
 #[test]
@@ -95,8 +95,8 @@ fn a_node_that_is_put_back_by_a_second_waits_for_a_slow_witness_that_shares_no_p
     };
     cluster.slow_links_of(&[witness], link);
     cluster.hold(move |it| {
-        let may_mend = may_bring_rows(it) && [first, third].contains(&it.to);
-        may_mend || (it.from == second && it.kind == "found")
+        let may_mend = it.may_bring_write() && [first, third].contains(&it.to);
+        may_mend || (it.from == second && it.answers_read())
     });
     cluster.mend_all();
     cluster.revert(first, at_snapshot(&key, 3), Revert::ClockRunsOn);
@@ -161,7 +161,7 @@ fn a_read_at_once_finds_a_write_whose_coordinator_reaches_one_owner() {
         cluster.run_for(seconds(30));
         leave_links(&mut cluster, writer, &[owner]);
         cluster.run_for(seconds(10));
-        cluster.hold(move |it| it.from == owner && ["mark", "relay"].contains(&it.kind));
+        cluster.hold(move |it| it.from == owner && it.announces_holder());
         assert_eq!(
             answer_to(&mut cluster, writer, &key, add("mug", 1)),
             "saved (degraded)"

@@ -63,7 +63,7 @@ fn a_cart_far_over_its_limit_knows_a_retry_whose_only_record_is_out_of_reach() {
         ..add_once("ink")
     };
     cluster.save(C, &key, first.clone());
-    cluster.hold(|packet| packet.kind == "found");
+    cluster.hold(|item| item.answers_read());
     cluster.save(A, &key, add(&"x".repeat(300_000), 1));
     cluster.release();
     cluster.run_for(seconds(20));
@@ -102,7 +102,7 @@ fn a_full_cart_does_not_refuse_the_retry_of_a_write_whose_every_copy_is_out_of_r
 fn a_full_cart_that_cannot_be_read_stops_growing() {
     let (key, mut cluster) = (cart("k"), with_small_carts(1));
     fill(&mut cluster, &key);
-    cluster.hold(|packet| packet.kind == "found");
+    cluster.hold(|item| item.answers_read());
     assert_eq!(
         answer_to(&mut cluster, A, &key, add("ink", 1)),
         "cartfull",
@@ -137,7 +137,7 @@ fn two_replaced_owners_that_are_most_of_their_cluster_give_no_stale_strict_read(
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     cluster.save(B, &key, on_every_owner("pen"));
     let is_cut_off = |host| [A, C].contains(&host);
-    cluster.hold(move |packet| is_cut_off(packet.to) != is_cut_off(packet.from));
+    cluster.hold(move |item| is_cut_off(item.to) != is_cut_off(item.from));
     [A, C]
         .into_iter()
         .for_each(|host| _ = cluster.replace(host));

@@ -1,0 +1,184 @@
+//! What each message means, in words that outlast it.
+//!
+//! The simulator's stories pick traffic by these meanings. When a message is replaced, give its meanings to its
+//! successor here, and the stories go on to test the successor. The node itself never asks.
+
+use cartwheel_ring::Key;
+
+use crate::message::{Body, HandoffStep, RepairMessage, ReplicaRequest};
+use crate::{Kind, Message, Traffic};
+
+/// Something that a message does. It may do several of these, or none.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Meaning {
+    /// Takes a client's write to a node that is to save it.
+    CarriesWrite,
+    /// Says that a write is on the sender's disk.
+    ConfirmsDisk,
+    /// Says that the sender will not do what it was asked to.
+    Declines,
+    /// Asks what a replica holds of a key.
+    AsksForRead,
+    AnswersRead,
+    /// Asks for a range of keys, or answers with one.
+    ListsKeys,
+
+    AsksForDots,
+    GrantsDots,
+    /// Says that dots were not used, and never will be.
+    ReturnsDots,
+    /// Asks a witness to acknowledge a step, before dots leave their issuer.
+    AsksWitness,
+    WitnessesStep,
+
+    /// Has rows for the receiver to keep: a write, or a copy that repair makes. A read's rounds do not count.
+    CarriesRows,
+    /// Carries rows at once and unasked: a write, or the repair that follows a read.
+    PushesRows,
+    /// Asks for rows that the sender lacks.
+    PullsRows,
+    /// Brings the rows that were pulled.
+    AnswersPull,
+    /// A step by which a node that is no owner moves its rows to the owners.
+    HandsOff,
+    /// Takes idempotency records to an owner, in the background.
+    DeliversRecords,
+    /// Takes idempotency records that a read has found to the owners that lack them.
+    SharesRecords,
+    /// Says that some node holds a write which the owners may lack.
+    AnnouncesHolder,
+    GrantsLease,
+
+    /// Asks whether a peer is there.
+    Pings,
+    AnswersPing,
+    /// Has entries of the member list.
+    CarriesNewsOfMembers,
+
+    /// Any part of the paced movement of data: catching up, repair and handoff.
+    IsBackground,
+    /// Any of the small talk by which nodes keep track of each other.
+    IsGossip,
+}
+
+impl Kind {
+    /// There is no wildcard, so that a new kind does not compile until it has been thought about.
+    pub fn meanings(self) -> &'static [Meaning] {
+        use Meaning::*;
+        match self {
+            Self::Store => &[CarriesWrite, PushesRows, CarriesRows],
+            Self::Stored => &[ConfirmsDisk],
+            Self::Declined => &[Declines],
+            Self::Read => &[AsksForRead],
+            Self::Found => &[AnswersRead],
+            Self::List | Self::Listed => &[ListsKeys],
+            Self::Allocate => &[AsksForDots],
+            Self::Allocated => &[GrantsDots],
+            Self::Cancel => &[ReturnsDots],
+            Self::Step => &[AsksWitness],
+            Self::Ruled => &[WitnessesStep],
+            Self::Mend => &[PushesRows, CarriesRows],
+            Self::Fetch => &[PullsRows],
+            Self::Fetched => &[AnswersPull, CarriesRows],
+            Self::Survey | Self::Offer => &[HandsOff],
+            Self::Give => &[HandsOff, CarriesRows],
+            Self::Deliver => &[DeliversRecords],
+            Self::Share => &[SharesRecords],
+            Self::Mark | Self::Relay => &[AnnouncesHolder],
+            Self::GrantLease => &[GrantsLease],
+            Self::Ping => &[Pings],
+            Self::Pong => &[AnswersPing],
+            Self::Records => &[CarriesNewsOfMembers],
+            Self::Buckets
+            | Self::Question
+            | Self::Testimony
+            | Self::Check
+            | Self::Checked
+            | Self::Refused
+            | Self::AskForLease
+            | Self::CheckWrites
+            | Self::HasWrites
+            | Self::AskTime
+            | Self::Time
+            | Self::OpenChain
+            | Self::OpenedChain
+            | Self::Marked
+            | Self::Relayed
+            | Self::Inquire
+            | Self::Holding
+            | Self::Withdraw
+            | Self::RecordsVerdict
+            | Self::Confirm
+            | Self::Probe
+            | Self::Knock
+            | Self::Missed
+            | Self::Backfill
+            | Self::Reread
+            | Self::Cancelled
+            | Self::Buffered
+            | Self::Confirmed
+            | Self::Knocked
+            | Self::Probed
+            | Self::AlreadySent
+            | Self::FoundAgain
+            | Self::Shared
+            | Self::Glance
+            | Self::Compare
+            | Self::Compared
+            | Self::Describe
+            | Self::Described
+            | Self::Nudge
+            | Self::Handed
+            | Self::Marker
+            | Self::Echo
+            | Self::Delivered
+            | Self::Started
+            | Self::StartHeard => &[],
+        }
+    }
+}
+
+impl Meaning {
+    /// The traffic that has this meaning, whatever its messages are.
+    fn traffic(self) -> Option<Traffic> {
+        match self {
+            Self::IsBackground => Some(Traffic::Background),
+            Self::IsGossip => Some(Traffic::Gossip),
+            _ => None,
+        }
+    }
+
+    /// Whether any message can have it.
+    pub fn is_in_use(self) -> bool {
+        self.traffic().is_some() || Kind::ALL.iter().any(|kind| kind.meanings().contains(&self))
+    }
+}
+
+impl Message {
+    /// Whether it has a meaning, when it is sent as this `traffic`.
+    pub fn means(&self, meaning: Meaning, traffic: Traffic) -> bool {
+        meaning.traffic() == Some(traffic) || self.kind().meanings().contains(&meaning)
+    }
+
+    /// The keys of the rows in a message that [carries rows](Meaning::CarriesRows). A deleted one may be nameless.
+    pub fn keys_of_rows(&self) -> impl Iterator<Item = &Key> {
+        let parcels = match &self.body {
+            Body::Request(ReplicaRequest::Store(store)) => std::slice::from_ref(&store.delta),
+            Body::Request(ReplicaRequest::Mend(parcel)) => std::slice::from_ref(parcel),
+            Body::Background(RepairMessage::Fetched { load, .. }) => &load.parcels[..],
+            Body::Background(RepairMessage::Hand {
+                step: HandoffStep::Give(parcels),
+                ..
+            }) => parcels,
+            _ => {
+                let kind = self.kind();
+                assert!(
+                    !kind.meanings().contains(&Meaning::CarriesRows),
+                    "list the keys of {kind:?} here"
+                );
+                &[]
+            }
+        };
+        parcels.iter().map(|parcel| &parcel.key)
+    }
+}

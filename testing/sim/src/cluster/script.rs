@@ -1,0 +1,215 @@
+//! What a story does to traffic: it holds it back, counts it, watches it or changes it.
+//!
+//! Stories see [`Item`]s, and the network carries [`Packet`]s. [`Cluster::intercept`] is the one place where the two meet.
+
+use std::cell::Cell;
+use std::panic::Location;
+use std::rc::Rc;
+
+use cartwheel_protocol::{Kind, KindSent, Message};
+
+use super::expectations::{Expectations, Place, Sought};
+use super::{Arrival, Cluster, Event, Host, Item, Packet};
+
+const RULE: Sought = Sought::Other("this rule");
+
+struct Rule {
+    picks: Box<dyn Fn(&Item) -> bool>,
+    /// Where it was made. `None` if it may pick nothing.
+    place: Option<Place>,
+}
+
+type Watcher = Box<dyn FnMut(&Item)>;
+type Tamper = Box<dyn FnMut(&Item, &mut Packet)>;
+
+#[derive(Default)]
+pub(super) struct Script {
+    /// With its entry in the history.
+    holding: Option<(Rule, usize)>,
+    held: Vec<Item>,
+    watchers: Vec<Watcher>,
+    tamper: Option<Tamper>,
+    expectations: Expectations,
+}
+
+/// The items that a rule has picked so far.
+#[derive(Clone, Default)]
+pub struct Count(Rc<Cell<usize>>);
+
+impl Count {
+    pub fn get(&self) -> usize {
+        self.0.get()
+    }
+}
+
+impl Rule {
+    fn picks(&self, item: &Item) -> bool {
+        let (Some(place), Some(expectations)) = (self.place, &item.expectations) else {
+            return (self.picks)(&item.perhaps());
+        };
+        let is_picked = (self.picks)(item);
+        expectations.note(place, RULE, is_picked);
+        is_picked
+    }
+}
+
+impl Script {
+    pub fn is_tampering(&self) -> bool {
+        self.tamper.is_some()
+    }
+
+    fn rule(&self, place: Option<Place>, picks: impl Fn(&Item) -> bool + 'static) -> Rule {
+        if let Some(place) = place {
+            self.expectations.note(place, RULE, false);
+        }
+        Rule {
+            picks: Box::new(picks),
+            place,
+        }
+    }
+}
+
+/// Not every story calls [`Cluster::finish`], but each drops its cluster.
+impl Drop for Script {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            self.expectations.assert_met();
+        }
+    }
+}
+
+impl Cluster {
+    /// From now on, keeps back the items that `rule` picks, in place of any earlier rule. Whatever shares a packet
+    /// with one waits too. The story fails if the rule never picks anything.
+    #[track_caller]
+    pub fn hold(&mut self, rule: impl Fn(&Item) -> bool + 'static) {
+        self.hold_by(self.script.rule(Some(Location::caller()), rule));
+    }
+
+    /// The same, for a rule that may pick nothing: a precaution, or a check that something is not sent.
+    pub fn hold_if_any(&mut self, rule: impl Fn(&Item) -> bool + 'static) {
+        self.hold_by(self.script.rule(None, rule));
+    }
+
+    fn hold_by(&mut self, rule: Rule) {
+        let fault = self.script.holding.take().map(|(_, fault)| fault);
+        let fault = fault.unwrap_or_else(|| self.begin_trouble_everywhere());
+        self.script.holding = Some((rule, fault));
+    }
+
+    pub fn held(&self) -> &[Item] {
+        &self.script.held
+    }
+
+    /// Hands over the items held so far, to be delivered or lost.
+    pub fn take_held(&mut self) -> Vec<Item> {
+        std::mem::take(&mut self.script.held)
+    }
+
+    /// Stops holding items, and delivers those that are still held.
+    pub fn release(&mut self) {
+        let over = self.script.holding.take();
+        self.end_fault(over.map(|(_, fault)| fault));
+        let mut held = self.take_held();
+        held.dedup_by_key(|item| item.packet.as_ref().map(Rc::as_ptr));
+        held.into_iter().for_each(|item| self.deliver(item));
+    }
+
+    /// Delivers an item that was held, with the rest of its packet: at once, through any cut.
+    pub fn deliver(&mut self, item: Item) {
+        self.deliver_to(item.to, item);
+    }
+
+    /// The same, to a machine that it may not have been sent to.
+    pub fn deliver_to(&mut self, to: Host, item: Item) {
+        let packet = Rc::unwrap_or_clone(item.packet.expect("the item was held"));
+        self.deliver_packet(Packet { to, ..packet });
+    }
+
+    pub(crate) fn deliver_packet(&mut self, packet: Packet) {
+        self.handle(packet.to, Event::Arrival(Arrival::by_hand(packet)));
+    }
+
+    /// From now on, counts the items that are sent and that `rule` picks. The story fails if there is none.
+    #[track_caller]
+    pub fn count(&mut self, rule: impl Fn(&Item) -> bool + 'static) -> Count {
+        self.count_by(self.script.rule(Some(Location::caller()), rule))
+    }
+
+    /// The same, for a count that may stay at zero.
+    pub fn count_if_any(&mut self, rule: impl Fn(&Item) -> bool + 'static) -> Count {
+        self.count_by(self.script.rule(None, rule))
+    }
+
+    fn count_by(&mut self, rule: Rule) -> Count {
+        let count = Count::default();
+        let Count(counter) = count.clone();
+        self.watch(move |item| counter.set(counter.get() + usize::from(rule.picks(item))));
+        count
+    }
+
+    /// What all the nodes that have run have sent of one kind. The story fails if that is nothing each time it asks.
+    #[track_caller]
+    pub fn sent(&self, kind: Kind) -> KindSent {
+        let sent = self.messages_sent.of(kind);
+        (self.script.expectations).note(Location::caller(), Sought::Kind(kind), sent.messages > 0);
+        sent
+    }
+
+    /// From now on, shows `watcher` every item as it is sent.
+    pub fn watch(&mut self, watcher: impl FnMut(&Item) + 'static) {
+        self.script.watchers.push(Box::new(watcher));
+    }
+
+    /// From now on, shows `tamper` every item as it is sent, and lets it change the item's packet.
+    pub fn tamper(&mut self, tamper: impl FnMut(&Item, &mut Packet) + 'static) {
+        self.script.tamper = Some(Box::new(tamper));
+    }
+
+    /// Shows the story the `messages` of a packet that is being sent. Returns the packet, unless the story holds it.
+    pub(super) fn intercept<'m>(
+        &mut self,
+        mut packet: Packet,
+        messages: impl IntoIterator<Item = &'m Message>,
+    ) -> Option<Packet> {
+        let script = &mut self.script;
+        if script.holding.is_none() && script.watchers.is_empty() && script.tamper.is_none() {
+            return Some(packet);
+        }
+        let mut picked = Vec::new();
+        for message in messages {
+            let item = Item {
+                from: packet.from,
+                to: packet.to,
+                traffic: packet.traffic,
+                message: Rc::new(message.clone()),
+                layout: self.layout.clone(),
+                packet: None,
+                expectations: Some(script.expectations.clone()),
+            };
+            script.watchers.iter_mut().for_each(|watch| watch(&item));
+            if let Some(tamper) = &mut script.tamper {
+                tamper(&item, &mut packet);
+            }
+            if (script.holding.as_ref()).is_some_and(|(rule, _)| rule.picks(&item)) {
+                picked.push(item);
+            }
+        }
+        if picked.is_empty() {
+            return Some(packet);
+        }
+        let packet = Rc::new(packet);
+        for mut item in picked {
+            trace!(
+                self,
+                "{} -> {} held: {}",
+                self.name(item.from),
+                self.name(item.to),
+                item.kind()
+            );
+            item.packet = Some(packet.clone());
+            self.script.held.push(item);
+        }
+        None
+    }
+}
