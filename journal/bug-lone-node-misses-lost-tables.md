@@ -1,6 +1,6 @@
 # A lone node still hid its holes
 
-*2027-01-06. Status: fixed for N = 1, with one case [left](#what-is-left), and [lesser ones](#the-attack-on-this-fix). Found by an independent tester who attacked [the last fix](bug-lone-node-hides-its-holes.md).*
+*2027-01-06. Status: replaced by [a rule for every N](holes.md). This fixed it for N = 1, with one case [left](#what-is-left), and [lesser ones](#the-attack-on-this-fix). Found by an independent tester who attacked [the last fix](bug-lone-node-hides-its-holes.md).*
 
 ## How it showed
 

@@ -61,6 +61,8 @@ impl Admin {
 
     /// Whether writes are saved on other nodes too, and each of this node's partitions has all its other owners, voting in it.
     /// One that is only up may have come back on an old disk, and be waiting for what is in the bad sectors.
+    ///
+    /// The disk may also have had the rows of a partition that it has lost, so every partition must have some voter.
     pub(crate) async fn other_owners_vote(self: &Arc<Self>) -> Result<bool, Stopped> {
         if self.handle.cluster().w < 2 {
             return Ok(false);
@@ -79,7 +81,9 @@ impl Admin {
                     .map(|partition| (partition, node.ring().owners(partition)))
                     .filter(|(_, owners)| owners.contains(&node.id()))
                     .collect();
+                let has_a_voter = |it| node.ring().owners(it).iter().any(|id| votes(id, it));
                 !shared.is_empty()
+                    && node.layout().all_partitions().all(has_a_voter)
                     && shared.iter().all(|(partition, owners)| {
                         owners.len() == node.layout().replicas()
                             && (owners.iter()).all(|id| *id == node.id() || votes(id, *partition))

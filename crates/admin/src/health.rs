@@ -47,6 +47,18 @@ pub(crate) fn judge(overview: &Overview) -> Health {
             ),
         );
     }
+    let is_holed = |node: &&Node| node.vitals.iter().any(|it| it.holed_partitions > 0);
+    let holed = Vec::from_iter(overview.nodes().filter(is_holed).map(|it| it.name.as_str()));
+    if !holed.is_empty() {
+        note(
+            Level::Failing,
+            format!(
+                "Reads are refused, because damaged disks may have held the only copies of some rows ({}): see \
+                 \"Rows that no owner can read\" in the runbook.",
+                some_of(&holed)
+            ),
+        );
+    }
     let writable = overview
         .nodes()
         .filter(|node| node.state > State::DiskFailed)

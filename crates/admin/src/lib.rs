@@ -112,6 +112,7 @@ pub fn start(
         .routes(routes!(replicas::cart_replicas))
         .routes(routes!(replicas::object_replicas))
         .routes(routes!(orders::start_repair))
+        .routes(routes!(orders::accept_loss))
         .routes(routes!(orders::settle))
         .routes(routes!(orders::retune))
         .routes(routes!(orders::prepare_backup))

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::Admin;
-use crate::api::{Accepted, Backup, Outcomes, Pacing, Prepared, Retune, Settling};
+use crate::api::{Accepted, AcceptedLoss, Backup, Outcomes, Pacing, Prepared, Retune, Settling};
 use crate::backup::{Attempt, check_backup_name};
 use crate::roll_call::Order;
 
@@ -23,6 +23,15 @@ pub(crate) async fn start_repair(
     State(admin): State<Arc<Admin>>,
 ) -> Result<Json<Outcomes<Accepted>>, Problem> {
     Ok(Json(admin.call_roll(Order::Repair).await?.into()))
+}
+
+/// Give up the rows that salvages could not read, wherever too few owners are whole to make up for them
+#[utoipa::path(post, path = "/v1/admin/accept-loss", tag = "admin",
+    responses((status = 200, description = "Who has done so", body = Outcomes<AcceptedLoss>), Problem))]
+pub(crate) async fn accept_loss(
+    State(admin): State<Arc<Admin>>,
+) -> Result<Json<Outcomes<AcceptedLoss>>, Problem> {
+    Ok(Json(admin.call_roll(Order::AcceptLoss).await?.into()))
 }
 
 #[derive(Clone, Serialize, Deserialize, IntoParams)]

@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use cartwheel_protocol::OldDisk;
+use cartwheel_runtime::Stopped;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 use crate::Admin;
+use crate::api::AcceptedLoss;
 use crate::backup::DISK_POLL_INTERVAL;
 
 /// Each round may ask every member a question.
@@ -40,13 +42,27 @@ impl Admin {
         if !status.disk_works {
             return Ok(());
         }
-        // After a salvage, catching up takes a sync with every other owner.
-        let has_caught_up = status.founded && status.catching_up == 0;
+        // After a salvage, catching up takes a sync with enough whole copies. Handing a partition over waits for its owners' votes.
+        let has_caught_up = status.founded && status.catching_up + status.moving_out == 0;
         if self.read_again(&original).await? || has_caught_up && self.other_owners_vote().await? {
             let storage = self.handle.storage().clone();
             spawn_blocking(move || storage.delete_original(&original)).await??;
         }
         Ok(())
+    }
+
+    pub(crate) async fn accept_loss(&self) -> Result<AcceptedLoss, Stopped> {
+        let partitions = self
+            .handle
+            .with_node(|node, _| node.accept_losses() as u64)
+            .await?;
+        if partitions > 0 {
+            tracing::warn!(
+                partitions,
+                "an operator has given up the rows that a salvage could not read"
+            );
+        }
+        Ok(AcceptedLoss { partitions })
     }
 
     /// Says whether all of it has now been read.

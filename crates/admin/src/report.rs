@@ -57,6 +57,7 @@ impl Admin {
             founded: status.founded,
             settled: status.settled,
             lacks_rows: status.lacks_rows,
+            holed_partitions: status.holed_partitions as u64,
             disk_works: status.disk_works,
             tokens_file_fault: self.clients.read().tokens_file_fault,
             rejected: self.handle.is_rejected(),

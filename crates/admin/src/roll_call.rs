@@ -33,6 +33,7 @@ pub(crate) enum Order {
     Report,
     History,
     Repair,
+    AcceptLoss,
     Settle(Recency),
     Retune(Retune),
     Votes,
@@ -193,6 +194,7 @@ impl Admin {
                 self.handle.with_node(|node, _| node.start_repair()).await?;
                 to_raw_value(&Accepted { accepted: true })
             }
+            Order::AcceptLoss => to_raw_value(&self.accept_loss().await?),
             Order::Settle(recency) => to_raw_value(&self.settle(recency).await?),
             Order::Retune(retune) => {
                 let pacing = self

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use cartwheel_admin::api::{Accepted, Node, Outcome, Outcomes, Overview, Pacing, Retune, WorkKind};
+use cartwheel_admin::api::{
+    Accepted, AcceptedLoss, Node, Outcome, Outcomes, Overview, Pacing, Retune, WorkKind,
+};
 use serde_json::json;
 
 use crate::client::{Connection, JSON, fetch_overview};
@@ -21,12 +23,21 @@ pub struct Repair {
     /// Only start it
     #[arg(long)]
     no_wait: bool,
+    // Gains reads of partitions that have too few whole copies. Off because saved carts may then show as empty. Use it
+    // once the missing files are known to be gone. See journal/holes.md.
+    /// Instead, give up the rows that damaged disks have lost on too many owners, so that reads are served again. Some
+    /// carts may then be empty or old for good
+    #[arg(long, conflicts_with = "no_wait")]
+    accept_loss: bool,
     #[command(flatten)]
     connection: Connection,
 }
 
 impl Repair {
     pub fn run(self) -> Result<()> {
+        if self.accept_loss {
+            return accept_loss(&self.connection);
+        }
         let client = self.connection.open()?;
         let before = fetch_overview(&client)?;
         let started: Outcomes<Accepted> = client.send("POST", "/v1/admin/repair", &[], &[])?;
@@ -84,6 +95,29 @@ impl Repair {
         });
         Ok(())
     }
+}
+
+fn accept_loss(connection: &Connection) -> Result<()> {
+    let outcomes: Outcomes<AcceptedLoss> =
+        (connection.open()?).send("POST", "/v1/admin/accept-loss", &[], &[])?;
+    connection.show(&outcomes, |outcomes| {
+        let losers = Vec::from_iter(outcomes.nodes.iter().filter(|it| it.outcome.partitions > 0));
+        if losers.is_empty() {
+            say!("No node is waiting for lost rows, so nothing was given up.");
+        }
+        for Outcome { node, outcome } in losers {
+            say!(
+                "{node} gave up the lost rows of {} partitions.",
+                count(outcome.partitions)
+            );
+        }
+    });
+    let missed = outcomes.unreachable.join(", ");
+    ensure!(
+        missed.is_empty(),
+        "these did not reply, and may go on waiting for lost rows: {missed}"
+    );
+    Ok(())
 }
 
 #[derive(clap::Args)]

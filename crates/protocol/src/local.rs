@@ -245,8 +245,12 @@ impl Local {
             .extend(self.view.founded.then_some(Output::Founded));
 
         self.partitions = PartitionStates::new(&self.settings.layout);
-        self.partitions
-            .restore(stored.ownerships, is_same_ring, &mut self.store);
+        self.partitions.restore(
+            stored.ownerships,
+            stored.copy_notes,
+            is_same_ring,
+            &mut self.store,
+        );
         self.partitions
             .follow(&self.view, self.dc, self.me, &mut self.store);
         marks::hold_every_hint(self);
@@ -722,13 +726,6 @@ impl Local {
     pub fn stand_ins(&self, partition: Partition) -> SmallVec<[NodeId; 2]> {
         let copies = self.settings.layout.replicas();
         self.view.ring().stand_ins(partition, copies)
-    }
-
-    /// Whether a salvage may have missed rows of a partition, and no other member keeps a copy to catch up from.
-    pub fn has_holes_in(&self, partition: Partition) -> bool {
-        self.view.ring().owners(partition).len() == 1
-            && self.store.has_unread_files()
-            && (self.settings.w < 2 || self.stand_ins(partition).is_empty())
     }
 
     /// The other members in this data center.

@@ -362,8 +362,12 @@ impl Node {
 
     /// Whether a salvage may have missed rows that no other member has.
     pub fn has_holes(&self) -> bool {
-        self.local.store.has_unread_files()
-            && (self.layout().all_partitions()).any(|it| self.local.has_holes_in(it))
+        !self.local.partitions.held_up_by_holes().is_empty()
+    }
+
+    /// Gives those rows up, so that the node can vote. Returns in how many partitions.
+    pub fn accept_losses(&mut self) -> usize {
+        self.local.partitions.accept_losses(&mut self.local.store)
     }
 
     /// Replaces [`Settings::seeds`], when a name has gained or lost an address.

@@ -45,7 +45,7 @@ pub(crate) fn report(
 ) -> Result<Option<Row>, StoreUnavailable> {
     let partition = local.partition_of(key);
     let state = local.partitions.of(partition);
-    if !state.is_owner || state.readiness == Readiness::WriteOnly || local.has_holes_in(partition) {
+    if !state.is_owner || state.readiness == Readiness::WriteOnly {
         return Ok(None);
     }
     // The deadline tells the writer whether these quantities may have expired.

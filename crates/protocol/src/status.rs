@@ -30,6 +30,8 @@ pub struct Status {
     pub catching_up: usize,
     /// Those of them for which it is also new, or has lost its disk.
     pub moving_in: usize,
+    /// Those in which it cannot vote, because a saved write may be only in files that some node's salvage could not read.
+    pub holed_partitions: usize,
     /// Partitions that it owned and has yet to hand over.
     pub moving_out: usize,
     /// Other partitions in which it holds hints.
@@ -125,6 +127,7 @@ pub(crate) fn of(
         leased_partitions: 0,
         catching_up: local.partitions.catching_up().len(),
         moving_in: 0,
+        holed_partitions: local.partitions.held_up_by_holes().len(),
         moving_out: 0,
         hinted_partitions: 0,
         syncing: background.syncing(),
@@ -178,7 +181,10 @@ pub(crate) fn of(
             status.hints += rows;
         }
     }
-    let unfinished = status.catching_up + status.moving_out + status.hinted_partitions;
+    // The only member has nobody to fill its holes from, so that is no work to wait for.
+    let beyond_help = status.holed_partitions * usize::from(status.members.len() == 1);
+    let unfinished =
+        status.catching_up + status.moving_out + status.hinted_partitions - beyond_help;
     let is_behind =
         background.owes_records(local) || background.owes_announcement(local) || status.lacks_rows;
     status.settled = status.founded && status.disk_works && unfinished == 0 && !is_behind;

@@ -25,7 +25,7 @@ use itertools::Itertools;
 use crate::buffer::{Buffer, Change};
 use crate::engine::{Engine, Options, Unflushed};
 use crate::files::{self, failed};
-use crate::inventory::{self, INVENTORY, is_table};
+use crate::inventory::{self, INVENTORY, Inventory, is_table};
 use crate::log::{Contents, is_log};
 use crate::original::{Flaws, LOG, put_away};
 use crate::sectors::BadSectors;
@@ -138,7 +138,7 @@ pub fn rebuild(
                 "no file reads as it was written: mend the device, or replace it".into(),
             ));
         }
-        note_missing_tables(damaged, options, flushed, &paths, &mut flaws).map_err(failed)?;
+        note_missing_tables(damaged, options, flushed, &log, &paths, &mut flaws).map_err(failed)?;
         // A bad sector at the end of the log leaves no gap.
         if log.unbroken_after(flushed).is_err() || bad.len() > 0 {
             flaws.0.insert(LOG.into(), log.readable_records());
@@ -171,6 +171,7 @@ fn note_missing_tables(
     damaged: &Path,
     options: &Options,
     flushed: u64,
+    log: &Contents,
     present: &[PathBuf],
     flaws: &mut Flaws,
 ) -> io::Result<()> {
@@ -182,9 +183,17 @@ fn note_missing_tables(
     if by_manifest.is_some_and(|files| files.iter().all(|(path, _)| present.contains(path))) {
         return Ok(());
     }
-    if let Some(mut missing) = inventory::read(damaged) {
+    if let Some(Inventory {
+        last_commit,
+        tables: mut missing,
+    }) = inventory::read(damaged)
+    {
         missing.retain(|name| !present.contains(&damaged.join(name)));
-        if missing.is_empty() {
+        // One that is behind the tables says nothing of those since. After a crash in a flush, the log makes up for that.
+        let in_log = log
+            .unbroken_after(last_commit)
+            .map_or(0, |it| it.len() as u64);
+        if missing.is_empty() && last_commit + in_log >= flushed {
             return Ok(());
         }
         flaws.0.extend(missing.into_iter().map(|name| (name, 0)));

@@ -198,11 +198,17 @@ impl Tables {
         let mut inventoried = self.inventoried.lock();
         let version = Some(self.property("rocksdb.current-super-version-number"));
         if *inventoried != version {
+            let last_commit = self.last_commit();
             let tables = self.files()?.into_iter().map(|(path, _)| path);
-            inventory::write(self.db.path(), tables).map_err(failed)?;
+            inventory::write(self.db.path(), last_commit, tables).map_err(failed)?;
             *inventoried = version;
         }
         Ok(())
+    }
+
+    /// Zero if there is no mark yet, or it cannot be read. An inventory that claims too little is safe.
+    fn last_commit(&self) -> u64 {
+        self.mark().map_or(0, |mark| mark.last_commit)
     }
 
     /// Adds a finished table, at the oldest level where it overlaps nothing.
@@ -252,7 +258,7 @@ impl Tables {
             .and_then(|checkpoint| checkpoint.create_checkpoint(folder))
             .map_err(classify)?;
         files::list(folder, is_table)
-            .and_then(|tables| inventory::write(folder, tables))
+            .and_then(|tables| inventory::write(folder, self.last_commit(), tables))
             .map_err(failed)
     }
 

@@ -64,6 +64,9 @@ pub struct Vitals {
     /// A peer has a row that the node has yet to fetch because it is large, or has failed to, or may have one whose hints were lost with a disk. It is then not settled.
     #[serde(default)]
     pub lacks_rows: bool,
+    /// Partitions in which it cannot vote, because a saved write may be only in files that some node's salvage could not read.
+    #[serde(default)]
+    pub holed_partitions: u64,
     pub disk_works: bool,
     /// What is wrong with its tokens file. Tokens that have no good line there do not work.
     pub tokens_file_fault: Option<String>,

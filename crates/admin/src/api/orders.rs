@@ -193,6 +193,13 @@ pub struct Accepted {
     pub accepted: bool,
 }
 
+/// What one node has given up.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct AcceptedLoss {
+    /// The partitions in which it now takes what it has for all that there is.
+    pub partitions: u64,
+}
+
 /// A removal that was taken.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Removed {

@@ -296,15 +296,12 @@ fn join_a_node_with_holes(replicas_per_dc: usize) -> Result<()> {
     fs::remove_file(&table)?;
     cluster.restart("east-1")?;
     wait_for_log(&mut cluster, "east-1", "salvaged the disk")?;
+    // It cannot settle with fewer than N members.
     if replicas_per_dc == 1 {
         cluster.settle()?;
-        cluster.join("east")?;
-        std::thread::sleep(2 * LONG_ENOUGH);
-    } else {
-        // It cannot settle with fewer than N members.
-        cluster.join("east")?;
-        cluster.settle()?;
     }
+    cluster.join("east")?;
+    std::thread::sleep(2 * LONG_ENOUGH);
     let is_shown_as_empty = |key: String| {
         let answer = cluster.client("east-1").cart(&format!("{key}?strict=true"));
         answer.is_ok_and(|it| it.status == 200 && !it.json().unwrap().to_string().contains("mug"))
@@ -332,6 +329,54 @@ fn join_a_node_with_holes(replicas_per_dc: usize) -> Result<()> {
 #[test]
 fn a_new_sole_owner_does_not_vote_with_what_a_node_with_holes_gave_it() -> Result<()> {
     join_a_node_with_holes(1)
+}
+
+#[test]
+fn a_second_owner_does_not_hide_the_holes_of_the_first() -> Result<()> {
+    join_a_node_with_holes(2)
+}
+
+#[test]
+fn owners_that_all_lack_a_table_say_so_and_serve_no_reads_until_an_operator_acts() -> Result<()> {
+    let mut cluster = filled(spec(1))?;
+    let (names, mut tables) = (cluster.names(), Vec::new());
+    (names.iter()).try_for_each(|name| write_over_the_log(&mut cluster, name))?;
+    cluster.kill_all(&names)?;
+    for name in &names {
+        let (table, _) = place_of_a_row(&cluster, name)?;
+        tables.push((fs::read(&table)?, table.clone()));
+        fs::remove_file(table)?;
+    }
+    cluster.restart_all(&names)?;
+    let addr = cluster.node("east-1").http_addr.to_string();
+    let cartwheel = |words: &[&str]| -> Result<String> {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_cartwheel"));
+        Ok(String::from_utf8(
+            command.args(words).args(["--addr", &addr]).output()?.stdout,
+        )?)
+    };
+    cluster.wait_for("every owner to find that all have holes", |cluster| {
+        for name in &names {
+            let status = cluster.client(name).status()?;
+            ensure!(status["holed_partitions"] != 0);
+            ensure!(status["holed_partitions"] == status["backlog"]["catching_up"]);
+        }
+        Ok(())
+    })?;
+    assert!(cartwheel(&["status"])?.contains("Failing. Reads are refused"));
+    assert_eq!(cluster.client("east-1").cart("key-250")?.status, 503);
+
+    // One of the three tables is found, and the others are given up.
+    let (bytes, table) = &tables[0];
+    let mut folders = fs::read_dir(&cluster.node(&names[0]).data_dir)?.flatten();
+    let original = folders.find(|it| it.file_name().to_string_lossy().contains("unread-"));
+    let name = table.file_name().context("no name")?;
+    fs::write(original.context("no original")?.path().join(name), bytes)?;
+    wait_until_no_original_is_left(&mut cluster, &names[0])?;
+    assert!(cartwheel(&["repair", "--accept-loss"])?.contains("west-1 gave up"));
+    expect_all_that_was_saved(&mut cluster)?;
+    assert!(cartwheel(&["repair", "--accept-loss"])?.contains("nothing was given up"));
+    wait_until_no_original_is_left(&mut cluster, &names[1])
 }
 
 #[test]
@@ -443,12 +488,6 @@ mod known_issues {
     /// A test that is expected to panic cannot return an error. This panic has none of the expected words.
     fn run(test: impl FnOnce() -> Result<()>) {
         test().expect("the set-up failed");
-    }
-
-    #[test]
-    #[should_panic = "a saved cart was shown as empty"]
-    fn a_second_owner_does_not_hide_the_holes_of_the_first() {
-        run(|| join_a_node_with_holes(2));
     }
 
     /// Two of the three disks are sound, and every node is in reach.

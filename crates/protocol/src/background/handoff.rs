@@ -606,6 +606,7 @@ impl Handoff {
             return Ok(());
         }
         local.partitions.stop_answering(self.partition);
+        (local.partitions).disown_copy(self.partition, &local.view, &mut local.store);
         local.marks.note_release(self.partition, local.now);
         // A row that is cold stays in the chunk, for the next attempt.
         self.chunk.retain(|Held { key, digest, .. }| {

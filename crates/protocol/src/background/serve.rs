@@ -65,10 +65,6 @@ pub(super) fn compare(
     // Only catching up has a use for these, and it compares whole hashes.
     let is_catching_up = matches!(lens, Lens::Whole);
     if is_catching_up && !groups.is_empty() {
-        // A new owner would take what is left here for the whole partition, and vote with it.
-        if partitions.iter().any(|it| local.has_holes_in(*it)) {
-            return;
-        }
         (partitions.iter()).for_each(|it| local.partitions.note_sync_answered(*it));
     }
     let is_wanted = |it: &&Partition| is_catching_up && local.partitions.is_guide(**it);

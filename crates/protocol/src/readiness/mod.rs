@@ -6,11 +6,13 @@
 //! has ever finished taking the partition over, which makes it a source that others can catch up from.
 //!
 //! - `partitions` keeps those states.
+//! - `holes` knows which copies may lack rows that a salvage could not read.
 //! - `previous_owners` keeps what a voter knows of the members that have lost a partition.
 //! - [`rule`] says what a node's syncs have earned it, and whom it should sync with next.
 //!
 //! `background/catch_up` gathers the facts for the rule, and does what it says.
 
+mod holes;
 #[cfg(test)]
 mod model;
 mod partitions;
@@ -19,6 +21,7 @@ pub(crate) mod rule;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::holes::{CopyNote, Wholeness};
 pub(crate) use self::partitions::PartitionStates;
 pub(crate) use self::previous_owners::{GuideRun, PreviousOwners, Seats};
 
@@ -55,6 +58,7 @@ pub(crate) struct PartitionState {
     /// The owner has finished a sync in this run, so it is no longer about to fetch whatever a peer might hand it.
     /// It takes part in handoffs and repair, whether or not it may answer.
     pub has_synced: bool,
+    pub wholeness: Wholeness,
 }
 
 impl PartitionState {

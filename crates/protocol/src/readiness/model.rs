@@ -142,6 +142,7 @@ struct Node {
 impl Node {
     fn state(&self) -> PartitionState {
         PartitionState {
+            wholeness: super::Wholeness::Unproven,
             is_owner: self.disk.is_owner,
             ownership: self.disk.ownership,
             readiness: self.readiness,

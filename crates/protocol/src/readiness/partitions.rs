@@ -4,8 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cartwheel_ring::{Layout, NodeId, Partition, Ring};
 
+use super::holes::Holes;
 use super::previous_owners::PreviousOwnerLists;
-use super::{GuideRun, Ownership, PartitionState, PreviousOwners, Readiness, Seats};
+use super::{
+    CopyNote, GuideRun, Ownership, PartitionState, PreviousOwners, Readiness, Seats, Wholeness,
+};
 use crate::membership::View;
 use crate::store::Store;
 
@@ -19,6 +22,9 @@ pub(crate) struct PartitionStates {
     /// For some strays, how many of their owners have been removed or replaced while this node has had their rows.
     ousted_owners: BTreeMap<Partition, usize>,
     previous_owners: PreviousOwnerLists,
+    holes: Holes,
+    /// The partitions in which only holes have kept this node from voting.
+    held_up: BTreeSet<Partition>,
 }
 
 impl PartitionStates {
@@ -31,6 +37,8 @@ impl PartitionStates {
             sharing: BTreeSet::new(),
             ousted_owners: BTreeMap::new(),
             previous_owners: PreviousOwnerLists::default(),
+            holes: Holes::default(),
+            held_up: BTreeSet::new(),
         }
     }
 
@@ -38,9 +46,11 @@ impl PartitionStates {
     pub fn restore(
         &mut self,
         ownerships: Vec<(Partition, Ownership)>,
+        copy_notes: Vec<(Partition, CopyNote)>,
         is_same_ring: bool,
         store: &mut Store,
     ) {
+        self.holes = Holes::restored(copy_notes, store);
         for (partition, ownership) in ownerships {
             self.all[partition.index()] = PartitionState {
                 is_owner: ownership == Ownership::Owned,
@@ -59,13 +69,19 @@ impl PartitionStates {
         self.previous_owners
             .follow_member_list(|node| view.is_present(node));
         for partition in (0..self.all.len() as u16).map(Partition) {
+            self.judge_wholeness(partition, view);
             let was = self.of(partition);
             let (is_owner, has_rows) = (
                 ring.owners_in(dc, partition).any(|owner| owner == me),
                 store.row_count(partition) > 0,
             );
             if is_owner != was.is_owner {
-                let must_hand_over = !is_owner && (was.ownership == Ownership::Owned || has_rows);
+                // Even with no rows left, it stays to tell the new owners of holes.
+                let knows_of_holes = self.held_up.remove(&partition)
+                    || was.wholeness == Wholeness::Holed
+                    || self.holes.awaited(partition).is_some();
+                let must_hand_over =
+                    !is_owner && (knows_of_holes || was.ownership == Ownership::Owned || has_rows);
                 self.set_ownership(
                     partition,
                     if must_hand_over {
@@ -273,7 +289,71 @@ impl PartitionStates {
             self.note_sync(partition);
             self.previous_owners.forget_partition(partition);
             self.set_ownership(partition, Ownership::Owned, store);
+            self.held_up.remove(&partition);
+            self.mark_whole(partition, store);
         }
+    }
+
+    /// The partitions in which only holes have kept this node from voting.
+    pub fn held_up_by_holes(&self) -> &BTreeSet<Partition> {
+        &self.held_up
+    }
+
+    /// `peer` has holes. There is none if only this node has.
+    pub fn hold_up(
+        &mut self,
+        partition: Partition,
+        peer: Option<NodeId>,
+        view: &View,
+        store: &mut Store,
+    ) {
+        self.held_up.insert(partition);
+        if let Some(peer) = peer {
+            self.holes.wait_for(partition, peer, view, store);
+        }
+    }
+
+    pub fn note_sync_without_holes(
+        &mut self,
+        partition: Partition,
+        peer: NodeId,
+        view: &View,
+        store: &mut Store,
+    ) {
+        self.holes.stop_waiting_for(partition, peer, view, store);
+    }
+
+    /// Notices that the files which a salvage could not read have been read, or deleted.
+    pub fn follow_unread_files(&mut self, view: &View, store: &Store) {
+        if self.holes.has_unread_files && store.is_open() && !store.has_unread_files() {
+            self.holes.has_unread_files = false;
+            for partition in (0..self.all.len() as u16).map(Partition) {
+                self.judge_wholeness(partition, view);
+            }
+        }
+    }
+
+    /// Takes what it has for all that there is, wherever holes have held it up. Returns in how many partitions.
+    pub fn accept_losses(&mut self, store: &mut Store) -> usize {
+        for partition in self.held_up.clone() {
+            self.mark_whole(partition, store);
+        }
+        self.held_up.len()
+    }
+
+    fn mark_whole(&mut self, partition: Partition, store: &mut Store) {
+        self.all[partition.index()].wholeness = Wholeness::Whole;
+        self.holes.note(partition, Some(CopyNote::Whole), store);
+    }
+
+    fn judge_wholeness(&mut self, partition: Partition, view: &View) {
+        self.all[partition.index()].wholeness = self.holes.wholeness(partition, view);
+    }
+
+    /// The keepers of a stray partition have its rows, so they speak for it from now on.
+    pub fn disown_copy(&mut self, partition: Partition, view: &View, store: &mut Store) {
+        self.holes.note(partition, None, store);
+        self.judge_wholeness(partition, view);
     }
 
     /// Some of a stray partition's rows are about to be dropped, so its copy says nothing any more.

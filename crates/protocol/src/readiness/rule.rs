@@ -17,8 +17,10 @@
 //! Before it votes, a node may give degraded answers once it has synced with an owner that votes. Nothing less will do,
 //! since any node that does not vote may be on an old or empty disk. Only while a cluster is being founded is there no such
 //! disk, and there a census of the members in reach is enough.
+//!
+//! None of this earns a vote while [holes](super::holes) may hide a saved write.
 
-use super::{GuideRun, PartitionState, Readiness};
+use super::{GuideRun, PartitionState, Readiness, Wholeness};
 use crate::message::Id;
 
 /// How much of some set of members a partition has been synced with.
@@ -49,6 +51,31 @@ pub(crate) enum Guide {
     Synced,
 }
 
+/// The copies that an owner has synced with, and its own.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Copies {
+    has_holes: bool,
+    whole_owners: usize,
+    unproven_owners: usize,
+    whole_previous_owners: usize,
+}
+
+impl FromIterator<PartitionState> for Copies {
+    fn from_iter<I: IntoIterator<Item = PartitionState>>(states: I) -> Self {
+        let mut copies = Self::default();
+        for state in states {
+            match (state.wholeness, state.is_owner) {
+                (Wholeness::Holed, _) => copies.has_holes = true,
+                (Wholeness::Whole, true) => copies.whole_owners += 1,
+                (Wholeness::Whole, false) => copies.whole_previous_owners += 1,
+                (Wholeness::Unproven, true) => copies.unproven_owners += 1,
+                (Wholeness::Unproven, false) => {}
+            }
+        }
+        copies
+    }
+}
+
 /// Where an owner stands with one partition in which it does not vote.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Facts {
@@ -59,6 +86,8 @@ pub(crate) struct Facts {
     pub awaits_seeds: bool,
     /// N.
     pub replicas: usize,
+    pub w: usize,
+    pub copies: Copies,
     /// N - 1, unless a data center is short of members.
     pub other_owners: usize,
     /// Whether any member is leaving the cluster.
@@ -132,9 +161,22 @@ pub(crate) fn grounds_to_vote(facts: &Facts) -> Option<Grounds> {
     }
 }
 
+/// Whether a saved write may be only in files that a salvage could not read, so that no grounds are enough to vote.
+///
+/// The write was on W owners, so one of them is whole if all but W - 1 are. A previous owner stands for one that is new. With
+/// W = 1 no write is promised to outlive a disk, and all but one will do.
+pub(crate) fn has_unfilled_holes(facts: &Facts) -> bool {
+    let copies = facts.copies;
+    let whole = copies.whole_owners + copies.whole_previous_owners.min(copies.unproven_owners);
+    let needed = (facts.other_owners + 2).saturating_sub(facts.w.max(2));
+    copies.has_holes && whole < needed.max(1)
+}
+
 /// What all the syncs so far have earned.
 pub(crate) fn readiness(facts: &Facts) -> Readiness {
-    if grounds_to_vote(facts).is_some() {
+    if has_unfilled_holes(facts) {
+        facts.own.readiness
+    } else if grounds_to_vote(facts).is_some() {
         Readiness::Quorum
     } else if facts.may_be_founding() && facts.is_founding && facts.members >= Coverage::AllInReach
     {
@@ -217,6 +259,7 @@ mod tests {
         ownership: Ownership::Bootstrapping,
         readiness: WriteOnly,
         has_synced: false,
+        wholeness: Wholeness::Unproven,
     };
     const RESTARTED: PartitionState = PartitionState {
         ownership: Ownership::Owned,

@@ -60,7 +60,7 @@ pub(super) fn list(
 fn readiness_in(local: &Local, partition: Partition, request: &ListRequest) -> Readiness {
     let agrees = local.partitions.has(partition)
         && local.view.ring().owners(partition).digest() == request.owners;
-    if agrees && !local.has_holes_in(partition) {
+    if agrees {
         local.partitions.of(partition).readiness
     } else {
         Readiness::WriteOnly

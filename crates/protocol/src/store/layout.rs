@@ -17,6 +17,7 @@
 //! 't' partition:2                              this node's ownership of the partition
 //! 'u' partition:2 sequence:8                   idempotency records that are yet to be delivered
 //! 'v' partition:2 hash:12 dot:16               the value of one object version
+//! 'w' partition:2                              that this copy is whole, or whose holes it waits for
 //! ```
 //!
 //! A key's hash begins with its position, so the rows under any branch of a tree are one scan. A key's name is stored only
@@ -50,6 +51,7 @@ pub const ROWS: u8 = b'r';
 pub const TENURES: u8 = b't';
 pub const UNDELIVERED: u8 = b'u';
 pub const VALUES: u8 = b'v';
+pub const COPY_NOTES: u8 = b'w';
 
 fn join(tag: u8, parts: &[&[u8]]) -> Bytes {
     let mut key = Vec::with_capacity(1 + parts.iter().map(|part| part.len()).sum::<usize>());
@@ -167,6 +169,10 @@ pub fn leaf(partition: Partition, leaf: u8) -> [u8; 4] {
 
 pub fn ownership(partition: Partition) -> Bytes {
     join(TENURES, &[&partition.0.to_be_bytes()])
+}
+
+pub fn copy_note(partition: Partition) -> Bytes {
+    join(COPY_NOTES, &[&partition.0.to_be_bytes()])
 }
 
 pub fn member(id: NodeId) -> Bytes {

@@ -12,7 +12,7 @@ use super::copy::with_values;
 use super::layout::StoredRow;
 use super::{Digest, OldDisk, Store, StoreUnavailable, layout};
 use crate::identity::StoredName;
-use crate::readiness::Ownership;
+use crate::readiness::{CopyNote, Ownership};
 
 const AUDIT_BATCHES: u16 = 1024;
 
@@ -24,6 +24,7 @@ pub(crate) struct Stored {
     pub members_digest: u64,
     pub founded: bool,
     pub ownerships: Vec<(Partition, Ownership)>,
+    pub copy_notes: Vec<(Partition, CopyNote)>,
     pub rows_salvaged: u64,
 }
 
@@ -119,6 +120,7 @@ impl Store {
                 .and_then(|name| postcard::from_bytes(&name).ok()),
             members: members.all().map(|(_, record)| record.clone()).collect(),
             members_digest: members.digest(),
+            copy_notes: self.restore_copy_notes(is_salvaged)?,
             ..Stored::default()
         };
         if is_salvaged {
@@ -137,10 +139,47 @@ impl Store {
             (partition < partitions)
                 .then(|| stored.ownerships.push((Partition(partition), ownership)))
         })?;
+        // Format 4 has no notes. A copy that had moved in was whole, unless files of a salvage are still kept.
+        if stored.copy_notes.is_empty() && !self.has_unread_files() {
+            for &(partition, ownership) in &stored.ownerships {
+                if ownership == Ownership::Owned {
+                    self.put_copy_note(partition, Some(CopyNote::Whole));
+                    stored.copy_notes.push((partition, CopyNote::Whole));
+                }
+            }
+        }
         self.staging.scan_all(layout::LEAVES, |entry, value| {
             self.trees.restore(entry, value)
         })?;
         Ok(stored)
+    }
+
+    /// No copy is whole after a salvage that could not read everything.
+    fn restore_copy_notes(
+        &mut self,
+        is_salvaged: bool,
+    ) -> Result<Vec<(Partition, CopyNote)>, StoreUnavailable> {
+        let (mut notes, partitions) = (Vec::new(), self.layout.partitions);
+        self.staging.scan_all(layout::COPY_NOTES, |entry, value| {
+            let partition = u16::from_be_bytes(*entry.last_chunk()?);
+            let note = postcard::from_bytes(value).ok()?;
+            (partition < partitions).then(|| notes.push((Partition(partition), note)))
+        })?;
+        if is_salvaged && self.has_unread_files() {
+            for (partition, _) in notes.extract_if(.., |(_, note)| *note == CopyNote::Whole) {
+                self.put_copy_note(partition, None);
+            }
+        }
+        Ok(notes)
+    }
+
+    pub fn put_copy_note(&mut self, partition: Partition, note: Option<CopyNote>) {
+        let encode =
+            |note| postcard::to_extend(&note, Vec::new()).expect("a note can be written to memory");
+        (self.staging).set(
+            layout::copy_note(partition),
+            note.map(encode).map(Bytes::from),
+        );
     }
 
     /// Grows the trees again from the rows that survived, and has each object forget the versions

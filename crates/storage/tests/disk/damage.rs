@@ -625,26 +625,42 @@ fn an_original_loses_its_name_before_any_of_its_files() {
     assert!(!left_by_a_crash.exists());
 }
 
+#[test]
+fn a_table_that_an_earlier_build_wrote_after_a_downgrade_is_missed() {
+    let mut node = Node::new();
+    node.table_of(rows(0..100, 0));
+    let stale = fs::read(&node.files("inventory")[0]).unwrap();
+    // An earlier build leaves the inventory as it found it.
+    let table = node.table_of(rows(100..200, 0));
+    node.table_of(rows(200..300, 0));
+    drop(node.open());
+    fs::write(&node.files("inventory")[0], stale).unwrap();
+
+    delete(&node.files(table.file_name().unwrap().to_str().unwrap())[0]);
+    let (storage, found) = node.recover();
+    let is_right = storage.has_unread_files() || found == node.expected;
+    assert!(is_right, "the lost table was not missed");
+}
+
+#[test]
+fn an_inventory_that_a_crash_left_one_flush_behind_raises_no_alarm() {
+    let mut node = Node::new();
+    node.commit(&node.open(), rows(5000..5100, 0));
+    let before = [node.files("inventory"), node.files("commits-")].concat();
+    let before = Vec::from_iter(before.iter().map(|file| (file, fs::read(file).unwrap())));
+    // Opening flushes the log.
+    drop(node.open());
+    for (file, bytes) in before {
+        fs::write(file, bytes).unwrap();
+    }
+    delete(&node.files("CURRENT")[0]);
+    let (storage, found) = node.recover();
+    assert!(storage.is_salvaged() && found == node.expected);
+    assert!(!storage.has_unread_files());
+}
+
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic = "the lost table was not missed"]
-    fn a_table_that_an_earlier_build_wrote_after_a_downgrade_is_missed() {
-        let mut node = Node::new();
-        node.table_of(rows(0..100, 0));
-        let stale = fs::read(&node.files("inventory")[0]).unwrap();
-        // An earlier build leaves the inventory as it found it.
-        let table = node.table_of(rows(100..200, 0));
-        node.table_of(rows(200..300, 0));
-        drop(node.open());
-        fs::write(&node.files("inventory")[0], stale).unwrap();
-
-        delete(&node.files(table.file_name().unwrap().to_str().unwrap())[0]);
-        let (storage, found) = node.recover();
-        let is_right = storage.has_unread_files() || found == node.expected;
-        assert!(is_right, "the lost table was not missed");
-    }
 
     #[test]
     #[should_panic = "a false alarm"]

@@ -114,6 +114,10 @@ impl Disk for PartlyCold {
     fn is_salvaged(&self) -> bool {
         self.disk.is_salvaged()
     }
+
+    fn has_unread_files(&self) -> bool {
+        self.disk.has_unread_files()
+    }
 }
 
 impl Cluster {

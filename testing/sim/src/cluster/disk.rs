@@ -21,6 +21,7 @@ struct State {
     in_flight: Option<InFlight>,
     is_unreadable: bool,
     is_salvaged: bool,
+    has_unread_files: bool,
     /// The keys that batches have named since [`VirtualDisk::take_touched`]. None if any may have changed.
     touched: Option<Vec<Bytes>>,
 }
@@ -105,6 +106,10 @@ impl VirtualDisk {
         self.state().is_unreadable = is_unreadable;
     }
 
+    pub fn set_unread_files(&self, are_kept: bool) {
+        self.state().has_unread_files = are_kept;
+    }
+
     /// Reads as the ledger does, whatever trouble the node is having.
     pub fn look<T>(&self, read: impl FnOnce(&dyn Disk) -> T) -> T {
         let was_unreadable = std::mem::take(&mut self.state().is_unreadable);
@@ -153,6 +158,10 @@ impl Disk for VirtualDisk {
 
     fn is_salvaged(&self) -> bool {
         self.state().is_salvaged
+    }
+
+    fn has_unread_files(&self) -> bool {
+        self.state().has_unread_files
     }
 }
 

@@ -21,6 +21,7 @@ mod expiry;
 mod faults;
 mod fingerprint;
 mod full_carts;
+mod holes;
 mod identity;
 mod inbox;
 mod item;

@@ -18,7 +18,7 @@ use super::syncs::{Purpose, Synced, Syncs};
 use crate::local::{Local, ReplyTo};
 use crate::membership::{random_members, reconcile};
 use crate::readiness::rule::{self, Coverage, Facts, Grounds, Guide, Sources};
-use crate::readiness::{Readiness, Seats};
+use crate::readiness::{Readiness, Seats, Wholeness};
 use crate::store::Digest;
 use crate::time::millis;
 use crate::timing::ACKNOWLEDGEMENT_LIFE;
@@ -87,6 +87,7 @@ pub(super) struct CatchUp {
 impl CatchUp {
     pub fn beat(&mut self, local: &mut Local, syncs: &mut Syncs) {
         self.check_epoch(local);
+        (local.partitions).follow_unread_files(&local.view, &local.store);
         if local.partitions.catching_up().is_empty()
             && local.partitions.unsettled().next().is_none()
         {
@@ -127,6 +128,10 @@ impl CatchUp {
             .filter(is_alone)
             .collect::<Vec<_>>()
         {
+            self.consider_voting(local, partition);
+        }
+        // Nor does any sync tell of the end of this node's own holes.
+        for partition in local.partitions.held_up_by_holes().clone() {
             self.consider_voting(local, partition);
         }
 
@@ -195,6 +200,17 @@ impl CatchUp {
             for &debtor in &progress.debtors {
                 if is_free(debtor, Purpose::Inquiry) {
                     want(debtor, Purpose::Inquiry, partition, false);
+                }
+            }
+
+            // The owners are asked for news anyway.
+            for peer in progress.holed().filter(|peer| !owners.contains(peer)) {
+                let purpose = match progress.is_current_with(peer) {
+                    true => Purpose::Inquiry,
+                    false => Purpose::CatchUp,
+                };
+                if is_free(peer, purpose) {
+                    want(peer, purpose, partition, false);
                 }
             }
 
@@ -413,6 +429,10 @@ impl CatchUp {
             old_acknowledgements_expired: self.basis.old_acknowledgements_expired,
             awaits_seeds: local.awaits_seeds,
             replicas: local.settings.layout.replicas(),
+            w: local.settings.w,
+            copies: (progress.synced_members().map(|(_, it)| it.state))
+                .chain([local.partitions.of(partition)])
+                .collect(),
             other_owners: owners().count(),
             has_leavers: self.has_leavers,
             has_stand_ins: all_owners.len() < local.settings.w
@@ -496,10 +516,15 @@ impl CatchUp {
                 {
                     local.partitions.renounce_inheritance(partition);
                 }
+                if !is_inquiry && theirs.wholeness != Wholeness::Holed {
+                    let (view, store) = (&local.view, &mut local.store);
+                    (local.partitions).note_sync_without_holes(partition, peer, view, store);
+                }
                 // Most members that are asked in a census have nothing to say.
                 let is_of_note = is_inquiry
                     || theirs.is_owner
                     || theirs.readiness > Readiness::WriteOnly
+                    || theirs.wholeness != Wholeness::Unproven
                     || progress.heard(peer).is_some()
                     || (local.partitions.inheritance(partition))
                         .is_some_and(|it| it.0.node == peer);
@@ -553,8 +578,13 @@ impl CatchUp {
         if !progress.debtors.is_empty() {
             return;
         }
-        match rule::grounds_to_vote(&self.facts(local, partition, progress, &[])) {
+        let facts = self.facts(local, partition, progress, &[]);
+        match rule::grounds_to_vote(&facts) {
             None => return,
+            Some(_) if rule::has_unfilled_holes(&facts) => {
+                let peer = progress.holed().next();
+                return (local.partitions).hold_up(partition, peer, &local.view, &mut local.store);
+            }
             Some(Grounds::Owners) => local.counters.caught_up_from_owners += 1,
             Some(Grounds::Guide) => local.counters.caught_up_from_previous_owners += 1,
             Some(Grounds::Census) => local.counters.caught_up_by_census += 1,

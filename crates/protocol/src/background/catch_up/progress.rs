@@ -5,8 +5,8 @@ use smallvec::SmallVec;
 
 use crate::background::syncs::Testimony;
 use crate::membership::View;
-use crate::readiness::GuideRun;
 use crate::readiness::rule::{self, Guide};
+use crate::readiness::{GuideRun, Wholeness};
 
 /// What a member has said.
 struct Speaker {
@@ -87,12 +87,23 @@ impl Progress {
             .any(|it| it.node == node && it.synced.as_ref() == Some(&it.heard))
     }
 
-    /// What the owners said when they were synced with.
-    pub fn synced_owners(&self) -> impl Iterator<Item = (NodeId, &Testimony)> {
+    /// What the members said when they were synced with.
+    pub fn synced_members(&self) -> impl Iterator<Item = (NodeId, &Testimony)> {
         self.speakers
             .iter()
             .filter_map(|it| Some((it.node, it.synced.as_ref()?)))
+    }
+
+    pub fn synced_owners(&self) -> impl Iterator<Item = (NodeId, &Testimony)> {
+        self.synced_members()
             .filter(|(_, testimony)| testimony.state.is_owner)
+    }
+
+    /// The members that had holes when they were synced with.
+    pub fn holed(&self) -> impl Iterator<Item = NodeId> {
+        self.synced_members()
+            .filter(|(_, testimony)| testimony.state.wholeness == Wholeness::Holed)
+            .map(|(node, _)| node)
     }
 
     /// Former voters count only if no owner is a guide, since they never forget a previous owner.

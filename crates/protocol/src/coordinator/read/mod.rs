@@ -182,7 +182,6 @@ impl Reading {
         // A copy that is cold is asked for later, like any other owner's.
         if state.is_owner
             && state.readiness > Readiness::WriteOnly
-            && !local.has_holes_in(partition)
             && local.late_check.is_none()
             && !local.store.has_unsynced_expiry(&reading.read.key)
             && let Ok(page) = local.store.page(&reading.read.key, start)
