@@ -50,6 +50,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [The coordinator stores its own copy last](own-copy-last.md): a reverted node has nothing to undo, which closed three ways to lose a write.
 - [Reads that stay in their data center](leases.md): owners lease their votes to each other, and a write waits for every holder or has its lease revoked.
 - [What a backup covers](backup-coverage.md): a backup counts the nodes that may have let it down, where it used to fail if there were any.
+- [A backup is a power cut](backup-cut.md): one barrier in the disk's writer replaced the holds for merges and handoffs, which could not cover a shop's own moves.
 - [Restoring a backup](restoring.md): a restore makes a new cluster, after a drill took over production's node names.
 - [Background bytes](background-bytes.md): repair and hint replay send under three times the data that differs, down from four to six times.
 - [Pacing](pacing.md): whoever asks pays for the request and its reply, which made the cap on each link hold.

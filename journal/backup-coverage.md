@@ -1,6 +1,6 @@
 # What a backup covers
 
-*2027-01-04. Status: its rule is replaced by [counting voters](bug-backup-counts-empty-nodes.md), and nodes now [keep the rows that they hand off](bug-backup-misses-moving-rows.md).*
+*2027-01-04. Status: its rule is replaced by [counting voters](bug-backup-counts-empty-nodes.md), and the copies are now of [one cut](backup-cut.md).*
 
 **Decision.** A backup no longer needs every node, or a quiet cluster. It counts the nodes whose copies are missing or may have
 missed something, works out from W which writes it is still sure to hold, and stores that statement in every copy.

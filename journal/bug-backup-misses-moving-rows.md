@@ -1,6 +1,6 @@
 # A backup missed rows that were being handed off
 
-*2027-01-05. Status: fixed.*
+*2027-01-05. Status: fixed, and the fix since replaced by [one cut](backup-cut.md).*
 
 ## How it showed
 

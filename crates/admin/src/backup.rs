@@ -1,7 +1,11 @@
-//! Online backups: every node makes a copy of its own data directory, at nearly the same moment.
+//! Online backups, which look like one power cut of the whole cluster.
 //!
-//! Whatever moves between those moments could be in no copy: a row that is handed off, or the lines of a guest's cart that is
-//! merged. So from before the first copy until after the last, every node holds back the deletes that end such moves.
+//! 1. *Prepare.* Each node says where it votes, once all that those votes rest on is synced.
+//! 2. *Cut.* The node that leads has each raise a [`Barrier`], and then has them all lift it. Writes wait meanwhile, so the
+//!    command has no part in this. A node takes part only if it raised its barrier in time, and that still stood when told to lift.
+//! 3. *Copy.* Each node that took part moves its cut to its backup directory and checks it, at its own pace.
+//!
+//! A node that takes no part makes no copy, and is to the backup as a disk that the power cut destroyed.
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -12,58 +16,62 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use cartwheel_protocol::Node;
-use cartwheel_runtime::{Stopped, check_name};
-use serde::{Deserialize, Serialize};
+use cartwheel_ring::NodeId;
+use cartwheel_runtime::{Barrier, PendingCut, Stopped, check_name};
 use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::Admin;
-use crate::api::{Accepted, Backup, Holdings, Prepared};
+use crate::api::{Accepted, Backup, Cut, Holdings, Prepared};
+use crate::roll_call::Order;
 
-/// Holds what all the copies of one backup have in common, which names a cluster that is restored from them.
+/// Holds the number of the backup's cut, which names a cluster that is restored from its copies.
 pub const BACKUP_ID_FILE: &str = "backup-id";
 /// Says which writes the copies of one backup hold together.
 pub const COVERAGE_FILE: &str = "coverage.txt";
-/// Is in a copy until the command that leads the backup has said that it was made in time.
-pub const UNCOUNTED_FILE: &str = "uncounted";
-/// So many earlier attempts are remembered, so that two commands cannot keep taking each other's place.
-const MOST_OVERTAKEN: usize = 16;
+
+/// A node whose disk takes longer than this to sync what it has is not prepared.
+const SYNC_PATIENCE: Duration = Duration::from_secs(2);
+/// A node has this long to raise its barrier, and two round trips: enough for TCP to resend one packet.
+const CUT_PATIENCE: Duration = Duration::from_millis(350);
+/// A barrier lapses after twice the patience, which must be well before stock clients resend their writes, at two seconds.
+const MOST_CUT_PATIENCE: Duration = Duration::from_millis(650);
+/// How long a cut waits to be given a name, and then for its disk.
+const COPY_PATIENCE: Duration = Duration::from_secs(60);
+/// A disk that hangs must not keep a node from obeying other orders.
 const COVERAGE_PATIENCE: Duration = Duration::from_millis(350);
-/// So that a backup which is abandoned holds up no handoff for long.
-const ROWS_KEPT_FOR: Duration = Duration::from_secs(30);
-/// Less than a merge waits, so that such a backup fails none. The command renews it several times a second.
-const MERGES_HELD_FOR: Duration = Duration::from_secs(4);
+/// Beyond this a node forgets its oldest part that is not being copied, or else takes no new one.
+const MOST_PARTS: usize = 8;
 pub(crate) const DISK_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
-/// An order is repeated to see how far it has got. The number tells that from a later backup of the
-/// same name, which must not be answered with the old copy.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Attempt {
-    pub name: String,
-    pub number: i64,
-}
-
-/// What a node remembers of backups.
+/// A node's parts in the latest cuts, oldest first.
 #[derive(Default)]
-pub(crate) struct Backups {
-    latest: Option<(Attempt, Backup)>,
-    /// The latest has been told that its copies are made.
-    is_finished: bool,
-    /// The latest's copy has lost its [`UNCOUNTED_FILE`], or is losing it.
-    is_counted: bool,
-    overtaken: VecDeque<Attempt>,
-    hold: Hold,
-    /// The hold has lapsed since the latest began, though another backup may have been prepared since.
-    has_lapsed: bool,
+pub(crate) struct Backups(VecDeque<(i64, Part)>);
+
+/// Dropping the sender of the backup's name discards the cut.
+enum Part {
+    Raised(Barrier, oneshot::Sender<String>),
+    Lifted(oneshot::Sender<String>),
+    Named(Backup),
+    Missed,
 }
 
-/// Whether the node has held back its deletes since a backup was last prepared.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-enum Hold {
-    #[default]
-    Broken,
-    SoFar,
-    ToTheEnd,
+impl Backups {
+    fn part_in(&mut self, cut: i64) -> Option<&mut Part> {
+        let (_, part) = self.0.iter_mut().find(|(number, _)| *number == cut)?;
+        Some(part)
+    }
+
+    fn make_room(&mut self) -> bool {
+        let is_idle = |(_, part): &(_, Part)| !matches!(part, Part::Named(Backup::Running));
+        if self.0.len() >= MOST_PARTS
+            && let Some(oldest) = self.0.iter().position(is_idle)
+        {
+            self.0.remove(oldest);
+        }
+        self.0.len() < MOST_PARTS
+    }
 }
 
 /// A backup's name becomes a folder's.
@@ -77,163 +85,166 @@ pub fn check_backup_name(name: &str) -> Result<(), String> {
 }
 
 impl Admin {
-    /// Starts this attempt, unless it is the one last started, and says how far it has got. If it `is_counted`, the
-    /// copy is fit to restore only once the attempt is [finished](Self::finish_backup).
-    pub(crate) async fn back_up(
-        self: &Arc<Self>,
-        attempt: Attempt,
-        is_counted: bool,
-    ) -> Result<Backup, Stopped> {
-        self.hold_for(ROWS_KEPT_FOR).await?;
-        Ok(self.start_copy(attempt, is_counted))
-    }
-
-    /// Ends the hold, unless another backup needs it, and says how far this attempt has got. The `late` nodes' copies do not count.
-    pub(crate) async fn finish_backup(
-        self: &Arc<Self>,
-        attempt: Attempt,
-        late: &str,
-    ) -> Result<Backup, Stopped> {
-        let is_needed = {
-            let backups = &mut *self.backups.lock().unwrap();
-            backups.is_finished |= backups.latest.as_ref().is_some_and(|it| it.0 == attempt);
-            backups.latest.is_some() && !backups.is_finished
-        };
-        if !is_needed {
-            self.hold_for(Duration::ZERO).await?;
-        }
-        let backups = &mut *self.backups.lock().unwrap();
-        let is_late = late.lines().any(|name| name == self.name);
-        let Some((_, state)) = (backups.latest.as_mut()).filter(|it| it.0 == attempt && !is_late)
-        else {
-            let reason =
-                "it has restarted, was not reached in time, or has begun another backup".into();
-            return Ok(Backup::Failed { reason });
-        };
-        if let Backup::Saved { path, holdings, .. } = state.clone()
-            && !std::mem::replace(&mut backups.is_counted, true)
-        {
-            *state = Backup::Checking;
-            let (admin, held_back) = (
-                self.clone(),
-                backups.hold == Hold::ToTheEnd && !backups.has_lapsed,
-            );
-            tokio::task::spawn_blocking(move || {
-                let state = match count(Path::new(&path)) {
-                    Ok(()) => Backup::Saved {
-                        path,
-                        holdings,
-                        held_back,
-                    },
-                    Err(error) => Backup::Failed {
-                        reason: format!("cannot write {path}: {error}"),
-                    },
-                };
-                admin.backups.lock().unwrap().latest = Some((attempt, state));
-            });
-        }
-        Ok(state.clone())
-    }
-
-    async fn hold_for(&self, how_long: Duration) -> Result<(), Stopped> {
-        let was_held = (self.handle)
-            .with_node(move |node, now| {
-                let was_held = node.holds_merges(now);
-                node.hold_merges(now, how_long.min(MERGES_HELD_FOR));
-                node.keep_rows(now, how_long);
-                was_held
-            })
-            .await?;
-        let Backups {
-            hold, has_lapsed, ..
-        } = &mut *self.backups.lock().unwrap();
-        *has_lapsed |= !was_held && *hold != Hold::ToTheEnd;
-        *hold = match *hold {
-            Hold::SoFar if !was_held => Hold::Broken,
-            Hold::SoFar if how_long.is_zero() => Hold::ToTheEnd,
-            hold => hold,
-        };
-        Ok(())
-    }
-
-    fn start_copy(self: &Arc<Self>, attempt: Attempt, is_counted: bool) -> Backup {
-        let backups = &mut *self.backups.lock().unwrap();
-        match (&backups.latest, check_backup_name(&attempt.name)) {
-            (_, Err(reason)) => Backup::Failed { reason },
-            (Some((last, state)), _) if *last == attempt => state.clone(),
-            (Some((last, Backup::Running | Backup::Checking)), _) => Backup::Failed {
-                reason: format!("the backup {} is still running", last.name),
-            },
-            _ if backups.overtaken.contains(&attempt) => Backup::Failed {
-                reason: "another backup has begun since".into(),
-            },
-            _ => {
-                if let Some((last, _)) = backups.latest.replace((attempt.clone(), Backup::Running))
-                {
-                    backups.overtaken.push_front(last);
-                    backups.overtaken.truncate(MOST_OVERTAKEN);
-                }
-                (backups.is_finished, backups.is_counted, backups.has_lapsed) =
-                    (false, false, false);
-                let admin = self.clone();
-                tokio::spawn(async move {
-                    let failed = |error| Backup::Failed {
-                        reason: format!("{error:#}"),
-                    };
-                    let state = admin
-                        .save(&attempt, is_counted)
-                        .await
-                        .unwrap_or_else(failed);
-                    tracing::info!(name = attempt.name, ?state, "backup finished");
-                    admin.backups.lock().unwrap().latest = Some((attempt, state));
-                });
-                Backup::Running
+    /// None if the disk is too slow.
+    pub(crate) async fn prepare_backup(&self) -> Result<Option<Prepared>, Stopped> {
+        let started_at = self.started_at;
+        let prepared = self.handle.with_node(move |node, _| {
+            let status = node.status();
+            Prepared {
+                holdings: holdings(node, started_at),
+                founded: status.founded,
+                votes_in: node.voting_partitions().map(|it| it.0).collect(),
+                catching_up: status.catching_up as u64,
             }
-        }
-    }
-
-    async fn save(&self, attempt: &Attempt, is_counted: bool) -> anyhow::Result<Backup> {
-        let path = std::path::absolute(self.backup_dir.join(&attempt.name).join(&self.name))?;
-        // The node votes as soon as it has merged rows. The copy has only what is synced.
-        self.wait_for_sync().await?;
-        let (storage, target) = (self.handle.storage().clone(), path.clone());
-        let id = format!("{:x}", attempt.number);
-        let (copied, mut copying) = oneshot::channel::<()>();
-        let fill = move |draft: &Path| {
-            storage.backup(draft)?;
-            drop(copied);
-            // Damage that the scrub has yet to find is copied with the rest.
-            cartwheel_storage::verify(draft).context("the copy is not sound")?;
-            if is_counted {
-                File::create(draft.join(UNCOUNTED_FILE))?;
-            }
-            fs::write(draft.join(BACKUP_ID_FILE), id)?;
-            File::open(draft.join(BACKUP_ID_FILE))?.sync_all()?;
-            Ok(File::open(draft)?.sync_all()?)
-        };
-        let writing = tokio::task::spawn_blocking(move || {
-            create_whole(&target, fill)
-                .with_context(|| format!("cannot write {}", target.display()))
         });
-        loop {
-            (self.handle)
-                .with_node(|node, now| node.keep_rows(now, ROWS_KEPT_FOR))
-                .await?;
-            if timeout(ROWS_KEPT_FOR / 3, &mut copying).await.is_ok() {
-                break;
+        let prepared = prepared.await?;
+        // The node votes as soon as it has merged rows. A cut has only those that have gone to the disk.
+        let synced = timeout(SYNC_PATIENCE, self.wait_for_sync()).await;
+        Ok(synced.ok().transpose()?.map(|_| prepared))
+    }
+
+    /// Has these members cut their disks as of one moment.
+    pub(crate) async fn lead_cut(self: Arc<Self>, members: Vec<NodeId>) -> Result<Cut, Stopped> {
+        // Drawn here, so that no repeated request can add a node to a cut that others have lifted. It fits any JSON parser.
+        let cut = rand::random_range(1..1 << 53);
+        let round_trip = (self.handle)
+            .with_node(|node, _| node.longest_round_trip())
+            .await?;
+        let patience = MOST_CUT_PATIENCE.min(CUT_PATIENCE + 2 * round_trip);
+        let raise = Order::RaiseBarrier { cut, patience };
+        let mut raised = self
+            .call_only::<Holdings>(raise, &members, patience)
+            .await?;
+
+        let is_late = |member: &NodeId| !raised.replies.contains_key(member);
+        let late = members.iter().copied().filter(is_late).collect();
+        let lift = Order::LiftBarrier { cut, late };
+        let stood = self.call_only::<bool>(lift, &members, 2 * patience).await?;
+        (raised.replies).retain(|member, _| stood.replies.get(member) == Some(&true));
+        Ok(Cut {
+            cut,
+            members: raised.into(),
+        })
+    }
+
+    /// None if the node takes no part.
+    pub(crate) async fn raise_barrier(
+        self: &Arc<Self>,
+        cut: i64,
+        patience: Duration,
+    ) -> Result<Option<Holdings>, Stopped> {
+        if self.backups.lock().unwrap().part_in(cut).is_none() {
+            let life = 2 * patience.min(MOST_CUT_PATIENCE);
+            let (barrier, pending) = self.handle.cut_disk(life).await?;
+            let mut backups = self.backups.lock().unwrap();
+            if !backups.make_room() {
+                tracing::warn!("the node is still making so many backups that it begins no other");
+                return Ok(None);
             }
+            let (naming, name) = oneshot::channel();
+            backups.0.push_back((cut, Part::Raised(barrier, naming)));
+            tokio::spawn(self.clone().copy_once_named(cut, pending, name));
         }
         let started_at = self.started_at;
-        let holdings = (self.handle)
-            .with_node(move |node, _| holdings(node, started_at))
-            .await?;
-        self.backups.lock().unwrap().latest = Some((attempt.clone(), Backup::Checking));
-        writing.await??;
-        Ok(Backup::Saved {
-            path: path.display().to_string(),
-            holdings,
-            held_back: false,
-        })
+        (self.handle)
+            .with_node(move |node, _| Some(holdings(node, started_at)))
+            .await
+    }
+
+    /// Says whether this node has a part in the cut.
+    pub(crate) fn lift_barrier(&self, cut: i64, late: &[NodeId]) -> bool {
+        let mut backups = self.backups.lock().unwrap();
+        let Some(part) = backups.part_in(cut) else {
+            return false;
+        };
+        *part = match std::mem::replace(part, Part::Missed) {
+            Part::Raised(barrier, naming) => {
+                if barrier.lift() && !late.contains(&NodeId::of(&self.name)) {
+                    Part::Lifted(naming)
+                } else {
+                    Part::Missed
+                }
+            }
+            part => part,
+        };
+        matches!(part, Part::Lifted(_))
+    }
+
+    /// Begins to copy this node's part in a cut, unless it has, and says how far that has got.
+    pub(crate) fn back_up(&self, cut: i64, name: String) -> Backup {
+        if let Err(reason) = check_backup_name(&name) {
+            return Backup::Failed { reason };
+        }
+        match self.backups.lock().unwrap().part_in(cut) {
+            Some(Part::Named(state)) => state.clone(),
+            Some(part @ Part::Lifted(_)) => {
+                if let Part::Lifted(naming) = std::mem::replace(part, Part::Named(Backup::Running))
+                {
+                    _ = naming.send(name);
+                }
+                Backup::Running
+            }
+            _ => Backup::Failed {
+                reason: "it did not answer in time for the cut, or has restarted since".into(),
+            },
+        }
+    }
+
+    async fn copy_once_named(
+        self: Arc<Self>,
+        cut: i64,
+        pending: PendingCut,
+        name: oneshot::Receiver<String>,
+    ) {
+        let failed = |error| Backup::Failed {
+            reason: format!("{error:#}"),
+        };
+        let state = self.copy(cut, pending, name).await.unwrap_or_else(failed);
+        tracing::info!(cut, ?state, "backup finished");
+        if let Some(part) = self.backups.lock().unwrap().part_in(cut) {
+            *part = Part::Named(state);
+        }
+    }
+
+    async fn copy(
+        &self,
+        number: i64,
+        pending: PendingCut,
+        name: oneshot::Receiver<String>,
+    ) -> anyhow::Result<Backup> {
+        let name = timeout(COPY_PATIENCE, name).await;
+        let cut = (timeout(COPY_PATIENCE, pending).await)
+            .context("its disk hangs")?
+            .context("its disk has failed")??;
+        let (backup_dir, node) = (self.backup_dir.clone(), self.name.clone());
+        // Even to discard the cut is to wait for the device.
+        let copy = move || {
+            let name = (name.ok().context("nobody asked for the copy in time")?.ok())
+                .context("it did not answer in time for the cut")?;
+            let path = std::path::absolute(backup_dir.join(name).join(node))?;
+            let fill = |draft: &Path| {
+                cut.move_to(draft)?;
+                // Damage that the scrub has yet to find is copied with the rest.
+                cartwheel_storage::verify(draft).context("the copy is not sound")?;
+                Ok(write_note(draft, BACKUP_ID_FILE, &format!("{number:x}"))?)
+            };
+            let shown = path.display().to_string();
+            create_whole(&path, fill).with_context(|| format!("cannot write {shown}"))?;
+            Ok(Backup::Saved { path: shown })
+        };
+        spawn_blocking(copy).await?
+    }
+
+    /// Puts the text into this node's copy of the cut, if it has made one.
+    pub(crate) async fn note_coverage(&self, cut: i64, text: String) -> Accepted {
+        let copy = match self.backups.lock().unwrap().part_in(cut) {
+            Some(Part::Named(Backup::Saved { path })) => path.clone(),
+            _ => return Accepted { accepted: false },
+        };
+        let write = spawn_blocking(move || write_note(Path::new(&copy), COVERAGE_FILE, &text));
+        Accepted {
+            accepted: matches!(timeout(COVERAGE_PATIENCE, write).await, Ok(Ok(Ok(())))),
+        }
     }
 
     /// Waits until all that the node has changed so far is synced, or its disk has failed. Returns how often that has failed.
@@ -254,60 +265,20 @@ impl Admin {
             tokio::time::sleep(DISK_POLL_INTERVAL).await;
         }
     }
-
-    pub(crate) async fn prepare_backup(&self) -> Result<Prepared, Stopped> {
-        let started_at = self.started_at;
-        self.hold_for(ROWS_KEPT_FOR).await?;
-        self.backups.lock().unwrap().hold = Hold::SoFar;
-        self.handle
-            .with_node(move |node, _| {
-                let status = node.status();
-                Prepared {
-                    holdings: holdings(node, started_at),
-                    founded: status.founded,
-                    votes_in: node.voting_partitions().map(|it| it.0).collect(),
-                    catching_up: status.catching_up as u64,
-                }
-            })
-            .await
-    }
-
-    /// Puts the text into this node's copy, if that is of this attempt.
-    pub(crate) async fn note_coverage(&self, attempt: Attempt, text: String) -> Accepted {
-        let path = match &self.backups.lock().unwrap().latest {
-            Some((last, Backup::Saved { path, .. })) if *last == attempt => {
-                Path::new(path).join(COVERAGE_FILE)
-            }
-            _ => return Accepted { accepted: false },
-        };
-        let write = tokio::task::spawn_blocking(move || {
-            fs::write(&path, text)?;
-            File::open(path)?.sync_all()
-        });
-        // A disk that hangs must not keep this node from answering other orders.
-        let outcome = timeout(COVERAGE_PATIENCE, write).await;
-        Accepted {
-            accepted: matches!(outcome, Ok(Ok(Ok(())))),
-        }
-    }
 }
 
-fn count(copy: &Path) -> io::Result<()> {
-    match fs::remove_file(copy.join(UNCOUNTED_FILE)) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-        _ => File::open(copy)?.sync_all(),
-    }
+fn write_note(copy: &Path, name: &str, text: &str) -> io::Result<()> {
+    fs::write(copy.join(name), text)?;
+    File::open(copy.join(name))?.sync_all()?;
+    File::open(copy)?.sync_all()
 }
 
 fn holdings(node: &Node, started_at: SystemTime) -> Holdings {
-    let counters = node.counters();
     Holdings {
         started_micros: (started_at.duration_since(UNIX_EPOCH))
             .map_or(0, |it| it.as_micros() as u64),
-        rows_released: counters.rows_released,
-        disk_failures: counters.disk_failures,
+        disk_failures: node.counters().disk_failures,
         members_digest: node.members().digest(),
-        revocations_digest: node.members().digest_of_revocations(),
         has_holes: node.has_holes(),
     }
 }
@@ -324,10 +295,15 @@ pub fn create_whole(
         "it already holds something, which is never overwritten"
     );
     let parent = target.parent().context("it has no parent directory")?;
+    let existing = (parent.ancestors()).position(Path::exists);
     fs::create_dir_all(parent)?;
     let draft = target.with_added_extension("partial");
     _ = fs::remove_dir_all(&draft);
     fill(&draft).inspect_err(|_| _ = fs::remove_dir_all(&draft))?;
     fs::rename(&draft, target)?;
-    Ok(File::open(parent)?.sync_all()?)
+    // The name of each new folder is in the one above it.
+    for folder in parent.ancestors().take(1 + existing.unwrap_or(0)) {
+        File::open(folder)?.sync_all()?;
+    }
+    Ok(())
 }

@@ -30,7 +30,7 @@ use tracing_appender::non_blocking::ErrorCounter;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub use backup::{BACKUP_ID_FILE, COVERAGE_FILE, UNCOUNTED_FILE, check_backup_name, create_whole};
+pub use backup::{BACKUP_ID_FILE, COVERAGE_FILE, check_backup_name, create_whole};
 
 #[derive(Debug, Clone, clap::Args)]
 #[group(id = "admin")]
@@ -116,8 +116,8 @@ pub fn start(
         .routes(routes!(orders::settle))
         .routes(routes!(orders::retune))
         .routes(routes!(orders::prepare_backup))
+        .routes(routes!(orders::cut))
         .routes(routes!(orders::back_up))
-        .routes(routes!(orders::finish_backup))
         .routes(routes!(orders::note_coverage))
         .routes(routes!(orders::links, orders::set_links))
         .with_state(admin)

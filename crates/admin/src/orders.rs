@@ -7,13 +7,16 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use cartwheel_api::http::Problem;
+use cartwheel_ring::NodeId;
 use cartwheel_runtime::{Link, Stopped};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::Admin;
-use crate::api::{Accepted, AcceptedLoss, Backup, Outcomes, Pacing, Prepared, Retune, Settling};
-use crate::backup::{Attempt, check_backup_name};
+use crate::api::{
+    Accepted, AcceptedLoss, Backup, Cut, Outcomes, Pacing, Prepared, Retune, Settling,
+};
+use crate::backup::check_backup_name;
 use crate::roll_call::Order;
 
 /// Have every member compare its Merkle trees with the other replicas' now
@@ -85,62 +88,11 @@ pub(crate) async fn retune(
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(crate) struct Occasion {
-    /// A new number for each backup, if its name may have been used before.
-    #[serde(default)]
-    attempt: i64,
+    /// The number that `POST /v1/admin/cuts` gave.
+    cut: i64,
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub(crate) struct Counting {
-    // Gains copies that cannot be restored if they came too late; there is nothing to measure. Off because none can then be
-    // restored without a further request. `cartwheel backup` turns it on. See journal/bug-late-copy-is-restored.md.
-    /// A copy is fit to restore only once `…/made` has counted it.
-    #[serde(default)]
-    counted: bool,
-}
-
-/// Have every member copy its data to its backup directory. Repeat the request to see how far each has got
-#[utoipa::path(put, path = "/v1/admin/backups/{name}", tag = "admin",
-    params(("name" = String, Path, pattern = "^[A-Za-z0-9_-][A-Za-z0-9_.-]{0,62}$"), Occasion, Counting),
-    responses((status = 200, description = "The state of each member's copy", body = Outcomes<Backup>), Problem))]
-pub(crate) async fn back_up(
-    State(admin): State<Arc<Admin>>,
-    Path(name): Path<String>,
-    Query(Occasion { attempt }): Query<Occasion>,
-    Query(Counting { counted }): Query<Counting>,
-) -> Result<Json<Outcomes<Backup>>, Problem> {
-    check_backup_name(&name).map_err(|reason| Problem::new(StatusCode::BAD_REQUEST, reason))?;
-    let order = Order::Backup {
-        attempt: Attempt {
-            name,
-            number: attempt,
-        },
-        is_counted: counted,
-    };
-    Ok(Json(admin.call_roll(order).await?.into()))
-}
-
-/// Tell every member that the copies are made, so that it holds nothing back any more. Repeat the request until each has checked its copy
-#[utoipa::path(put, path = "/v1/admin/backups/{name}/made", tag = "admin",
-    params(("name" = String, Path), Occasion),
-    request_body(content = Option<String>, content_type = "text/plain", description = "The members whose copies are not made, one to a line"),
-    responses((status = 200, description = "The state of each member's copy", body = Outcomes<Backup>), Problem))]
-pub(crate) async fn finish_backup(
-    State(admin): State<Arc<Admin>>,
-    Path(name): Path<String>,
-    Query(Occasion { attempt }): Query<Occasion>,
-    late: String,
-) -> Result<Json<Outcomes<Backup>>, Problem> {
-    let attempt = Attempt {
-        name,
-        number: attempt,
-    };
-    let order = Order::FinishBackup { attempt, late };
-    Ok(Json(admin.call_roll(order).await?.into()))
-}
-
-/// Have every member hold back handoffs and merges, until the copies are made or the orders stop, and say what it holds
+/// Have every member say what it answers for, once that is on its disk. This is a backup's first step
 #[utoipa::path(post, path = "/v1/admin/backups", tag = "admin",
     responses((status = 200, description = "What each member answers for", body = Outcomes<Prepared>), Problem))]
 pub(crate) async fn prepare_backup(
@@ -149,14 +101,40 @@ pub(crate) async fn prepare_backup(
     Ok(Json(admin.call_roll(Order::PrepareBackup).await?.into()))
 }
 
+/// Have members set their disks aside as of one moment, for a backup. Writes wait meanwhile, for about a round trip
+#[utoipa::path(post, path = "/v1/admin/cuts", tag = "admin",
+    request_body(content = Option<String>, content_type = "text/plain", description = "The members that are to take part, one to a line"),
+    responses((status = 200, description = "Who took part", body = Cut), Problem))]
+pub(crate) async fn cut(
+    State(admin): State<Arc<Admin>>,
+    names: String,
+) -> Result<Json<Cut>, Problem> {
+    // In a task of its own, so that the barriers are lifted even if the client goes away.
+    let cut = tokio::spawn(admin.lead_cut(names.lines().map(NodeId::of).collect()));
+    Ok(Json(cut.await.map_err(|_| Stopped)??))
+}
+
+/// Have every member copy its part of a cut to its backup directory. Repeat the request to see how far each has got
+#[utoipa::path(put, path = "/v1/admin/backups/{name}", tag = "admin",
+    params(("name" = String, Path, pattern = "^[A-Za-z0-9_-][A-Za-z0-9_.-]{0,62}$"), Occasion),
+    responses((status = 200, description = "The state of each member's copy", body = Outcomes<Backup>), Problem))]
+pub(crate) async fn back_up(
+    State(admin): State<Arc<Admin>>,
+    Path(name): Path<String>,
+    Query(Occasion { cut }): Query<Occasion>,
+) -> Result<Json<Outcomes<Backup>>, Problem> {
+    check_backup_name(&name).map_err(|reason| Problem::new(StatusCode::BAD_REQUEST, reason))?;
+    let order = Order::Backup { cut, name };
+    Ok(Json(admin.call_roll(order).await?.into()))
+}
+
 /// Have every member put a statement of what a backup holds into its copy
 #[utoipa::path(put, path = "/v1/admin/backups/{name}/coverage", tag = "admin",
     params(("name" = String, Path), Occasion), request_body(content = String, content_type = "text/plain"),
     responses((status = 200, description = "Who has done so", body = Outcomes<Accepted>), Problem))]
 pub(crate) async fn note_coverage(
     State(admin): State<Arc<Admin>>,
-    Path(name): Path<String>,
-    Query(Occasion { attempt }): Query<Occasion>,
+    Query(Occasion { cut }): Query<Occasion>,
     text: String,
 ) -> Result<Json<Outcomes<Accepted>>, Problem> {
     if text.is_empty() {
@@ -165,13 +143,9 @@ pub(crate) async fn note_coverage(
             "the body must say what the backup covers",
         ));
     }
-    let attempt = Attempt {
-        name,
-        number: attempt,
-    };
     Ok(Json(
         admin
-            .call_roll(Order::NoteCoverage { attempt, text })
+            .call_roll(Order::NoteCoverage { cut, text })
             .await?
             .into(),
     ))

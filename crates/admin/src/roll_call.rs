@@ -20,7 +20,6 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::Admin;
 use crate::api::{Accepted, Outcome, Outcomes, Retune};
-use crate::backup::Attempt;
 use crate::bad_sectors::Votes;
 use crate::orders::Recency;
 
@@ -38,9 +37,10 @@ pub(crate) enum Order {
     Retune(Retune),
     Votes,
     PrepareBackup,
-    Backup { attempt: Attempt, is_counted: bool },
-    FinishBackup { attempt: Attempt, late: String },
-    NoteCoverage { attempt: Attempt, text: String },
+    RaiseBarrier { cut: i64, patience: Duration },
+    LiftBarrier { cut: i64, late: Vec<NodeId> },
+    Backup { cut: i64, name: String },
+    NoteCoverage { cut: i64, text: String },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -119,6 +119,27 @@ impl Admin {
         self: &Arc<Self>,
         order: Order,
     ) -> Result<Roll<T>, Stopped> {
+        self.call_in_rounds(order, None, ROUND).await
+    }
+
+    /// Calls only these members, and waits for each of them for about so long.
+    pub(crate) async fn call_only<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        order: Order,
+        only: &[NodeId],
+        patience: Duration,
+    ) -> Result<Roll<T>, Stopped> {
+        self.call_in_rounds(order, Some(only), patience / ROUNDS)
+            .await
+    }
+
+    async fn call_in_rounds<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        order: Order,
+        only: Option<&[NodeId]>,
+        each_round: Duration,
+    ) -> Result<Roll<T>, Stopped> {
+        let is_called = |id: &NodeId| only.is_none_or(|only| only.contains(id));
         let (me, members, reachable) = self
             .handle
             .with_node(|node, _| {
@@ -130,11 +151,16 @@ impl Admin {
         let mut silent: HashSet<_> = members
             .present()
             .map(|(id, _)| id)
-            .filter(|id| *id != me)
+            .filter(is_called)
             .collect();
         let (sender, mut receiver) = mpsc::channel(silent.len() + 1);
-        let call = self.calls.open(sender);
-        let mut said = vec![(me, self.obey(order.clone()).await?)];
+        let call = self.calls.open(sender.clone());
+        let mut said = Vec::new();
+        if is_called(&me) {
+            silent.insert(me);
+            let reply = move |reply| _ = sender.try_send((me, reply));
+            self.take_order(order.clone(), reply).await?;
+        }
 
         let aside = encode(&Aside::Order {
             call: call.number,
@@ -142,11 +168,10 @@ impl Admin {
         });
         for round in 0..ROUNDS {
             // Those thought to be unreachable get one chance, and are not waited for a second time.
-            silent.retain(|id| round == 0 || reachable.contains(id));
-            silent
-                .iter()
+            silent.retain(|id| round == 0 || only.is_some() || *id == me || reachable.contains(id));
+            (silent.iter().filter(|id| **id != me))
                 .for_each(|id| self.handle.send_aside(*id, aside.clone()));
-            let deadline = Instant::now() + ROUND;
+            let deadline = Instant::now() + each_round;
             while !silent.is_empty()
                 && let Ok(Some((from, reply))) = timeout_at(deadline, receiver.recv()).await
             {
@@ -169,9 +194,10 @@ impl Admin {
         while let Some((from, bytes)) = asides.recv().await {
             match serde_json::from_slice(&bytes) {
                 Ok(Aside::Order { call, order }) => {
-                    let reply = self.obey(order).await?;
-                    self.handle
-                        .send_aside(from, encode(&Aside::Reply { call, reply }));
+                    let handle = self.handle.clone();
+                    let reply =
+                        move |reply| handle.send_aside(from, encode(&Aside::Reply { call, reply }));
+                    self.take_order(order, reply).await?;
                 }
                 Ok(Aside::Reply { call, reply }) => {
                     if let Some(replies) = self.calls.open.lock().unwrap().get(&call) {
@@ -184,6 +210,21 @@ impl Admin {
             }
         }
         Ok(())
+    }
+
+    /// Orders are obeyed in turn, but for the one that waits for the disk.
+    async fn take_order(
+        self: &Arc<Self>,
+        order: Order,
+        reply: impl FnOnce(Box<RawValue>) + Send + 'static,
+    ) -> Result<(), Stopped> {
+        if matches!(order, Order::PrepareBackup) {
+            let admin = self.clone();
+            tokio::spawn(async move { admin.obey(order).await.map(reply) });
+            Ok(())
+        } else {
+            self.obey(order).await.map(reply)
+        }
     }
 
     async fn obey(self: &Arc<Self>, order: Order) -> Result<Box<RawValue>, Stopped> {
@@ -209,16 +250,12 @@ impl Admin {
             }
             Order::Votes => to_raw_value(&self.handle.with_node(|node, _| Votes::of(node)).await?),
             Order::PrepareBackup => to_raw_value(&self.prepare_backup().await?),
-            Order::NoteCoverage { attempt, text } => {
-                to_raw_value(&self.note_coverage(attempt, text).await)
+            Order::RaiseBarrier { cut, patience } => {
+                to_raw_value(&self.raise_barrier(cut, patience).await?)
             }
-            Order::Backup {
-                attempt,
-                is_counted,
-            } => to_raw_value(&self.back_up(attempt, is_counted).await?),
-            Order::FinishBackup { attempt, late } => {
-                to_raw_value(&self.finish_backup(attempt, &late).await?)
-            }
+            Order::LiftBarrier { cut, late } => to_raw_value(&self.lift_barrier(cut, &late)),
+            Order::Backup { cut, name } => to_raw_value(&self.back_up(cut, name)),
+            Order::NoteCoverage { cut, text } => to_raw_value(&self.note_coverage(cut, text).await),
         };
         Ok(reply.expect("replies are plain data"))
     }

@@ -3,12 +3,9 @@
 //! An [`Attempt`] has the rules, and this module makes its reads and writes. Claims are saved on a majority of the
 //! guest's owners, and every read of that cart is a strict read of a majority, so of two attempts one sees the other.
 
-use std::time::{Duration, Instant};
-
 use cartwheel_causal::{Attempt, Change, Row, Step};
 use cartwheel_protocol::{Edit, Evidence, Found, Read, Refusal, Reply, Request, Write};
 use cartwheel_ring::Key;
-use tokio::time::sleep;
 
 use crate::check::{self, MAX_CHANGES, MAX_QUANTITY, Wrong};
 use crate::fields;
@@ -18,9 +15,6 @@ use crate::store::{self, Failure, Store};
 
 /// An attempt claims anew when its lines have changed under it, but only so often.
 const MOST_READS: usize = 9;
-/// The copies of a backup are hard links, and take under a second, unless they go to another file system.
-const BACKUP_PATIENCE: Duration = Duration::from_secs(5);
-const BACKUP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Why a merge could not be exact. This attempt has moved nothing.
 #[derive(Debug, thiserror::Error)]
@@ -125,7 +119,6 @@ impl Merge {
             merged.degraded = saved.degraded;
         }
         if !planned.clearing.is_empty() {
-            wait_for_backup(store).await?;
             let write = write(&self.guest, planned.clearing);
             let mut saved = store.write(client, write).await?;
             own_writes.remember(&self.guest, &mut saved);
@@ -253,20 +246,6 @@ impl Merge {
                     });
                 }
             }
-        }
-    }
-}
-
-/// While a backup's copies are being made, a late one could get the clearing although the early ones lack the graft. A graft that
-/// was saved before this node heard of the backup is older than every copy.
-async fn wait_for_backup(store: &Store) -> Result<(), Failure> {
-    let began = Instant::now();
-    loop {
-        match (store.handle.with_node(|node, now| node.holds_merges(now))).await {
-            Ok(false) => return Ok(()),
-            Ok(true) if began.elapsed() < BACKUP_PATIENCE => sleep(BACKUP_POLL_INTERVAL).await,
-            Ok(true) => return Err(Failure::MergeHeldBack),
-            Err(_) => return Err(Failure::WriteStopped),
         }
     }
 }

@@ -47,10 +47,6 @@ pub enum Failure {
         "the write was saved, but so long after the old deadline that the key may have expired first; read it to find out"
     )]
     RenewedLate,
-    #[error(
-        "the guest's lines are in the cart, but stay in the guest's too while a backup is being made; repeat the merge later"
-    )]
-    MergeHeldBack,
 }
 
 pub struct Store {

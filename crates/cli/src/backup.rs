@@ -1,17 +1,15 @@
 //! `cartwheel backup` and `cartwheel restore`.
 
 use std::collections::{BTreeMap, HashSet};
-use std::fs::{self, File};
-use std::io;
+use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use cartwheel_admin::api::{self, Outcomes, Prepared};
-use cartwheel_admin::{
-    BACKUP_ID_FILE, COVERAGE_FILE, UNCOUNTED_FILE, check_backup_name, create_whole,
-};
-use cartwheel_storage::{mark_restored, restored_as};
+use cartwheel_admin::{BACKUP_ID_FILE, COVERAGE_FILE, check_backup_name, create_whole};
+use cartwheel_storage::{copy_synced, mark_restored, restored_as};
 use serde_json::json;
 
 use crate::client::{Client, Connection, encode, fetch_overview};
@@ -19,8 +17,14 @@ use crate::coverage::{Coverage, Covers, Witness};
 use crate::text::table;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
-const SILENCE_PATIENCE: Duration = Duration::from_secs(3);
+/// Polls are counted, and not seconds, so that a pause of the command is not taken for the nodes' silence.
+const MOST_SILENT_POLLS: usize = 5;
 const AGREEMENT_PATIENCE: Duration = Duration::from_secs(15);
+/// Each holds up the cluster's writes for a moment.
+const MOST_CUTS: usize = 3;
+const PAUSE_BETWEEN_CUTS: Duration = Duration::from_secs(1);
+/// Backups of disk format 4 have this in a copy that was made too late to fit the others.
+const UNCOUNTED_FILE: &str = "uncounted";
 
 #[derive(clap::Args)]
 pub struct Backup {
@@ -35,34 +39,17 @@ impl Backup {
         check_backup_name(&self.name).map_err(anyhow::Error::msg)?;
         let client = self.connection.open()?;
         let shape = fetch_overview(&client)?.shape;
-        let before = prepare(&client)?;
-        let (name, attempt) = (encode(&self.name), UNIX_EPOCH.elapsed()?.as_micros());
-        let copies = make_copies(&client, (&name, attempt), &before)?;
-
-        let witness = |(name, copy): (&String, &api::Backup)| Witness {
-            name: name.clone(),
-            before: before
-                .nodes
-                .iter()
-                .find(|said| said.node == *name)
-                .map(|said| said.outcome.clone()),
-            after: if let api::Backup::Saved { holdings, .. } = copy {
-                Some(*holdings)
-            } else {
-                None
-            },
-            held_back: matches!(
-                copy,
-                api::Backup::Saved {
-                    held_back: true,
-                    ..
-                }
-            ),
-        };
-        let witnesses: Vec<_> = copies.iter().map(witness).collect();
+        let (cut, mut witnesses) = cut(&client, &shape)?;
+        let name = encode(&self.name);
+        let path = format!("/v1/admin/backups/{name}?cut={cut}");
+        let copies = make_copies(&client, &path, &witnesses)?;
+        for witness in &mut witnesses {
+            let is_saved = matches!(copies[&witness.name], api::Backup::Saved { .. });
+            witness.after.take_if(|_| !is_saved);
+        }
         let coverage = Coverage::of(&witnesses, &shape);
         let statement = coverage.describe();
-        let path = format!("/v1/admin/backups/{name}/coverage?attempt={attempt}");
+        let path = format!("/v1/admin/backups/{name}/coverage?cut={cut}");
         let noted = client.send::<Outcomes<api::Accepted>>("PUT", &path, &[], statement.as_bytes());
 
         self.connection
@@ -70,7 +57,7 @@ impl Backup {
                 let rows = copies.iter().map(|(node, copy)| match copy {
                     api::Backup::Saved { path, .. } => [node.clone(), path.clone()],
                     api::Backup::Failed { reason } => [node.clone(), format!("failed: {reason}")],
-                    api::Backup::Running | api::Backup::Checking => {
+                    api::Backup::Running => {
                         unreachable!("every copy was waited for")
                     }
                 });
@@ -94,8 +81,7 @@ impl Backup {
 }
 
 /// Asks until the nodes agree on who the members are, or it is plain that they will not soon.
-fn prepare(client: &Client) -> Result<Outcomes<Prepared>> {
-    let began = Instant::now();
+fn prepare(client: &Client, began: Instant) -> Result<Outcomes<Prepared>> {
     loop {
         let outcomes: Outcomes<Prepared> = client.send("POST", "/v1/admin/backups", &[], &[])?;
         let lists: HashSet<_> = outcomes
@@ -110,78 +96,62 @@ fn prepare(client: &Client) -> Result<Outcomes<Prepared>> {
     }
 }
 
-/// Returns how each member's copy ended, also for those who were members only at the start or only later.
-fn make_copies(
-    client: &Client,
-    (name, attempt): (&str, u128),
-    before: &Outcomes<Prepared>,
-) -> Result<BTreeMap<String, api::Backup>> {
-    let path = format!("/v1/admin/backups/{name}?attempt={attempt}&counted=true");
-    let prepared = before.nodes.iter().map(|said| said.node.clone());
-    let mut copies = poll(client, (&path, ""), prepared.collect(), |state| {
-        matches!(state, api::Backup::Running)
-    })?;
-    for name in &before.unreachable {
-        copies.entry(name.clone()).or_default();
-    }
-
-    // A copy that is made from here on may have the end of a move whose beginning no other has.
-    let (made, late): (Vec<_>, Vec<_>) = copies.keys().cloned().partition(|name| {
-        matches!(
-            copies[name],
-            Some(api::Backup::Checking | api::Backup::Saved { .. })
-        )
-    });
-    let path = format!("/v1/admin/backups/{name}/made?attempt={attempt}");
-    let is_checking = |state: &_| matches!(state, api::Backup::Checking);
-    let awaited = HashSet::from_iter(made.iter().cloned());
-    let checked = poll(client, (&path, &late.join("\n")), awaited, is_checking)?;
-    for (name, state) in checked {
-        let copy = copies.entry(name.clone()).or_default();
-        if made.contains(&name) {
-            *copy = state;
+/// Has the members cut their disks, and again if another cut might hold more. Returns the last cut's number.
+fn cut(client: &Client, shape: &api::Shape) -> Result<(i64, Vec<Witness>)> {
+    let mut cuts_left = MOST_CUTS;
+    let began = Instant::now();
+    loop {
+        let before = prepare(client, began)?;
+        // Writes wait for each node that is asked, so ask none that has just been silent.
+        let names = Vec::from_iter(before.nodes.iter().map(|said| &*said.node)).join("\n");
+        let cut: api::Cut = client.send("POST", "/v1/admin/cuts", &[], names.as_bytes())?;
+        cuts_left -= 1;
+        let witnesses = Witness::all(&before, &cut.members);
+        let is_the_best = match Coverage::of(&witnesses, shape).covers {
+            Covers::EveryWrite => true,
+            Covers::WritesNotDegraded => !before.unreachable.is_empty(),
+            Covers::SomeWrites => false,
+        };
+        if is_the_best || cuts_left == 0 {
+            return Ok((cut.cut, witnesses));
         }
+        std::thread::sleep(PAUSE_BETWEEN_CUTS);
     }
-    let ended = |copy| match copy {
-        Some(ended @ (api::Backup::Saved { .. } | api::Backup::Failed { .. })) => ended,
-        _ => api::Backup::Failed {
-            reason: "unreachable".into(),
-        },
-    };
-    Ok((copies.into_iter().map(|(name, copy)| (name, ended(copy)))).collect())
 }
 
-/// Repeats an order until no node is busy, and each of `awaited` has said so or fallen silent. Returns what each member said last.
-fn poll(
+/// Repeats the order until each node that has a part in the cut has ended its copy, or fallen silent. Returns how every member's ended.
+fn make_copies(
     client: &Client,
-    (path, body): (&str, &str),
-    mut awaited: HashSet<String>,
-    is_busy: impl Fn(&api::Backup) -> bool,
-) -> Result<BTreeMap<String, Option<api::Backup>>> {
-    let mut states = BTreeMap::from_iter(awaited.iter().map(|name| (name.clone(), None)));
-    let mut last_busy = Instant::now();
+    path: &str,
+    witnesses: &[Witness],
+) -> Result<BTreeMap<String, api::Backup>> {
+    let (mut copies, mut awaited) = (BTreeMap::new(), BTreeMap::new());
+    for Witness { name, after, .. } in witnesses {
+        awaited.extend(after.map(|_| (name, 0)));
+        let reason = match after {
+            Some(_) => "it fell silent while it made its copy".into(),
+            None => "it is unreachable, or did not answer in time".into(),
+        };
+        copies.insert(name.clone(), api::Backup::Failed { reason });
+    }
     loop {
-        let Outcomes::<api::Backup> { nodes, unreachable } =
-            client.send("PUT", path, &[], body.as_bytes())?;
-        for name in unreachable {
-            states.entry(name).or_default();
-        }
-        for api::Outcome { node, outcome } in nodes {
-            let state = states.entry(node.clone()).or_default();
-            // A finished copy stays good, whatever becomes of its node.
-            if matches!(state, Some(api::Backup::Saved { .. })) {
-                continue;
+        let said: Outcomes<api::Backup> = client.send("PUT", path, &[], &[])?;
+        for api::Outcome { node, outcome } in said.nodes {
+            match (awaited.get_mut(&node), outcome) {
+                (None, _) => {}
+                (Some(silent_for), api::Backup::Running) => *silent_for = 0,
+                (Some(_), ended) => {
+                    awaited.remove(&node);
+                    copies.insert(node, ended);
+                }
             }
-            if is_busy(&outcome) {
-                awaited.insert(node);
-                last_busy = Instant::now();
-            } else {
-                awaited.remove(&node);
-            }
-            *state = Some(outcome);
         }
-        if awaited.is_empty() || last_busy.elapsed() > SILENCE_PATIENCE {
-            return Ok(states);
+        awaited.retain(|_, silent_for| {
+            *silent_for += 1;
+            *silent_for <= MOST_SILENT_POLLS
+        });
+        if awaited.is_empty() {
+            return Ok(copies);
         }
         std::thread::sleep(POLL_INTERVAL);
     }
@@ -281,11 +251,20 @@ impl Restore {
     }
 
     fn name_of_new_cluster(&self) -> Result<String> {
-        // A plain copy of a data directory has no id.
-        let id = || {
-            fs::read_to_string(self.backup.join(BACKUP_ID_FILE)).unwrap_or_else(|_| "copy".into())
+        let id_file = self.backup.join(BACKUP_ID_FILE);
+        let name = match (self.name.clone(), fs::read_to_string(&id_file)) {
+            (Some(name), _) => name,
+            // A plain copy of a data directory has no id.
+            (None, Err(error)) if error.kind() == ErrorKind::NotFound => {
+                ensure!(
+                    !self.backup.join(COVERAGE_FILE).try_exists()?,
+                    "{} is missing, so this node would not join the backup's others. Copy that file from any of them",
+                    id_file.display()
+                );
+                "copy".into()
+            }
+            (None, id) => id.with_context(|| format!("cannot read {}", id_file.display()))?,
         };
-        let name = self.name.clone().unwrap_or_else(id);
         cartwheel_runtime::check_name("the new cluster's name", &name)
             .map_err(anyhow::Error::msg)?;
         ensure!(
@@ -294,19 +273,4 @@ impl Restore {
         );
         Ok(name)
     }
-}
-
-fn copy_synced(from: &Path, to: &Path) -> io::Result<()> {
-    if from.is_dir() {
-        fs::create_dir(to)?;
-        fs::set_permissions(to, std::os::unix::fs::PermissionsExt::from_mode(0o700))?;
-        for entry in fs::read_dir(from)? {
-            let name = entry?.file_name();
-            copy_synced(&from.join(&name), &to.join(name))?;
-        }
-    } else {
-        // Not `fs::copy`, which would make the node's files as read-only as an archive's may be.
-        io::copy(&mut File::open(from)?, &mut File::create(to)?)?;
-    }
-    File::open(to)?.sync_all()
 }

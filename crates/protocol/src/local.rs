@@ -111,9 +111,6 @@ pub(crate) struct Local {
     pub leases: Leases,
     pub chains: Chains,
     pub marks: Marks,
-    /// On the driver's clock. See [`Node::keep_rows`](crate::Node::keep_rows).
-    pub keeps_rows_until: Time,
-    pub holds_merges_until: Time,
     pub pacer: Pacer,
     pub links: Links,
     pub markers: Markers,
@@ -184,8 +181,6 @@ impl Local {
             leases: Leases::default(),
             chains: Chains::default(),
             marks: Marks::default(),
-            keeps_rows_until: now,
-            holds_merges_until: now,
             pacer: Pacer::new(settings.pacing, now),
             links: Links::new(dc, layout.datacenters.len()),
             markers: Markers::default(),

@@ -337,21 +337,6 @@ impl Node {
         self.background.settle(&mut self.local, now, within)
     }
 
-    /// Goes on handing rows off, but deletes none for this long from now. A row that moved while a backup was being made
-    /// could be in no node's copy.
-    pub fn keep_rows(&mut self, now: Time, how_long: Duration) {
-        self.local.keeps_rows_until = now + how_long;
-    }
-
-    /// The same for the lines that a merge moves out of a guest's cart. It is for the driver to make merges wait.
-    pub fn hold_merges(&mut self, now: Time, how_long: Duration) {
-        self.local.holds_merges_until = now + how_long;
-    }
-
-    pub fn holds_merges(&self, now: Time) -> bool {
-        now < self.local.holds_merges_until
-    }
-
     /// The partitions in which this node counts toward a read quorum.
     pub fn voting_partitions(&self) -> impl Iterator<Item = Partition> {
         let votes = |partition: &Partition| {

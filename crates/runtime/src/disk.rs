@@ -1,4 +1,4 @@
-//! The disk work that blocks: syncing batches, opening the disk again after a failure, the scrub, and erasing.
+//! The disk work that blocks: syncing batches, cutting for a backup, opening the disk again after a failure, the scrub, and erasing.
 
 use std::io;
 use std::sync::mpsc as blocking;
@@ -12,6 +12,7 @@ use cartwheel_storage::Storage;
 use tokio::sync::mpsc;
 
 use crate::FoundingNote;
+use crate::barrier::CutJob;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const LAST_BACKOFF: Duration = Duration::from_secs(2);
@@ -40,6 +41,7 @@ pub(crate) enum DiskEvent {
 
 enum Job {
     Commit(Batch),
+    Cut(CutJob),
     Reopen(Recovery),
     WriteNote(FoundingNote),
 }
@@ -53,7 +55,7 @@ enum Report {
 /// Dropping it waits for the batch in flight.
 pub(crate) struct DiskThreads {
     storage: Storage,
-    /// One of each at the most.
+    /// One of each at the most, and a cut for each backup.
     jobs: blocking::Sender<Job>,
     reports: mpsc::UnboundedReceiver<Report>,
     is_reopening: bool,
@@ -94,6 +96,15 @@ impl DiskThreads {
         self.jobs
             .send(Job::Commit(batch))
             .expect("the writer outlives its queue");
+    }
+
+    /// The cut has the batch in flight, and no later one.
+    pub fn cut(&self, job: CutJob) {
+        if !self.is_reopening {
+            self.jobs
+                .send(Job::Cut(job))
+                .expect("the writer outlives its queue");
+        }
     }
 
     /// The note is written before any later batch, and so before the node confirms anything.
@@ -154,6 +165,7 @@ impl Worker {
                         tracing::debug!(millis = began.elapsed().as_millis(), "a commit was slow");
                     }
                 }
+                Job::Cut(job) => job.run(self.storage.clone()),
                 Job::WriteNote(note) => write_note(note),
                 Job::Reopen(recovery) => {
                     // A full disk may open and then fail again at once, so the backoff outlasts a success.
@@ -225,7 +237,7 @@ fn rest_between_attempts(jobs: &blocking::Receiver<Job>, time: Duration) -> bool
             write_note(note);
             true
         }
-        Ok(_) => unreachable!("a node without a disk yields no batch"),
+        Ok(_) => unreachable!("a node without a disk yields no batch, and makes no cut"),
         Err(error) => error == blocking::RecvTimeoutError::Timeout,
     }
 }
@@ -257,7 +269,7 @@ mod tests {
     use cartwheel_storage::{Identity, Options};
 
     use super::*;
-    use crate::ClusterFile;
+    use crate::{Barrier, ClusterFile};
 
     fn storage_in(dir: &tempfile::TempDir) -> Storage {
         let identity = Identity {
@@ -301,5 +313,50 @@ mod tests {
             poll_fn(|cx| disk.poll_event(cx)).await,
             DiskEvent::Synced
         ));
+    }
+
+    #[tokio::test]
+    async fn no_commit_beyond_a_cut_is_reported_while_its_barrier_stands() {
+        let (dir, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let no_scrub = Scrub {
+            bytes_per_second: 0,
+            rest_between_passes: Duration::ZERO,
+        };
+        let mut disk = DiskThreads::start(&storage_in(&dir), no_scrub).unwrap();
+        let put = |value: &'static str| Batch {
+            edits: vec![Edit::Put {
+                key: "cart".into(),
+                value: value.into(),
+            }],
+        };
+        let synced = async |disk: &mut DiskThreads| {
+            assert!(matches!(
+                poll_fn(|cx| disk.poll_event(cx)).await,
+                DiskEvent::Synced
+            ));
+        };
+
+        let (barrier, cut, job) = Barrier::new(Duration::from_secs(3600));
+        disk.commit(put("in flight"));
+        disk.cut(job);
+        synced(&mut disk).await;
+        disk.commit(put("later"));
+        let cut = cut.await.unwrap().unwrap();
+        let early = tokio::time::timeout(Duration::from_millis(200), synced(&mut disk));
+        assert!(early.await.is_err() && barrier.lift());
+        synced(&mut disk).await;
+        std::fs::remove_dir(&copy).unwrap();
+        cut.move_to(copy.path()).unwrap();
+        assert_eq!(
+            storage_in(&copy).get(b"cart").unwrap().unwrap(),
+            "in flight"
+        );
+
+        let (forgotten, cut, job) = Barrier::new(Duration::from_millis(10));
+        disk.cut(job);
+        disk.commit(put("last"));
+        synced(&mut disk).await;
+        assert!(!forgotten.lift());
+        cut.await.unwrap().unwrap();
     }
 }

@@ -4,6 +4,7 @@ use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
 use cartwheel_protocol::{MessagesSent, Node, PauseDetector, PauseEpoch, Reply, Request, Time};
@@ -12,6 +13,7 @@ use cartwheel_storage::Storage;
 use cartwheel_transport::Control;
 use tokio::sync::{mpsc, oneshot, watch};
 
+use crate::barrier::{Barrier, CutJob, PendingCut};
 use crate::meter::Meter;
 use crate::{ClusterFile, ContextKeys, clock};
 
@@ -66,6 +68,7 @@ pub(crate) enum Errand {
     Run(Box<Work>),
     ReadMessagesSent(oneshot::Sender<MessagesSent>),
     Send(Aside),
+    Cut(CutJob),
 }
 
 /// The driver's ends of a handle's channels.
@@ -185,6 +188,15 @@ impl Handle {
         let errand = Errand::Run(Box::new(|node, now| _ = reply.send(work(node, now))));
         self.0.errands.send(errand).await.map_err(|_| Stopped)?;
         result.await.map_err(|_| Stopped)
+    }
+
+    /// Cuts the node's disk for a backup. Once this returns, nothing that the cut lacks is reported as on disk, until the
+    /// barrier is lifted or its `life` is over.
+    pub async fn cut_disk(&self, life: Duration) -> Result<(Barrier, PendingCut), Stopped> {
+        let (barrier, cut, job) = Barrier::new(life);
+        (self.0.errands.send(Errand::Cut(job)).await).map_err(|_| Stopped)?;
+        // Errands are run in order, so the writer has the job by then.
+        self.with_node(|_, _| (barrier, cut)).await
     }
 
     /// What the node has sent to its peers so far, by kind of message.

@@ -5,6 +5,7 @@
 //! in memory, and scrub the disk or open it again.
 
 mod admission;
+mod barrier;
 pub mod clock;
 mod cluster_file;
 mod context_keys;
@@ -24,6 +25,7 @@ mod revocation;
 mod rhythm;
 mod seeds;
 
+pub use barrier::{Barrier, PendingCut};
 pub use cartwheel_protocol::{Departure, PauseEpoch};
 pub use cartwheel_transport::{
     AdmissionKey, Control, Dropped, FIRST_REMOVAL_NUMBER, Link, NodeKey, Revocation, Sent, Sockets,

@@ -208,10 +208,18 @@ impl Directory {
         self.root.join(self.label.folder())
     }
 
-    /// Makes `root` a data directory of the same node, and returns where its engine's files go.
-    pub fn replicate(&self, root: &Path) -> io::Result<PathBuf> {
-        self.label.write(root)?;
-        Ok(root.join(self.label.folder()))
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
+    /// Where the engine's files go in another data directory of the same node.
+    pub fn engine_under(&self, root: &Path) -> PathBuf {
+        root.join(self.label.folder())
+    }
+
+    /// Makes `root` a data directory of the same node.
+    pub fn replicate(&self, root: &Path) -> io::Result<()> {
+        self.label.write(root)
     }
 
     fn is_new(&self) -> io::Result<bool> {

@@ -292,15 +292,20 @@ impl Engine {
         Ok(())
     }
 
-    /// Makes `folder` an engine that holds every commit so far, while others go on.
-    pub fn copy_to(&self, folder: &Path) -> Result<(), DiskError> {
+    /// Makes `folder` an engine that holds every commit so far, and none that begins after `noted` is called. Those go on meanwhile.
+    pub fn copy_to(&self, folder: &Path, noted: impl FnOnce()) -> Result<(), DiskError> {
         let mut writer = self.writer.lock();
         self.start_flush(&mut writer, OldLog::Keep)?;
-        let flush = writer.latest_flush.clone();
+        // The flush counts as under way until the tables are copied, so that no later one gets into them.
+        let copied = Flush::default();
+        let flush = mem::replace(&mut writer.latest_flush, copied.clone());
         drop(writer);
-        let last_commit = flush.wait().clone()?;
-        self.layers.tables.copy_to(folder)?;
-        Log::create(folder, last_commit).map_err(failed)
+        noted();
+        let flushed = flush.wait().clone();
+        let outcome = (flushed.clone()).and_then(|_| self.layers.tables.copy_to(folder));
+        _ = copied.set(flushed.clone());
+        outcome?;
+        Log::create(folder, flushed?).map_err(failed)
     }
 
     pub fn close(self) -> Unflushed {

@@ -53,6 +53,21 @@ pub fn build_folder(
         })
 }
 
+/// Copies a file, or a folder with all that it holds, and syncs the copy.
+pub fn copy_synced(from: &Path, to: &Path) -> io::Result<()> {
+    if from.is_dir() {
+        create_private(to)?;
+        for entry in fs::read_dir(from)? {
+            let name = entry?.file_name();
+            copy_synced(&from.join(&name), &to.join(name))?;
+        }
+    } else {
+        // Not `fs::copy`, which would make a node's files as read-only as an archive's may be.
+        io::copy(&mut File::open(from)?, &mut File::create(to)?)?;
+    }
+    sync(to)
+}
+
 pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
     fs::rename(from, to)?;
     sync_name(to)

@@ -12,6 +12,7 @@
 //! A read that fails is not damage: the disk stays closed until it works again, or its `sectors` are given up.
 
 mod buffer;
+mod cut;
 mod directory;
 mod engine;
 mod files;
@@ -27,8 +28,10 @@ mod table_file;
 mod tables;
 mod verify;
 
+pub use cut::Cut;
 pub use directory::{Identity, OpenError, RESTORED_AS, check_format, mark_restored, restored_as};
 pub use engine::{Options, Stats};
+pub use files::copy_synced;
 pub use original::Reread;
 pub use scrub::Scrubbed;
 pub use storage::{BackupError, Storage};

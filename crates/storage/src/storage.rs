@@ -9,9 +9,10 @@ use bytes::Bytes;
 use cartwheel_disk::{Batch, Disk, DiskError, FinishedRead, Read, Target, TryError, Visitor};
 use parking_lot::{Mutex, RwLock};
 
+use crate::cut::Cut;
 use crate::directory::{Directory, Identity, OpenError};
 use crate::engine::{Engine, Options, Stats, Unflushed};
-use crate::files::{build_folder, failed};
+use crate::files::failed;
 use crate::original::{self, Reread};
 use crate::salvage;
 use crate::scrub::{Scrub, Scrubbed};
@@ -79,6 +80,9 @@ impl Storage {
     ) -> Result<Self, OpenError> {
         let create = |folder: &Path| Engine::create(folder, &options, |_| Ok(Mark::default()));
         let directory = Directory::claim(dir.as_ref(), &identity, create)?;
+        if let Err(error) = Cut::delete_all_in(directory.root()) {
+            tracing::warn!(%error, "cannot delete what is left of an unfinished backup");
+        }
         let storage = Self(Arc::new(Shared {
             open: RwLock::default(),
             closed: Mutex::default(),
@@ -248,23 +252,21 @@ impl Storage {
         })
     }
 
-    /// Makes `dir`, which must not exist, a data directory that holds every commit so far. Commits
-    /// go on meanwhile. To restore, start the same node on it.
-    ///
-    /// On the same file system the two share their tables by hard links, and so share any damage.
+    /// Sets aside a data directory that holds every commit so far, and none that begins after `noted` is called. Those go
+    /// on meanwhile.
+    pub fn cut(&self, noted: impl FnOnce()) -> Result<Cut, DiskError> {
+        let directory = &self.0.directory;
+        let cut = Cut::begin_in(directory.root()).map_err(failed)?;
+        let engine = directory.engine_under(&cut.folder);
+        // Trouble with the copy is no reason to stop using this disk.
+        self.guarded(|open| Ok(open.engine.copy_to(&engine, noted)))??;
+        directory.replicate(&cut.folder).map_err(failed)?;
+        Ok(cut)
+    }
+
+    /// Makes a [`Self::cut`], and [moves](Cut::move_to) it to `dir`.
     pub fn backup(&self, dir: impl AsRef<Path>) -> Result<(), BackupError> {
-        let dir = dir.as_ref();
-        if dir.exists() {
-            return Err(BackupError::Exists(dir.into()));
-        }
-        let copy = |open: &Open| {
-            build_folder(dir, |dir| {
-                open.engine
-                    .copy_to(&self.0.directory.replicate(dir).map_err(failed)?)
-            })
-        };
-        // Trouble at the destination is no reason to stop using this disk.
-        Ok(self.guarded(|open| Ok(copy(open)))??)
+        self.cut(|| ())?.move_to(dir.as_ref())
     }
 
     /// All zero while the disk is unusable.

@@ -114,17 +114,14 @@ impl Retune {
     }
 }
 
-/// Two of these from one node show whether it may have let go of any row in between.
+/// Two of these from one node show whether what it said at the first still held at the second.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize, ToSchema)]
 pub struct Holdings {
-    /// When the process started, since 1970. The counts below start again with it.
+    /// When the process started, since 1970. The count below starts again with it.
     pub started_micros: u64,
-    pub rows_released: u64,
     pub disk_failures: u64,
     /// Equal for equal member lists.
     pub members_digest: u64,
-    /// It changes when a member is removed.
-    pub revocations_digest: u64,
     /// A salvage may have missed rows that no other member has.
     pub has_holes: bool,
 }
@@ -141,20 +138,23 @@ pub struct Prepared {
     pub catching_up: u64,
 }
 
+/// The members' disks as of one moment, which they keep for a minute.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Cut {
+    /// The number by which to ask for copies of it.
+    pub cut: i64,
+    /// Those that took no part count as unreachable.
+    pub members: Outcomes<Holdings>,
+}
+
 /// How far a node has got with a backup.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "state", rename_all = "snake_case")]
 pub enum Backup {
     Running,
-    /// The copy is made, and its files are being read through.
-    Checking,
     Saved {
         /// On the node's own machine.
         path: String,
-        /// As they were once the copy was made.
-        holdings: Holdings,
-        /// From the backup's start until it was told that every copy was made, it held back handoffs and merges without a break.
-        held_back: bool,
     },
     Failed {
         reason: String,

@@ -89,8 +89,7 @@ impl From<Failure> for Problem {
             | Failure::MayBeStale
             | Failure::Backlogged
             | Failure::MayLackOwnWrite
-            | Failure::ReadStopped
-            | Failure::MergeHeldBack => StatusCode::SERVICE_UNAVAILABLE,
+            | Failure::ReadStopped => StatusCode::SERVICE_UNAVAILABLE,
         };
         Self::new(status, failure)
     }

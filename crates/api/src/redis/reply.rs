@@ -132,7 +132,6 @@ impl Reply {
             ) => "ERR",
             Failure::Refused(Refusal::Unconfirmed { .. })
             | Failure::WriteStopped
-            | Failure::MergeHeldBack
             | Failure::RenewedLate => UNCONFIRMED,
             Failure::Inexact(_) => UNAVAILABLE,
             Failure::Refused(Refusal::Unavailable | Refusal::OnlyDegraded)

@@ -2,16 +2,14 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
-use std::process::{Child, Stdio};
+use std::path::PathBuf;
+use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cartwheel_harness::{Client, Cluster, Spec, wait_for};
 use cartwheel_runtime::ClusterFile;
-use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
 use serde_json::{Value, json};
 
 use crate::{Run, cartwheel, expect_in, spec};
@@ -383,9 +381,9 @@ fn a_copy_holds_the_rows_that_its_node_had_yet_to_sync() -> Result<()> {
     let mut backup = cartwheel(&cluster, "backup slow")
         .stdout(Stdio::null())
         .spawn()?;
-    let copy_of = |name| cluster.node(name).data_dir.join("backups/slow").join(name);
-    let (east, west) = (copy_of("east-1"), copy_of("west-1"));
-    cluster.wait_for("another node's copy", |_| Ok(fs::metadata(&east)?))?;
+    let west = cluster.node("west-1").data_dir.join("backups/slow/west-1");
+    // Long enough for a cut that did not wait for the sync.
+    std::thread::sleep(Duration::from_secs(1));
     cluster.mend_disk("west-1")?;
     backup.wait()?;
     cluster.wait_for("the copy", |_| Ok(fs::metadata(&west)?))?;
@@ -398,225 +396,24 @@ fn a_copy_holds_the_rows_that_its_node_had_yet_to_sync() -> Result<()> {
     Ok(())
 }
 
-/// Begins the backup `slow`, and waits until every node but west-1 has made its copy. That one's follows once its disk is mended.
-fn begin_backup_with_a_late_copy(cluster: &mut Cluster, vault: &Path) -> Result<Child> {
-    cluster.rig_reads("west-1")?;
-    cluster.kill("west-1")?;
-    cluster.restart("west-1")?;
-    cluster.settle()?;
-    let key = key_whose_owners(cluster, true)?;
-    cluster.hang_syncs("west-1")?;
-    cluster.client("west-1").add(&key, "pen", 1)?.json()?;
-    cluster.wait_for("a row that waits for a sync", |cluster| {
-        let copies = cluster.client("west-1").replicas(&format!("carts/{key}"))?;
-        ensure!(copies.contains(&("west-1".into(), json!({"pen": 1}))));
-        Ok(())
-    })?;
-    let backup = cartwheel(cluster, "backup slow --json")
-        .stdout(Stdio::piped())
-        .spawn()?;
-    for name in cluster.names_except(&["west-1"]) {
-        cluster.wait_for("a copy", |_| {
-            Ok(fs::metadata(vault.join("slow").join(&name))?)
-        })?;
-    }
-    Ok(backup)
-}
-
-/// The name of an unused cart, of which west-1 is an owner or not.
-fn key_whose_owners(cluster: &Cluster, include_west_1: bool) -> Result<String> {
-    loop {
-        let key = rand::random::<u64>().to_string();
-        let owners = cluster.client("east-1").replicas(&format!("carts/{key}"))?;
-        if owners.iter().any(|(name, _)| name == "west-1") == include_west_1 {
-            return Ok(key);
-        }
-    }
-}
-
-fn with_vault(vault: &Path) -> Result<Cluster> {
-    Cluster::start(Spec {
-        node_args: vec![format!("--backup-dir={}", vault.display())],
-        ..spec(2)
-    })
-}
-
+/// Backups of disk format 4 marked a copy so if it might have the end of a merge whose beginning no other had.
 #[test]
-fn a_guests_lines_are_in_the_backup_though_they_were_merged_between_two_copies() -> Result<()> {
-    merge_between_two_copies(false)
-}
-
-mod known_issues {
-    #[test]
-    #[should_panic = "the backup lacks the guest's lines"]
-    fn a_guests_lines_are_in_the_backup_though_they_were_merged_through_a_node_that_restarted() {
-        super::merge_between_two_copies(true).unwrap();
-    }
-}
-
-fn merge_between_two_copies(restarts: bool) -> Result<()> {
-    let vault = tempfile::tempdir()?;
-    let mut cluster = with_vault(vault.path())?;
-    let (guest, shopper) = (
-        key_whose_owners(&cluster, true)?,
-        key_whose_owners(&cluster, false)?,
-    );
-    cluster
-        .client("east-1")
-        .add(&format!("{guest}?w=3"), "mug", 2)?
-        .json()?;
-    let owners = cluster
-        .client("east-1")
-        .replicas(&format!("carts/{guest}"))?;
-    let is_owner = owners.iter().any(|(name, _)| name == "central-1");
-    let via = if is_owner { "central-2" } else { "central-1" };
-    let merge = |cluster: &Cluster| {
-        let path = format!("/v1/carts/{shopper}/merge-from/{guest}");
-        cluster.client(via).send("POST", &path, &[], &[])?.json()
-    };
-    let items = |cluster: &Cluster, key: &str| {
-        let cart = cluster.client("east-1").cart(&format!("{key}?strict=true"));
-        anyhow::Ok(cart?.json()?["items"].take())
-    };
-
-    let mut backup = begin_backup_with_a_late_copy(&mut cluster, vault.path())?;
-    // Its next order would have the node hold merges back again.
-    let command = Pid::from_raw(backup.id() as i32);
-    if restarts {
-        kill(command, Signal::SIGSTOP)?;
-        cluster.kill(via)?;
-        cluster.restart(via)?;
-        cluster.wait_for("the merge", merge)?;
-        kill(command, Signal::SIGCONT)?;
-    }
-    cluster.wait_for("the lines to reach the shopper", |cluster| {
-        _ = merge(cluster);
-        ensure!(items(cluster, &shopper)? == json!({"mug": 2}));
-        Ok(())
+fn a_copy_that_is_marked_as_uncounted_or_has_lost_its_id_is_not_restored() -> Result<()> {
+    let cluster = Cluster::start(Spec {
+        datacenters: vec!["east".into()],
+        ..spec(1)
     })?;
-    cluster.mend_disk("west-1")?;
-    ensure!(backup.wait()?.success() || restarts);
-    cluster.wait_for("the late copy", |_| {
-        Ok(fs::metadata(vault.path().join("slow/west-1"))?)
-    })?;
-    cluster.wait_for("the merge to end", merge)?;
-    assert_eq!(items(&cluster, &guest)?, json!({}));
-
-    cluster.kill_all(&cluster.names())?;
-    for node in cluster.nodes() {
-        fs::remove_dir_all(&node.data_dir)?;
-        // The copy of a node that restarted was not counted.
-        let salvage = if restarts { " --salvage" } else { "" };
-        cartwheel(&cluster, &format!("restore{salvage} --data-dir"))
-            .arg(&node.data_dir)
-            .arg(vault.path().join("slow").join(&node.name))
-            .text()?;
-    }
-    cluster.restart_all(&cluster.names())?;
-    cluster.settle()?;
-    assert_eq!(
-        items(&cluster, &guest)?,
-        json!({"mug": 2}),
-        "the backup lacks the guest's lines"
-    );
-    cluster.wait_for("the merge to be repeated", merge)?;
-    assert_eq!(items(&cluster, &shopper)?, json!({"mug": 2}));
-    Ok(())
-}
-
-/// The restored cluster would go by the late copy, and shut the removed node out with its rows.
-#[test]
-fn a_backup_fails_if_a_member_is_removed_between_two_copies() -> Result<()> {
-    let vault = tempfile::tempdir()?;
-    let mut cluster = with_vault(vault.path())?;
-    let backup = begin_backup_with_a_late_copy(&mut cluster, vault.path())?;
-    // So that the command has heard of its copy.
-    std::thread::sleep(Duration::from_secs(1));
-    cluster.kill("central-2")?;
-    cluster.wait_for("the removal", |cluster| {
-        cartwheel(cluster, "remove central-2 --yes --no-wait").text()
-    })?;
-    cluster.mend_disk("west-1")?;
-    cluster.wait_for("a copy", |_| {
-        Ok(fs::metadata(vault.path().join("slow/west-1"))?)
-    })?;
-    let said: Value = serde_json::from_slice(&backup.wait_with_output()?.stdout)?;
-    assert_eq!(said["coverage"]["covers"], "some_writes", "{said}");
-    Ok(())
-}
-
-#[test]
-fn a_node_that_has_made_its_copy_leaves_only_once_all_have() -> Result<()> {
-    let vault = tempfile::tempdir()?;
-    let mut cluster = with_vault(vault.path())?;
-    let mut client = cluster.client("east-1");
-    for key in 0..50 {
-        client.add(&key.to_string(), "mug", 1)?.json()?;
-    }
-    cluster.settle()?;
-    let mut order = |method, path: &str| {
-        let response = client.send(method, &format!("/v1/admin/{path}"), &[], &[]);
-        response?.json()
-    };
-    order("POST", "backups")?;
-    cluster.wait_for("a copy", |_| {
-        order("PUT", "backups/slow")?;
-        Ok(fs::metadata(vault.path().join("slow/east-2"))?)
-    })?;
-    order("POST", "members/east-2/leave")?;
-    for _ in 0..20 {
-        order("PUT", "backups/slow")?;
-        std::thread::sleep(Duration::from_millis(500));
-        ensure!(
-            cluster.client("east-2").get("/v1/admin/status").is_ok(),
-            "it has left"
-        );
-    }
-    order("PUT", "backups/slow/made")?;
-    ensure!(cluster.expect_departure("east-2")?.success());
-    Ok(())
-}
-
-/// It may have the end of a merge whose beginning no other copy has.
-#[test]
-fn a_copy_that_was_made_after_the_backup_gave_up_on_it_is_not_restored() -> Result<()> {
-    let vault = tempfile::tempdir()?;
-    let mut cluster = with_vault(vault.path())?;
-    let mut backup = begin_backup_with_a_late_copy(&mut cluster, vault.path())?;
-    cluster.cut_off(&["west-1"])?;
-    backup.wait()?;
-    cluster.heal()?;
-    cluster.mend_disk("west-1")?;
-    let copy = vault.path().join("slow/west-1");
-    cluster.wait_for("the copy", |_| Ok(fs::metadata(&copy)?))?;
+    cartwheel(&cluster, "backup old").text()?;
+    let copy = cluster.node("east-1").data_dir.join("backups/old/east-1");
     let mut restore = cartwheel(&cluster, "restore --data-dir");
-    restore.arg(vault.path().join("restored")).arg(copy);
+    restore.arg(cluster.dir().join("restored")).arg(&copy);
+    fs::write(copy.join("uncounted"), "")?;
     expect_in(&restore.complaint()?, "did not count");
-    Ok(())
-}
 
-#[test]
-fn a_backup_that_another_has_overtaken_does_not_begin_again() -> Result<()> {
-    let vault = tempfile::tempdir()?;
-    let cluster = with_vault(vault.path())?;
-    let states = |name: &str| {
-        let path = format!("/v1/admin/backups/{name}");
-        let said = cluster
-            .client("east-1")
-            .send("PUT", &path, &[], &[])?
-            .json()?;
-        let nodes = said["nodes"].as_array().into_iter().flatten();
-        anyhow::Ok(Vec::from_iter(
-            nodes.map(|it| it["outcome"]["state"].clone()),
-        ))
-    };
-    for name in ["first", "second"] {
-        wait_for("the copies", spec(2).patience, || {
-            ensure!(states(name)? == ["saved"; 6]);
-            Ok(())
-        })?;
-    }
-    assert!(states("first")?.iter().all(|state| state == "failed"));
+    // It would be a cluster of its own, apart from the backup's other copies.
+    fs::remove_file(copy.join("uncounted"))?;
+    fs::remove_file(copy.join("backup-id"))?;
+    expect_in(&restore.complaint()?, "backup-id is missing");
     Ok(())
 }
 
@@ -639,25 +436,6 @@ fn a_backup_ends_though_every_sync_of_one_volume_is_slow() -> Result<()> {
     Ok(())
 }
 
-/// An earlier build's command never says that the copies are made.
-#[test]
-fn a_copy_that_no_command_means_to_count_is_restored() -> Result<()> {
-    let vault = tempfile::tempdir()?;
-    let mut cluster = with_vault(vault.path())?;
-    let copy = vault.path().join("plain/east-1");
-    cluster
-        .client("east-1")
-        .send("PUT", "/v1/admin/backups/plain", &[], &[])?
-        .json()?;
-    cluster.wait_for("the copy", |_| Ok(fs::metadata(&copy)?))?;
-    let mut restore = cartwheel(&cluster, "restore --data-dir");
-    restore
-        .arg(vault.path().join("restored"))
-        .arg(copy)
-        .text()
-        .map(drop)
-}
-
 #[test]
 fn a_backup_that_is_abandoned_fails_no_merge() -> Result<()> {
     let mut cluster = Cluster::start(spec(1))?;
@@ -665,35 +443,10 @@ fn a_backup_that_is_abandoned_fails_no_merge() -> Result<()> {
     let mut client = cluster.client("east-1");
     client.add("guest", "mug", 1)?.json()?;
     client.send("POST", "/v1/admin/backups", &[], &[])?.json()?;
+    let names = cluster.names().join("\n");
+    client
+        .send("POST", "/v1/admin/cuts", &[], names.as_bytes())?
+        .json()?;
     let merged = client.send("POST", "/v1/carts/ada/merge-from/guest", &[], &[])?;
     merged.json().map(drop)
-}
-
-#[test]
-fn a_hold_that_has_lapsed_is_not_mended_by_another_backups_start() -> Result<()> {
-    let cluster = Cluster::start(Spec {
-        datacenters: vec!["east".into()],
-        ..spec(1)
-    })?;
-    let order = |method, path: &str| {
-        let path = format!("/v1/admin/backups{path}");
-        anyhow::Ok(
-            cluster
-                .client("east-1")
-                .send(method, &path, &[], &[])?
-                .json()?["nodes"][0]["outcome"]
-                .take(),
-        )
-    };
-    order("POST", "")?;
-    order("PUT", "/first")?;
-    std::thread::sleep(Duration::from_secs(5));
-    order("POST", "")?;
-    let held_back = wait_for("the copy", spec(1).patience, || {
-        order("PUT", "/first/made")?["held_back"]
-            .as_bool()
-            .context("it is not saved")
-    })?;
-    assert!(!held_back);
-    Ok(())
 }

@@ -75,7 +75,7 @@ fn back_up(cluster: &Cluster, ledger: &Ledger) -> Result<(Value, Vec<Saved>)> {
     let coverage = serde_json::from_slice::<Value>(&output.stdout)?["coverage"].take();
     ensure!(output.status.success() == (coverage["covers"] != "some_writes"));
     let count = |list: &str| coverage[list].as_array().map_or(0, Vec::len);
-    claimed.retain(|saved| count("missing") + count("let_rows_go") < 2 || !saved.is_degraded);
+    claimed.retain(|saved| count("missing") + count("in_doubt") < 2 || !saved.is_degraded);
     ensure!(claimed.len() >= 300);
     Ok((coverage, claimed))
 }
@@ -181,7 +181,7 @@ fn back_up_and_restore_after_restarting(restarted: &str) -> Result<Value> {
         back_up(&cluster, &ledger)
     })?;
     assert_eq!(coverage["missing"], json!(["west-2"]));
-    assert_eq!(coverage["let_rows_go"], json!([]));
+    assert_eq!(coverage["in_doubt"], json!([]));
 
     restore(&mut cluster, &vault.path().join("outage"), &coverage)?;
     let after = Ledger::default();

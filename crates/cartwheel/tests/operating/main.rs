@@ -1,6 +1,7 @@
 //! What an operator does, done to real processes with the real tools.
 
 mod backup;
+mod backup_cut;
 mod backup_in_outage;
 mod commands;
 mod dashboard;

@@ -601,10 +601,6 @@ impl Handoff {
     }
 
     fn release(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
-        if local.real_now < local.keeps_rows_until {
-            // The partition stays a stray, so a later handoff comes back to these rows.
-            return Ok(());
-        }
         local.partitions.stop_answering(self.partition);
         (local.partitions).disown_copy(self.partition, &local.view, &mut local.store);
         local.marks.note_release(self.partition, local.now);

@@ -49,6 +49,45 @@ fn a_backup_under_load_holds_whole_commits_and_all_earlier_ones() {
 }
 
 #[test]
+fn a_cut_has_no_later_commit_though_those_fill_the_buffer() {
+    let (node, elsewhere) = (Node::new(), tempfile::tempdir().unwrap());
+    let storage = open_with_buffer(node.dir.path(), 1 << 10);
+    storage.commit(&rows(0..100, 0)).unwrap();
+    let cut = thread::scope(|threads| {
+        storage.cut(|| {
+            storage.commit(&rows(0..100, 1)).unwrap();
+            threads.spawn(|| storage.commit(&rows(0..100, 2)).unwrap());
+            // Long enough for a flush that did not wait for the cut.
+            thread::sleep(std::time::Duration::from_millis(500));
+        })
+    });
+    let backup = elsewhere.path().join("backup");
+    cut.unwrap().move_to(&backup).unwrap();
+    let expected = (0..100).map(|n| (key(n), value(n, 0))).collect();
+    assert!(everything(&open(&backup)).unwrap() == expected);
+}
+
+#[test]
+fn a_cut_goes_to_another_file_system_and_none_is_left_behind() {
+    let (node, in_memory) = (Node::new(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let entries = || fs::read_dir(node.dir.path()).unwrap().count();
+    let storage = node.open();
+    storage.commit(&rows([0], 0)).unwrap();
+    let (before, backup) = (entries(), in_memory.path().join("backup"));
+    storage.backup(&backup).unwrap();
+    verify(&backup).unwrap();
+    assert_eq!(open(&backup).get(&key(0)).unwrap(), Some(value(0, 0)));
+    assert_eq!(entries(), before);
+
+    // As if the process were killed.
+    std::mem::forget(storage.cut(|| ()).unwrap());
+    drop(storage);
+    assert_eq!(entries(), before + 1);
+    node.open();
+    assert_eq!(entries(), before);
+}
+
+#[test]
 fn a_bad_destination_does_not_stop_the_disk() {
     let (node, elsewhere) = (Node::new(), tempfile::tempdir().unwrap());
     let storage = node.open();

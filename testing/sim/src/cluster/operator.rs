@@ -142,11 +142,6 @@ impl Cluster {
         is_taken
     }
 
-    /// Tells a node what a backup does before any copy is made.
-    pub fn keep_rows(&mut self, host: Host, how_long: std::time::Duration) {
-        self.drive(host, |node, now| node.keep_rows(now, how_long));
-    }
-
     /// A thief has `via`, and tells it to remove `host`. The operator wants nothing of the kind.
     pub fn forge_removal(&mut self, host: Host, via: Host) {
         let name = self.machines[host].member.name.clone();

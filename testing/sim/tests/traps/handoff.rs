@@ -37,22 +37,6 @@ fn a_fallback_keeps_its_hint_until_every_owner_has_it() {
     assert_eq!(cluster.shows(c, &key), "1 mug");
 }
 
-/// The owners may have made their copies before the hint came, and the fallbacks may make theirs after it has gone.
-#[test]
-fn a_hint_is_delivered_and_not_let_go_while_a_backup_is_made() {
-    let key = cart("k");
-    let (mut cluster, owners, fallbacks) = hinted(&key);
-    for fallback in &fallbacks {
-        cluster.keep_rows(*fallback, seconds(30));
-    }
-    cluster.mend_all();
-    cluster.run_for(seconds(29));
-    assert_eq!(cluster.holders(&key).len(), owners.len() + fallbacks.len());
-    cluster.run_for(seconds(20));
-    assert_eq!(cluster.holders(&key).len(), owners.len());
-    cluster.finish();
-}
-
 #[test]
 fn a_hint_never_expires() {
     let key = cart("k");
