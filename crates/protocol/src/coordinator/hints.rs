@@ -52,10 +52,13 @@ pub(super) struct Holders(SmallVec<[NodeId; 2]>);
 
 impl Holders {
     pub fn extend(&mut self, local: &Local, named: impl IntoIterator<Item = NodeId>) {
-        let is_known = |it: &NodeId| local.view.members().get(*it).is_some();
-        self.0.extend(named.into_iter().filter(is_known));
-        self.0.sort_unstable();
-        self.0.dedup();
+        for node in named {
+            if let Err(place) = self.0.binary_search(&node)
+                && local.view.members().get(node).is_some()
+            {
+                self.0.insert(place, node);
+            }
+        }
     }
 
     pub fn is_empty(&self) -> bool {
