@@ -1,6 +1,7 @@
 """Runs every check side by side, on the cores that this process may use. Each job's output is kept in target/test-logs."""
 
 import argparse
+import fcntl
 import json
 import os
 import shutil
@@ -52,6 +53,10 @@ def main() -> int:
     parts = options.parts or (["storms", "simulated", "live"] if options.match else PARTS)
     plan = Plan(set(parts), options.match, json.loads(TIMES.read_text()))
     pool = Pool(cores, live_groups(cores, options.live_cores), LOGS)
+    try:
+        fcntl.flock(os.open(__file__, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        sys.exit("scripts/test is already running in this checkout, and two runs would share their cores and logs")
     shutil.rmtree(LOGS, ignore_errors=True)
     for stop in signal.SIGINT, signal.SIGTERM, signal.SIGHUP:
         signal.signal(stop, lambda *_: sys.exit(f"Stopped while running: {', '.join(it.job.name for it in pool.running)}"))

@@ -22,9 +22,9 @@ PARTS = {
 }
 SETTINGS = tomllib.loads((Path(__file__).parents[2] / ".config/tests.toml").read_text())
 
-# A test that computes for this many seconds would end last if it had to share a core, so it yields to nothing.
+# A storm that computes for this many seconds would end last if it had to share a core, so it yields to nothing.
 LONG = 100
-LONG_NICENESS, BUILD_NICENESS, SHORT_NICENESS = 1, 10, 19
+LONG_NICENESS, BUILD_NICENESS, SHORT_NICENESS = 1, 13, 19
 
 
 def totals(output: str) -> list[tuple[int, int]]:
@@ -112,7 +112,8 @@ class Plan:
         if part_of(name) == "live":
             job.kind, job.limit = Kind.ALONE if is_listed(name, "alone") else Kind.LIVE, 20 * 60
         else:
-            job.niceness, job.limit = LONG_NICENESS if job.seconds >= LONG else SHORT_NICENESS, 120 * 60
+            is_long_storm = part_of(name) == "storms" and job.seconds >= LONG
+            job.niceness, job.limit = LONG_NICENESS if is_long_storm else SHORT_NICENESS, 120 * 60
         return job
 
 
