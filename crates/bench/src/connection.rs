@@ -20,6 +20,8 @@ pub struct Flight {
     pub due: i64,
     /// Its first coordinator died under it.
     pub failed_over: bool,
+    /// Its number with the shop workload's judge, while a node has it.
+    pub case: Option<usize>,
 }
 
 pub enum Broken {
@@ -41,7 +43,7 @@ pub struct Connection {
     unsent: Vec<u8>,
     /// The start of a reply whose end has not arrived.
     undecoded: Vec<u8>,
-    is_greeted: bool,
+    greetings_awaited: usize,
     pub flights: VecDeque<Flight>,
 }
 
@@ -63,13 +65,13 @@ impl Connection {
             session: session.map(Box::new),
             unsent,
             undecoded: Vec::new(),
-            is_greeted: false,
+            greetings_awaited: wire.greetings(),
             flights: VecDeque::new(),
         })
     }
 
     pub fn is_greeted(&self) -> bool {
-        self.is_greeted
+        self.greetings_awaited == 0
     }
 
     pub fn queue(&mut self, flight: Flight, wire: &dyn Wire) {
@@ -134,9 +136,9 @@ impl Connection {
                     Err(Undecoded::Incomplete) => break,
                     Err(Undecoded::Garbled) => return Err(garbled()),
                 };
-                match (self.is_greeted, answer.kind) {
+                match (self.is_greeted(), answer.kind) {
                     (true, _) => answered(self.flights.pop_front().ok_or_else(garbled)?, answer),
-                    (false, Kind::Ready) => self.is_greeted = true,
+                    (false, Kind::Ready) => self.greetings_awaited -= 1,
                     (false, _) => return Err(Broken::Closed),
                 }
                 rest = &rest[length..];

@@ -9,10 +9,12 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Exp1;
 
+use crate::check::shop::Judge;
 use crate::connection::Flight;
+use crate::lookout::Lookout;
 use crate::options::Load;
 use crate::pool::Pool;
-use crate::request::{Answer, CartId, Kind, Request};
+use crate::request::{Answer, CartId, Kind};
 use crate::ring::Ring;
 use crate::tally::Tally;
 use crate::workload::{Operation, Outcome, Ranks, Shoppers};
@@ -55,6 +57,8 @@ pub struct Lane {
     audits_all: bool,
     load: Load,
     pub shoppers: Shoppers,
+    /// Only in the shop workload.
+    judge: Option<(Judge, Lookout)>,
     pool: Pool,
     latest_ring: Arc<Mutex<Arc<Ring>>>,
     in_flight: usize,
@@ -73,8 +77,10 @@ impl Lane {
         ranks: Ranks,
         overlap: bool,
         latest_ring: &Arc<Mutex<Arc<Ring>>>,
+        lookout: Option<Lookout>,
     ) -> Result<Self> {
         let ring = lock(latest_ring).clone();
+        let shoppers = Shoppers::new(load, ranks, overlap);
         Ok(Self {
             tally: Arc::new(Mutex::new(Tally::new(load, &ring))),
             noted: 0..0,
@@ -82,7 +88,8 @@ impl Lane {
             written: Vec::new(),
             audits_all: true,
             load: load.clone(),
-            shoppers: Shoppers::new(load, ranks, overlap),
+            judge: shoppers.judge().zip(lookout),
+            shoppers,
             pool: Pool::new(load, ring)?,
             latest_ring: latest_ring.clone(),
             in_flight: 0,
@@ -174,6 +181,10 @@ impl Lane {
 
     /// Reads every cart, which must now show every saved write, degraded or not.
     pub fn audit(&mut self) -> Result<()> {
+        while (self.judge.as_ref()).is_some_and(|(judge, _)| judge.is_behind()) {
+            self.review();
+            std::thread::sleep(TICK);
+        }
         let deadline = Instant::now() + Duration::from_secs(self.load.audit_patience);
         let is_audited = |index: &usize| self.audits_all || self.was_written[*index];
         let mut carts: Vec<usize> = (0..self.shoppers.carts_in_use())
@@ -237,7 +248,7 @@ impl Lane {
     fn launch(&mut self, operation: Operation, due: i64) {
         self.in_flight += 1;
         if self.noted.contains(&due)
-            && matches!(operation.request, Request::Write { .. })
+            && !operation.request.is_read()
             && !std::mem::replace(&mut self.was_written[operation.index], true)
         {
             self.written.push(operation.cart);
@@ -246,10 +257,11 @@ impl Lane {
             operation,
             due,
             failed_over: false,
+            case: None,
         });
     }
 
-    fn route(&mut self, flight: Flight) {
+    fn route(&mut self, mut flight: Flight) {
         let (ring, is_up) = (&self.pool.ring, |node| self.pool.is_up(node));
         let dcs = self
             .shoppers
@@ -267,6 +279,9 @@ impl Lane {
             self.shoppers.resend(&flight.operation, age);
             self.has_retried |= self.load.idempotency_keys;
         }
+        if let Some((judge, _)) = &mut self.judge {
+            flight.case = judge.send(&flight.operation, node, Instant::now());
+        }
         self.pool.send(node, flight);
     }
 
@@ -280,15 +295,26 @@ impl Lane {
             self.route(flight);
         }
         for flight in std::mem::take(&mut self.pool.stranded) {
+            if let Some(((judge, _), case)) = self.judge.as_mut().zip(flight.case) {
+                judge.lose(case, Instant::now());
+            }
             self.route(Flight {
                 failed_over: true,
                 ..flight
             });
         }
-        let mut tally = None;
+        let (mut tally, mut sequels) = (None, Vec::new());
         self.pool.poll(TICK, |flight, answer, dc, arrival| {
             self.in_flight -= 1;
-            let outcome = self.shoppers.hear(&flight.operation, answer);
+            let outcome = match &mut self.judge {
+                Some((judge, _)) => {
+                    judge.hear(flight.case, &flight.operation, answer, Instant::now())
+                }
+                None => self.shoppers.hear(&flight.operation, answer),
+            };
+            if matches!(outcome, Outcome::Saved) {
+                sequels.extend(flight.operation.sequel().map(|it| (it, arrival)));
+            }
             answered(
                 tally.get_or_insert_with(|| lock(&self.tally)),
                 flight,
@@ -301,6 +327,16 @@ impl Lane {
         drop(tally);
         for why in self.pool.garbled.drain(..) {
             lock(&self.tally).wrong(why);
+        }
+        for (operation, due) in sequels {
+            self.launch(operation, self.clock.at(due));
+        }
+        self.review();
+    }
+
+    fn review(&mut self) {
+        if let Some((judge, lookout)) = &mut self.judge {
+            judge.review(&lookout.latest(), &mut lock(&self.tally));
         }
     }
 

@@ -5,11 +5,12 @@
 //!
 //! - `workload` decides what shoppers ask, and `check` judges what they are told. Neither does any I/O.
 //! - `lane` keeps the schedule; `ring`, `pool`, `connection` and `wire` get requests there and back.
-//! - `survey` follows the cluster's membership and CPU time; `tally` and `report` hold the results.
+//! - `survey` follows the cluster's membership and CPU time, and `lookout` its faults; `tally` and `report` hold the results.
 
 mod check;
 mod connection;
 mod lane;
+mod lookout;
 mod options;
 mod pool;
 mod report;
@@ -30,6 +31,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 
 use crate::lane::{Clock, Lane, lock};
+use crate::lookout::Lookout;
 pub use crate::options::{Load, Options, Workload};
 pub use crate::report::{Percentiles, Report};
 pub use crate::request::CartId;
@@ -138,17 +140,28 @@ impl Bench {
         load: &Load,
         fill: fn(&mut Lane) -> Result<()>,
     ) -> Result<Self> {
+        load.validate()?;
         rlimit::increase_nofile_limit(u64::MAX)?;
-        let survey = Survey::new(load.token.clone(), load.tls.clone());
+        let survey = Arc::new(Survey::new(load.token.clone(), load.tls.clone()));
         let (ring, status) = survey.discover(seeds)?;
         let ring = Arc::new(Mutex::new(Arc::new(ring)));
+        let lookout = (load.workload == Workload::Shop)
+            .then(|| Lookout::start(survey.clone(), ring.clone(), status.replicas));
         let ranks = (0..load.threads).map(|thread| Ranks {
             first: load.shard.index + load.shard.count * thread,
             step: load.shard.count * load.threads,
             end: load.carts(),
         });
         let lanes = ranks.filter(|ranks| ranks.count() > 0);
-        let lanes = lanes.map(|ranks| Lane::new(load, ranks, status.quorums_overlap(), &ring));
+        let lanes = lanes.map(|ranks| {
+            Lane::new(
+                load,
+                ranks,
+                status.quorums_overlap(),
+                &ring,
+                lookout.clone(),
+            )
+        });
         let lanes: Vec<Lane> = lanes.collect::<Result<_>>()?;
         ensure!(
             !lanes.is_empty(),
@@ -158,7 +171,7 @@ impl Bench {
         let mut bench = Self {
             load: load.clone(),
             lanes,
-            survey: survey.into(),
+            survey,
             ring,
             server_cpu_seconds: 0.0,
         };

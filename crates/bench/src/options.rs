@@ -8,6 +8,7 @@ use clap::{Args, ValueEnum};
 use crate::tls::Tls;
 
 #[derive(Args, Clone, Debug)]
+#[command(args_override_self = true)]
 pub struct Options {
     /// The HTTP address of any node. The others are found through it.
     #[arg(
@@ -93,7 +94,7 @@ pub struct Load {
     #[arg(long, default_value_t = 2, value_parser = at_least(1u64))]
     pub threads: u64,
 
-    /// The most connections from a thread to a node, for reads and again for writes
+    /// The most connections from a thread to a node, for reads and again for writes, or for both in a shop
     /// [default: 1 pipelined, otherwise 512].
     #[arg(long, value_parser = at_least(1usize))]
     pub connections: Option<usize>,
@@ -143,6 +144,21 @@ impl Load {
         )
     }
 
+    /// Refuses flags that do not go together.
+    pub fn validate(&self) -> anyhow::Result<()> {
+        if self.workload == Workload::Shop {
+            anyhow::ensure!(
+                self.driver != Driver::Http,
+                "--workload shop sends Redis commands; use --driver pipelined or unpipelined"
+            );
+            anyhow::ensure!(
+                !self.after && !self.idempotency_keys,
+                "--workload shop sends hash commands, which have no place for --after or --idempotency-keys"
+            );
+        }
+        Ok(())
+    }
+
     pub(crate) fn carts(&self) -> u64 {
         if self.workload.is_hot_cart() {
             1
@@ -156,6 +172,9 @@ impl Load {
 pub enum Workload {
     /// Zipf 0.99 over carts of five lines; writes are 70% add, 15% set, 10% remove and 5% clear.
     Holiday,
+    /// The same mix as an unmodified shop sends it: HGETALL, and HINCRBY, HSET, HDEL or DEL, with an EXPIRE after
+    /// every write but DEL, all on the same connections. A stale read is wrong whatever R and W are.
+    Shop,
     /// One cart of 20 items, through every node.
     HotCart,
     /// The same, with ever-new items added and the old ones removed.

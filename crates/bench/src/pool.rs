@@ -2,7 +2,8 @@
 //!
 //! Two costs pull against each other. Each write to a socket costs both ends a system call, so requests for a
 //! node travel in batches. But replies keep their order, so one slow request holds up all behind it. A batch
-//! therefore takes a connection that is idle, where there is one, and reads never queue behind writes.
+//! therefore takes a connection that is idle, where there is one, and reads never queue behind writes. In the shop
+//! workload they do, because a shop has one pool for both.
 //!
 //! A node whose connection breaks, or that stays silent too long, is down: its requests are handed back to
 //! be sent elsewhere, and it gets no more until it answers a greeting.
@@ -16,13 +17,14 @@ use mio::{Events, Poll, Token};
 use slab::Slab;
 
 use crate::connection::{Broken, Connection, Flight};
-use crate::options::{Driver, Load};
-use crate::request::{Answer, Request};
+use crate::options::{Driver, Load, Workload};
+use crate::request::Answer;
 use crate::ring::Ring;
 use crate::tls::Tls;
 use crate::wire::Wire;
 use crate::wire::http::Http;
 use crate::wire::redis::Redis;
+use crate::wire::shop::Shop;
 
 const GREETING_INTERVAL: Duration = Duration::from_millis(500);
 const PATROL_INTERVAL: Duration = Duration::from_millis(50);
@@ -62,6 +64,7 @@ pub struct Pool {
     pub stranded: Vec<Flight>,
     pub garbled: Vec<String>,
     driver: Driver,
+    is_shop: bool,
     wire: Box<dyn Wire>,
     tls: Option<Tls>,
     bundle_limit: usize,
@@ -79,16 +82,20 @@ pub struct Pool {
 
 impl Pool {
     pub fn new(load: &Load, ring: Arc<Ring>) -> io::Result<Self> {
+        let is_shop = load.workload == Workload::Shop;
+        let redis = Redis {
+            token: load.token.clone(),
+        };
         let mut pool = Self {
             ring: Arc::default(),
             stranded: Vec::new(),
             garbled: Vec::new(),
             driver: load.driver,
+            is_shop,
             wire: match load.driver {
                 Driver::Http => Box::new(Http::new(load.token.as_deref())),
-                Driver::Pipelined | Driver::Unpipelined => Box::new(Redis {
-                    token: load.token.clone(),
-                }),
+                _ if is_shop => Box::new(Shop(redis)),
+                Driver::Pipelined | Driver::Unpipelined => Box::new(redis),
             },
             tls: load.tls.clone(),
             bundle_limit: load.connections.unwrap_or(match load.driver {
@@ -127,8 +134,8 @@ impl Pool {
 
     /// Queues a request. The next `poll` sends it.
     pub fn send(&mut self, node: usize, flight: Flight) {
-        let is_read = matches!(flight.operation.request, Request::Read { .. });
-        let kind = if is_read { READS } else { WRITES };
+        let joins_reads = self.is_shop || flight.operation.request.is_read();
+        let kind = if joins_reads { READS } else { WRITES };
         let peer = &mut self.peers[node];
         if peer.in_flight == 0 {
             peer.silent_since = Instant::now();

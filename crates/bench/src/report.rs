@@ -154,24 +154,32 @@ impl fmt::Display for Report {
                 "failed over: {count} requests, median {median:.0} ms, longest {longest:.0} ms"
             )?;
         }
+        let is_shop = counts.expires > 0;
+        let perhaps = if is_shop { "perhaps " } else { "" };
         let lines = counts.lines_read as f64 / counts.reads.max(1) as f64;
         let exact = percent(counts.exact_reads, counts.reads);
         writeln!(
             f,
-            "reads: {} checked, {exact:.1}% of them exactly; {} degraded; {lines:.1} lines each",
+            "reads: {} checked, {exact:.1}% of them exactly; {} {perhaps}degraded; {lines:.1} lines each",
             counts.reads, counts.degraded_reads
         )?;
         let edits = percent(counts.edits, counts.writes);
         writeln!(
             f,
-            "writes: {}, {edits:.1}% with a context; {} degraded",
+            "writes: {}, {edits:.1}% with a context; {} {perhaps}degraded",
             counts.writes, counts.degraded_writes
         )?;
-        writeln!(
-            f,
-            "own add missed: {} of {} reads",
-            counts.own_adds_missed, counts.own_adds_expected
-        )?;
+        if is_shop {
+            writeln!(f, "EXPIREs: {}, each timed as a write", counts.expires)?;
+            let owed = counts.reads_owed_degraded_writes;
+            writeln!(f, "reads that had to show degraded writes: {owed}")?;
+        } else {
+            writeln!(
+                f,
+                "own add missed: {} of {} reads",
+                counts.own_adds_missed, counts.own_adds_expected
+            )?;
+        }
         let exact = percent(counts.exactly_audited_carts, counts.audited_carts);
         writeln!(
             f,

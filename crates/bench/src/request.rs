@@ -29,6 +29,30 @@ pub enum Request {
         changes: SmallVec<[Change; 1]>,
         idempotency_key: Option<u64>,
     },
+    Hash(HashCommand),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum HashCommand {
+    GetAll,
+    /// `HINCRBY`, `HSET`, `HDEL` or `DEL`.
+    Change(Change),
+    Expire,
+}
+
+impl Request {
+    pub fn is_read(&self) -> bool {
+        matches!(self, Self::Read { .. } | Self::Hash(HashCommand::GetAll))
+    }
+
+    /// Whether it sets, removes or clears.
+    pub fn is_edit(&self) -> bool {
+        match self {
+            Self::Write { context, .. } => context.is_some(),
+            Self::Hash(HashCommand::Change(change)) => !matches!(change, Change::Add(..)),
+            _ => false,
+        }
+    }
 }
 
 pub type ItemName = [u8; 16];
@@ -47,6 +71,8 @@ pub struct Answer {
 pub enum Kind {
     Cart,
     Saved,
+    /// A hash command's integer, or nil.
+    Number(Option<u64>),
     Refused,
     /// The reply to a greeting.
     #[default]

@@ -10,12 +10,14 @@ use anyhow::{Context, Result, anyhow, bail};
 use cartwheel_admin_client::{Client, Member, Status};
 use rand::seq::{IndexedRandom, IteratorRandom};
 
+use crate::check::shop::Glance;
+use crate::request::CartId;
 use crate::ring::{DataCenter, Node, PARTITIONS, Ring};
 use crate::tls::Tls;
 use crate::wire::redis::{self, Redis, SlotRange};
 use crate::wire::{Undecoded, Wire};
 
-const TIMEOUT: Duration = Duration::from_secs(1);
+pub const TIMEOUT: Duration = Duration::from_secs(1);
 const SCRAPING_THREADS: usize = 32;
 
 pub struct Survey {
@@ -166,23 +168,49 @@ impl Survey {
                 .ok()?;
             Some((node, metrics.sum("process_cpu_seconds_total", &[])?))
         };
-        let members: Vec<usize> = ring
-            .dcs
-            .iter()
-            .flat_map(|dc| &dc.members)
-            .copied()
-            .collect();
-        std::thread::scope(|scope| {
-            let groups = members.chunks(members.len().div_ceil(SCRAPING_THREADS).max(1));
-            let threads: Vec<_> = groups
-                .map(|group| scope.spawn(|| group.iter().filter_map(scrape).collect::<Vec<_>>()))
-                .collect();
-            threads
-                .into_iter()
-                .flat_map(|thread| thread.join().expect("scraping does not panic"))
-                .collect()
+        ask_members(ring, scrape)
+    }
+
+    /// Reads each member's counts of degraded answers, and has it read a cart from all of its `owners`.
+    pub fn glances(&self, ring: &Ring, owners: usize) -> Vec<Glance> {
+        ask_members(ring, |&node| {
+            let client = self.client(&ring.nodes[node].advertised[0]);
+            let degraded = client.metrics().ok().and_then(|metrics| {
+                let count = |name| metrics.sum(name, &[]).map(|it| it as u64);
+                Some([
+                    count("cartwheel_degraded_reads_total")?,
+                    count("cartwheel_degraded_writes_total")?,
+                ])
+            });
+            // It is strict, so as not to count among the degraded reads itself.
+            let cart = CartId::new(rand::random(), 0);
+            let probe = format!("/v1/carts/{cart}?r={owners}&strict=true");
+            Some(Glance {
+                node,
+                degraded,
+                reaches_all_owners: degraded.is_some() && client.get_text(&probe).is_ok(),
+            })
         })
     }
+}
+
+fn ask_members<T: Send>(ring: &Ring, scrape: impl Fn(&usize) -> Option<T> + Copy + Sync) -> Vec<T> {
+    let members: Vec<usize> = ring
+        .dcs
+        .iter()
+        .flat_map(|dc| &dc.members)
+        .copied()
+        .collect();
+    std::thread::scope(|scope| {
+        let groups = members.chunks(members.len().div_ceil(SCRAPING_THREADS).max(1));
+        let threads: Vec<_> = groups
+            .map(|group| scope.spawn(|| group.iter().filter_map(scrape).collect::<Vec<_>>()))
+            .collect();
+        threads
+            .into_iter()
+            .flat_map(|thread| thread.join().expect("scraping does not panic"))
+            .collect()
+    })
 }
 
 fn note_members(ring: &mut Ring, status: &Status) {

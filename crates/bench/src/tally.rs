@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::connection::Flight;
 use crate::options::Load;
-use crate::request::{Answer, Request};
+use crate::request::{Answer, HashCommand, Request};
 use crate::ring::Ring;
 use crate::workload::Outcome;
 
@@ -93,11 +93,16 @@ counts! {
     reads,
     /// Reads for which only one answer would have passed.
     exact_reads,
+    /// In the shop workload, all that may have been. The same goes for writes.
     degraded_reads,
+    /// The shop workload's reads that had to reflect degraded writes to their cart, as after a heal.
+    reads_owed_degraded_writes,
     lines_read,
     writes,
-    /// Writes that carried a context.
+    /// Writes that set, removed or cleared.
     edits,
+    /// Each is timed as a write, and makes one operation with the write before it.
+    expires,
     degraded_writes,
     /// Reads, not degraded, by a shopper whose latest add could not have been removed.
     own_adds_expected,
@@ -161,7 +166,7 @@ impl Tally {
         dc: usize,
         now: i64,
     ) {
-        let counts = &mut self.counts;
+        let (counts, request) = (&mut self.counts, &flight.operation.request);
         match outcome {
             Outcome::Wrong(why) => return self.wrong(why),
             Outcome::Refused => return self.refused(answer),
@@ -173,30 +178,28 @@ impl Tally {
                 counts.own_adds_expected += u64::from(verdict.missed_own_add.is_some());
                 counts.own_adds_missed += u64::from(verdict.missed_own_add == Some(true));
             }
+            Outcome::Saved if matches!(request, Request::Hash(HashCommand::Expire)) => {
+                counts.expires += 1
+            }
             Outcome::Saved => {
-                let is_edit = matches!(
-                    flight.operation.request,
-                    Request::Write {
-                        context: Some(_),
-                        ..
-                    }
-                );
                 counts.writes += 1;
-                counts.edits += u64::from(is_edit);
+                counts.edits += u64::from(request.is_edit());
                 counts.degraded_writes += u64::from(answer.degraded);
             }
         }
-        counts.measured += u64::from((0..self.seconds as i64 * 1_000_000).contains(&now));
+        let is_done = flight.operation.sequel().is_none();
+        counts.measured +=
+            u64::from(is_done && (0..self.seconds as i64 * 1_000_000).contains(&now));
 
         let Ok(due) = u64::try_from(flight.due) else {
             return;
         };
         let index = ((due / 1_000_000 / self.window_seconds) as usize).min(self.windows.len() - 1);
         let window = &mut self.windows[index][dc];
-        let latencies = match flight.operation.request {
+        let latencies = match request.is_read() {
             _ if flight.failed_over => &mut self.failed_over,
-            Request::Write { .. } => &mut window.writes,
-            Request::Read { .. } => {
+            false => &mut window.writes,
+            true => {
                 window.largest_context_bytes = window.largest_context_bytes.max(answer.text.len());
                 &mut window.reads
             }

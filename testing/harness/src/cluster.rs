@@ -24,6 +24,8 @@ pub struct Spec {
     pub datacenters: Vec<String>,
     pub nodes_per_dc: usize,
     pub replicas_per_dc: usize,
+    /// The cluster's R, or N if that is less.
+    pub read_quorum: usize,
     pub links: Links,
     /// Nodes that every other names as its seeds. If empty: the first of each data center.
     pub seeds: Vec<String>,
@@ -45,6 +47,7 @@ impl Spec {
             datacenters: ["east", "central", "west"].map(String::from).into(),
             nodes_per_dc: 3,
             replicas_per_dc: 1,
+            read_quorum: 2,
             links: Links::default(),
             seeds: Vec::new(),
             init_args: Vec::new(),
@@ -153,7 +156,8 @@ impl Cluster {
         let init = Command::new(&spec.binary)
             .args(["init", "--datacenters", &spec.datacenters.join(",")])
             .args(["--replicas-per-dc", &spec.replicas_per_dc.to_string()])
-            .args(["-r", &quorum, "-w", &quorum])
+            .args(["-r", &cluster.n().min(spec.read_quorum).to_string()])
+            .args(["-w", &quorum])
             .args(&spec.init_args)
             .arg(cluster.cluster_file())
             .output()

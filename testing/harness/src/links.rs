@@ -24,6 +24,11 @@ impl Links {
         jitter_ms: 2,
         loss: 0.001,
     };
+    /// On the other links a write reaches every owner before it is answered, so not even R = 1 reads stale.
+    pub const ONE_SLOW: Self = Self {
+        round_trips_ms: [12, 20, 120],
+        ..Self::REGIONAL
+    };
     pub const CONTINENTAL: Self = Self {
         round_trips_ms: [40, 60, 80],
         jitter_ms: 2,

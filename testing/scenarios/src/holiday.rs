@@ -57,6 +57,7 @@ impl Fault {
 }
 
 pub fn run(Args { fault, load, stage }: &Args) -> Result<()> {
+    load.validate()?;
     let mut cluster = stage.start(3, 0)?;
     ensure!(
         fault.is_none() || cluster.names().contains(&VICTIM.into()),

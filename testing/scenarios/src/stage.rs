@@ -26,6 +26,10 @@ pub struct Stage {
     #[arg(long, default_value_t = 1)]
     replicas_per_dc: usize,
 
+    /// The cluster's R
+    #[arg(long, default_value_t = 2)]
+    read_quorum: usize,
+
     /// `local` or `quorum`, as for `cartwheel init --reads` [default: its own]
     #[arg(long)]
     cluster_reads: Option<String>,
@@ -76,6 +80,8 @@ pub struct Stage {
 enum Distance {
     /// Round trips of 12, 20 and 28 ms
     Regional,
+    /// Round trips of 12, 20 and 120 ms, so that a write is answered before its last owner has it
+    OneSlow,
     /// Round trips of 40, 60 and 80 ms
     Continental,
     None,
@@ -106,6 +112,7 @@ impl Stage {
         let nodes_per_dc = self.nodes_per_dc.unwrap_or(default_nodes_per_dc);
         let mut links = match self.links {
             Distance::Regional => Links::REGIONAL,
+            Distance::OneSlow => Links::ONE_SLOW,
             Distance::Continental => Links::CONTINENTAL,
             Distance::None => Links::default(),
         };
@@ -125,6 +132,7 @@ impl Stage {
         Ok(Spec {
             nodes_per_dc,
             replicas_per_dc: self.replicas_per_dc,
+            read_quorum: self.read_quorum,
             links,
             init_args: once(format!("--partitions={}", self.partitions))
                 .chain(

@@ -26,6 +26,7 @@
 //! degraded write is owed only to the final audit.
 
 mod assignments;
+pub mod shop;
 mod slot;
 #[cfg(test)]
 mod tests;

@@ -49,6 +49,7 @@ impl Wire for Http {
                 }
                 append(out, &[self.head.as_bytes(), b"\r\n"]);
             }
+            Request::Hash(_) => unreachable!("the shop workload has its own wire"),
             Request::Write {
                 context,
                 changes,

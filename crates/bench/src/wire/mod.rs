@@ -2,6 +2,7 @@
 
 pub mod http;
 pub mod redis;
+pub mod shop;
 
 use crate::request::{Answer, CartId, Request};
 
@@ -16,6 +17,11 @@ pub trait Wire: Send {
     /// A request that a working node answers as `Ready`. It opens every connection.
     fn greet(&self, out: &mut Vec<u8>);
 
+    /// How many replies the greeting gets.
+    fn greetings(&self) -> usize {
+        1
+    }
+
     fn encode(&self, cart: CartId, request: &Request, out: &mut Vec<u8>);
 
     /// Decodes the first reply into `answer`, and returns its length.
@@ -27,7 +33,7 @@ mod tests {
     use super::*;
     use crate::request::Kind;
 
-    fn decodes(wire: &dyn Wire, reply: &str) -> Answer {
+    pub fn decodes(wire: &dyn Wire, reply: &str) -> Answer {
         let mut answer = Answer::default();
         for end in 0..reply.len() {
             assert_eq!(

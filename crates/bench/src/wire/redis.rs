@@ -24,6 +24,7 @@ impl Wire for Redis {
             Request::Read { after: Some(token) } => {
                 return command(out, &[b"CART.GET", &cart.key(), b"AFTER", token]);
             }
+            Request::Hash(_) => unreachable!("the shop workload has its own wire"),
             Request::Write {
                 context,
                 changes,
@@ -138,10 +139,10 @@ pub fn decode_slots(bytes: &[u8]) -> Result<Vec<SlotRange>, Undecoded> {
 }
 
 /// The bytes not yet read.
-struct Reader<'a>(&'a [u8]);
+pub struct Reader<'a>(pub &'a [u8]);
 
 impl<'a> Reader<'a> {
-    fn peek(&self) -> Result<u8, Undecoded> {
+    pub fn peek(&self) -> Result<u8, Undecoded> {
         self.0.first().copied().ok_or(Incomplete)
     }
 
@@ -155,7 +156,7 @@ impl<'a> Reader<'a> {
         taken.strip_suffix(b"\r\n").ok_or(Garbled)
     }
 
-    fn line(&mut self, marker: u8) -> Result<&'a [u8], Undecoded> {
+    pub fn line(&mut self, marker: u8) -> Result<&'a [u8], Undecoded> {
         let length = self
             .0
             .iter()
@@ -164,7 +165,7 @@ impl<'a> Reader<'a> {
         self.take(length)?.strip_prefix(&[marker]).ok_or(Garbled)
     }
 
-    fn number(&mut self, marker: u8) -> Result<u64, Undecoded> {
+    pub fn number(&mut self, marker: u8) -> Result<u64, Undecoded> {
         let append = |number: u64, digit: &u8| {
             number
                 .checked_mul(10)?
@@ -173,7 +174,7 @@ impl<'a> Reader<'a> {
         self.line(marker)?.iter().try_fold(0, append).ok_or(Garbled)
     }
 
-    fn bulk(&mut self) -> Result<&'a [u8], Undecoded> {
+    pub fn bulk(&mut self) -> Result<&'a [u8], Undecoded> {
         let length = self.number(b'$')?;
         self.take(length as usize)
     }

@@ -1,6 +1,7 @@
 //! The shoppers of one lane: what they ask next, and what they make of each answer. No I/O and no clock.
 
 mod popularity;
+mod shop;
 mod sizes;
 
 use std::collections::VecDeque;
@@ -19,6 +20,8 @@ use crate::request::{Answer, CartId, Change, Item, ItemName, Kind, Request};
 const HOTTEST_WRITES_PER_SECOND: f64 = 5_000.0;
 /// A keyed write that is sent again within this time counts once.
 const RETRY_WINDOW: Duration = Duration::from_secs(120);
+const LARGEST_ADD: u32 = 3;
+pub const LARGEST_SET: u32 = 5;
 const HOT_CART_SLOTS: u8 = 20;
 /// With ever-new items, one add in this many brings a new one: 35 a second at 5,000 writes a second.
 const ADDS_PER_NEW_ITEM: u32 = 100;
@@ -72,6 +75,8 @@ enum Expects {
         to_edit: bool,
     },
     AuditedCart(Owed),
+    /// The shop workload's judge keeps its own notes.
+    Judge,
     Saved {
         effects: Effects,
         sent: Tick,
@@ -101,6 +106,8 @@ pub struct Shoppers {
     ranks: Ranks,
     popularity: Popularity,
     ledgers: Vec<Ledger>,
+    /// Only in the shop workload.
+    filled: Vec<shop::Filled>,
     editors: VecDeque<Editor>,
     /// How many of the coming reads should lead to an edit. Each edit asks for one more, so edits are
     /// spread over the carts as reads are, and only a fixed number of contexts is ever held.
@@ -115,7 +122,7 @@ pub struct Shoppers {
 impl Shoppers {
     pub fn new(load: &Load, ranks: Ranks, quorums_overlap: bool) -> Self {
         let largest_share = match (load.workload, load.rate) {
-            (Workload::Holiday, Some(rate)) => {
+            (Workload::Holiday | Workload::Shop, Some(rate)) => {
                 HOTTEST_WRITES_PER_SECOND * (1.0 + load.reads_per_write) / rate
             }
             _ => 1.0,
@@ -123,6 +130,7 @@ impl Shoppers {
         let slots = |index| match load.workload {
             Workload::Holiday => sizes::slots(ranks.get(index)),
             Workload::HotCart | Workload::HotCartNewItems => HOT_CART_SLOTS,
+            Workload::Shop => 0,
             Workload::NewKeys => 1,
             Workload::Cassandra => 10,
         };
@@ -134,11 +142,15 @@ impl Shoppers {
             ledgers: (0..ranks.count())
                 .map(|index| Ledger::new(slots(index)))
                 .collect(),
+            filled: (0..ranks.count())
+                .filter(|_| load.workload == Workload::Shop)
+                .map(|index| shop::preloaded(ranks.get(index)))
+                .collect(),
             editors: VecDeque::new(),
             editors_wanted: match load.workload {
                 Workload::Holiday => 1024,
                 Workload::HotCart | Workload::HotCartNewItems => 256,
-                Workload::NewKeys | Workload::Cassandra => 0,
+                Workload::Shop | Workload::NewKeys | Workload::Cassandra => 0,
             },
             clears_owed: 0,
             keys_used: 0,
@@ -177,7 +189,9 @@ impl Shoppers {
         count: usize,
     ) -> [usize; 2] {
         let shopper = match self.load.workload {
-            Workload::Holiday | Workload::NewKeys => self.ranks.get(index) as usize,
+            Workload::Holiday | Workload::Shop | Workload::NewKeys => {
+                self.ranks.get(index) as usize
+            }
             _ => visit as usize / 10,
         };
         let (own, other) = (
@@ -194,15 +208,21 @@ impl Shoppers {
     /// The write that fills a cart before the run, unless it starts empty.
     pub fn preload(&mut self, index: usize) -> Option<Operation> {
         let lines = match self.load.workload {
-            Workload::Holiday => sizes::starting_lines(self.ranks.get(index)),
+            Workload::Holiday | Workload::Shop => sizes::starting_lines(self.ranks.get(index)),
             Workload::Cassandra => 5,
             _ => 0,
         };
-        let items: Vec<_> = (0..lines)
-            .map(|slot| self.ledgers[index].item(slot, false))
-            .collect();
-        let changes = items.iter().map(|&item| Change::Add(item, 1)).collect();
-        let effects = items.iter().map(|&item| Effect::add(item, 1)).collect();
+        let items = || {
+            (0..lines).map(|slot| Item {
+                generation: 0,
+                slot,
+            })
+        };
+        let changes = items().map(|item| Change::Add(item, 1)).collect();
+        let effects = match self.load.workload {
+            Workload::Shop => Effects::new(),
+            _ => items().map(|item| Effect::add(item, 1)).collect(),
+        };
         (lines > 0).then(|| self.write(index, None, changes, effects, None))
     }
 
@@ -212,15 +232,12 @@ impl Shoppers {
     }
 
     pub fn next(&mut self) -> Operation {
-        if !self
-            .rng
-            .random_bool(1.0 / (1.0 + self.load.reads_per_write))
-        {
-            return self.read();
-        }
-        match WriteKind::of_percentile(self.rng.random_range(0..100)) {
-            WriteKind::Add => self.add(),
-            kind => match self.editors.pop_front() {
+        let is_write = (self.rng).random_bool(1.0 / (1.0 + self.load.reads_per_write));
+        match is_write.then(|| WriteKind::of_percentile(self.rng.random_range(0..100))) {
+            write if self.load.workload == Workload::Shop => self.hash_command(write),
+            None => self.read(),
+            Some(WriteKind::Add) => self.add(),
+            Some(kind) => match self.editors.pop_front() {
                 Some(editor) => self.edit(editor, kind),
                 None => self.add(),
             },
@@ -263,7 +280,7 @@ impl Shoppers {
             }
             _ => ledger.item(any, false),
         };
-        let quantity = self.rng.random_range(1..=3);
+        let quantity = self.rng.random_range(1..=LARGEST_ADD);
         let own_add = OwnAdd {
             item,
             quantity,
@@ -288,17 +305,13 @@ impl Shoppers {
             context,
             view,
         }: Editor,
-        mut kind: WriteKind,
+        kind: WriteKind,
     ) -> Operation {
         self.editors_wanted += 1;
+        let checks_out = self.load.workload == Workload::Holiday
+            && !sizes::is_wish_list(self.ledgers[index].slots());
+        let kind = self.spare_wish_lists(kind, checks_out);
         let ledger = &mut self.ledgers[index];
-        let checks_out =
-            self.load.workload == Workload::Holiday && !sizes::is_wish_list(ledger.slots());
-        if kind == WriteKind::Clear && !checks_out {
-            (kind, self.clears_owed) = (WriteKind::Remove, self.clears_owed + 1);
-        } else if kind == WriteKind::Remove && checks_out && self.clears_owed > 0 {
-            (kind, self.clears_owed) = (WriteKind::Clear, self.clears_owed - 1);
-        }
 
         let any = view
             .lines
@@ -321,7 +334,7 @@ impl Shoppers {
         let change = match kind {
             WriteKind::Clear => Change::Clear,
             WriteKind::Remove => Change::Remove(item),
-            _ => Change::Set(item, self.rng.random_range(1..=5)),
+            _ => Change::Set(item, self.rng.random_range(1..=LARGEST_SET)),
         };
         Operation {
             visit,
@@ -332,6 +345,21 @@ impl Shoppers {
                 view.effects(change),
                 None,
             )
+        }
+    }
+
+    /// Only a cart that `checks_out` is cleared. It makes up for the clears that fell to the others.
+    fn spare_wish_lists(&mut self, kind: WriteKind, checks_out: bool) -> WriteKind {
+        match kind {
+            WriteKind::Clear if !checks_out => {
+                self.clears_owed += 1;
+                WriteKind::Remove
+            }
+            WriteKind::Remove if checks_out && self.clears_owed > 0 => {
+                self.clears_owed -= 1;
+                WriteKind::Clear
+            }
+            kind => kind,
         }
     }
 
