@@ -146,6 +146,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A removal undid a decrement that it had not seen](bug-removal-undoes-a-decrement.md) (fixed, unless several sets have raced with the later decrements).
 - [Concurrent decrements count as one](bug-concurrent-decrements.md) (fixed, but for a decrement, removal or `set` that has missed ten rises of its line, which no bounded line can place exactly, and two rare cases with several old sets).
 - [An abandoned command removed a later add](bug-abandoned-command.md) (fixed): a node now looks at the connection between a request's read and its write.
+- [A TLS close was not seen](bug-tls-close-is-not-seen.md) (fixed): the node now asks the TLS session as well as the kernel.
+- [A planned restart made stock clients add twice](bug-restart-doubles-adds.md) (fixed): a node closes between pipelines, and opens its ports once it has its name.
 - [A close behind a full socket is not seen](bug-close-behind-a-full-socket.md) (fixed): after a stall, a connection now reads ahead to find it.
 - [A handoff left fewer than W copies](bug-handoff-below-w.md) (fixed): stand-ins keep rows while the owners are too few.
 - [A stand-in kept a row to itself](bug-stand-in-misses-a-row.md) (fixed): its handoff began before the row was on its disk.
@@ -234,6 +236,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A node went on answering itself](bug-node-answers-itself.md) (fixed): a question to itself was repeated at once.
 - [A blip left requests waiting for minutes](bug-a-blip-left-requests-waiting.md) (fixed): the retry budget now refunds a resend that made up for a loss.
 - [A pipeline that was sent whole could deadlock](bug-pipeline-deadlocks.md) (fixed): a large reply waited for the client to read the one before.
+- [A Redis connection stalled itself](bug-connection-stalls-itself.md) (fixed): queued commands kept their turns, and its memory of a shared cart was quadratic.
 - [A transaction of 40 KB took gigabytes](bug-keepttl-takes-gigabytes.md) (fixed): each `SET` with `KEEPTTL` removed every field of the cart again.
 - [Some writes are refused or late with W nodes in reach](bug-writes-refused-with-w-in-reach.md) (open).
 - [A write to a hot cart waited for a witness that was behind a queue](bug-hot-write-waits-for-its-witness.md) (fixed).

@@ -22,6 +22,7 @@ use crate::limits::{
     Capacity, Credential, Limits, Metered, Meters, Protocol, Rejection, Slot, WaitingOn,
 };
 use crate::store::Store;
+use crate::tls_stream::TlsStream;
 use crate::tls_thread::TlsThread;
 use crate::{Options, http, redis};
 
@@ -58,7 +59,7 @@ impl Stop {
     }
 }
 
-/// The listeners, bound but not yet serving.
+/// The listeners, bound but not yet serving. Until they are, the kernel refuses connections.
 pub struct Listeners {
     options: Options,
     credentials: Credentials,
@@ -229,7 +230,6 @@ impl Listener {
         socket.set_reuse_address(true)?;
         socket.set_nonblocking(true)?;
         socket.bind(&address.into())?;
-        socket.listen(MAX_BACKLOG as i32)?;
         let socket = std::net::TcpListener::from(socket);
         Ok(Self {
             address: socket.local_addr()?,
@@ -238,6 +238,14 @@ impl Listener {
     }
 
     async fn serve(self, service: Service, shared: &Arc<Shared>) -> std::io::Result<()> {
+        SockRef::from(&self.socket)
+            .listen(MAX_BACKLOG as i32)
+            .map_err(|error| {
+                std::io::Error::new(
+                    error.kind(),
+                    format!("cannot listen on {}: {error}", self.address),
+                )
+            })?;
         let listener = TcpListener::from_std(self.socket)?;
         let (protocol, full) = match service {
             Service::Http(_) => (Protocol::Http, http::too_many_connections_response()),
@@ -290,7 +298,7 @@ impl Listener {
         }
         drop(listener);
         stop.send_replace(true);
-        let _ = timeout(DRAIN, stop.closed()).await;
+        let _ = timeout(redis::LONGEST_FAREWELL + DRAIN, stop.closed()).await;
         Ok(())
     }
 }
@@ -318,6 +326,8 @@ async fn serve_connection(
                     .get_mut()
                     .1
                     .set_buffer_limit(Some(MAX_TLS_BUFFER_BYTES));
+                let stream = TlsStream::new(stream);
+                client.presence.attach_tls(stream.watch());
                 Box::new(stream)
             }
             Err(_) => return shared.limits.count(Rejection::TlsHandshake),

@@ -13,6 +13,9 @@
 //!
 //! Writes that every owner has confirmed are forgotten first. Any owner's vote will do for those, however many there have been.
 //!
+//! On a cart that others write too, a connection's dots are scattered among theirs, so each write adds a run. A row of many runs is
+//! *shelved*, so that later writes need not walk it. Nothing is lost by that: the shelf is taken down whenever anything is degraded.
+//!
 //! No write is built on a read that is not trusted. A filter never clears, so a connection that one has failed is
 //! closed between two commands. Its client makes a new one, which has no past.
 
@@ -39,6 +42,8 @@ const RUN_BYTES: usize = 32;
 const LAGGARDS_BYTES: usize = 64;
 /// Of more writes to one key that an owner has yet to confirm, it is taken to have missed the oldest.
 const MOST_UNCONFIRMED: usize = 16;
+/// A row with more is shelved.
+const MOST_RECENT_RUNS: usize = 64;
 const FILTER_WORDS: usize = 128;
 
 /// The writes that one connection has been told are saved.
@@ -69,6 +74,8 @@ pub struct Demands {
     is_strict: bool,
     /// It is for one of Redis's commands, and not for `CART.GET`, whose client has tokens to be sure with.
     is_stock: bool,
+    /// It asks the cluster's R, and only to show what it finds. A read that a write is built on is compared with everything.
+    trusts_a_quorum: bool,
 }
 
 impl Demands {
@@ -76,6 +83,7 @@ impl Demands {
         Self {
             is_strict: read.strict,
             is_stock: read.trusts_clocks || read.evidence != Evidence::None,
+            trusts_a_quorum: read.r.is_none() && read.evidence == Evidence::None,
         }
     }
 }
@@ -84,6 +92,8 @@ impl Demands {
 #[derive(Default)]
 struct Remembered {
     row: Row,
+    /// Earlier writes. Each row has over twice the runs of the next, so a run is merged only a few times.
+    shelf: Vec<Row>,
     is_only_dots: bool,
     /// Even a read that is not degraded may miss one of them.
     is_degraded: bool,
@@ -96,7 +106,52 @@ struct Remembered {
     bytes: usize,
 }
 
+fn runs_in(row: &Row) -> usize {
+    row.run_count() + row.burial_count()
+}
+
 impl Remembered {
+    fn rows(&self) -> impl Iterator<Item = &Row> {
+        self.shelf.iter().chain([&self.row])
+    }
+
+    fn shelve(&mut self) {
+        while let Some(earlier) = self
+            .shelf
+            .pop_if(|it| runs_in(it) <= 2 * runs_in(&self.row))
+        {
+            self.take_back(earlier);
+        }
+        self.shelf.push(std::mem::take(&mut self.row));
+    }
+
+    /// Afterwards `row` has every write.
+    fn unshelve(&mut self) -> &Self {
+        while let Some(earlier) = self.shelf.pop() {
+            self.take_back(earlier);
+        }
+        self
+    }
+
+    fn take_back(&mut self, earlier: Row) {
+        self.row = match self.is_only_dots {
+            true => self.row.and_token(&earlier.nameless()),
+            false if self.row == Row::default() => earlier,
+            false => self.row.merge(&earlier),
+        };
+        if self.row.cart_bytes_at_most() > SMALL_ROW_BYTES {
+            (self.row, self.is_only_dots) = (self.row.nameless(), true);
+        }
+    }
+
+    /// Afterwards `row` has every write that an answer may lack. One from a quorum has those that were saved on a quorum.
+    fn beyond(&mut self, is_from_quorum: bool) -> &Self {
+        match is_from_quorum && !self.is_degraded {
+            true => self,
+            false => self.unshelve(),
+        }
+    }
+
     fn await_owners(&mut self, laggards: &Laggards) {
         self.unconfirmed.push(laggards.clone());
         self.unconfirmed.retain(|it| !it.nodes().is_empty());
@@ -154,7 +209,7 @@ impl<'a> OwnWrites<'a> {
             Ok(Reply::Saved(saved)) => self.remember(key, saved),
             Ok(Reply::Found(found)) => {
                 let mut memory = self.memory();
-                memory.complete(key, found);
+                memory.complete(key, found, demands);
                 memory.has_stock_reads |= demands.is_stock;
                 found.degraded |= demands.is_stock && memory.forgotten_degraded.may_have(key);
                 if demands.is_strict && found.degraded {
@@ -169,7 +224,8 @@ impl<'a> OwnWrites<'a> {
     pub fn remember(&self, key: &Key, saved: &mut Saved) {
         let mut memory = self.memory();
         if let Some(known) = &mut saved.known
-            && let Some(own) = memory.keys.get(key).filter(|own| !own.is_only_dots)
+            && let Some(own) = memory.keys.get_mut(key)
+            && !own.beyond(saved.is_on_quorum).is_only_dots
         {
             let own = own.row.only_fields(saved.delta.lines().map(|it| it.field));
             if !known.covers(&own) {
@@ -195,15 +251,16 @@ impl<'a> OwnWrites<'a> {
 
     /// Whether a read that is not degraded may show text in the way of these adds, which the connection has removed.
     pub fn may_have_removed_text(&self, key: &Key, adds: &[Change]) -> bool {
-        let memory = self.memory();
-        let may_have_removed = |own: &Remembered| {
+        let mut memory = self.memory();
+        let may_have_removed = |own: &mut Remembered| {
+            let own = own.beyond(true);
             let has_left_text = |add: &Change| matches!(add, Change::Add { field, .. } if node::why_no_number(&own.row, [field].into_iter()).is_some());
             own.is_degraded
                 && (own.is_only_dots
                     || !(own.row.ended().is_empty() || adds.iter().any(has_left_text)))
         };
         memory.forgotten_degraded.may_have(key)
-            || memory.keys.get(key).is_some_and(may_have_removed)
+            || memory.keys.get_mut(key).is_some_and(may_have_removed)
     }
 
     /// Call when a command has failed for that reason.
@@ -218,7 +275,9 @@ impl<'a> OwnWrites<'a> {
         if self.memory().forgotten_degraded.may_have(key) {
             return Err(self.give_up());
         }
-        match (self.memory().keys.get(key)).is_some_and(|own| !read.covers(&own.row)) {
+        match (self.memory().keys.get(key))
+            .is_some_and(|own| !own.rows().all(|row| read.covers(row)))
+        {
             true => Err(Failure::MayLackOwnWrite),
             false => Ok(()),
         }
@@ -249,14 +308,19 @@ impl Memory {
             true => own.row.nameless().and_token(&saved.token),
             false => own.row.merge(&saved.delta),
         };
+        if runs_in(&own.row) > MOST_RECENT_RUNS {
+            own.shelve();
+        }
         own.is_degraded |= !saved.is_on_quorum;
         own.await_owners(&saved.laggards);
         own.latest = self.writes;
         self.bytes -= own.bytes;
         own.bytes = KEY_BYTES
             + key.as_bytes().len()
-            + own.row.cart_bytes_at_most()
-            + (own.row.run_count() + own.row.burial_count()) * RUN_BYTES
+            + own
+                .rows()
+                .map(|row| row.cart_bytes_at_most() + runs_in(row) * RUN_BYTES)
+                .sum::<usize>()
             + own.unconfirmed.len() * LAGGARDS_BYTES;
         self.bytes += own.bytes;
     }
@@ -291,8 +355,9 @@ impl Memory {
         read.degraded && self.forgotten.may_have(key) && !read.voters.iter().any(has_them_all)
     }
 
-    fn complete(&self, key: &Key, found: &mut Found) {
-        match self.keys.get(key) {
+    fn complete(&mut self, key: &Key, found: &mut Found, demands: Demands) {
+        let is_enough = !found.degraded && demands.trusts_a_quorum;
+        match self.keys.get_mut(key).map(|own| own.beyond(is_enough)) {
             Some(own) if found.decoded.covers(&own.row) => {}
             Some(own) if own.is_only_dots => found.degraded = true,
             Some(own) => {
@@ -309,6 +374,7 @@ impl Memory {
 
 #[cfg(test)]
 mod tests {
+    use cartwheel_causal::{Allocation, Lane, Plan, Span, Value};
     use cartwheel_protocol::{Moment, Source};
 
     use super::*;
@@ -380,6 +446,30 @@ mod tests {
             memory.add(&key(0), &saved(delta, Laggards::new([DOWN])));
         }
         assert!(!added.covers(&memory.keys[&key(0)].row));
+    }
+
+    #[test]
+    fn writes_to_a_shared_cart_walk_few_runs_and_none_is_forgotten() {
+        let mut memory = Memory::default();
+        for number in 0..5000 {
+            // Others have the dots between.
+            let (lane, start, end) = (Lane(1), 2 * number, 2 * number + 1);
+            let mut allocation = Allocation::default();
+            allocation.spans.push(Span { lane, start, end });
+            let (field, quantity) = (b"mug"[..].into(), 1);
+            let delta = Plan::of([Change::Add { field, quantity }]).delta(None, &allocation);
+            memory.add(&key(0), &saved(delta, Laggards::new([DOWN])));
+            let own = &memory.keys[&key(0)];
+            assert!(own.row.run_count() <= MOST_RECENT_RUNS && own.shelf.len() <= 8);
+        }
+        assert!(memory.bytes >= 5000 * RUN_BYTES);
+        let mut found = degraded_read(&[]);
+        memory.complete(&key(0), &mut found, Demands::of(&Read::of(key(0))));
+        assert_eq!(
+            found.decoded.line(b"mug").map(|line| line.value()),
+            Some(Value::Number(5000))
+        );
+        assert!(!memory.needs_better_than(&key(0), &found));
     }
 
     #[test]

@@ -8,12 +8,12 @@
 //! A connection that is half closed looks the same as one that is closed, and is treated the same. So a write that
 //! only adds is let through, as one that needs no read is: it can take nothing from the cart.
 //!
-//! A close cannot be seen while it waits behind a full socket. Where one may do so, such a write fails: see [`Doubt`].
+//! A close cannot be seen while it waits behind a full socket or TLS session. Where one may do so, such a write fails: see [`Doubt`].
 
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
-use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, OnceLock};
 
 use cartwheel_causal::{Change, Row};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -21,6 +21,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use crate::fields;
 use crate::limits::{Client, Rejection};
 use crate::store::Failure;
+use crate::tls_stream::{Sight, TlsWatch};
 
 /// With this much unread, an HTTP connection's socket may be full.
 const FULL_SOCKET_BYTES: usize = 16 << 10;
@@ -41,6 +42,7 @@ pub enum Doubt {
 pub struct Presence {
     /// Present for as long as the socket is open.
     socket: Mutex<Option<RawFd>>,
+    tls: OnceLock<TlsWatch>,
     has_dropped_a_write: AtomicBool,
     doubt: Mutex<Doubt>,
 }
@@ -51,6 +53,11 @@ impl Presence {
         *self.socket.lock().unwrap() = Some(socket.as_raw_fd());
     }
 
+    /// Call after the handshake. From then on the client can close without the kernel knowing.
+    pub fn attach_tls(&self, tls: TlsWatch) {
+        _ = self.tls.set(tls);
+    }
+
     pub fn detach(&self) {
         *self.socket.lock().unwrap() = None;
     }
@@ -59,6 +66,20 @@ impl Presence {
     pub fn has_hung_up(&self) -> bool {
         self.ask(|socket| shows(socket, PollFlags::RDHUP))
             .unwrap_or(true)
+            || self.tls_shows(Sight::Closed)
+    }
+
+    /// Whether so many bytes are unread, or enough to hide a close from the TLS session.
+    pub fn has_backlog(&self, bytes: usize) -> bool {
+        match self.unread_bytes() {
+            0 => false,
+            unread if unread >= bytes => true,
+            _ => self.tls_shows(Sight::Blocked) && self.unread_bytes() > 0,
+        }
+    }
+
+    fn tls_shows(&self, sight: Sight) -> bool {
+        self.tls.get().is_some_and(|tls| tls.look() == sight)
     }
 
     /// What the kernel holds that the node has yet to read.
@@ -81,7 +102,7 @@ impl Presence {
 
     fn is_in_doubt(&self) -> bool {
         match *self.doubt.lock().unwrap() {
-            Doubt::IfBacklogged => self.unread_bytes() >= FULL_SOCKET_BYTES,
+            Doubt::IfBacklogged => self.has_backlog(FULL_SOCKET_BYTES),
             Doubt::None => false,
             Doubt::Raised => true,
         }

@@ -135,6 +135,15 @@ impl Metered {
         }
     }
 
+    fn note_read(&mut self, length: usize) {
+        if self.client.is_stranger() {
+            self.read_as_stranger += length;
+            if self.read_as_stranger > LIGHT_STRANGER_BYTES {
+                self.client.limits.note_heavy_stranger(self.client.id);
+            }
+        }
+    }
+
     /// Makes a call that gives the number of bytes that it moved.
     fn transfer(
         &mut self,
@@ -159,6 +168,16 @@ impl Drop for Metered {
     }
 }
 
+/// It never waits, and asks the kernel whatever the runtime last heard.
+impl io::Read for Metered {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let length = rustix::io::retry_on_intr(|| rustix::io::read(&self.socket, &mut *into))?;
+        self.client.bytes_moved.fetch_add(length as u64, Relaxed);
+        self.note_read(length);
+        Ok(length)
+    }
+}
+
 impl AsyncRead for Metered {
     fn poll_read(
         mut self: Pin<&mut Self>,
@@ -171,12 +190,7 @@ impl AsyncRead for Metered {
                 .poll_read(cx, into)
                 .map_ok(|()| into.filled().len() - before)
         }))?;
-        if self.client.is_stranger() {
-            self.read_as_stranger += length;
-            if self.read_as_stranger > LIGHT_STRANGER_BYTES {
-                self.client.limits.note_heavy_stranger(self.client.id);
-            }
-        }
+        self.note_read(length);
         Poll::Ready(Ok(()))
     }
 }

@@ -16,6 +16,7 @@ use futures_util::FutureExt;
 use tokio::io::ReadBuf;
 
 use super::execution::Environment;
+use super::farewell::{Farewell, Stage};
 use super::frame::{Frame, NoFrame};
 use super::look_ahead::LookAhead;
 use super::output::Output;
@@ -55,10 +56,13 @@ pub async fn serve_connection(
         request_memory: RequestMemory::new(client),
         pipeline: Pipeline::new(&environment),
         output: Output::new(),
+        farewell: None,
     };
     let mut stopping = pin!(stopping.fuse());
     let rounds = poll_fn(|cx| {
-        connection.session.is_over |= stopping.poll_unpin(cx).is_ready();
+        if stopping.poll_unpin(cx).is_ready() {
+            connection.farewell = Some(Box::new(Farewell::begin()));
+        }
         connection.go_round(cx)
     });
     let _ = rounds.await;
@@ -84,10 +88,13 @@ struct Connection<'a> {
 
     pipeline: Pipeline<'a>,
     output: Output,
+    /// Present once the node is stopping.
+    farewell: Option<Box<Farewell>>,
 }
 
 impl Connection<'_> {
     fn go_round(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.session.is_over |= self.stage() == Stage::Over;
         self.request_memory.take_turn(cx);
         let had_bytes = self.input.len();
         let read = self.read(cx);
@@ -112,7 +119,11 @@ impl Connection<'_> {
         let is_waiting = read?.is_pending() && self.look_ahead.is_empty();
         ready!(look)?;
         self.was_paused = false;
-        let has_started = self.start_commands(cx);
+        let has_started = match self.stage() {
+            Stage::Serving | Stage::Over => self.start_commands(cx),
+            Stage::Skipping => self.skip_commands(),
+            Stage::Refusing => self.refuse_skipped(cx),
+        };
         if self.look_ahead.is_due() && self.pipeline.has_futures() {
             cx.waker().wake_by_ref();
             return Poll::Pending;
@@ -123,6 +134,8 @@ impl Connection<'_> {
         let has_gathered = self
             .pipeline
             .gather(cx, &mut self.output, !self.input.is_empty());
+        let is_ending = self.session.is_over || self.has_ended;
+        self.output.keeps_last_byte = self.farewell.is_some() && !is_ending;
         let sent = self.output.send(self.stream, cx)?;
         if self.pipeline.has_futures() {
             self.pipeline.announce_first(&self.output);
@@ -133,7 +146,13 @@ impl Connection<'_> {
         // Only between commands, as far as the node can tell.
         let is_between_commands =
             is_waiting && self.input.is_empty() && !self.session.is_in_transaction();
-        self.session.is_over |= is_between_commands && self.environment.own_writes.is_spent();
+        match &mut self.farewell {
+            Some(farewell) => farewell.review(cx, has_started, is_waiting && self.input.is_empty()),
+            None => {
+                self.session.is_over |=
+                    is_between_commands && self.environment.own_writes.is_spent()
+            }
+        }
 
         let is_quiet = self.pipeline.depth() == 0 && sent.all;
         let lacks_input = self.input.len() < self.needed;
@@ -264,6 +283,46 @@ impl Connection<'_> {
         }
         self.pipeline.leave_line();
         has_started
+    }
+
+    fn stage(&self) -> Stage {
+        self.farewell.as_ref().map_or(Stage::Serving, |it| it.stage)
+    }
+
+    /// This needs no room, so it finds the end of a pipeline however slow the commands under way are.
+    fn skip_commands(&mut self) -> bool {
+        let farewell = self.farewell.as_mut().expect("it has that stage");
+        let before = farewell.skipped;
+        self.pipeline.leave_line();
+        while self.input.len() >= self.needed && !self.session.is_over {
+            match Frame::parse(&self.input, self.session.limits())
+                .map(|frame| (frame.length, frame.words.len()))
+            {
+                Ok((length, words)) => {
+                    farewell.skipped += words.min(1);
+                    self.input.advance(length);
+                    self.needed = 1;
+                }
+                Err(NoFrame::Incomplete(needed)) => self.needed = needed,
+                Err(_) => self.session.is_over = true,
+            }
+        }
+        farewell.skipped > before
+    }
+
+    fn refuse_skipped(&mut self, cx: &mut Context) -> bool {
+        let mut has_refused = false;
+        while self.has_room()
+            && let Some(farewell) = self.farewell.as_mut().filter(|it| it.skipped > 0)
+        {
+            farewell.skipped -= 1;
+            self.pipeline.answer(self.session.turn_away(), None);
+            has_refused = true;
+        }
+        if has_refused {
+            cx.waker().wake_by_ref();
+        }
+        has_refused
     }
 
     /// There is always room for one command, so a spent budget slows a connection and never stops it.

@@ -10,6 +10,7 @@
 //! But adds to one line would see each other in their answers. So they share a group only as a [`Wave`], which
 //! gathers while the group before it runs.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use cartwheel_causal::Field;
@@ -18,6 +19,7 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::waiters::Sequence;
 use super::wave::{Member, Wave};
 
 /// A group's members each hold one of its permits, so whoever can get them all knows that it is over.
@@ -36,6 +38,23 @@ pub struct KeyOrder {
     /// The latest group of each key. Two keys with one hash only wait a little more.
     groups: HashMap<u64, Group>,
     sweep_at: usize,
+    /// The command that is taking its turns.
+    pub command: Sequence,
+    /// The groups that a later one has begun to wait for. The pipeline takes them from here.
+    pub awaited: Vec<Awaited>,
+}
+
+/// A group that another waits for.
+pub struct Awaited {
+    /// Its members are among these.
+    pub commands: RangeInclusive<Sequence>,
+    members: Arc<Semaphore>,
+}
+
+impl Awaited {
+    pub fn has(&self, turn: &Turn) -> bool {
+        Arc::ptr_eq(&self.members, turn.membership.semaphore())
+    }
 }
 
 enum Kind {
@@ -47,25 +66,26 @@ enum Kind {
 
 struct Group {
     kind: Kind,
+    commands: RangeInclusive<Sequence>,
     members: Arc<Semaphore>,
     before: Option<Arc<Semaphore>>,
 }
 
 /// A command's place in line. The next group starts when all of this one's are dropped.
 pub struct Turn {
-    _membership: OwnedSemaphorePermit,
+    membership: OwnedSemaphorePermit,
     before: Option<Arc<Semaphore>>,
 }
 
 impl KeyOrder {
     pub fn take(&mut self, key: &Key, access: Access) -> Turn {
-        match self.groups.get(&key.table_hash()) {
+        match self.groups.get_mut(&key.table_hash()) {
             Some(
                 group @ Group {
                     kind: Kind::Other(Access::Read),
                     ..
                 },
-            ) if access == Access::Read => group.turn(),
+            ) if access == Access::Read => group.turn(self.command),
             _ => self.start_group(key, Kind::Other(access)),
         }
     }
@@ -82,10 +102,10 @@ impl KeyOrder {
         match &mut group.kind {
             Kind::Adds(fields) if fields.len() < MOST_FIELDS && !fields.contains(field) => {
                 fields.push(field.clone());
-                return (group.turn(), None);
+                return (group.turn(self.command), None);
             }
             Kind::Wave(wave) if let Some(member) = wave.join() => {
-                return (group.turn(), Some(member));
+                return (group.turn(self.command), Some(member));
             }
             _ => {}
         }
@@ -101,12 +121,21 @@ impl KeyOrder {
             self.groups.shrink_to(self.sweep_at);
         }
         let before = self.groups.get(&key.table_hash());
-        let group = Group {
+        self.awaited.extend(
+            before
+                .filter(|group| !group.is_over())
+                .map(|group| Awaited {
+                    commands: group.commands.clone(),
+                    members: group.members.clone(),
+                }),
+        );
+        let mut group = Group {
             kind,
+            commands: self.command..=self.command,
             members: Arc::new(Semaphore::new(PERMITS as usize)),
             before: before.map(|group| group.members.clone()),
         };
-        let turn = group.turn();
+        let turn = group.turn(self.command);
         self.groups.insert(key.table_hash(), group);
         turn
     }
@@ -117,10 +146,11 @@ impl Group {
         self.members.available_permits() == PERMITS as usize
     }
 
-    fn turn(&self) -> Turn {
+    fn turn(&mut self, command: Sequence) -> Turn {
+        self.commands = *self.commands.start()..=command;
         let membership = self.members.clone().try_acquire_owned();
         Turn {
-            _membership: membership.expect("nobody waits for the latest group"),
+            membership: membership.expect("nobody waits for the latest group"),
             before: self.before.clone(),
         }
     }

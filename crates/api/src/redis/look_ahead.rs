@@ -100,12 +100,12 @@ impl<'a> LookAhead<'a> {
         if self.due.is_none()
             && may_have_waited
             && self.permit.bytes() < 2 * CLIENTS_KERNEL_BYTES
-            && presence.unread_bytes() >= BURST_BYTES
+            && presence.has_backlog(BURST_BYTES)
         {
             self.due = Some(Cause::Burst);
         }
         if was_paused || (self.look.is_none() && now - self.last_in_touch >= STALL) {
-            if self.due.is_some() || presence.unread_bytes() >= LEAST_BACKLOG_BYTES {
+            if self.due.is_some() || presence.has_backlog(LEAST_BACKLOG_BYTES) {
                 (self.due, self.look) = (Some(Cause::Stall), None);
             }
             self.last_in_touch = now;
@@ -186,7 +186,7 @@ impl<'a> LookAhead<'a> {
                     continue;
                 }
             }
-            if presence.unread_bytes() >= LEAST_BACKLOG_BYTES {
+            if presence.has_backlog(LEAST_BACKLOG_BYTES) {
                 // With room, the connection's turn has ended, and it will be woken for another.
                 return if has_room {
                     Poll::Pending

@@ -6,7 +6,7 @@
 //!
 //! The commands are parsed in `hashes`, `strings`, `keys`, `deadlines`, `scan`, `scripts`, `own`, `cluster` and `info`. Those that only read are answered
 //! by `view`, and those that read and then write by `draft`. A command is dropped only if its client
-//! has closed the connection: see `presence`, `pauses` and `look_ahead`.
+//! has closed the connection: see `presence`, `pauses` and `look_ahead`. When the node stops, see `farewell`.
 
 mod ask;
 mod cluster;
@@ -15,6 +15,7 @@ mod connection;
 mod deadlines;
 mod draft;
 mod execution;
+mod farewell;
 mod frame;
 mod freshness;
 mod hashes;
@@ -42,6 +43,7 @@ mod wave;
 
 pub use commands::Spec;
 pub use connection::serve_connection;
+pub use farewell::LONGEST_FAREWELL;
 pub use frame::{Frame, Limits};
 pub use pauses::{Backlog, PauseWatch};
 

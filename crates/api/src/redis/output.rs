@@ -21,6 +21,8 @@ pub struct Output {
     /// How much of the buffer has been sent. It is removed once it is half, so no byte is moved often.
     sent: usize,
     covers: VecDeque<Cover>,
+    /// The buffer's last byte is kept back, and does not count as waiting.
+    pub keeps_last_byte: bool,
 }
 
 /// A permit that is kept until the buffer is free of everything before `end`.
@@ -41,6 +43,7 @@ impl Output {
             buffer: Reply::new(Protocol::Resp2),
             sent: 0,
             covers: VecDeque::new(),
+            keeps_last_byte: false,
         }
     }
 
@@ -49,7 +52,11 @@ impl Output {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.buffer.bytes.is_empty()
+        self.sendable() == 0
+    }
+
+    fn sendable(&self) -> usize {
+        self.len().saturating_sub(self.keeps_last_byte.into())
     }
 
     /// The bytes that have no permit of their own.
@@ -70,9 +77,9 @@ impl Output {
     }
 
     pub fn send(&mut self, stream: &mut dyn Stream, cx: &mut Context) -> io::Result<Sent> {
-        let before = self.sent;
-        while self.sent < self.len() {
-            match Pin::new(&mut *stream).poll_write(cx, &self.buffer.bytes[self.sent..])? {
+        let (before, end) = (self.sent, self.sendable());
+        while self.sent < end {
+            match Pin::new(&mut *stream).poll_write(cx, &self.buffer.bytes[self.sent..end])? {
                 Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
                 Poll::Ready(length) => self.sent += length,
                 Poll::Pending => break,

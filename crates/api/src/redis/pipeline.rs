@@ -2,7 +2,7 @@
 //!
 //! Nearly every command is one small request that the node takes at once. It costs a place in a queue: only the
 //! head is ever polled, and its reply goes straight into the output. The rest, which must wait their turn, wait
-//! for memory, or read before they write, are futures that run beside the queue.
+//! for memory, or read before they write, are futures that run beside the queue. So is one that another waits for.
 //!
 //! When the node has no room for a command, the next are left unread until it has room for many. Commands
 //! that wait in the socket cost nothing, where as futures they would take the time of an overloaded node.
@@ -23,7 +23,7 @@ use super::commands::Work;
 use super::draft::OVERFLOW;
 use super::execution::{Environment, Execution};
 use super::freshness::Burst;
-use super::key_order::{Access, KeyOrder, Turn};
+use super::key_order::{Access, Awaited, KeyOrder, Turn};
 use super::keys::{Counting, KEYS_AT_ONCE};
 use super::output::Output;
 use super::piecewise::Piecewise;
@@ -195,6 +195,7 @@ impl<'a> Pipeline<'a> {
             })
         );
         let mut reply = Reply::new(protocol);
+        self.key_order.command = self.next_sequence;
         let place = match work {
             Work::Own(ask) => self.ask(execution, ask, None, None, protocol),
             Work::Hash(ask) => {
@@ -268,6 +269,42 @@ impl<'a> Pipeline<'a> {
             envelope.bytes + if reads { READ_BYTES } else { 0 },
             envelope.permit,
         );
+        for group in std::mem::take(&mut self.key_order.awaited) {
+            self.hasten(&group);
+        }
+    }
+
+    /// Makes futures of a group's commands. In the queue they would keep their turns until every earlier reply was written.
+    fn hasten(&mut self, group: &Awaited) {
+        let before = |sequence| self.places.partition_point(|it| it.sequence < sequence);
+        for at in before(*group.commands.start())..before(group.commands.end() + 1) {
+            let Queued {
+                place,
+                sequence,
+                protocol,
+                ..
+            } = &mut self.places[at];
+            if matches!(place, Place::Asked { turn: Some(turn), .. } if group.has(turn))
+                && let Place::Asked {
+                    pending,
+                    key,
+                    demands,
+                    shape,
+                    turn,
+                } = std::mem::replace(place, Place::Running)
+            {
+                let (environment, sequence, protocol) = (self.environment, *sequence, *protocol);
+                let execution = Execution {
+                    environment,
+                    sequence,
+                };
+                self.run(execution, async move {
+                    let mut outcome = pending.await;
+                    environment.own_writes.take_in(&key, demands, &mut outcome);
+                    follow_up(execution, Fetched { outcome, shape }, turn, protocol).await
+                });
+            }
+        }
     }
 
     /// Writes out the replies that are next and ready, and says whether there were any. `has_more` says that the client
@@ -467,18 +504,12 @@ impl<'a> Pipeline<'a> {
             unreachable!("only such a command has an outcome");
         };
         let protocol = queued.protocol;
-        self.places[at].place = match outcome {
-            Ok(node::Reply::TooLarge { read, bytes }) => self.run(execution, async move {
-                let (outcome, permit) = execution.fetch(*read, Some(bytes)).await;
-                drop(turn);
-                (Place::Fetched(Box::new(Fetched { outcome, shape })), permit)
-            }),
-            outcome if shape.is_unfinished(&outcome) => self.run(execution, async move {
-                let place = conclude(execution, Fetched { outcome, shape }, protocol).await;
-                drop(turn);
-                (place, None)
-            }),
-            outcome => Place::Fetched(Box::new(Fetched { outcome, shape })),
+        let needs_more =
+            matches!(outcome, Ok(node::Reply::TooLarge { .. })) || shape.is_unfinished(&outcome);
+        let fetched = Fetched { outcome, shape };
+        self.places[at].place = match needs_more {
+            true => self.run(execution, follow_up(execution, fetched, turn, protocol)),
+            false => Place::Fetched(Box::new(fetched)),
         };
     }
 
@@ -634,6 +665,23 @@ fn render(
         reply.failure(&failure);
     }
     None
+}
+
+/// Does whatever is left of a command that the node has answered, and then gives up its turn.
+async fn follow_up(
+    execution: Execution<'_>,
+    Fetched { outcome, shape }: Fetched,
+    _turn: Option<Turn>,
+    protocol: Protocol,
+) -> (Place, Option<MemoryPermit>) {
+    let (outcome, permit) = match outcome {
+        Ok(node::Reply::TooLarge { read, bytes }) => execution.fetch(*read, Some(bytes)).await,
+        outcome => (outcome, None),
+    };
+    (
+        conclude(execution, Fetched { outcome, shape }, protocol).await,
+        permit,
+    )
 }
 
 /// Passes on the node's answer. An `HINCRBY` that overflowed is first taken back, and is answered with Redis's error.

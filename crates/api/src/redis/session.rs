@@ -8,7 +8,7 @@ use super::frame::{Limits, NoFrame};
 use super::freshness::Freshness;
 use super::info::{self, REDIS_VERSION};
 use super::pipeline::{Envelope, Pipeline};
-use super::reply::{Protocol, Reply};
+use super::reply::{Protocol, Reply, UNAVAILABLE};
 use super::request_memory::RequestMemory;
 use super::transaction::Transaction;
 use super::{TOO_MANY_CONNECTIONS, syntax, unsupported};
@@ -134,6 +134,16 @@ impl<'a> Session<'a> {
                 self.reject(Rejection::TooLarge, "ERR", &detail, &mut reply);
             }
         }
+        reply
+    }
+
+    /// The reply to a command that a stopping node has skipped.
+    pub fn turn_away(&self) -> Reply {
+        let mut reply = Reply::new(self.protocol);
+        reply.error(
+            UNAVAILABLE,
+            "this node is stopping, and did not run the command; send it to another",
+        );
         reply
     }
 

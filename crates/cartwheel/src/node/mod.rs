@@ -12,7 +12,7 @@ pub mod settings;
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use cartwheel_admin::BACKUP_ID_FILE;
@@ -35,6 +35,8 @@ use self::rejection::OwnAddresses;
 
 /// How long a stopping node stays, after its last client, to get its last writes to their other owners.
 const LINGER: Duration = Duration::from_millis(200);
+/// After this long, a node that is in no cluster yet opens its ports, so that an operator can ask it why.
+const SEED_PATIENCE: Duration = Duration::from_secs(2);
 const FOUNDING_REMINDER: Duration = Duration::from_secs(15);
 
 pub fn run(args: Args) -> Result<()> {
@@ -255,9 +257,13 @@ async fn serve(
         listeners.meters(),
         log.dropped_lines.clone(),
     );
-    driver
-        .run_until(tokio::spawn(listeners.serve(handle, admin)))
-        .await??;
+    let serving = async move {
+        tokio::select! {
+            () = handle.stopping() => Ok(()),
+            () = name_is_settled(&handle) => listeners.serve(handle.clone(), admin).await,
+        }
+    };
+    driver.run_until(tokio::spawn(serving)).await??;
     driver.run_until(sleep(LINGER)).await;
     if let Some(revocation) = driver.revocation() {
         return Ok(Ending::NoMember(Reason::Revoked(revocation)));
@@ -267,6 +273,21 @@ async fn serve(
         Some(Departure::Removed) => Ending::NoMember(Reason::Departed(Departure::Removed)),
         Some(Departure::Left) | None => new_address().await.map_or(Ending::Stopped, Ending::Moved),
     })
+}
+
+/// While a node finds out whether another process has its name, it holds requests for so long that clients send them again.
+/// So it lets no client in until then. On an empty disk it must hear from a seed to know.
+async fn name_is_settled(handle: &Handle) {
+    let began = Instant::now();
+    loop {
+        let has_waited = began.elapsed() >= SEED_PATIENCE;
+        let is_settled = handle
+            .with_node(move |node, _| node.rival().is_none() && (node.is_founded() || has_waited));
+        if is_settled.await.unwrap_or(true) {
+            return;
+        }
+        sleep(Duration::from_millis(10)).await;
+    }
 }
 
 async fn stop_on(mut signal: Signal, handle: Handle) {

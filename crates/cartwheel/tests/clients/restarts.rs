@@ -1,0 +1,95 @@
+//! A planned restart gives a stock client no cause to send an add twice.
+
+use std::io::Write;
+use std::thread;
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::{Cluster, Spec};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde_json::json;
+
+use crate::{BINARY, NODE, assert_has, connect, redis, three_nodes};
+
+/// Returns once the node has taken notice.
+fn tell_to_stop(cluster: &Cluster) -> Result<()> {
+    let node = cluster.node(NODE);
+    kill(Pid::from_raw(node.process()?.id() as i32), Signal::SIGTERM)?;
+    while connect(node.redis_addr).is_ok() {}
+    Ok(())
+}
+
+/// If the connection closes before the last reply, go-redis and redis-py send the whole pipeline again.
+#[test]
+fn a_node_that_stops_answers_the_whole_of_a_pipeline_that_it_has_begun() -> Result<()> {
+    // Each waits for the one before, so the second pipeline takes longer than a stopping node serves.
+    for pairs in [1000, 100_000] {
+        let cluster = three_nodes()?;
+        let mut redis = redis(&cluster)?;
+        let mut socket = redis.0.get_ref().try_clone()?;
+        let pipeline = "HINCRBY cart mug 1\r\nHLEN cart\r\n".repeat(pairs);
+        let sender = thread::spawn(move || socket.write_all(pipeline.as_bytes()));
+        let mut replies = vec![redis.receive()?.to_string()];
+        tell_to_stop(&cluster)?;
+        replies.extend(std::iter::from_fn(|| {
+            Some(redis.receive().ok()?.to_string())
+        }));
+        assert_eq!(replies.len(), 2 * pairs);
+        sender.join().unwrap()?;
+
+        let run = replies
+            .iter()
+            .take_while(|reply| reply.starts_with(':'))
+            .count();
+        replies[run..]
+            .iter()
+            .for_each(|reply| assert_has(reply, "-UNAVAILABLE this node is stopping"));
+        let cart = cluster.client("west-1").cart("cart")?.json()?;
+        assert_eq!(cart["items"], json!({"mug": run.div_ceil(2)}));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_that_leaves_closes_a_connection_between_its_pipelines() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        ..Spec::new(BINARY)
+    })?;
+    let mut redis = redis(&cluster)?;
+    let client = thread::spawn(move || {
+        let pipelines = std::iter::from_fn(|| redis.pipeline(&["HINCRBY cart mug 1"; 3000]).ok());
+        pipelines
+            .flatten()
+            .filter(|reply| !reply.to_string().starts_with('-'))
+            .count()
+    });
+    cluster.leave(NODE)?;
+    cluster.settle()?;
+    let saved = client.join().unwrap();
+    let cart = cluster.client("west-1").cart("cart?r=3")?.json()?;
+    assert_eq!(cart["items"], json!({"mug": saved}));
+    Ok(())
+}
+
+/// It would hold their commands until it has, which takes longer than Jedis waits.
+#[test]
+fn a_node_at_a_new_address_lets_no_client_in_before_it_has_its_name() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    for keeps_its_disk in [true, false] {
+        ensure!(cluster.stop(NODE)?.success());
+        if !keeps_its_disk {
+            std::fs::remove_dir_all(&cluster.node(NODE).data_dir)?;
+        }
+        cluster.move_node(NODE);
+        cluster.restart(NODE)?;
+        assert_eq!(
+            cluster
+                .client(NODE)
+                .metric("cartwheel_names_taken_total", &[])?,
+            1.0
+        );
+        cluster.settle()?;
+    }
+    Ok(())
+}
