@@ -9,12 +9,13 @@ use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use bytes::Bytes;
-use cartwheel_api::http::{CartKey, ObjectKey, Problem, Reservation, items};
+use cartwheel_api::http::{Cart, CartKey, ObjectKey, Problem, Reservation, items};
 use cartwheel_causal::{Context, PageCursor};
 use cartwheel_protocol::{Found, Inspected, Reply, Request};
 use cartwheel_ring::{Key, NodeId};
 use cartwheel_runtime::Stopped;
 use serde::Deserialize;
+use serde_json::value::to_raw_value;
 use utoipa::IntoParams;
 
 use crate::Admin;
@@ -60,6 +61,9 @@ pub(crate) async fn cart_replicas(
     let replica = move |(owner, copy): (Owner, Option<Copy>)| CartReplica {
         owner,
         items: copy.as_ref().map(|copy| items(&copy.first)),
+        cart: copy.as_ref().map(|copy| {
+            to_raw_value(&Cart::without_context(&copy.first)).expect("a cart is plain data")
+        }),
         context_bytes: copy.map(|copy| {
             signer
                 .sign_context(key.as_bytes(), &Context::of(&copy.first.decoded))
@@ -68,6 +72,7 @@ pub(crate) async fn cart_replicas(
     };
     crate::off_thread(|| {
         Json(CartReplicas {
+            agree: agree(&copies),
             replicas: copies.into_iter().map(replica).collect(),
         })
         .into_response()
@@ -83,11 +88,9 @@ pub(crate) async fn object_replicas(
     ObjectKey(key): ObjectKey,
     reservation: Reservation,
 ) -> Result<Response, Problem> {
-    let copies = admin
-        .copies_within_budget(&key, &reservation)
-        .await?
-        .into_iter();
+    let copies = admin.copies_within_budget(&key, &reservation).await?;
     crate::off_thread(|| {
+        let agree = agree(&copies);
         let versions = |copy: Copy| {
             copy.values
                 .iter()
@@ -96,11 +99,12 @@ pub(crate) async fn object_replicas(
                 })
                 .collect()
         };
-        let replicas = copies.map(|(owner, copy)| ObjectReplica {
+        let replicas = copies.into_iter().map(|(owner, copy)| ObjectReplica {
             owner,
             versions: copy.map(versions),
         });
         Json(ObjectReplicas {
+            agree,
             replicas: replicas.collect(),
         })
         .into_response()
@@ -111,6 +115,8 @@ pub(crate) async fn object_replicas(
 /// One owner's copy, as far as it has been read.
 struct Copy {
     first: Found,
+    /// The encoded row of each page.
+    rows: Vec<Bytes>,
     values: Vec<Bytes>,
     bytes: u64,
     next: Option<PageCursor>,
@@ -120,6 +126,7 @@ impl Copy {
     fn new(first: Found) -> Self {
         Self {
             first: first.clone(),
+            rows: Vec::new(),
             values: Vec::new(),
             bytes: 0,
             next: None,
@@ -129,6 +136,7 @@ impl Copy {
 
     fn with(mut self, page: Found) -> Self {
         self.bytes += page.bytes() as u64;
+        self.rows.push(page.row);
         self.values.extend(page.values);
         self.next = page.next;
         self
@@ -136,6 +144,14 @@ impl Copy {
 }
 
 type Copies = Vec<(Owner, Option<Copy>)>;
+
+/// Copies that show the same can still differ: each may have an add that the other lacks.
+fn agree(copies: &Copies) -> Option<bool> {
+    let fetched = Vec::from_iter(copies.iter().flat_map(|(_, copy)| copy));
+    let are_equal =
+        |pair: &[&Copy]| pair[0].rows == pair[1].rows && pair[0].values == pair[1].values;
+    (fetched.len() > 1).then(|| fetched.windows(2).all(are_equal))
+}
 
 /// Why an attempt to fetch the copies ended without them.
 enum NotFetched {

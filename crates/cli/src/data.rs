@@ -101,7 +101,7 @@ enum CartAction {
 /// meaning of its own.
 #[derive(Default, Deserialize)]
 #[serde(default)]
-struct Contents {
+pub struct Contents {
     items: BTreeMap<String, u64>,
     values: BTreeMap<String, FieldValue>,
     concurrent: BTreeMap<String, Concurrent>,
@@ -136,6 +136,25 @@ impl FieldValue {
 }
 
 impl Contents {
+    /// A few words for each thing that the cart holds.
+    pub fn summary(self) -> Vec<String> {
+        let quantities =
+            (self.items.iter()).map(|(item, quantity)| (item, format!("× {quantity}")));
+        let values =
+            (self.values.iter()).map(|(item, value)| (item, format!("= {}", value.summary())));
+        let lines = quantities.chain(values).map(|(item, value)| {
+            harmless(&match self.details.get(item) {
+                Some(details) => format!("{item} {value} {:.60}", details.get()),
+                None => format!("{item} {value}"),
+            })
+        });
+        let deadline = self.expires_at.map(|time| format!("expires at {time}"));
+        (lines
+            .chain(self.strings.iter().map(FieldValue::summary))
+            .chain(deadline))
+        .collect()
+    }
+
     fn print(&self) {
         let mut sections = Vec::new();
         if !self.items.is_empty() {

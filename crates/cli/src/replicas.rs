@@ -1,11 +1,11 @@
 //! `cartwheel replicas`.
 
 use anyhow::Result;
-use cartwheel_admin::api::{CartReplicas, ObjectReplicas, Owner};
+use cartwheel_admin::api::{CartReplicas, ObjectReplicas, Owner, StoredVersion};
 
 use crate::client::{Connection, encode};
-use crate::data::summarise_value;
-use crate::text::{count, harmless, or_dash, table};
+use crate::data::{Contents, summarise_value};
+use crate::text::{count, or_dash, table};
 
 #[derive(clap::Args)]
 #[command(after_help = "Looking merges nothing and repairs nothing.")]
@@ -25,50 +25,42 @@ enum Space {
 impl Replicas {
     pub fn run(self) -> Result<()> {
         let (client, key) = (self.connection.open()?, encode(&self.key));
+        let mut copies = Vec::new();
         match self.space {
             Space::Cart => {
                 let found: CartReplicas = client.get(&format!("/v1/admin/replicas/carts/{key}"))?;
-                let line =
-                    |(item, quantity): (&String, &u64)| format!("{} × {quantity}", harmless(item));
-                let copies = found
-                    .replicas
-                    .iter()
-                    .map(|replica| (&replica.owner, replica.items.as_ref()));
-                self.connection.show(&found, |_| {
-                    print(copies, "ITEMS", |items| items.iter().map(line).collect())
-                });
+                for replica in &found.replicas {
+                    let cart = (replica.cart.as_ref()).map(|cart| serde_json::from_str(cart.get()));
+                    copies.push((&replica.owner, cart.transpose()?.map(Contents::summary)));
+                }
+                (self.connection).show(&found, |_| print(&copies, "ITEMS", found.agree));
             }
             Space::Object => {
                 let found: ObjectReplicas =
                     client.get(&format!("/v1/admin/replicas/objects/{key}"))?;
-                let copies = found
-                    .replicas
-                    .iter()
-                    .map(|replica| (&replica.owner, replica.versions.as_ref()));
-                self.connection.show(&found, |_| {
-                    print(copies, "VERSIONS", |all| {
-                        all.iter()
-                            .map(|version| summarise_value(&version.value))
-                            .collect()
-                    })
-                });
+                let list = |versions: &[StoredVersion]| {
+                    versions
+                        .iter()
+                        .map(|it| summarise_value(&it.value))
+                        .collect()
+                };
+                for replica in &found.replicas {
+                    copies.push((&replica.owner, replica.versions.as_deref().map(list)));
+                }
+                (self.connection).show(&found, |_| print(&copies, "VERSIONS", found.agree));
             }
         }
         Ok(())
     }
 }
 
-fn print<'a, T: PartialEq + 'a>(
-    copies: impl Iterator<Item = (&'a Owner, Option<&'a T>)> + Clone,
-    title: &str,
-    list: impl Fn(&T) -> Vec<String>,
-) {
-    let rows = copies.clone().map(|(owner, copy)| {
+fn print(copies: &[(&Owner, Option<Vec<String>>)], title: &str, agree: Option<bool>) {
+    let rows = copies.iter().map(|(owner, copy)| {
         let state = owner.votes.map_or(
             "unreachable",
             |votes| if votes { "votes" } else { "catching up" },
         );
-        let content = copy.map(&list).map(|list| {
+        let content = copy.as_ref().map(|list| {
             if list.is_empty() {
                 "none".into()
             } else {
@@ -83,10 +75,13 @@ fn print<'a, T: PartialEq + 'a>(
         ]
     });
     say!("{}\n", table(["OWNER", "STATE", ">BYTES", title], rows));
-    let seen: Vec<_> = copies.filter_map(|(_, copy)| copy).collect();
-    match seen.windows(2).all(|pair| pair[0] == pair[1]) {
-        _ if seen.len() < 2 => {}
-        true => say!("The {} reachable owners agree.", seen.len()),
-        false => say!("The owners differ. A read merges them, and repair will mend them."),
+    let seen: Vec<_> = copies.iter().flat_map(|(_, copy)| copy).collect();
+    match agree {
+        None => say!("There are no two copies to compare."),
+        Some(true) => say!("The {} reachable owners agree.", seen.len()),
+        Some(false) if seen.windows(2).all(|pair| pair[0] == pair[1]) => say!(
+            "The owners differ in which writes they have seen, though that does not show above. A read merges them, and repair will mend them."
+        ),
+        Some(false) => say!("The owners differ. A read merges them, and repair will mend them."),
     }
 }

@@ -112,6 +112,8 @@ pub struct Done {
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct CartReplicas {
     pub replicas: Vec<CartReplica>,
+    /// Whether the copies that were fetched are the same, down to which writes they have seen. Null if there are not two.
+    pub agree: Option<bool>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
@@ -120,6 +122,9 @@ pub struct CartReplica {
     pub owner: Owner,
     /// Null if the owner is unreachable.
     pub items: Option<BTreeMap<String, u64>>,
+    /// All that a read of this copy would show, but for its context. No deadline is acted on.
+    #[schema(value_type = Option<Object>)]
+    pub cart: Option<Box<serde_json::value::RawValue>>,
     /// How long the context of a read of this copy would be.
     pub context_bytes: Option<usize>,
 }
@@ -128,6 +133,8 @@ pub struct CartReplica {
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct ObjectReplicas {
     pub replicas: Vec<ObjectReplica>,
+    /// Whether the copies that were fetched are the same, down to which writes they have seen. Null if there are not two.
+    pub agree: Option<bool>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]

@@ -63,6 +63,8 @@ pub struct Cart<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     expires_at: Option<i64>,
     /// What this read saw. Send it with a write that sets, removes or clears.
+    #[schema(required = true)]
+    #[serde(skip_serializing_if = "String::is_empty")]
     context: String,
     /// Fewer than R caught-up owners answered, so recent writes may be missing.
     degraded: bool,
@@ -87,6 +89,13 @@ struct Concurrent {
 
 impl<'a> Cart<'a> {
     pub fn new(store: &Store, key: &Key, found: &'a Found) -> Self {
+        Self {
+            context: store.context(key, found),
+            ..Self::without_context(found)
+        }
+    }
+
+    pub fn without_context(found: &'a Found) -> Self {
         let mut cart = Self {
             items: SmallVec::new(),
             values: BTreeMap::new(),
@@ -95,7 +104,7 @@ impl<'a> Cart<'a> {
             concurrent_details: BTreeMap::new(),
             strings: Vec::new(),
             expires_at: Now(found.moment.clocks).expiry_of(Deadline::of(&found.decoded)),
-            context: store.context(key, found),
+            context: String::new(),
             degraded: found.degraded,
         };
         for line in found.decoded.lines() {

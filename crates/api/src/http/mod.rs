@@ -34,7 +34,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub(crate) use self::carts::decode_write;
-pub use self::carts::items;
+pub use self::carts::{Cart, items};
 pub(crate) use self::connection::{serve_connection, too_many_connections_response};
 pub use self::extract::{CartKey, ObjectKey};
 pub(crate) use self::extract::{Query, key_in};

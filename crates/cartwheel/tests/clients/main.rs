@@ -4,6 +4,7 @@ mod abandoned;
 mod adding;
 mod bad_input;
 mod bounds;
+mod data_tools;
 mod details;
 mod expiry;
 mod full_carts;

@@ -53,6 +53,7 @@ pub struct ClusterOptions {
 
 /// A cluster, as a transfer uses it. Every read is strict, so that a stale copy never passes for the truth.
 pub struct Cluster {
+    pub id: String,
     /// The node that was named, and then all the members.
     nodes: Vec<Client>,
     /// Requests go to this one of them, until it fails.
@@ -141,6 +142,7 @@ impl ClusterOptions {
             );
         }
         Ok(Cluster {
+            id: overview.shape.cluster,
             nodes,
             current: 0.into(),
             parallel: self.parallel.into(),

@@ -3,16 +3,17 @@
 //! The records go to `FILE.partial`, which is renamed when it is whole and has been read back. After each page,
 //! `FILE.progress` says how much of it is good, and where the listing goes on.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use cartwheel_runtime::files::{IfExists, write_durably};
 use serde::{Deserialize, Serialize};
 
 use super::Gauge;
 use super::cluster::{Cluster, ClusterOptions, Space};
-use super::from_file::RecordFile;
+use super::record_file::RecordFile;
 use crate::text::count;
 
 /// The arguments of `cartwheel export`.
@@ -27,6 +28,7 @@ pub struct Export {
 /// How far an export has got.
 #[derive(Serialize, Deserialize)]
 struct Checkpoint {
+    cluster: String,
     /// The key space that is being listed, or `None` after the last.
     space: Option<Space>,
     cursor: u64,
@@ -59,15 +61,17 @@ impl Export {
         let [partial, progress] =
             ["partial", "progress"].map(|suffix| self.file.with_added_extension(suffix));
         let may_lack_writes = self.cluster.allow_unsettled;
-        let records = copy(&cluster, &partial, &progress, may_lack_writes)
+        // The file stays locked until it has its name.
+        let (_file, records) = copy(&cluster, &partial, &progress, may_lack_writes)
             .context("the export stopped; run it again to resume")?;
         let exported = Exported {
             records,
             changed_since: verify(&cluster, &partial, records)?,
             may_lack_writes,
         };
-        fs::rename(&partial, &self.file)?;
+        // First, so that no later export can take it for its own.
         fs::remove_file(&progress)?;
+        cartwheel_storage::rename_synced(&partial, &self.file)?;
         self.cluster.connection.show(
             &exported,
             |Exported {
@@ -80,8 +84,11 @@ impl Export {
                     count(*records),
                     self.file.display()
                 );
+                if may_lack_writes {
+                    say!("It may lack writes that reads could not see.");
+                }
                 match changed_since {
-                    0 if may_lack_writes => say!("It may lack writes that reads could not see."),
+                    0 if may_lack_writes => {}
                     0 => say!("All of them match the cluster."),
                     _ => say!(
                         "{} have changed since. Stop the writers first for an exact copy.",
@@ -94,17 +101,18 @@ impl Export {
     }
 }
 
-/// Returns the number of records in the file.
+/// Returns the file, and the number of records in it.
 fn copy(
     cluster: &Cluster,
     partial: &Path,
     progress: &Path,
     may_lack_writes: bool,
-) -> Result<usize> {
+) -> Result<(File, usize)> {
     let mut at = match fs::read(progress) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
             cluster.wait_until_settled()?;
             Checkpoint {
+                cluster: cluster.id.clone(),
                 space: Some(Space::Carts),
                 cursor: 0,
                 bytes: 0,
@@ -112,15 +120,30 @@ fn copy(
                 may_lack_writes,
             }
         }
-        read => serde_json::from_slice(&read?)
-            .with_context(|| format!("{} is damaged", progress.display()))?,
+        read => serde_json::from_slice(&read?).with_context(|| {
+            format!(
+                "{} is damaged; delete it to start again",
+                progress.display()
+            )
+        })?,
     };
     ensure!(
         may_lack_writes || !at.may_lack_writes,
         "it was begun with --allow-unsettled; give that again, or delete {} to start again",
         progress.display()
     );
+    ensure!(
+        at.cluster == cluster.id,
+        "it was begun on another cluster; give that one's --addr, or delete {} to start again",
+        progress.display()
+    );
     let mut file = create_private(partial)?;
+    // Some network file systems have no locks, which is no reason to fail.
+    ensure!(
+        !matches!(file.try_lock(), Err(TryLockError::WouldBlock)),
+        "another export is writing {}",
+        partial.display()
+    );
     ensure!(
         file.metadata()?.len() >= at.bytes,
         "{} has been cut short; delete {} to start again",
@@ -150,7 +173,7 @@ fn copy(
         save(&at, progress)?;
         gauge.show(keys.progress, format!("{} keys", count(at.records)));
     }
-    Ok(at.records)
+    Ok((file, at.records))
 }
 
 /// Reads the file back, and counts the records that differ from the cluster.
@@ -162,7 +185,7 @@ fn verify(cluster: &Cluster, path: &Path, expected: usize) -> Result<usize> {
             records + batch.len(),
             changed + cluster.count_differences(&batch)?,
         );
-        gauge.show(file.progress(), format!("{} keys", count(records)));
+        gauge.show(file.progress()?, format!("{} keys", count(records)));
     }
     ensure!(
         records == expected,
@@ -185,9 +208,7 @@ fn create_private(path: &Path) -> Result<File> {
 }
 
 fn save(checkpoint: &Checkpoint, path: &Path) -> Result<()> {
-    let fresh = path.with_added_extension("new");
-    let mut file = File::create(&fresh)?;
-    file.write_all(&serde_json::to_vec(checkpoint)?)
-        .and_then(|()| file.sync_data())?;
-    Ok(fs::rename(fresh, path)?)
+    write_durably(path, IfExists::Replace, |file| {
+        Ok(file.write_all(&serde_json::to_vec(checkpoint)?)?)
+    })
 }

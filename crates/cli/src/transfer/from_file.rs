@@ -1,92 +1,98 @@
 //! Importing the JSON lines that an export wrote.
 
-use std::fs::File;
-use std::io::{BufRead, BufReader};
-use std::path::{Path, PathBuf};
+use std::collections::HashSet;
+use std::hash::{BuildHasher, RandomState};
+use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail, ensure};
 
 use super::Gauge;
-use super::cluster::{BATCH_KEYS, Cluster};
-use super::import::{Pass, Report, copy_and_verify};
-use super::record::Record;
+use super::cluster::Cluster;
+use super::import::{Examples, Pass, Report, copy_and_verify};
+use super::record::Name;
+use super::record_file::RecordFile;
+use crate::text::{count, warn};
 
-/// A batch ends at about this size, even if it has few records.
-const BATCH_BYTES: u64 = 64 << 20;
-
-/// A file of records, read a batch at a time.
-pub struct RecordFile {
-    path: PathBuf,
-    reader: BufReader<File>,
-    lines_read: u64,
-    bytes_read: u64,
-    bytes: u64,
-}
-
-impl RecordFile {
-    pub fn open(path: &Path) -> Result<Self> {
-        let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let metadata = file.metadata()?;
-        anyhow::ensure!(
-            metadata.is_file(),
-            "{} must be an ordinary file, since it is read twice",
-            path.display()
-        );
-        Ok(Self {
-            path: path.into(),
-            reader: BufReader::new(file),
-            lines_read: 0,
-            bytes_read: 0,
-            bytes: metadata.len(),
-        })
-    }
-
-    /// `None` at the end of the file.
-    pub fn next_batch(&mut self) -> Result<Option<Vec<Record>>> {
-        let (mut batch, mut line, end) = (Vec::new(), Vec::new(), self.bytes_read + BATCH_BYTES);
-        while batch.len() < BATCH_KEYS
-            && self.bytes_read < end
-            && self.reader.read_until(b'\n', &mut line)? > 0
-        {
-            (self.lines_read, self.bytes_read) =
-                (self.lines_read + 1, self.bytes_read + line.len() as u64);
-            if !line.trim_ascii().is_empty() {
-                let wrong = || {
-                    format!(
-                        "line {} of {} is not a record",
-                        self.lines_read,
-                        self.path.display()
-                    )
-                };
-                batch.push(serde_json::from_slice(&line).with_context(wrong)?);
-            }
-            line.clear();
-        }
-        Ok((!batch.is_empty()).then_some(batch))
-    }
-
-    /// From 0 to 1.
-    pub fn progress(&self) -> f64 {
-        self.bytes_read as f64 / self.bytes.max(1) as f64
-    }
-}
+/// The hashes of so many keys take under 4 GB.
+const MAX_KEYS: usize = 200_000_000;
+/// The year 33658 in milliseconds, and 2001 in microseconds. An export can have such a deadline, so it is no error.
+const SUSPICIOUSLY_LATE: u64 = 1_000_000_000_000_000;
 
 pub fn import(cluster: &Cluster, path: &Path) -> Result<Report> {
-    // A damaged file is found before anything is written.
-    let mut file = RecordFile::open(path)?;
-    while file.next_batch()?.is_some() {}
+    ensure!(
+        path.extension().is_none_or(|it| it != "partial")
+            || !path.with_extension("progress").exists(),
+        "{} is an export that has not finished; run that export again",
+        path.display()
+    );
+    let deleted = check(path)?;
 
     // An earlier import may have left writes on fallbacks.
     cluster.wait_until_settled()?;
-    copy_and_verify(|gauge: &mut Gauge| {
+    let mut expired = 0;
+    let report = copy_and_verify(|gauge: &mut Gauge| {
         cluster.settle_doubtful_writes()?;
         let (mut file, mut pass) = (RecordFile::open(path)?, Pass::default());
+        expired = 0;
         while let Some(batch) = file.next_batch()? {
-            for (record, outcome) in batch.iter().zip(cluster.reconcile_all(&batch)?) {
+            let (outcomes, clock) = (cluster.reconcile_all(&batch)?, cluster.clock()?);
+            for (record, outcome) in batch.iter().zip(outcomes) {
                 pass.count(&record.name, outcome);
+                expired += usize::from(record.contents.is_about_to_expire(&clock));
             }
-            gauge.show(file.progress(), pass.to_string());
+            gauge.show(file.progress()?, pass.to_string());
         }
         Ok(pass)
+    })?;
+    Ok(Report {
+        deleted,
+        expired,
+        ..report
     })
+}
+
+/// Finds whatever is wrong with the file before anything is written. Returns the number of keys that it gives no contents.
+fn check(path: &Path) -> Result<usize> {
+    let (mut file, hasher) = (RecordFile::open(path)?, RandomState::new());
+    let (mut hashes, mut empty, mut late) = (HashSet::new(), 0, Examples::default());
+    while let Some(record) = file.next_record()? {
+        let (name, line) = (&record.name, file.line());
+        if !hashes.insert(hasher.hash_one(name))
+            && let Some(first) = first_line_of(name, path)?.filter(|first| *first < line)
+        {
+            bail!(
+                "lines {first} and {line} of {} both have the key {name}; give each key one line, with all that it holds",
+                path.display()
+            );
+        }
+        ensure!(
+            hashes.len() <= MAX_KEYS,
+            "{} has over {} keys; split it",
+            path.display(),
+            count(MAX_KEYS)
+        );
+        empty += usize::from(record.contents.is_empty());
+        if record.contents.expires_at >= Some(SUSPICIOUSLY_LATE) {
+            late.add(name);
+        }
+    }
+    if hashes.is_empty() {
+        warn(format_args!("{} holds no key", path.display()));
+    }
+    if late.count > 0 {
+        warn(format_args!(
+            "expires_at is in milliseconds, and so over 30,000 years away for {late}"
+        ));
+    }
+    Ok(empty)
+}
+
+fn first_line_of(name: &Name, path: &Path) -> Result<Option<u64>> {
+    let mut file = RecordFile::open(path)?;
+    while let Some(record) = file.next_record()? {
+        if record.name == *name {
+            return Ok(Some(file.line()));
+        }
+    }
+    Ok(None)
 }

@@ -51,6 +51,10 @@ pub struct Report {
     pub keys: usize,
     /// The keys that the first pass wrote. The cluster had the others already.
     pub copied: usize,
+    /// The keys whose lines in a file hold nothing. They are not in the cluster now, whether or not they were.
+    pub deleted: usize,
+    /// The same for those whose deadlines in a file have passed, or are about to.
+    pub expired: usize,
     /// The writes that followed changes in Redis.
     pub changes_followed: usize,
     pub rejected: Examples,
@@ -75,6 +79,8 @@ impl Import {
             |Report {
                  keys,
                  copied,
+                 deleted,
+                 expired,
                  changes_followed,
                  ..
              }| {
@@ -83,6 +89,14 @@ impl Import {
                     count(*keys),
                     count(*copied)
                 );
+                for (keys, fate) in [
+                    (expired, "Not stored, since they have expired"),
+                    (deleted, "Deleted, since their lines hold nothing"),
+                ] {
+                    if *keys > 0 {
+                        say!("{fate}: {}.", count(*keys));
+                    }
+                }
                 if *changes_followed > 0 {
                     say!("Followed {} changes.", count(*changes_followed));
                 }
@@ -129,8 +143,8 @@ pub fn copy_and_verify(mut make_pass: impl FnMut(&mut Gauge) -> Result<Pass>) ->
         warn(format_args!("verification had to correct {written}"));
     }
     bail!(
-        "keys keep differing from their source. Either something else writes to them in Cartwheel, or a file has \
-         them twice, or Redis is in use and --follow is missing"
+        "keys keep differing from their source. Either something else writes to them in Cartwheel, or \
+         Redis is in use and --follow is missing"
     )
 }
 

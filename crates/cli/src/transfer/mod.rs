@@ -10,6 +10,7 @@ mod from_file;
 mod from_redis;
 mod import;
 mod record;
+mod record_file;
 mod redis_source;
 mod settling;
 

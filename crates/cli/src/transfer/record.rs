@@ -9,16 +9,20 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use anyhow::{bail, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
+use serde_with::rust::maps_duplicate_key_is_error as no_key_twice;
 
 use super::clock::Clock;
 
 /// Two deadlines count as the same if they are this many milliseconds apart. Redis 6 tells only the time that is left.
 const DEADLINE_SLACK: u64 = 100;
+/// The year 1973 in milliseconds, and 5138 in seconds.
+const EARLIEST_DEADLINE: u64 = 100_000_000_000;
 
 /// Any bytes. In JSON they are a string if they are UTF-8, and otherwise `{"base64": "…"}`.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -104,9 +108,17 @@ struct Line {
     cart: Option<Blob>,
     #[serde(skip_serializing_if = "Option::is_none")]
     object: Option<Blob>,
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(
+        default,
+        skip_serializing_if = "BTreeMap::is_empty",
+        with = "no_key_twice"
+    )]
     fields: BTreeMap<String, Blob>,
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(
+        default,
+        skip_serializing_if = "BTreeMap::is_empty",
+        with = "no_key_twice"
+    )]
     details: BTreeMap<String, Box<RawValue>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     string: Option<Blob>,
@@ -142,7 +154,7 @@ impl From<Record> for Line {
 }
 
 impl TryFrom<Line> for Record {
-    type Error = &'static str;
+    type Error = anyhow::Error;
 
     fn try_from(line: Line) -> Result<Self, Self::Error> {
         let Line {
@@ -159,14 +171,24 @@ impl TryFrom<Line> for Record {
             (None, Some(key)) if fields.is_empty() && string.is_none() && expires_at.is_none() => {
                 Name::Object(key)
             }
-            _ => {
-                return Err(
-                    "a line must name either a cart, with fields or a string, or an object, with versions",
-                );
-            }
+            _ => bail!(
+                "a line must name either a cart, with fields or a string, or an object, with versions"
+            ),
         };
-        if !details.keys().all(|item| fields.contains_key(item)) {
-            return Err("only an item that is in fields can have details");
+        ensure!(
+            details.keys().all(|item| fields.contains_key(item)),
+            "only an item that is in fields can have details"
+        );
+        if let Some(time) = expires_at {
+            ensure!(
+                time >= EARLIEST_DEADLINE,
+                "expires_at must be in milliseconds since 1970, and {time} is before 1974. Multiply seconds by 1,000, \
+                 and leave it out for a key that never expires"
+            );
+            ensure!(
+                !fields.is_empty() || string.is_some(),
+                "a line replaces all that its key holds, so one with only a deadline would delete it"
+            );
         }
         versions.sort_unstable();
         Ok(Self {
@@ -184,7 +206,11 @@ impl TryFrom<Line> for Record {
 
 /// The forms in which a [`Blob`] is read. The HTTP API writes text as an object too.
 #[derive(Deserialize)]
-#[serde(untagged, expecting = "expected a string, or an object with base64")]
+#[serde(
+    untagged,
+    deny_unknown_fields,
+    expecting = "expected a string in quotes, or an object with base64"
+)]
 enum BlobForm {
     Plain(String),
     Text { text: String },

@@ -1,0 +1,193 @@
+//! `import`, `export` and `replicas` claim no success that they have not had.
+
+use std::fs;
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::Cluster;
+
+use crate::{BINARY, NODE, assert_has, one_node, redis, three_nodes};
+
+const BOB: &str = r#"{"cart":"bob","fields":{"café":"2"}}"#;
+
+fn command(cluster: &Cluster, words: &str) -> Command {
+    let mut command = Command::new(BINARY);
+    command.current_dir(cluster.dir()).args(words.split(' '));
+    command.env("CARTWHEEL_ADDR", cluster.node(NODE).http_addr.to_string());
+    command
+}
+
+/// All that it printed, as an error if it failed.
+fn run(command: &mut Command) -> Result<String> {
+    let output = command.output()?;
+    let said = String::from_utf8([output.stderr, output.stdout].concat())?;
+    ensure!(output.status.success(), "{said}");
+    Ok(said)
+}
+
+fn import(cluster: &Cluster, file: impl AsRef<[u8]>) -> Result<String> {
+    fs::write(cluster.dir().join("in"), file)?;
+    run(&mut command(cluster, "import in"))
+}
+
+#[test]
+fn a_file_that_cannot_mean_what_it_says_changes_nothing() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut redis = redis(&cluster)?;
+    redis.call("HSET ada pen 1")?;
+    let wrong: [(&[u8], _); 9] = [
+        (
+            br#"{"cart":"ada","fields":{"mug":"2"},"expires_at":4000000000}"#,
+            "milliseconds",
+        ),
+        (
+            br#"{"cart":"ada","fields":{"mug":"2"},"expires_at":0}"#,
+            "milliseconds",
+        ),
+        (
+            br#"{"cart":"ada","expires_at":4000000000000}"#,
+            "would delete",
+        ),
+        (
+            br#"{"cart":{"base64":"Ym9i"},"fields":{"mug":"2"}}"#,
+            "lines 1 and 3 of in",
+        ),
+        (
+            br#"{"cart":"ada","fields":{"mug":"2","mug":"3"}}"#,
+            "duplicate",
+        ),
+        (
+            br#"{"cart":"ada","string":{"text":"a","size":"L"}}"#,
+            "expected a string",
+        ),
+        (b"{\"cart\":\"ada\",\"string\":\"caf\xe9\"}", "UTF-8"),
+        (br#"["ada",null,{},{},null,null]"#, "one JSON object"),
+        (b"{\n\"cart\":\"ada\"}", "several lines"),
+    ];
+    for (line, cause) in wrong {
+        let file = ["\u{feff}".as_bytes(), BOB.as_bytes(), b"\r\n\r\n", line].concat();
+        assert_has(import(&cluster, file).unwrap_err(), cause);
+        assert_eq!(redis.say("HGETALL ada")?, "[pen 1]");
+        assert_eq!(redis.say("DBSIZE")?, ":1");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_file_is_read_alike_whatever_editor_saved_it() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut redis = redis(&cluster)?;
+    let long = "x".repeat(20_000);
+    for end in ["\n", "\r\n", "\r"] {
+        let text = format!("\u{feff}{BOB}{end}{end}{{\"cart\":\"ada\",\"string\":\"{long}\"}}");
+        let utf16 = Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+        for file in [text.into_bytes(), utf16] {
+            import(&cluster, file)?;
+            assert_eq!(redis.say("HGET bob café")?, "2");
+            assert!(redis.say("GET ada")? == long);
+            redis.pipeline(&["DEL ada", "DEL bob"])?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn an_import_says_which_keys_it_did_not_store() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let lines = [
+        r#"{"cart":"old","string":"a","expires_at":1000000000000}"#,
+        r#"{"cart":"gone"}"#,
+        r#"{"object":"gone"}"#,
+        r#"{"cart":"micros","string":"a","expires_at":1800000000000000}"#,
+    ];
+    let said = import(&cluster, lines.join("\n"))?;
+    assert_has(&said, "Not stored, since they have expired: 1.");
+    assert_has(&said, "since their lines hold nothing: 2.");
+    assert_has(&said, "30,000 years");
+    Ok(())
+}
+
+#[test]
+fn half_an_export_is_neither_imported_nor_finished_from_another_cluster() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let progress = r#"{"cluster":"another","space":"objects","cursor":0,"bytes":0,"records":0}"#;
+    fs::write(cluster.dir().join("out.progress"), progress)?;
+    let partial = fs::File::create(cluster.dir().join("out.partial"))?;
+    let complaint = |words| run(&mut command(&cluster, words)).unwrap_err();
+    assert_has(complaint("import out.partial"), "has not finished");
+    assert_has(complaint("export out"), "another cluster");
+
+    fs::remove_file(cluster.dir().join("out.progress"))?;
+    partial.lock()?;
+    assert_has(complaint("export out"), "another export");
+    Ok(())
+}
+
+#[test]
+fn an_export_syncs_its_directory_once_the_file_has_its_name() -> Result<()> {
+    const TELLING: &str = r#"
+        #include <stdio.h>
+        #include <sys/stat.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int fsync(int fd) {
+            struct stat file;
+            if (!fstat(fd, &file) && S_ISDIR(file.st_mode) && !access("out", F_OK)) fputs("synced its name", stderr);
+            return syscall(SYS_fsync, fd);
+        }"#;
+    let cluster = one_node(&[])?;
+    fs::write(cluster.dir().join("telling.c"), TELLING)?;
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-o", "telling.so", "telling.c"]);
+    run(compiler.current_dir(cluster.dir()))?;
+    let mut export = command(&cluster, "export out");
+    let said = run(export.env("LD_PRELOAD", cluster.dir().join("telling.so")))?;
+    assert_has(said, "synced its name");
+    Ok(())
+}
+
+#[test]
+fn owners_agree_only_if_their_whole_rows_do() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let mut east = redis(&cluster)?;
+    east.pipeline(&["SET same string", "HSET lines note gift mug -1"])?;
+    for (key, shown) in [
+        ("same", "\"string\""),
+        ("lines", "mug = \"-1\", note = \"gift\""),
+    ] {
+        cluster.wait_for("the third copy", |cluster| {
+            let said = run(&mut command(cluster, &format!("replicas cart {key}")))?;
+            ensure!(said.contains("The 3 reachable owners agree."), "{said}");
+            ensure!(said.matches(shown).count() == 3, "{said}");
+            Ok(())
+        })?;
+    }
+
+    // At this pace the west takes minutes to fetch what it has missed.
+    let keys = Vec::from_iter(0..200);
+    cluster.cut_off(&["west-1"])?;
+    let slow = r#"{"floor_bytes_per_second": 1024, "ceiling_bytes_per_second": 1024}"#;
+    for name in [NODE, "west-1"] {
+        let json = [("content-type", "application/json")];
+        cluster
+            .client(name)
+            .send("PATCH", "/v1/admin/pacing", &json, slow.as_bytes())?
+            .json()?;
+    }
+    let set = |key| format!("SET {key} {}", "x".repeat(800));
+    east.pipeline(&Vec::from_iter(keys.iter().map(set)))?;
+    // Until the writes have stopped pursuing their third copies.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    cluster.heal()?;
+    let mut keys = keys.iter().cycle();
+    let said = cluster.wait_for("a key that the west lacks", |cluster| {
+        let said = run(&mut command(
+            cluster,
+            &format!("replicas cart {}", keys.next().unwrap()),
+        ))?;
+        ensure!(said.contains("none"));
+        Ok(said)
+    })?;
+    assert_has(said, "The owners differ.");
+    Ok(())
+}
