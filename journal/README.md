@@ -18,6 +18,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Retries, by merging afterwards](twins.md): replicas that meet two attempts at one write make them count once.
 - [Records in a leave](records-in-a-leave.md): a leaver sends each idempotency record once, to its successor.
 - [Taking one off](lowering.md): a lowering takes units that it saw, where it used to be a `set` that hid adds and outlived a checkout.
+- [Tickets carry their views](views.md): a decrement is exact until it is older than 32 others, and no removal undoes it.
 - [Expiry](expiry.md): no clock is believed alone, and an expiry is an ordinary write that ends what two owners held in time.
 - [Old actors](shedding.md): forgetting old tombstones can lose or revive a write, so rows keep them.
 - [Keyed hashes](keyed-hashes.md): a chosen item name could hide a write from repair, so clients' bytes are hashed with SipHash under a secret key.
@@ -125,7 +126,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 ### Saved data is lost, or a node is stuck
 
 - [A memory snapshot can lose a saved write](bug-revert-loses-a-write.md) (fixed, unless the node's witness is put back too: then writes that look alike, which no bounded row can tell apart, can be lost, and an older removal can miss its item).
-- [After a revert, a saved decrement is undone where its units have moved](bug-moved-units-come-back.md) (open): two fixes each lost an add instead.
+- [After a revert, a saved decrement is undone where its units have moved](bug-moved-units-come-back.md) (fixed).
 - [After a revert, a pile with many issuers loses even its last put](bug-pile-of-many-lanes-loses-a-put.md) (open): they share 64 hashes.
 - [After a revert, a removal raised a quantity](bug-removal-mistakes-another-write-for-its-units.md) (fixed): it took another line's write for the units that a decrement had seen.
 - [One large cart stopped a node from ever catching up](bug-large-row-never-travels.md) (fixed): a row of any size now travels, and goes last.
@@ -143,8 +144,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A wrong clock and a slow owner left a lifetime without a time](bug-third-clock-is-late.md) (fixed): another machine is now asked.
 - [One machine's wrong clock expired carts](bug-one-machines-clock.md) (fixed): clocks and notes count by machine.
 - [A late clear hid that a cart had been emptied in time](bug-late-clear-hides-an-emptying.md) (fixed): a row keeps every time of emptying, or a stretch that has it.
-- [A removal undid a decrement that it had not seen](bug-removal-undoes-a-decrement.md) (fixed, unless several sets have raced with the later decrements).
-- [Concurrent decrements count as one](bug-concurrent-decrements.md) (fixed, but for a decrement, removal or `set` that has missed ten rises of its line, which no bounded line can place exactly, and two rare cases with several old sets).
+- [A removal undid a decrement that it had not seen](bug-removal-undoes-a-decrement.md) (fixed).
+- [Concurrent decrements count as one](bug-concurrent-decrements.md) (fixed).
 - [An abandoned command removed a later add](bug-abandoned-command.md) (fixed): a node now looks at the connection between a request's read and its write.
 - [A TLS close was not seen](bug-tls-close-is-not-seen.md) (fixed): the node now asks the TLS session as well as the kernel.
 - [A planned restart made stock clients add twice](bug-restart-doubles-adds.md) (fixed): a node closes between pipelines, and opens its ports once it has its name.
@@ -196,7 +197,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A lone node still hid its holes](bug-lone-node-misses-lost-tables.md) (fixed for N = 1): a salvage knows which tables there should be, and a new owner does not catch up from holes.
 - [Merging a guest's cart revived, doubled and dropped lines](bug-merge-of-a-guests-cart.md) (fixed): a merge now reads every owner, and claims the lines first.
 - [A merge can miss a removal, or be refused for good](bug-merge-misses-or-blocks.md) (fixed in part): attempts now agree on a winner. A removal that is out of reach is still missed.
-- [A merge ignored a huge negative number, and drops a line that was lowered to zero](bug-merge-of-odd-numbers.md) (fixed in part): the first is now refused.
+- [A merge ignored a huge negative number, and drops a line that was lowered to zero](bug-merge-of-odd-numbers.md) (fixed).
 - [A retry counted twice, or brought a removed item back](bug-retry-counts-twice.md) (fixed in part): dots no longer travel ahead of their records, and an owner catches up on records. Two narrow cases with lost disks are left.
 - [A write that was stored again travelled without its record](bug-stored-again-without-its-record.md) (fixed): a third attempt could count too.
 - [A read showed a retry before its aliases had come](bug-leased-read-before-the-aliases.md) (fixed): they now come with the word that its record is safe.

@@ -1,6 +1,6 @@
 # Concurrent decrements count as one
 
-*2027-01-05. Status: fixed, but for the very old writes under "What is left".*
+*2027-01-05. Status: fixed. Its accounts and excuses were replaced by [tickets that carry their views](views.md). The proof under "What is left" still holds.*
 
 ## How it showed
 

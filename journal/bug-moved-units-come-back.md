@@ -1,6 +1,6 @@
 # After a revert, a saved decrement is undone where its units have moved
 
-*2027-01-06. Status: open. It needs a node that is [reverted together with its witness](bug-revert-loses-a-write.md).*
+*2027-01-06. Status: fixed by [tickets that carry their views](views.md). It needed a node that is [reverted together with its witness](bug-revert-loses-a-write.md).*
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A removal undid a decrement that it had not seen
 
-*2027-01-05. Status: fixed, unless several sets have raced with the later lowerings.*
+*2027-01-05. Status: fixed, in the end by [tickets that carry their views](views.md).*
 
 ## How it showed
 

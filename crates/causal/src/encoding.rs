@@ -9,13 +9,14 @@
 //!
 //! Numbers are LEB128. A run starts where the last one in its lane ended unless it has a gap, so the
 //! usual run takes two bytes. Decoding accepts only the one form that [`Row::encode`] produces.
+//! The tickets of each line are packed under one label (`packing.rs`).
 
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::aliases::Aliases;
 use crate::burials::Burials;
-use crate::labels::Labels;
+use crate::labels::{Kind, Labels};
 use crate::row::{DEAD, Run, State};
 use crate::{Lane, Row, Span};
 
@@ -36,15 +37,17 @@ impl Row {
         if self.is_empty() {
             return Vec::new();
         }
-        let mut out = Vec::with_capacity(self.labels.encoded().len() + 4 * self.runs.len() + 32);
+        let packed = self.labels.has(Kind::Tickets).then(|| self.packed());
+        let Self { labels, runs, .. } = packed.as_ref().unwrap_or(self);
+        let mut out = Vec::with_capacity(labels.encoded().len() + 4 * runs.len() + 32);
         put(
             &mut out,
-            (self.labels.len() as u64) << 1 | u64::from(self.has_notes()),
+            (labels.len() as u64) << 1 | u64::from(self.has_notes()),
         );
-        out.extend_from_slice(self.labels.encoded());
+        out.extend_from_slice(labels.encoded());
         self.encode_notes(&mut out);
         let mut last = NOWHERE;
-        for &Run { span, state } in &self.runs {
+        for &Run { span, state } in runs {
             let lane_step = span.lane.0 - last.lane.0;
             let gap = if lane_step == 0 {
                 span.start - last.end
@@ -96,7 +99,10 @@ impl Row {
         if row.is_empty() || in_use.contains(&false) || row.has_outdated_notes() {
             return Err(Malformed);
         }
-        Ok(row)
+        match row.labels.has(Kind::Tickets) {
+            true => row.unpacked(),
+            false => Ok(row),
+        }
     }
 
     pub(crate) fn has_notes(&self) -> bool {

@@ -1,4 +1,4 @@
-//! The tickets that take nothing, since what they took may have been removed.
+//! The bare tickets (`old_tickets.rs`) that take nothing, since what they took may have been removed.
 //!
 //! A [joined](Joined) entry no longer says which of its tickets saw which of its units. If a removal then
 //! ends some of those units and leaves others, no ticket may move on to one that it never saw. So each unit that is gone
@@ -18,13 +18,6 @@ pub(crate) struct Fates<'a> {
     pub units: &'a Dots,
     /// The live assignments, each with its number.
     pub assignments: &'a [(Dots, u64)],
-}
-
-#[derive(Default)]
-pub(crate) struct Excuses {
-    pub tickets: Dots,
-    /// The places of the entries that decide which those are.
-    pub involved: Vec<usize>,
 }
 
 impl Fates<'_> {
@@ -112,14 +105,14 @@ impl Fates<'_> {
         lacks
     }
 
-    /// The excuses, if any of the assignments `counted` may be shown.
+    /// The excused tickets, if any of the assignments `counted` may be shown.
     ///
     /// A ticket that is gone itself uses up an excuse, and so does one that is left with no unit. Otherwise a removal would
     /// free more units than it ends, and raise the quantity.
     ///
     /// Every assigned number is first taken to be gone. The one that is counted then takes back the excuses of as many
     /// tickets that saw it as it has units to spare, since a ticket that took from its rival took from it too.
-    pub fn excuses(&self, entries: &[Entry], counted: &Dots) -> Excuses {
+    pub fn excuses(&self, entries: &[Entry], counted: &Dots) -> Dots {
         let entries = &self.unmarking_the_intact(entries, counted);
         let lost = self.lost(entries, counted);
         let is_cut = |place: &usize| {
@@ -128,7 +121,7 @@ impl Fates<'_> {
         };
         let (mut cut, mut others): (Vec<_>, Vec<_>) = (0..entries.len()).partition(is_cut);
         if cut.is_empty() {
-            return Excuses::default();
+            return Dots::default();
         }
         // If some must go without an added unit, it is those that saw what is counted, and then those that saw most lost units.
         let saw_counted = |place: &usize| entries[*place].saw(counted);
@@ -149,14 +142,13 @@ impl Fates<'_> {
         };
 
         let count = |place: usize, tickets| entries[place].tickets.and(tickets).count();
-        let (mut demands, mut involved) = (Vec::new(), cut.clone());
+        let mut demands = Vec::new();
         for &place in &others {
             let tickets = count(place, &self.gone).saturating_add(lacks[place]);
             let seen = self.number_in(&entries[place].seen.and(counted));
             let units = lost[place].or(&counted_units.lowest(seen));
             if tickets > 0 && !units.is_empty() {
                 demands.push(Demand { tickets, units });
-                involved.push(place);
             }
         }
         // For each cut entry: its tickets that are gone, those with no unit, and those with one.
@@ -192,7 +184,7 @@ impl Fates<'_> {
             }
             tickets = tickets.or(&entries[place].tickets.and(self.tickets).lowest(excused));
         }
-        Excuses { tickets, involved }
+        tickets
     }
 }
 

@@ -1,0 +1,77 @@
+//! Rows of disk format 4 show what they showed, and can be written to.
+
+mod cart;
+
+use base64::prelude::*;
+use cartwheel_causal::{Plan, Row, Value};
+
+use self::cart::{Cart, add, remove, set};
+
+fn old_carts() -> impl Iterator<Item = (&'static str, i64, Cart)> {
+    let lines = include_str!("format_4_rows.txt").lines();
+    lines.filter(|line| !line.starts_with('#')).map(|line| {
+        let words = Vec::from_iter(line.split(' '));
+        let (mut cart, bytes) = (Cart::default(), BASE64_STANDARD.decode(words[2]).unwrap());
+        cart.row = Row::decode(&bytes).unwrap();
+        assert_eq!(cart.row.encode(), bytes, "{line}");
+        (line, words[1].parse().unwrap(), cart)
+    })
+}
+
+fn lower(cart: &mut Cart, actor: u64, seen: &Row) {
+    let lowering = seen.lowering(&Plan::default(), b"mug", 1).unwrap();
+    cart.write(actor, seen, &[lowering.change]);
+}
+
+#[test]
+fn an_old_row_shows_what_it_showed_and_brings_that_to_a_merge() {
+    for (line, mugs, cart) in old_carts() {
+        assert_eq!(cart.mugs(), Some(Value::Number(mugs)), "{line}");
+        let brought = cart.row.graft(b"guest").quantity(b"mug");
+        assert_eq!(brought, cart.row.quantity(b"mug"), "{line}");
+    }
+}
+
+#[test]
+fn each_add_and_lowering_of_an_old_row_counts_for_just_its_amount() {
+    for (line, mugs, mut cart) in old_carts() {
+        for rises in 0..60 {
+            let seen = cart.row.clone();
+            lower(&mut cart, 5, &seen);
+            assert_eq!(cart.mugs(), Some(Value::Number(mugs + rises - 1)), "{line}");
+            cart.write(5, &Row::default(), &[add("mug", 2)]);
+        }
+    }
+}
+
+fn carts_of_a_node() -> impl Iterator<Item = (&'static str, i64, Cart)> {
+    old_carts().filter(|(line, ..)| !line.starts_with("history"))
+}
+
+#[test]
+fn concurrent_lowerings_of_an_old_row_both_count() {
+    for (line, mugs, mut cart) in carts_of_a_node() {
+        let seen = cart.row.clone();
+        lower(&mut cart, 5, &seen);
+        lower(&mut cart, 6, &seen);
+        assert_eq!(cart.mugs(), Some(Value::Number(mugs - 2)), "{line}");
+    }
+}
+
+#[test]
+fn a_set_or_a_removal_leaves_nothing_of_the_lowerings_of_an_old_row() {
+    for (line, _, old) in carts_of_a_node() {
+        let mut lowered = old.clone();
+        lower(&mut lowered, 5, &old.row);
+        for cart in [old, lowered] {
+            for (change, mugs) in [(remove("mug"), 0), (set("mug", 7), 7)] {
+                let row = cart.row.merge(&cart.clone().write(5, &cart.row, &[change]));
+                assert_eq!(
+                    (row.quantity(b"mug"), row.bookkeeping()),
+                    (mugs, Row::default()),
+                    "{line}"
+                );
+            }
+        }
+    }
+}

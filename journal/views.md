@@ -1,0 +1,45 @@
+# Tickets carry their views
+
+*2027-01-08. Status: current.*
+
+**Decision.** A ticket's label holds its view: the dots that its lowering saw. A view only widens. The 32 latest and the 20 narrowest stay exact, and those in between are joined into two.
+Accounts and excuses are no longer written, and are read only in rows of disk format 4.
+
+## The problem
+
+[What a lowering saw](bug-concurrent-decrements.md) was kept in an account, under a dot of its own. So a removal could end an account without its tickets, or without the account that replaced it. Each
+such bug got a rule, and nine tests were still expected to fail. We played 480 hostile histories of 20 to 180 turns, with cuts and writes of any age, on real rows, against the model that forgets nothing
+(`lowering_model.rs`). 116 ended with a wrong quantity, nearly all too high, and by up to 55.
+
+## Options
+
+Each figure is from one deterministic run. Bytes are the most that the busiest line of `lowering.rs` takes in a million requests.
+
+| Design | Wrong of 480 | Bytes | Exact until older than |
+|---|---|---|---|
+| Accounts of ten entries, with excuses | 116 | 523 | 9 others |
+| 32 views, joined after the 20 narrowest, each written in full | 5 | 1,774 | about 11 others |
+| **The 32 latest and 20 narrowest views, packed** | 3, too low by at most 3 | 457 | 32 others |
+
+Plain negative units were rejected on paper. A checkout that races a lowering leaves -1, and the next add then shows nothing.
+
+Packing alone is what saves the bytes: a view is stored as its difference from the one before, in bits. It costs time only in rows that have tickets. To read a line and make its context takes 2 µs with one view, 4 with three,
+and 66 to 87 with all 54, in the test profile on a busy machine.
+
+## Old rows
+
+We had meant to convert them in one pass, which would save the excused tickets as dead. But which are excused depends on what a copy has, so replicas that differ at the upgrade would each kill others. It also depends on
+which of several concurrent sets is counted. So the old reader stays (`old_tickets.rs`), and a line's next lowering gives its tickets their views.
+
+All of 10,366 whole and partial rows from those histories show what they showed. In 48 no choice of views keeps the quantity, and there the first lowering is a `set` of its result.
+
+## Wrong guesses
+
+- **That 32 views make 32 lowerings exact.** With the 20 narrowest among them, the next to be joined had only about eleven after it.
+- **That the widest views are the latest.** After a checkout that leaves tickets, the latest are the narrowest. So a view has a rank, which a join does not raise.
+- **That repeating a ticket is harmless.** If it has a twin, a replica that gets both without their alias counts both. The alias now goes along.
+
+## What is left
+
+A line with over 53 views may count a lowering in full, if that is older than 32 others and a write just as old has taken the units that it saw. The line then shows too few, but never fewer than a plain counter would.
+[No bounded line can be exact there](bug-concurrent-decrements.md#what-is-left). Before, such a removal undid lowerings instead, after ten rises.
