@@ -18,6 +18,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Retries, by merging afterwards](twins.md): replicas that meet two attempts at one write make them count once.
 - [Records in a leave](records-in-a-leave.md): a leaver sends each idempotency record once, to its successor.
 - [Taking one off](lowering.md): a lowering takes units that it saw, where it used to be a `set` that hid adds and outlived a checkout.
+- [A line keeps its own price](prices.md): sets that came with text show together, and a line that survives a removal keeps its details.
 - [Tickets carry their views](views.md): a decrement is exact until it is older than 32 others, and no removal undoes it.
 - [Expiry](expiry.md): no clock is believed alone, and an expiry is an ordinary write that ends what two owners held in time.
 - [Old actors](shedding.md): forgetting old tombstones can lose or revive a write, so rows keep them.

@@ -7,11 +7,9 @@
 //! Their values are never whole numbers, so of concurrent values the latest is shown, and none is a quantity.
 
 use bytes::Bytes;
-use cartwheel_causal::{Assignment, Change, Field, Line, Row, Value};
-pub use cartwheel_causal::{STRING_FIELD as STRING, is_item};
+use cartwheel_causal::{Change, Field, Line, Row, Value};
+pub use cartwheel_causal::{STRING_FIELD as STRING, details_of, is_item, item_detailed_by};
 
-/// Followed by an item's name: the details of that item's line, as a JSON object.
-const DETAILS: u8 = 0xFE;
 /// Stored in front of a string, so that `SET k 2` can show instead of a concurrent, earlier `SET k 5`.
 const STRING_TAG: u8 = b's';
 
@@ -34,26 +32,10 @@ pub fn string_in(value: Value<'_>) -> Option<&[u8]> {
 
 /// Every value of a field, the earliest first. A value that was assigned several times is listed at its latest.
 pub fn versions<'a>(line: &Line<'a>) -> Vec<&'a [u8]> {
-    let mut latest_first: Vec<Assignment> = line.assignments.to_vec();
-    latest_first.sort_unstable_by(|a, b| b.cmp(a));
     let mut listed = std::collections::BTreeSet::new();
-    latest_first.retain(|assignment| listed.insert(assignment.value));
-    latest_first
-        .iter()
-        .rev()
-        .map(|assignment| assignment.value)
-        .collect()
-}
-
-pub fn details_of(item: &[u8]) -> Field {
-    let mut field = Field::from_slice(&[DETAILS]);
-    field.extend_from_slice(item);
-    field
-}
-
-/// The item whose details a field holds.
-pub fn item_detailed_by(field: &[u8]) -> Option<&[u8]> {
-    field.strip_prefix(&[DETAILS])
+    let mut values = Vec::from_iter(line.assigned().rev().filter(|it| listed.insert(*it)));
+    values.reverse();
+    values
 }
 
 /// The changes that remove a line together with its details.

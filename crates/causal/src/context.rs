@@ -99,6 +99,12 @@ impl Context {
             .is_some()
     }
 
+    /// Whether anything may have been seen in a field that begins with this byte. The hash of a long name does not tell.
+    pub(crate) fn may_have_a_field_under(&self, first: u8) -> bool {
+        let mut names = self.row.labels.iter().map(|label| label.field);
+        names.any(|name| name.first() == Some(&first) || name.len() == HASHED_FIELD_BYTES)
+    }
+
     /// As [`Row::last_field`], except that a long name is known by its hash.
     pub fn last_field(&self) -> Option<&[u8]> {
         self.row.last_field()

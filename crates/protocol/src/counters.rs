@@ -70,7 +70,7 @@ counters! {
     expiry_checks,
     /// Carts that this node read only because they had fallen due
     carts_swept,
-    /// Reads that this node made for a write that made none, to tell how it stands to its cart's deadline
+    /// Reads that this node made for a write that made none, to tell how it stands to its cart's deadline or details
     looks,
     /// Writes that went without such a read, because it was late, reached no owner, or found too many under way
     looks_given_up,

@@ -159,7 +159,6 @@ impl Edit {
 }
 
 #[derive(Debug, Clone)]
-#[expect(clippy::large_enum_variant, reason = "most replies are the largest")]
 pub enum Reply {
     Found(Found),
     Saved(Saved),

@@ -176,3 +176,85 @@ fn details_that_come_with_adds_are_all_kept_until_the_cart_is_full() -> Result<(
         .json()?;
     Ok(())
 }
+
+/// The phone changes the mugs, and the laptop then removes those that both had read. A context knows a long name by its hash.
+#[test]
+fn a_line_that_survives_a_removal_keeps_its_details_until_it_goes_too() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut http = cluster.client(NODE);
+    let price = json!({"cents": 899});
+    for item in ["mug", &"mug".repeat(20)] {
+        for removal in [
+            json!({"op": "clear"}),
+            json!({"op": "remove", "item": item}),
+        ] {
+            for op in ["add", "set"] {
+                let key = &format!("{op}-{}-{item}", removal["op"].as_str().unwrap());
+                http.change(key, NO_CONTEXT, add(item, price.clone()))?
+                    .json()?;
+                let seen = &http.cart(key)?.json()?["context"];
+                let edit = json!({"op": op, "item": item, "quantity": 2});
+                let phone = http.change(key, seen, edit)?.json()?;
+                for _double_click in 0..2 {
+                    http.change(key, seen, removal.clone())?.json()?;
+                    let cart = http.cart(key)?.json()?;
+                    assert_eq!(
+                        (&cart["items"][item], &cart["details"][item]),
+                        (&json!(2), &price),
+                        "{key}"
+                    );
+                }
+
+                http.change(key, &phone["context"], removal.clone())?
+                    .json()?;
+                http.add(key, item, 1)?.json()?;
+                http.change(key, seen, removal.clone())?.json()?;
+                let cart = http.cart(key)?.json()?;
+                assert_eq!(
+                    (&cart["items"][item], cart.get("details")),
+                    (&json!(1), None),
+                    "{key}"
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn the_updated_context_of_a_removal_replaces_the_details_that_it_left() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut http = cluster.client(NODE);
+    http.change("k", NO_CONTEXT, add("mug", json!({"cents": 899})))?
+        .json()?;
+    let seen = &http.cart("k")?.json()?["context"];
+    http.add("k", "mug", 1)?.json()?;
+    let checkout = http.change("k", seen, json!({"op": "clear"}))?.json()?;
+    http.change("k", &checkout["context"], add("mug", json!({"cents": 799})))?
+        .json()?;
+    let cart = http.cart("k")?.json()?;
+    assert_eq!(
+        (
+            &cart["details"]["mug"]["cents"],
+            cart.get("concurrent_details")
+        ),
+        (&json!(799), None)
+    );
+    Ok(())
+}
+
+#[test]
+fn a_quantity_shows_with_the_details_that_were_set_with_it() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut http = cluster.client(NODE);
+    http.add("k", "mug", 1)?.json()?;
+    let seen = &http.cart("k")?.json()?["context"];
+    for quantity in [10, 1, 7, 3] {
+        let set =
+            json!({"op": "set", "item": "mug", "quantity": quantity, "details": {"for": quantity}});
+        http.change("k", seen, set)?.json()?;
+        let cart = http.cart("k")?.json()?;
+        assert_eq!(cart["items"]["mug"], cart["details"]["mug"]["for"]);
+    }
+    Ok(())
+}

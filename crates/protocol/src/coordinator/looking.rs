@@ -2,6 +2,7 @@
 //!
 //! - A removal whose client brought a context waits for a look, if any cart has a deadline. So does an add that would otherwise
 //!   end one. If the look fails or is late the write goes on as it is.
+//! - So does one that may remove a line's details, which a line that stays must keep.
 //! - A write that too few owners have to vouch for is dated by a look once it has been answered. So is an edit that was shown a
 //!   deadline while an owner is down, since the loss of one disk would leave too few.
 
@@ -28,6 +29,8 @@ pub(super) struct Waiting {
     pub writer: Writer,
     /// When its client asked.
     pub since: Time,
+    /// Otherwise only the details of lines depend on the look.
+    pub is_for_expiry: bool,
 }
 
 #[derive(Default)]
@@ -104,7 +107,11 @@ impl Looks {
             _ => None,
         };
         if let Some((mut waiting, began)) = self.waiting.remove(&ticket) {
+            if let Some(found) = found {
+                waiting.writer.spare_details(&found.decoded);
+            }
             match found.filter(|found| found.source == Source::FitCopy) {
+                Some(_) if !waiting.is_for_expiry => {}
                 Some(found) => {
                     let look = look_at(found, local.real_now - began);
                     waiting.writer.correct(local, &look);
@@ -120,6 +127,7 @@ impl Looks {
                     destination: Destination { key, w },
                     writer: Writer::of_escort(local, escort),
                     since,
+                    is_for_expiry: true,
                 };
                 waiting.go_on(local, writes);
             }

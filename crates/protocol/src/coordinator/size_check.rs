@@ -184,6 +184,7 @@ impl SizeChecks {
                 writer.size_check = SizeCheck::Passed { up_to };
                 match is_overtaken {
                     true => looks.arriving.push(Waiting {
+                        is_for_expiry: true,
                         destination: batch.destination.clone(),
                         writer,
                         since: batch.since,

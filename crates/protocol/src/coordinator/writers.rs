@@ -111,8 +111,10 @@ impl Writer {
         if let Some(context) = &context {
             expiry::prepare(&mut plan, context);
         }
-        let needs_a_look = has_old_context
-            && key.space() == Space::Cart
+        let may_be_outdated = has_old_context && key.space() == Space::Cart;
+        let is_for_details =
+            may_be_outdated && (context.as_ref()).is_some_and(|it| plan.may_remove_details(it));
+        let is_for_expiry = may_be_outdated
             && (context.as_ref().is_some_and(expiry::has_records) || local.are_deadlines_in_use())
             && expiry::is_worth_a_look(&plan);
         // A sweep counts on every saved renewal being on the cluster's W nodes.
@@ -132,8 +134,9 @@ impl Writer {
             destination: Destination { key, w },
             writer,
             since,
+            is_for_expiry,
         };
-        if needs_a_look {
+        if is_for_expiry || is_for_details {
             return Some(waiting);
         }
         waiting.go_on(local, convoys);
@@ -198,6 +201,14 @@ impl Writer {
             })
         });
         self.make_delta_without_dots();
+    }
+
+    /// Leaves their details to the lines of `cart` that the write leaves. It must not have its dots yet.
+    pub fn spare_details(&mut self, cart: &Row) {
+        if let Some(context) = &self.context {
+            self.plan.spare_details(context, cart);
+            self.make_delta_without_dots();
+        }
     }
 
     /// The dots of the lines that it makes, once it has them.

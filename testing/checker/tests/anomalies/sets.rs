@@ -128,3 +128,22 @@ fn other_values_show_the_latest_and_keep_the_adds_beside_them() {
     assert_eq!(s.if_listed("", "", 0), [ReplacedUnseen]);
     assert_eq!(s.if_listed("0", "red 0", 0), [Revived]);
 }
+
+#[test]
+fn only_sets_that_came_with_text_yield_and_only_to_the_latest_of_them() {
+    let mut s = cart();
+    s.history.setup.clock_error = Some(0);
+    let empty = s.read("");
+    for number in [9, 2] {
+        let changes = [set("f", number), assign("note", "gift")];
+        s.send(Some(empty), &changes, Outcome::Saved { degraded: false });
+    }
+    let is_wrong =
+        |s: &Script, shown, values| s.if_listed(shown, values, 0).contains(&WrongValueShown);
+    assert_eq!(["9", "2"].map(|it| is_wrong(&s, it, "9 2")), [true, false]);
+    s.edit(empty, set("f", 5));
+    assert_eq!(
+        ["9", "2", "5"].map(|it| is_wrong(&s, it, "9 2 5")),
+        [true, true, false]
+    );
+}
