@@ -8,8 +8,8 @@ use crate::{Fault, FaultKind, History, Operation, Outcome, SECOND, Settled, Setu
 /// been made. This is the longest round trip that the store promises to put up with at a stroke.
 pub const SLOWEST_NEWS: Time = 8_800 * (SECOND / 1000);
 
-/// How long after a fault's end the news of a degraded write may take to reach its owners.
-const NEWS_OF_A_WRITE: Time = 2 * SECOND;
+/// How long the news of a degraded write may take, after a fault has ended or a link has turned slow.
+pub const NEWS_OF_A_WRITE: Time = 2 * SECOND;
 
 /// A write that takes so long may have given up on its owners.
 const STALL: Time = SECOND / 2;
@@ -72,6 +72,21 @@ impl<'h> Excuses<'h> {
     /// The times at which any write that is on W nodes has a copy within every coordinator's reach.
     pub fn times_in_reach(&self) -> &[Range<Time>] {
         &self.in_reach
+    }
+
+    /// Whether a write that is on W nodes has a copy within the reach of one read, whatever else is cut or slow.
+    pub fn is_in_reach_of(&self, read: &Operation, write: &Operation) -> bool {
+        let since = read.start.saturating_sub(NEWS_OF_A_WRITE);
+        let has_just_slowed = |fault: &Fault| {
+            matches!(fault.kind, FaultKind::SlowLink { .. })
+                && (since..=read.end).contains(&fault.start)
+        };
+        let reached = self.unhindered(&read.coordinator, since, read.end, |kind| {
+            !kind.is_slowness()
+        });
+        self.setup.nodes.len() - reached.len() < self.setup.w.into()
+            && !self.faults.iter().any(has_just_slowed)
+            && !self.may_owners_change(write.start, read.end)
     }
 
     pub fn first_loss_from(&self, start: Time) -> Option<Time> {

@@ -21,6 +21,7 @@
 //! - `lowering`: what a lowering takes, and from what.
 //! - `expiry`: the carts that have deadlines, which are checked apart.
 //! - `adding`: when an add may be refused for text, or answered with no quantity.
+//! - `reach`: degraded adds that a read misses while other links than its own are in trouble.
 //! - `listing`: what a field must show, given the values that it holds.
 
 mod adding;
@@ -30,6 +31,7 @@ mod expiry;
 mod line;
 mod listing;
 mod lowering;
+mod reach;
 mod reading;
 mod record;
 mod replay;
@@ -42,7 +44,7 @@ mod verdict;
 use foldhash::HashMap;
 
 use excuses::Excuses;
-pub use excuses::SLOWEST_NEWS;
+pub use excuses::{NEWS_OF_A_WRITE, SLOWEST_NEWS};
 pub use record::*;
 use replay::Replay;
 use story::Story;
@@ -64,6 +66,7 @@ pub fn check(history: &History) -> Verdict {
     verdict.coverage.final_copies = history.copies.len() as u64;
     for (key, (operations, copies)) in keys {
         adding::check_answers(&operations, history, &excuses, &mut verdict);
+        reach::check_reads(&operations, &history.setup, &excuses, &mut verdict);
         if expiry::has_deadlines(&operations) {
             expiry::check_cart(key, &operations, &copies, history, &excuses, &mut verdict);
             continue;
@@ -75,6 +78,7 @@ pub fn check(history: &History) -> Verdict {
     verdict.anomalies.sort_by(|a, b| {
         (a.kind, &a.key, a.operation, &a.detail).cmp(&(b.kind, &b.key, b.operation, &b.detail))
     });
+    verdict.known_issues.sort_by_key(|it| it.operation);
     verdict
 }
 

@@ -28,8 +28,8 @@ use std::time::Duration;
 pub use by_hand::{add, cart, expire, lower, object, put, remove, set};
 pub use cartwheel_protocol::{Kind, Meaning};
 pub use cluster::{
-    Bottleneck, Cluster, Count, Cpu, DiskSpeed, Host, Item, Packet, Revert, Shape, SlowLink,
-    Snapshot, Uplink, Weather, WireCounts,
+    Bottleneck, Cluster, Count, Cpu, DiskSpeed, Host, Item, KnownIssue, KnownIssues, Packet,
+    Revert, Shape, SlowLink, Snapshot, Uplink, Weather, WireCounts,
 };
 pub use tally::{CounterSums, Tally};
 

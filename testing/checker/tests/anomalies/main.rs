@@ -5,6 +5,7 @@ mod contexts;
 mod durability;
 mod expiry;
 mod lowering;
+mod reach;
 mod reads;
 mod retries;
 mod script;

@@ -30,6 +30,8 @@ pub(super) struct Obligation {
     began: Time,
     /// The members that were staying, and that the coordinator listed as such.
     listed: Vec<Host>,
+    /// How many reverts the coordinator had found by then.
+    reverts_found: u64,
 }
 
 /// Which nodes count.
@@ -68,6 +70,7 @@ impl Cluster {
             w: write.w.unwrap_or(self.shape.w),
             is_ordinary: !matches!(&write.edit, Edit::Put(value) if value.len() > LARGEST_ORDINARY_VALUE),
             began: self.now,
+            reverts_found: self.node(coordinator)?.counters().reverts,
             listed: self.hosts().filter(is_listed).collect(),
         })
     }
@@ -76,8 +79,6 @@ impl Cluster {
     pub(super) fn judge(&mut self, write: &Obligation, reply: Option<&Reply>) {
         let (id, w) = (write.id, write.w);
         let began = self.operation(id).start;
-        let names =
-            |hosts: Vec<Host>| Vec::from_iter(hosts.into_iter().map(|host| self.name(host)));
         if let Some(Reply::Refused(refusal)) = reply
             && !refusal.is_client_error()
         {
@@ -99,10 +100,15 @@ impl Cluster {
             reachable.retain(|host| {
                 known.contains(host) || !self.is_behind_slow_link(write, *host, began)
             });
+            if reachable.len() >= w
+                && self.blames_revert_for_refusal(id, write.coordinator, write.reverts_found)
+            {
+                return;
+            }
             assert!(
                 reachable.len() < w,
                 "write #{id}, w={w}, was refused though {:?} were reachable",
-                names(reachable)
+                self.names(&reachable)
             );
         }
         let took = self.now - write.began;
@@ -117,13 +123,17 @@ impl Cluster {
             assert!(
                 healthy.len() < w,
                 "write #{id}, w={w}, took {took:?} though {:?} were healthy",
-                names(healthy)
+                self.names(&healthy)
             );
         }
         if took > DEADLINE && matches!(reply, Some(Reply::Saved(_))) {
             self.faults
                 .count("write saved after over 2 s, for want of healthy nodes");
         }
+    }
+
+    pub(super) fn names(&self, hosts: &[Host]) -> Vec<&str> {
+        hosts.iter().map(|host| self.name(*host)).collect()
     }
 
     fn is_behind_slow_link(&self, write: &Obligation, host: Host, since: history::Time) -> bool {

@@ -371,16 +371,24 @@ impl Cluster {
                 saved.degraded = true;
             }
         }
+        match &reply {
+            Reply::Saved(saved) => self.note_saved(id, asked.key(), saved),
+            Reply::Found(_) => self.note_if_misled(id, host, asked.key()),
+            _ => {}
+        }
         self.judge_cart_write(id, asked.key(), &reply);
-        self.ledger
-            .answered(id, asked, &reply, self.now.as_micros() * 1000);
+        let key = asked.key().clone();
+        for missed in self
+            .ledger
+            .answered(id, asked, &reply, self.now.as_micros() * 1000)
+        {
+            self.judge_miss(id, host, &key, missed);
+        }
         self.conclude(id, outcome);
     }
 
     fn discharge(&mut self, id: OperationId, reply: Option<&Reply>) {
-        if let Some(obligation) = self.clients.calls[id as usize].obligation.take()
-            && !self.judges_dots_alone
-        {
+        if let Some(obligation) = self.clients.calls[id as usize].obligation.take() {
             self.judge(&obligation, reply);
         }
     }

@@ -11,6 +11,7 @@
 //!   ends in the same way, or when any lease in the snapshot has run out.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use cartwheel_checker::{self as history, Fault, FaultKind, OperationId};
 use cartwheel_protocol::{Reads, Time};
@@ -129,18 +130,21 @@ impl Cluster {
             .for_each(|it| it.end = now);
     }
 
-    /// From now on only the ledger judges, and not whether reads are fresh: no dot may be issued twice or end unasked, and no
-    /// saved write may be lost. A node that is reverted unseen beside other faults may read stale, refuse the requests that
-    /// it has begun when it finds out, and make again a write that is inside its snapshot.
-    pub(crate) fn judge_dots_alone(&mut self) {
-        self.judges_dots_alone = true;
+    /// From the first revert of `host` at or after `since`, until its node found out, was told or stopped.
+    pub(super) fn time_unaware(
+        &self,
+        host: Host,
+        since: history::Time,
+    ) -> Option<RangeInclusive<history::Time>> {
+        let mut all = self.unawarenesses.iter();
+        all.find(|it| it.host == host && it.start >= since)
+            .map(|it| since..=it.end)
     }
 
     /// Whether an operation that `coordinator` is answering now met one of the conditions.
     pub(super) fn is_excused(&self, id: OperationId, coordinator: Host, key: &Key) -> bool {
         let operation = self.operation(id);
         match &operation.request {
-            _ if self.judges_dots_alone => true,
             history::Request::Write(write) => {
                 self.is_in_ousted_quorum(coordinator, key, write.w.into())
             }
@@ -232,7 +236,7 @@ impl Cluster {
     }
 
     /// The machines at the addresses that `coordinator` has for a key's owners.
-    fn listed_owners(&self, coordinator: Host, key: &Key) -> Vec<Host> {
+    pub(super) fn listed_owners(&self, coordinator: Host, key: &Key) -> Vec<Host> {
         let Some(node) = self.node(coordinator) else {
             return Vec::new();
         };

@@ -65,6 +65,8 @@ impl Cluster {
         });
         if revert == Revert::ClockGoesBack {
             machine.clock.behind += machine.clock.read(self.now) - then;
+        }
+        if revert == Revert::ClockGoesBack && self.untimely_reverts.is_empty() {
             // It refuses the requests that it has begun when it finds out.
             let fault = self.begin_fault(FaultKind::Paused(self.name(host).into()));
             self.history.faults[fault].end = self.stamp() + seconds(1).as_nanos() as u64;

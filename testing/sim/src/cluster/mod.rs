@@ -25,14 +25,17 @@ mod holes;
 mod identity;
 mod inbox;
 mod item;
+mod known_issues;
 mod links;
 mod machine;
 mod network;
 mod operator;
+mod reach;
 mod script;
 mod slowness;
 mod transport;
 mod under_load;
+mod untimely_reverts;
 mod uplinks;
 mod verdict;
 
@@ -52,6 +55,7 @@ use clients::Clients;
 pub use faults::Snapshot;
 pub use identity::Revert;
 pub use item::Item;
+pub use known_issues::{KnownIssue, KnownIssues};
 use links::Links;
 pub use machine::Host;
 use machine::Machine;
@@ -175,8 +179,6 @@ pub struct Cluster {
     rng: Rng,
     /// What nodes are stirred with. No revert puts it back.
     entropy: Rng,
-    /// See [`Cluster::judge_dots_alone`].
-    judges_dots_alone: bool,
     agenda: Agenda<(Host, Event)>,
     machines: Vec<Machine>,
     /// The machine that was last given each name, and the one at each address.
@@ -199,6 +201,9 @@ pub struct Cluster {
     /// The counters of the nodes that have stopped.
     past_counters: Tally,
     unawarenesses: Vec<exceptions::Unawareness>,
+    degraded_writes: reach::DegradedWrites,
+    known_issues: KnownIssues,
+    untimely_reverts: untimely_reverts::UntimelyReverts,
     gossip_bytes: u64,
     messages_sent: MessagesSent,
     fingerprint: fingerprint::Fingerprint,
@@ -223,6 +228,7 @@ impl Cluster {
 
     /// Hosts are numbered across the data centers: a1, b1, c1, a2 and so on.
     pub fn unstarted(shape: Shape, seed: u64) -> Self {
+        let seed = seed.wrapping_add(seed_shift());
         let datacenters = DATACENTERS[..shape.datacenters]
             .iter()
             .map(ToString::to_string)
@@ -248,7 +254,6 @@ impl Cluster {
             now: Time::default(),
             rng: Rng::with_seed(seed),
             entropy: Rng::with_seed(!seed),
-            judges_dots_alone: false,
             agenda: Agenda::default(),
             machines: Vec::new(),
             hosts: HashMap::default(),
@@ -269,6 +274,9 @@ impl Cluster {
             faults: Tally::default(),
             past_counters: Tally::default(),
             unawarenesses: Vec::new(),
+            degraded_writes: Default::default(),
+            known_issues: KnownIssues::new(),
+            untimely_reverts: Default::default(),
             gossip_bytes: 0,
             messages_sent: MessagesSent::default(),
             fingerprint: Default::default(),
@@ -385,6 +393,16 @@ impl Cluster {
         self.stamp = (self.stamp + 1).max(self.now.as_micros() * 1000);
         self.stamp
     }
+}
+
+/// `scripts/luck` sets this, to find the stories that pass only under their own seed.
+fn seed_shift() -> u64 {
+    std::env::var("CARTWHEEL_SEED_SHIFT").map_or(0, |shift| {
+        let shift: u32 = shift
+            .parse()
+            .expect("CARTWHEEL_SEED_SHIFT is a small number");
+        u64::from(shift) << 32
+    })
 }
 
 fn add(tally: &mut Tally, counters: &Counters) {

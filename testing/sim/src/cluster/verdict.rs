@@ -11,7 +11,7 @@ use cartwheel_protocol::Status;
 use cartwheel_ring::{Key, Space};
 
 use super::clients::{describe, lines, listing, name_of};
-use super::{Cluster, Host, Standing, Weather};
+use super::{Cluster, Host, KnownIssues, Standing, Weather};
 use crate::{millis, seconds};
 
 /// P5 allows two hours. With so little data, needing more than this is a bug.
@@ -31,6 +31,15 @@ impl Cluster {
 
     /// The same, but whatever is slow stays slow: background work must end on any link or disk that works at all.
     pub fn finish_slowly(&mut self) -> Coverage {
+        let (coverage, known_issues) = self.finish_with_known_issues();
+        if let Some((issue, case)) = known_issues.first_key_value() {
+            panic!("known issue: {issue}: {case}");
+        }
+        coverage
+    }
+
+    /// The same, but it returns the known issues that the run met, and panics only at anything else.
+    pub(crate) fn finish_with_known_issues(&mut self) -> (Coverage, KnownIssues) {
         self.heal_breaks();
         if self.is_anything_slow() {
             self.faults.count("settled with slowness unhealed");
@@ -79,34 +88,20 @@ impl Cluster {
                 });
             }
         }
-        let verdict = cartwheel_checker::check(&self.history_to_check());
+        let verdict = self.check_blaming_reverts();
+        assert!(verdict.passed(), "the history checker found: {verdict}");
         assert!(
-            verdict.passed() || self.judges_dots_alone,
-            "the history checker found: {verdict}"
+            verdict.known_issues.is_empty() || !self.known_issues.is_empty(),
+            "only the history checker found: {verdict}"
         );
-        verdict.coverage
+        (verdict.coverage, self.known_issues.clone())
     }
 
     /// An operation that one of the contract's exceptions excuses is held to the promises of a degraded one.
-    fn history_to_check(&self) -> Cow<'_, History> {
+    pub(super) fn history_to_check(&self) -> Cow<'_, History> {
         let mut history = Cow::Borrowed(&self.history);
         for id in &self.clients.excused {
-            let Operation {
-                request, outcome, ..
-            } = &mut history.to_mut().operations[*id as usize];
-            match (request, outcome) {
-                (
-                    Request::Read(read),
-                    Outcome::Shown {
-                        degraded: degraded @ false,
-                        ..
-                    },
-                ) => {
-                    (read.strict, *degraded) = (false, true);
-                }
-                (_, Outcome::Saved { degraded }) => *degraded = true,
-                _ => {}
-            }
+            degrade(&mut history.to_mut().operations[*id as usize]);
         }
         for fault in self.unwitnessed_reverts() {
             history.to_mut().faults.push(fault);
@@ -284,5 +279,22 @@ impl Cluster {
             }
         }
         Ok(())
+    }
+}
+
+/// Holds an operation only to the promises of a degraded one.
+pub(super) fn degrade(operation: &mut Operation) {
+    match (&mut operation.request, &mut operation.outcome) {
+        (
+            Request::Read(read),
+            Outcome::Shown {
+                degraded: degraded @ false,
+                ..
+            },
+        ) => {
+            (read.strict, *degraded) = (false, true);
+        }
+        (_, Outcome::Saved { degraded }) => *degraded = true,
+        _ => {}
     }
 }

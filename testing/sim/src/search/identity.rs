@@ -78,7 +78,7 @@ impl World {
             if world.cluster.standing(host) == Standing::Member && world.may_lose_disk(host) {
                 let past = world.as_it_was_at(number);
                 if at_any_moment {
-                    world.cluster.judge_dots_alone();
+                    world.cluster.expect_untimely_revert(host, &past);
                     if !past.under_way_at(host).is_empty() {
                         world.cluster.count_fault("machine reverted in mid-request");
                     }

@@ -25,13 +25,12 @@ pub use report::{Failure, Report, search};
 use shoppers::Shoppers;
 
 use crate::cluster::Agenda;
-use crate::{Cluster, Cpu, Shape, Tally, Weather, any_duration, millis, seconds};
+use crate::{Cluster, Cpu, KnownIssues, Shape, Tally, Weather, any_duration, millis, seconds};
 
 /// Enough for faults that last seconds.
 const LONG_MEMORY: Duration = seconds(180);
 
-/// Seeds from here on put machines back to snapshots at any moment, in mid-request and beside any other faults. Once one
-/// has been put back, only dots and saved writes are judged.
+/// Seeds from here on put machines back to snapshots at any moment, in mid-request and beside any other faults.
 pub const FIRST_REVERT_SEED: u64 = 500_000_000_000;
 
 /// Seeds from here on have clusters of 102 to 150 nodes. Each takes about as long as fifty of the others.
@@ -55,6 +54,7 @@ pub struct Run {
     pub faults: Tally,
     pub counters: Tally,
     pub coverage: Coverage,
+    pub known_issues: KnownIssues,
     pub simulated: Duration,
     pub fingerprint: u64,
 }
@@ -74,7 +74,7 @@ struct World {
     nemesis: Nemesis,
 }
 
-/// Panics if a promise is broken.
+/// Panics if a promise is broken, except by a [known issue](crate::KnownIssue).
 pub fn run(seed: u64, trace: bool) -> Run {
     let mut world = World::new(seed, trace);
     world.run_until(world.end);
@@ -85,12 +85,13 @@ pub fn run(seed: u64, trace: bool) -> Run {
     }
 
     let mut cluster = world.cluster;
-    let coverage = cluster.finish_slowly();
+    let (coverage, known_issues) = cluster.finish_with_known_issues();
     let (faults, counters) = (cluster.faults().clone(), cluster.counters());
     Run {
         faults,
         counters: counters.0,
         coverage,
+        known_issues,
         simulated: cluster.now() - Time::default(),
         fingerprint: cluster.fingerprint(),
     }

@@ -14,6 +14,7 @@ use cartwheel_protocol::Counters;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Run, run};
+use crate::KnownIssue;
 
 #[derive(Debug)]
 pub struct Failure {
@@ -25,6 +26,8 @@ pub struct Failure {
 pub struct Report {
     pub seeds: u64,
     pub failures: Vec<Failure>,
+    /// The seeds that met each, with the first case in each run.
+    pub known_issues: BTreeMap<KnownIssue, BTreeMap<u64, String>>,
     /// One hash of everything observable in all the runs, whatever order they ended in. Of a run that failed, only
     /// the seed counts.
     pub fingerprint: u64,
@@ -51,7 +54,7 @@ pub fn search(seeds: Range<u64>, threads: usize, stop: impl Fn(&Report) -> bool 
             let fingerprint = result.as_ref().map_or(0, |run| run.fingerprint);
             report.fingerprint ^= xxh3_64_with_seed(&fingerprint.to_le_bytes(), seed);
             match result {
-                Ok(run) => report.add(&run),
+                Ok(run) => report.add(seed, run),
                 Err(panic) => report.failures.push(Failure {
                     seed,
                     why: reason(&*panic).into(),
@@ -84,7 +87,13 @@ impl Report {
             .map_or(0, |(_, runs)| *runs)
     }
 
-    fn add(&mut self, run: &Run) {
+    fn add(&mut self, seed: u64, run: Run) {
+        for (issue, case) in run.known_issues {
+            self.known_issues
+                .entry(issue)
+                .or_default()
+                .insert(seed, case);
+        }
         self.simulated += run.simulated;
         self.faults.add(run.faults.iter());
         self.counters.add(run.counters.iter());
@@ -159,6 +168,14 @@ impl fmt::Display for Report {
             self.seeds,
             self.failures.len()
         )?;
+        for (issue, runs) in &self.known_issues {
+            let first = Vec::from_iter(runs.keys().take(3));
+            writeln!(
+                f,
+                "- Known issue in {} runs, such as {first:?}: {issue}.",
+                runs.len()
+            )?;
+        }
         self.checked
             .table(f, "Seen by the history checker", String::from)?;
         self.faults.table(f, "Fault", String::from)?;

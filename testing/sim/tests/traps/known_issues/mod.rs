@@ -6,11 +6,13 @@
 mod bounds;
 mod changes;
 mod expiry;
+mod hidden_writes;
 mod leases;
 mod refusals;
 mod reverts;
 mod stale_reads;
 mod unavoidable;
+mod untimely_reverts;
 
 use cartwheel_checker::{Read, Write};
 use cartwheel_ring::Key;

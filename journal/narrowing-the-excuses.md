@@ -1,0 +1,56 @@
+# The simulator excuses only what the contract does, and names the rest
+
+*2027-01-08. Status: current.*
+
+**Decision.** The simulator holds each read to every degraded write that has a copy in that read's own reach, and checks every
+promise after a revert. The store breaks those promises in five known ways. Each is a `KnownIssue`, which fails a story, and which
+random search counts by name. Anything else fails the search.
+
+## The problem
+
+Real processes showed strict reads that missed saved writes, which random search had never reported. It had two blind spots.
+
+- The history checker excused every missed degraded write while any link was cut or slow, wherever that link was.
+- Once a machine had been reverted at an arbitrary moment, the simulator judged only dots and durability for the rest of the run. It
+  dropped the history checker's verdict, the freshness of reads and the check on refusals.
+
+## Options
+
+**Where to judge reach.**
+
+1. *In the history checker's replay.* A write binds all reads or none there, and the replay infers what a context saw from what was
+   due. Making that depend on the reader would touch every rule. Not built.
+2. *In the history checker, apart from the replay.* Clients do not see which nodes saved a write, so it is surely in reach only if
+   fewer than W nodes are not. Built, as `checker/src/reach.rs`, for adds to a key from which nothing has yet been taken. It works on
+   real processes too, where it lists known issues and fails nothing.
+3. *In the simulator, from the disks.* It sees every kind of write, and which nodes had it when it was answered. Built, as
+   `cluster/reach.rs`. A run fails if 2 finds a miss and the simulator has found nothing.
+
+**What to do with the failures.** Leaving out the seeds that fail would hide other bugs in them, and any change of timing picks
+other seeds. So each known issue is recognised by its own signs, and the run goes on.
+
+| Known issue | Its signs | Of 4,000 seeds with reverts |
+|---|---|--:|
+| A degraded write is missed beside a cut | A cut lay between one of its disks and an owner | 0 |
+| It is missed behind a slow link | A slow link did | 12 |
+| A read is stale after a revert | Its coordinator or an owner had yet to hear from a witness | 63 |
+| A write is refused after a revert | Its coordinator found the revert while it was under way | 2,294 |
+| A write is made again | The anomaly goes if the history has each write in the snapshot sent twice | 7 |
+
+No other failure was left in those seeds. Of the first 6,000 ordinary seeds, 9 met the first issue and 23 the second.
+
+## What is still excused beyond the contract
+
+- The simulator does not know which W disks were counted. A write on three disks is held to be in reach only if two are.
+- The history has a storm, and a story's `hold`, as a cut of every link. Stories that hold traffic assert on their reads themselves.
+- A copy does not count while its node or the reader is leaving, or while either does not list the other.
+- In the ordinary seeds, a node whose clock goes back with it still counts as paused for a second, which excuses its refusals.
+
+## Wrong guesses
+
+- *A degraded write at `w=3` must meet a read at `r=1`.* Two of 4,000 seeds failed on that. Its three nodes need not be the owners, so it binds reads
+  as a write at the cluster's W does, which is the history checker's rule too.
+- *A reverted node refuses writes only until a witness's first message.* Two of 4,000 seeds refused later. The node's own count of reverts is the exact sign.
+- *An overload hides writes.* Real processes showed that once. Thirteen simulated overloads of 9 to 60 nodes, with up to 11,923 degraded writes, hid none. So the story of
+  it passes, and a miss beside nothing but slow processors fails the search.
+- *A fallback hides its writes whenever it becomes an owner.* It does if the old owner is dead. If that leaves, it does not, on real processes either.

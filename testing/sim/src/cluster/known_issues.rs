@@ -1,0 +1,41 @@
+//! The open bugs that the simulator can tell from any other broken promise.
+//!
+//! The contract excuses none of them, so each fails a story. Random search counts them by name instead, and goes on to
+//! look for other bugs. When one is fixed, delete it here, and the search fails on it too.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use super::Cluster;
+
+/// Each is an entry of `docs/known-defects.md`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum KnownIssue {
+    MissedBesideCut,
+    MissedBehindSlowLink,
+    StaleUntilRevertIsNoticed,
+    RefusedAsRevertIsNoticed,
+    WriteInSnapshotIsMadeAgain,
+}
+
+/// The first case of each that a run has met.
+pub type KnownIssues = BTreeMap<KnownIssue, String>;
+
+impl fmt::Display for KnownIssue {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::MissedBesideCut => "a read misses a degraded write in its reach, whose nodes are cut off from an owner",
+            Self::MissedBehindSlowLink => "a read misses a degraded write in its reach, whose nodes have a slow link to an owner",
+            Self::StaleUntilRevertIsNoticed => "a read is stale until a reverted node hears from its witness",
+            Self::RefusedAsRevertIsNoticed => "a reverted node refuses the writes that it has begun",
+            Self::WriteInSnapshotIsMadeAgain => "a write that is under way in a snapshot is made again",
+        })
+    }
+}
+
+impl Cluster {
+    pub(super) fn note_known_issue(&mut self, issue: KnownIssue, case: String) {
+        trace!(self, "KNOWN ISSUE: {issue}: {case}");
+        self.known_issues.entry(issue).or_insert(case);
+    }
+}
