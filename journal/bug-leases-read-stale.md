@@ -1,6 +1,6 @@
 # Local reads can be stale without saying so
 
-*2027-01-05. Status: fixed, but for a data center of one machine and some late writes.*
+*2027-01-05. Status: fixed. A data center of one machine, and some late writes, were [dealt with later](no-lease-without-a-timekeeper.md).*
 
 ## How it showed
 

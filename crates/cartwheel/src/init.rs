@@ -34,9 +34,8 @@ pub struct Shape {
     w: Option<usize>,
     // `local` gains faster reads, and is off because they can be stale in silence. `Reads::Local` has the figures, and
     // says when to turn it on. See journal/leases.md.
-    /// `quorum`: every read asks R owners. `local`: an owner answers reads alone, under leases. Give each data center
-    /// two machines: one that is alone, and is suspended with its clocks or put back to a snapshot, reads stale data
-    /// without saying so
+    /// `quorum`: every read asks R owners. `local`: an owner answers reads alone, under leases. That takes two
+    /// machines in its data center. If both are suspended with their clocks, it reads stale data without saying so
     #[arg(long, value_name = "HOW", value_parser = reads(), default_value_t)]
     reads: Reads,
     /// The size beyond which no write may grow a cart: its names and values, and 24 bytes for each line

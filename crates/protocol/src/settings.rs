@@ -109,10 +109,10 @@ pub enum Reads {
     // CPU-second did 28,780 operations against 23,410, but write p99 was 71.7 ms against 44.5. Those two builds
     // differed in other fixes too, and later ones have made leases dearer (docs/results/cost-of-the-fixes.md). Off
     // because a read can then be stale without saying so. Turn it on if reads must meet 50 ms, each data center has two
-    // machines or more, and none is ever suspended or put back to a snapshot. See journal/leases.md and
+    // machines or more, and no two are suspended or put back together. See journal/leases.md and
     // journal/bug-suspended-machine-reads-stale.md.
     /// It holds leases from other owners, and answers alone while they last. Writes wait for every holder.
-    /// A data center's only machine, if its clock stops while it is suspended, takes an old lease for a running one, and reads stale data.
+    /// A data center's only machine holds none. A holder that is suspended together with its timekeeper may read stale data.
     Local,
 }
 

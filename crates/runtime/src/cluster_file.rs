@@ -383,7 +383,7 @@ impl ClusterFile {
              w = {w}\n\n\
              # \"quorum\": every read asks R owners.\n\
              # \"local\": an owner answers reads alone, under leases, and writes wait for every owner that holds one.\n\
-             # A machine that is alone in its data center, and is suspended with its clocks, then reads stale data.\n\
+             # That takes two machines in its data center. If both are suspended with their clocks, it reads stale data.\n\
              # To change it, edit every node's copy and restart them one at a time.\n\
              reads = \"{reads}\"\n\n\
              # No write may grow a cart beyond this: names, values and 24 bytes a line. At most {HIGHEST_MAX_CART_BYTES}.\n\

@@ -17,7 +17,9 @@ fn west(cluster: &Cluster) -> Result<Redis> {
 fn hide_a_checkout_from_the_west(cluster: &mut Cluster) -> Result<()> {
     let mut east = redis(cluster)?;
     assert_eq!(east.say("CART.ADD cart mug 1 W 3")?, ":1");
-    cluster.cut_off(&["west-1"])?;
+    let mut west = cluster.names();
+    west.retain(|name| name.starts_with("west"));
+    cluster.cut_off(&west)?;
     assert_eq!(east.say("DEL cart")?, ":1");
     Ok(())
 }
@@ -173,7 +175,7 @@ fn redis_writes_go_on_where_reads_fail() -> Result<()> {
 #[test]
 fn redis_reads_use_leases_if_the_cluster_has_local_reads() -> Result<()> {
     let mut cluster = Cluster::start(Spec {
-        nodes_per_dc: 1,
+        nodes_per_dc: 2,
         init_args: vec!["--reads=local".into()],
         ..Spec::new(BINARY)
     })?;

@@ -20,8 +20,8 @@ struct Lease {
     began: Time,
     /// When the latest renewal that has been granted was asked for.
     asked: Time,
-    /// The same by the timekeeper's clock, if there is one.
-    timed: Option<Reading>,
+    /// The same by the timekeeper's clock.
+    timed: Reading,
     /// The partitions that have been synced from the grantor in this epoch.
     synced: FixedBitSet,
     next_sync: Time,
@@ -68,7 +68,7 @@ impl Held {
         share: Arc<Share>,
         epoch: Id,
         asked: Time,
-        timed: Option<Reading>,
+        timed: Reading,
     ) {
         match self.leases.get_mut(&grantor) {
             Some(lease) if asked <= lease.asked => {}
@@ -89,11 +89,7 @@ impl Held {
     }
 
     /// For each lease that covers the partition by this node's clock, when it was asked for by the timekeeper's.
-    pub fn covering(
-        &self,
-        partition: Partition,
-        real_now: Time,
-    ) -> impl Iterator<Item = Option<Reading>> {
+    pub fn covering(&self, partition: Partition, real_now: Time) -> impl Iterator<Item = Reading> {
         let covers = move |lease: &&Lease| {
             lease.is_running(real_now) && lease.synced.contains(partition.index())
         };

@@ -84,8 +84,8 @@ pub(crate) struct Terms {
     shared: Digest,
     /// When the holder asked, on its driver's clock. It counts the term from then.
     asked: Time,
-    /// What its timekeeper had just said, if it has one.
-    timed: Option<Reading>,
+    /// What its timekeeper had just said. A node that has none cannot ask.
+    timed: Reading,
 }
 
 /// The leases that a node holds and grants.
@@ -110,29 +110,23 @@ impl Local {
         }
         self.update_leases();
         self.leases.held.note_read(self.now);
-        let Timekeeper {
-            is_needed,
-            vouching,
-            ..
-        } = self.leases.timekeeper;
-        let is_vouched_for = |asked: &Option<Reading>| {
-            !is_needed
-                || vouching
-                    .zip(*asked)
-                    .is_some_and(|(now, asked)| now.is_within_term_of(asked))
+        let Some(now) = self.leases.timekeeper.vouching else {
+            return 0;
         };
         let covering = self.leases.held.covering(partition, self.real_now);
-        covering.filter(is_vouched_for).count()
+        covering
+            .filter(|asked| now.is_within_term_of(*asked))
+            .count()
     }
 
     /// Whether a read of the key could use a lease, if the timekeeper agreed.
     pub fn must_ask_time_for(&self, key: &Key) -> bool {
-        let covering = || {
-            self.leases
-                .held
+        let held = &self.leases.held;
+        !held.is_empty()
+            && held
                 .covering(self.partition_of(key), self.real_now)
-        };
-        self.leases.timekeeper.is_needed && covering().next().is_some()
+                .next()
+                .is_some()
     }
 
     /// This node has stored a coordinator's delta.
@@ -174,12 +168,10 @@ pub(crate) fn beat(local: &mut Local) {
     if !local.leases.held.is_wanted(local.now) || !local.store.is_open() {
         return local.leases.held.drop_leases(|_, _| true);
     }
-    if !timekeeper::begin_renewal(local) {
-        ask_for_leases(local, None);
-    }
+    timekeeper::begin_renewal(local);
 }
 
-fn ask_for_leases(local: &mut Local, timed: Option<Reading>) {
+fn ask_for_leases(local: &mut Local, timed: Reading) {
     for (grantor, shared) in local.leases.shared.closest_peers() {
         if local.is_reachable(grantor) {
             let terms = Terms {
@@ -260,7 +252,7 @@ pub(crate) fn receive(local: &mut Local, from: NodeId, message: LeaseMessage) {
         }
         LeaseMessage::Time { nonce, reading } => {
             if let Some(reading) = timekeeper::told(local, from, nonce, reading) {
-                ask_for_leases(local, Some(reading));
+                ask_for_leases(local, reading);
             }
         }
     }

@@ -9,8 +9,8 @@
 //! 3. The holder says that it has a write only after a question that was put since it stored the write, or once its leases are over.
 //!    If it is then put back to before the write, the next answer's [envelope](crate::identity) shows that.
 //!
-//! All that wait share one question, and the timekeeper keeps nothing. A data center of one machine has no timekeeper, and its
-//! holders go by their own clocks.
+//! All that wait share one question, and the timekeeper keeps nothing. A data center of one machine has no timekeeper, so its
+//! nodes hold no leases, and read by quorum.
 
 use std::collections::VecDeque;
 
@@ -61,8 +61,6 @@ struct Withheld {
 /// A holder's dealings with its timekeeper. Its own times are on the driver's clock.
 #[derive(Default)]
 pub(crate) struct Timekeeper {
-    /// The data center has another machine, so no lease counts without a timekeeper.
-    pub(super) is_needed: bool,
     node: Option<NodeId>,
     /// Until then a lease may be running by its clock, so no other can take its place.
     bound_until: Time,
@@ -130,11 +128,10 @@ impl Timekeeper {
     }
 }
 
-/// The leases are due for renewal. Says whether that waits for the time.
-pub(super) fn begin_renewal(local: &mut Local) -> bool {
+/// The leases are due for renewal, which waits for the time.
+pub(super) fn begin_renewal(local: &mut Local) {
     let own = local.machine_of(local.me);
     let others = || local.dc_peers().filter(|it| local.machine_of(*it) != own);
-    let is_needed = others().next().is_some();
     let keeper = &local.leases.timekeeper;
     // One that has been too slow for a whole term gives way to the next, so each node keeps the time for few others.
     if local.real_now >= keeper.bound_until {
@@ -146,11 +143,8 @@ pub(super) fn begin_renewal(local: &mut Local) -> bool {
         keeper.questions.clear();
     }
     let keeper = &mut local.leases.timekeeper;
-    (keeper.is_needed, keeper.is_renewal_due) = (is_needed, is_needed);
-    if is_needed {
-        keeper.want_answer();
-    }
-    is_needed
+    keeper.is_renewal_due = true;
+    keeper.want_answer();
 }
 
 /// Puts a question if one is wanted, or the last is overdue. Call it once the events of a turn are over, so that they share one.

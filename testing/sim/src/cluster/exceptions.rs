@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use cartwheel_checker::{self as history, Fault, FaultKind, OperationId};
-use cartwheel_protocol::{Reads, Time};
+use cartwheel_protocol::Time;
 use cartwheel_ring::Key;
 
 use super::availability::Condition;
@@ -26,9 +26,6 @@ const WAKE_CHECK: history::Time = 310 * (history::SECOND / 1000);
 /// And how long its reads wait for the other owners of its partitions.
 const READS_PATIENCE: history::Time = 9300 * (history::SECOND / 1000);
 
-/// How long a holder uses a lease, on the slowest clock.
-const LEASE_TERM: history::Time = 420 * (history::SECOND / 1000);
-
 /// The time from a machine's revert until its node found out, was told or stopped.
 pub(super) struct Unawareness {
     host: Host,
@@ -38,8 +35,6 @@ pub(super) struct Unawareness {
     fellows: Vec<Host>,
     /// All the processes that had heard from the node since the snapshot, and that still run.
     informants: Vec<Host>,
-    /// Its member list has another machine in its data center.
-    has_timekeeper: bool,
     reverted_at: Time,
     revert: Revert,
     /// The node's count of reverts in the snapshot.
@@ -93,9 +88,6 @@ impl Cluster {
             node.is_reachable(id) && owners.any(|it| it.contains(&id) && it.contains(&node.id()))
         };
         let fellows = witnesses.iter().copied().filter(is_fellow).collect();
-        let own = &self.machines[host].member;
-        let has_timekeeper =
-            (node.members().present()).any(|(_, it)| it.dc == own.dc && it.machine != own.machine);
         let reverts_known = node.counters().reverts;
         let start = self.stamp();
         self.unawarenesses.push(Unawareness {
@@ -103,7 +95,6 @@ impl Cluster {
             witnesses,
             fellows,
             informants,
-            has_timekeeper,
             reverted_at: self.now,
             revert,
             reverts_known,
@@ -150,13 +141,7 @@ impl Cluster {
             }
             history::Request::Read(read) => {
                 let owners = self.listed_owners(coordinator, key);
-                let may_use_lease = !read.strict && (2..owners.len()).contains(&read.r.into());
-                let has_old_lease =
-                    |it: &&Unawareness| may_use_lease && operation.start < it.start + LEASE_TERM;
-                let unaware = self
-                    .unwitnessed()
-                    .chain(self.with_old_leases().filter(has_old_lease));
-                let mut unaware = unaware.filter(|it| it.end >= operation.start);
+                let mut unaware = self.unwitnessed().filter(|it| it.end >= operation.start);
                 (self.is_in_ousted_quorum(coordinator, key, read.r.into())
                     && self.may_reach_most_unawares(coordinator))
                     || unaware.any(|it| owners.contains(&it.host))
@@ -166,25 +151,11 @@ impl Cluster {
 
     /// For the checker, which must know that a node may have caught up from one of these.
     pub(super) fn unwitnessed_reverts(&self) -> impl Iterator<Item = Fault> {
-        let fault = |it: &Unawareness, end| Fault {
+        self.unwitnessed().map(|it| Fault {
             start: it.start,
-            end,
+            end: it.end,
             kind: FaultKind::RevertedUnwitnessed(self.name(it.host).into()),
-        };
-        let leased = self
-            .with_old_leases()
-            .map(move |it| fault(it, it.end.min(it.start + LEASE_TERM)));
-        self.unwitnessed()
-            .map(move |it| fault(it, it.end))
-            .chain(leased)
-    }
-
-    /// The reverts after which a node may take a lease from its snapshot for a running one.
-    fn with_old_leases(&self) -> impl Iterator<Item = &Unawareness> {
-        self.unawarenesses
-            .iter()
-            .filter(|it| self.shape.reads == Reads::Local && it.revert == Revert::ClockGoesBack)
-            .filter(|it| !it.has_timekeeper)
+        })
     }
 
     fn unwitnessed(&self) -> impl Iterator<Item = &Unawareness> {

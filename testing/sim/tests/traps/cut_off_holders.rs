@@ -5,6 +5,8 @@ use cartwheel_protocol::Reads;
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
 
+use crate::leases::leave_no_fallback;
+
 /// The story gives what its last read showed.
 fn assert_fresh(story: impl Fn(&Key, Reads) -> String) {
     for reads in [Reads::Quorum, Reads::Local] {
@@ -42,6 +44,8 @@ fn with_c_cut_off_from_a(key: &Key, reads: Reads, nodes_per_dc: usize) -> (Clust
     cluster.cut(&near_c, &near_a);
     cluster.read(c, key);
     cluster.run_for(seconds(4));
+    let leased = cluster.node(c).unwrap().status().leased_partitions;
+    assert_eq!(leased > 0, reads == Reads::Local);
     (cluster, owners)
 }
 
@@ -54,7 +58,8 @@ fn read_after(cluster: &mut Cluster, write: OperationId, holder: Host, key: &Key
 #[test]
 fn a_write_whose_grantor_is_lost_just_after_it_has_acknowledged_is_read_at_the_holder() {
     assert_fresh(|key, reads| {
-        let (mut cluster, [a, b, c]) = with_c_cut_off_from_a(key, reads, 1);
+        let (mut cluster, [a, b, c]) = with_c_cut_off_from_a(key, reads, 2);
+        leave_no_fallback(&mut cluster, key);
         // Or a repair might happen to bring it the write.
         cluster.hold_if_any(move |item| item.to == c && item.may_bring_rows());
         let write = cluster.begin(a, key, add("mug", 1));
@@ -69,7 +74,8 @@ fn a_write_whose_grantor_is_lost_just_after_it_has_acknowledged_is_read_at_the_h
 #[test]
 fn a_keyed_write_that_a_slow_grantor_saves_late_is_read_at_the_holder() {
     assert_fresh(|key, reads| {
-        let (mut cluster, [a, b, c]) = with_c_cut_off_from_a(key, reads, 1);
+        let (mut cluster, [a, b, c]) = with_c_cut_off_from_a(key, reads, 2);
+        leave_no_fallback(&mut cluster, key);
         cluster.hang_disk(b);
         let write = cluster.begin(a, key, keyed_mug());
         cluster.run_for(millis(1500));

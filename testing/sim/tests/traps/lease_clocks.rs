@@ -8,7 +8,7 @@ use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Kind, Revert, Shape, add, cart, millis, remove, seconds};
 
 use crate::lease_faults::leased_only_from_b;
-use crate::leases::{A, B, C, reads_locally};
+use crate::leases::{A, B, C, leave_no_fallback, reads_locally, three_owners};
 use crate::neighbours;
 
 /// The story gives what its last read showed. The cart had only a pen before the write that the read must reflect.
@@ -21,13 +21,11 @@ pub fn assert_fresh(story: impl Fn(&Key, Reads) -> String) {
     );
 }
 
-fn with_a_pen(key: &Key, reads: Reads, nodes_per_dc: usize) -> Cluster {
+fn with_a_pen(key: &Key, shape: Shape) -> Cluster {
     let mut cluster = Cluster::settled(
         Shape {
-            reads,
-            nodes_per_dc,
             audit: false,
-            ..Shape::default()
+            ..shape
         },
         0,
     );
@@ -43,15 +41,28 @@ fn with_a_pen(key: &Key, reads: Reads, nodes_per_dc: usize) -> Cluster {
 }
 
 /// Nodes that have all been serving reads.
-fn serving_on(key: &Key, reads: Reads, nodes_per_dc: usize) -> Cluster {
-    let mut cluster = with_a_pen(key, reads, nodes_per_dc);
+fn serving_in(key: &Key, shape: Shape) -> Cluster {
+    let mut cluster = with_a_pen(key, shape);
     cluster.hosts().for_each(|host| _ = cluster.read(host, key));
     cluster.run_for(seconds(7));
     cluster
 }
 
+fn serving_on(key: &Key, reads: Reads, nodes_per_dc: usize) -> Cluster {
+    serving_in(
+        key,
+        Shape {
+            reads,
+            nodes_per_dc,
+            ..Shape::default()
+        },
+    )
+}
+
 fn serving(key: &Key, reads: Reads) -> Cluster {
-    serving_on(key, reads, 1)
+    let mut cluster = serving_in(key, three_owners(reads));
+    leave_no_fallback(&mut cluster, key);
+    cluster
 }
 
 fn save(cluster: &mut Cluster, host: Host, key: &Key, write: Write) {
@@ -60,7 +71,7 @@ fn save(cluster: &mut Cluster, host: Host, key: &Key, write: Write) {
 }
 
 /// Nothing is put back to a snapshot, and no message is lost. Every peer is in reach when the machine resumes.
-pub fn suspend_a_holder(key: &Key, reads: Reads, nodes_per_dc: usize) -> String {
+fn suspend_a_holder(key: &Key, reads: Reads, nodes_per_dc: usize) -> String {
     let mut cluster = serving_on(key, reads, nodes_per_dc);
     let [a, _, c] = cluster.owners(key).try_into().unwrap();
     let since = cluster.now();
@@ -75,7 +86,7 @@ pub fn suspend_a_holder(key: &Key, reads: Reads, nodes_per_dc: usize) -> String 
 }
 
 /// The snapshot is too young for the node to see a pause.
-pub fn put_a_holder_back(key: &Key, reads: Reads, nodes_per_dc: usize, revert: Revert) -> String {
+fn put_a_holder_back(key: &Key, reads: Reads, nodes_per_dc: usize, revert: Revert) -> String {
     let at_snapshot = || {
         let mut cluster = serving_on(key, reads, nodes_per_dc);
         let c = cluster.owners(key)[2];
@@ -88,6 +99,17 @@ pub fn put_a_holder_back(key: &Key, reads: Reads, nodes_per_dc: usize, revert: R
     cluster.run_for(millis(50));
     cluster.revert(c, at_snapshot(), revert);
     cluster.shows(c, key)
+}
+
+/// Here and in the next story it is alone in its data center, so it has no timekeeper.
+#[test]
+fn a_holder_that_was_suspended_with_its_clock_shows_no_removed_item() {
+    assert_fresh(|key, reads| suspend_a_holder(key, reads, 1));
+}
+
+#[test]
+fn a_holder_that_is_put_back_by_less_than_a_term_shows_the_write_that_it_confirmed() {
+    assert_fresh(|key, reads| put_a_holder_back(key, reads, 1, Revert::ClockRunsOn));
 }
 
 #[test]

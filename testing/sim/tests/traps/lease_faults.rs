@@ -3,9 +3,11 @@
 use cartwheel_checker::Write;
 use cartwheel_protocol::Reads;
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Revert, Shape, add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Kind, Revert, add, cart, millis, seconds};
 
-use crate::leases::{A, B, C, reads_locally, three_leased};
+use crate::leases::{
+    A, B, BESIDE_C, C, leave_no_fallback, reads_locally, three_leased, three_owners,
+};
 
 /// C is cut off from A, so that its only lease is from B, and no write that A coordinates reaches it.
 pub fn leased_only_from_b(key: &Key) -> Cluster {
@@ -17,16 +19,9 @@ pub fn leased_only_from_b(key: &Key) -> Cluster {
     cluster
 }
 
-/// Three nodes that may lease, of which none has served a read yet. The cart has a pen.
+/// Three owners that may lease, of which none has served a read yet. The cart has a pen.
 fn before_any_lease(key: &Key) -> Cluster {
-    let mut cluster = Cluster::settled(
-        Shape {
-            nodes_per_dc: 1,
-            reads: Reads::Local,
-            ..Shape::default()
-        },
-        0,
-    );
+    let mut cluster = Cluster::settled(three_owners(Reads::Local), 0);
     cluster.save(
         A,
         key,
@@ -61,7 +56,7 @@ fn a_step_of_the_grantors_clock_does_not_end_a_lease_before_the_holder_stops_usi
 fn a_grantor_that_has_lost_its_disk_lends_no_vote_until_it_has_caught_up() {
     let key = cart("k");
     let mut cluster = leased_only_from_b(&key);
-    cluster.hold_if_any(|item| item.to == C && item.may_bring_rows());
+    cluster.hold_if_any(|item| ![A, B].contains(&item.to) && item.may_bring_rows());
     cluster.save(A, &key, add("mug", 1));
     cluster.wipe(B);
     cluster.take_held();
@@ -93,14 +88,18 @@ fn a_reverted_grantor_does_not_bring_back_an_epoch_that_it_had_revoked() {
     cluster.finish();
 }
 
-/// With C gone, A and B are all the owners, and the write has no other reason to wait.
+/// With C gone, the write has no other reason to wait for it.
 #[test]
 fn a_write_waits_out_the_lease_of_a_holder_that_has_been_removed_and_has_not_heard() {
     let key = cart("k");
     let mut cluster = leased_only_from_b(&key);
-    cluster.hold(|item| item.to == C && !item.perhaps().grants_lease());
+    cluster.hold(|item| match item.to {
+        C => !item.perhaps().grants_lease() && !item.perhaps().is(Kind::Time),
+        BESIDE_C => item.from != C,
+        _ => false,
+    });
     assert!(cluster.remove_alive(C, B));
-    let has_heard = |cluster: &Cluster| cluster.owners_at(A, &key) == [A, B];
+    let has_heard = |cluster: &Cluster| cluster.owners_at(A, &key) == [A, B, BESIDE_C];
     assert!(cluster.run_until(millis(200), has_heard));
     let write = cluster.save(A, &key, add("mug", 1));
     assert_eq!(cluster.says(write), "saved");
@@ -133,6 +132,7 @@ fn a_new_lease_syncs_a_write_that_is_still_waiting_for_the_grantors_fsync() {
     let key = cart("k");
     let mut cluster = before_any_lease(&key);
     cluster.cut(&[A], &[C]);
+    leave_no_fallback(&mut cluster, &key);
     cluster.hang_disk(B);
     let write = cluster.begin(A, &key, add("mug", 1));
     cluster.run_for(millis(50));

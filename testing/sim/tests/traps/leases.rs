@@ -8,6 +8,9 @@ use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
 pub const A: Host = 0;
 pub const B: Host = 1;
 pub const C: Host = 2;
+/// Their timekeepers, among [`three_owners`].
+const BESIDE_B: Host = 4;
+pub const BESIDE_C: Host = 5;
 
 /// A cluster in which every node has served a read, and so holds its leases. The cart has a pen.
 fn leased(key: &Key, shape: Shape) -> Cluster {
@@ -24,14 +27,28 @@ fn leased(key: &Key, shape: Shape) -> Cluster {
     cluster
 }
 
+/// A, B and C own the only partition, and each has a neighbour to be its timekeeper.
+pub fn three_owners(reads: Reads) -> Shape {
+    Shape {
+        reads,
+        nodes_per_dc: 2,
+        partitions: 1,
+        ..Shape::default()
+    }
+}
+
 pub fn three_leased(key: &Key) -> Cluster {
-    leased(
-        key,
-        Shape {
-            nodes_per_dc: 1,
-            ..Shape::default()
-        },
-    )
+    let cluster = leased(key, three_owners(Reads::Local));
+    assert_eq!(cluster.owners(key), [A, B, C]);
+    assert_eq!(cluster.node(C).unwrap().status().leased_partitions, 1);
+    cluster
+}
+
+/// The owners' neighbours go on telling the time, and confirm no write as fallbacks.
+pub fn leave_no_fallback(cluster: &mut Cluster, key: &Key) {
+    for host in cluster.strangers(key) {
+        cluster.hang_disk(host);
+    }
 }
 
 /// Whether a read was answered sooner than any other data center could have been asked.
@@ -223,17 +240,19 @@ fn a_holder_whose_acknowledgements_stay_lost_delays_writes_ever_more_seldom() {
     cluster.finish();
 }
 
-/// The old process lives on, and B has not heard of the new one. The new one's acknowledgement says nothing of the old one's lease.
+/// The old process lives on, and neither B's data center nor its own has heard of the new one. The new one's acknowledgement says nothing of the old one's lease.
 #[test]
 fn a_write_waits_for_the_very_process_that_holds_the_lease() {
     let key = cart("k");
     let mut cluster = three_leased(&key);
-    let successor = C + 1;
+    let successor = cluster.hosts().end;
     cluster.hold(move |item| {
-        let concerns_b = item.to == B || item.from == B;
+        let is_unaware = [B, BESIDE_B, BESIDE_C]
+            .iter()
+            .any(|it| [item.to, item.from].contains(it));
         let is_old = item.to == C || item.from == C;
         let is_new = item.to == successor || item.from == successor;
-        (is_old && !concerns_b) || (concerns_b && (is_new || item.carries_news_of_members()))
+        (is_old && !is_unaware) || (is_unaware && (is_new || item.carries_news_of_members()))
     });
     assert_eq!(cluster.replace(C), successor);
     cluster.run_for(seconds(5));

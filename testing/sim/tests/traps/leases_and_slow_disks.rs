@@ -5,7 +5,7 @@ use cartwheel_protocol::Reads;
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Shape, add, cart, millis, seconds};
 
-use crate::leases::{A, C, three_leased};
+use crate::leases::{A, C, leave_no_fallback, three_leased};
 
 /// C is cut off from the rest of A's data center, and has been serving reads.
 fn with_c_cut_off_from_a(key: &Key, reads: Reads, nodes_per_dc: usize) -> (Cluster, [usize; 3]) {
@@ -38,6 +38,8 @@ fn with_c_cut_off_from_a(key: &Key, reads: Reads, nodes_per_dc: usize) -> (Clust
     cluster.cut(&near_c, &near_a);
     cluster.read(c, key);
     cluster.run_for(seconds(4));
+    let leased = cluster.node(c).unwrap().status().leased_partitions;
+    assert_eq!(leased > 0, reads == Reads::Local);
     (cluster, [a, b, c])
 }
 
@@ -53,7 +55,8 @@ fn compare(story: impl Fn(Reads) -> String) {
 fn a_write_that_a_slow_grantor_saves_late_is_read_at_the_holder() {
     compare(|reads| {
         let key = cart("k");
-        let (mut cluster, [a, b, c]) = with_c_cut_off_from_a(&key, reads, 1);
+        let (mut cluster, [a, b, c]) = with_c_cut_off_from_a(&key, reads, 2);
+        leave_no_fallback(&mut cluster, &key);
         cluster.hang_disk(b);
         let write = cluster.begin(a, &key, add("mug", 1));
         cluster.run_for(millis(1500));

@@ -675,12 +675,9 @@ fn a_write_that_is_stored_again_brings_its_record() {
 
 /// C misses the first attempt for the length of the `cut`, and gets it by repair. It then takes the retry, and is read all the while.
 fn retry_and_read_under_a_lease(cut: std::time::Duration) -> Cluster {
-    let shape = Shape {
-        reads: cartwheel_protocol::Reads::Local,
-        ..shape(1)
-    };
+    let shape = crate::leases::three_owners(cartwheel_protocol::Reads::Local);
     let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
-    cluster.isolate(&[C]);
+    cluster.isolate(&[C, crate::leases::BESIDE_C]);
     cluster.save(A, &key, add_once("mug"));
     cluster.run_for(cut);
     cluster.hold_if_any(|item| item.to == C && item.delivers_records());
