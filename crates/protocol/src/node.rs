@@ -53,6 +53,8 @@ pub struct Node {
     next_beat: Time,
     pauses: PauseDetector,
     gate: Gate,
+    /// The hypervisor's counter, as it was last read.
+    generation: Option<u64>,
     started: Time,
     held: Vec<Held>,
     timed_reads: VecDeque<TimedRead>,
@@ -77,6 +79,7 @@ impl Node {
             next_beat: now,
             pauses: PauseDetector::new(now),
             gate: Gate::Open,
+            generation: None,
             started: now,
             held: Vec::new(),
             timed_reads: VecDeque::new(),

@@ -16,6 +16,7 @@ mod endpoint;
 mod entropy;
 pub mod files;
 mod founding;
+pub mod generation;
 mod handle;
 pub mod huge_pages;
 mod key_files;

@@ -49,6 +49,10 @@ pub struct Args {
     /// Another node's peer address, or a name for several. It may be down, or this node's own
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     pub seed: Vec<Endpoint>,
+    /// The device by which the hypervisor says that the machine was put back to a snapshot [default: /dev/vmclock0,
+    /// if there is one]
+    #[arg(long, value_name = "FILE")]
+    pub vmclock: Option<PathBuf>,
     /// A TOML file of further settings, named as the flags are
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,

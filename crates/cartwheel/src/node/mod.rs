@@ -191,6 +191,8 @@ async fn serve(
         bound: parts.sockets.addr(),
         advertised: parts.settings.me.peer_addr.parse().ok(),
     };
+    cartwheel_runtime::generation::watch(args.vmclock.as_deref())
+        .context("cannot use --vmclock")?;
     let mut driver = Driver::new(parts)?;
     let handle = driver.handle();
     tokio::spawn(rejection::watch(handle.clone(), args.seed.clone(), own));

@@ -6,6 +6,7 @@ mod disks;
 mod durability;
 mod erasure;
 mod failing_reads;
+mod generation;
 mod identity;
 mod membership;
 mod objects;

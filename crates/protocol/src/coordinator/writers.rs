@@ -125,9 +125,8 @@ impl Writer {
         let mut writer = Self::new(ticket, plan, context, timestamp);
         // A write with no new dots is the same delta at every attempt, so it needs no record.
         writer.request = request.filter(|_| writer.needs_dots());
-        let hasher = &local.settings.layout.hasher;
         writer.value_hash =
-            (value.as_ref()).map(|it| hasher.hash64(Domain::Value, [&it[..]]) as u32);
+            (value.as_ref()).map(|it| crate::store::hash_of_value(&local.settings.layout, it));
         (writer.report, writer.needs_numbers, writer.value) = (report, needs_numbers, value);
         let (w, since) = (w.unwrap_or(local.settings.w), local.now);
         let waiting = Waiting {

@@ -14,7 +14,9 @@
 //! - An **absentee**, which was unreachable before the pause, counts as such a member only if somebody has heard it since. Otherwise
 //!   it has brought no write to a fellow. A large cluster always has one, and a pause must not cost a vote for that.
 //! - Otherwise it answers no read until those that were in reach have answered, for as long as any round trip is waited for.
-//!   After a short pause it waits only for its fellows.
+//!   After a short pause it waits that long only for its fellows.
+//! - A fellow that is an absentee is waited for too, if it may have saved a write with this node: somebody has heard it since, or
+//!   the absentees and this node are half of the cluster.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -83,8 +85,13 @@ pub(crate) struct WakeCheck {
     awaited: Vec<NodeId>,
     /// Those that were unreachable before a long pause, and have not answered.
     unreachable: Vec<NodeId>,
-    /// One of those may have run during the pause.
+    /// One of those has been heard during the pause.
     absentee_was_back: bool,
+    /// They may have been a side that saved writes with this node, unheard by those that answer.
+    absentees_are_many: bool,
+    /// They were too many to ask about.
+    has_unnamed_absentees: bool,
+    has_any_answer: bool,
     /// The fellows that have not answered.
     fellows: BTreeSet<NodeId>,
     /// The check lasts at least until then.
@@ -115,6 +122,9 @@ impl WakeCheck {
             awaited: peers,
             unreachable: Vec::new(),
             absentee_was_back: false,
+            absentees_are_many: false,
+            has_unnamed_absentees: false,
+            has_any_answer: false,
             fellows,
             next_ask: woke,
         }
@@ -122,9 +132,11 @@ impl WakeCheck {
 
     /// Members that were unreachable before the pause are asked once, and given one round trip to answer.
     pub fn after_long_pause(local: &mut Local, paused_for: Duration) -> Self {
-        let (awaited, unreachable): (Vec<_>, _) =
+        let (awaited, mut unreachable): (Vec<_>, _) =
             other_members(local).partition(|node| local.is_reachable(*node));
-        let woke = local.real_now;
+        let (woke, fellows) = (local.real_now, fellows(local));
+        // Only the first few are named.
+        unreachable.sort_by_key(|node| !fellows.contains(node));
         ask(local, &unreachable, &unreachable, woke, paused_for);
         let round_trip = local.detector.longest_distance() + ROUND_TRIP_SLACK;
         let earliest_end = if unreachable.is_empty() {
@@ -139,10 +151,13 @@ impl WakeCheck {
             is_long: true,
             is_second: false,
             spared: 0,
+            absentee_was_back: false,
+            absentees_are_many: unreachable.len() + 1 >= awaited.len(),
+            has_unnamed_absentees: unreachable.len() > MAX_ABSENTEES_NAMED,
+            has_any_answer: false,
             awaited,
-            absentee_was_back: unreachable.len() > MAX_ABSENTEES_NAMED,
             unreachable,
-            fellows: fellows(local),
+            fellows,
             next_ask: woke,
         }
     }
@@ -164,6 +179,7 @@ impl WakeCheck {
             self.awaited.retain(|node| *node != from);
             self.unreachable.retain(|node| *node != from);
             self.fellows.remove(&from);
+            self.has_any_answer = true;
             self.absentee_was_back |= heard_an_absentee;
         }
         is_awaited
@@ -187,14 +203,26 @@ impl WakeCheck {
 
     /// Whether reads must still wait, though the check has had its finding.
     pub fn holds_up_reads(&self, now: Time) -> bool {
-        let may_know_better = |node| self.is_long || self.fellows.contains(node);
-        self.awaited.iter().any(may_know_better) && now - self.woke < READS_PATIENCE
+        let waited = now - self.woke;
+        let may_know_better =
+            |node| waited < STRANGERS_PATIENCE || self.is_long || self.fellows.contains(node);
+        let is_any_awaited =
+            self.awaited.iter().any(may_know_better) || self.awaited_absentees().next().is_some();
+        is_any_awaited && waited < READS_PATIENCE
+    }
+
+    /// A node that nobody answers has no quorum to spoil, so it goes on with its degraded reads.
+    fn awaited_absentees(&self) -> impl Iterator<Item = &NodeId> {
+        let may_know_better =
+            self.has_any_answer && (self.absentee_was_back || self.absentees_are_many);
+        (self.unreachable.iter()).filter(move |node| may_know_better && self.fellows.contains(node))
     }
 
     /// Whether a member is silent after a long pause, and the node can catch up without it.
     pub fn must_catch_up(&self, now: Time) -> bool {
         let is_any_silent = (!self.awaited.is_empty() && now - self.woke >= STRANGERS_PATIENCE)
-            || (!self.unreachable.is_empty() && self.absentee_was_back);
+            || (!self.unreachable.is_empty()
+                && (self.absentee_was_back || self.has_unnamed_absentees));
         self.is_long && is_any_silent && self.fellows.is_empty()
     }
 
@@ -208,7 +236,7 @@ impl WakeCheck {
             self.next_ask = local.real_now + ASK_AGAIN_AFTER;
             ask(
                 local,
-                &self.awaited,
+                &Vec::from_iter(self.awaited.iter().chain(self.awaited_absentees()).copied()),
                 &self.unreachable,
                 self.woke,
                 self.paused_for + (local.real_now - self.woke),

@@ -50,6 +50,20 @@ impl Node {
         self.finish();
     }
 
+    /// Call with every [`Node::stir`], if the hypervisor counts the snapshots that the machine has been resumed from. A change
+    /// is taken for a revert, so no witness need remember the lost past.
+    pub fn set_generation(&mut self, generation: u64) {
+        if (self.generation.replace(generation)).is_none_or(|last| last == generation) {
+            return;
+        }
+        self.local.counters.reverts += 1;
+        match &mut self.gate {
+            Gate::Closing | Gate::Closed => {}
+            Gate::AwaitingEntropy(finding) => *finding = Finding::Reverted,
+            _ => self.conclude(Finding::Reverted),
+        }
+    }
+
     pub(super) fn admit_request(&mut self, ticket: Ticket, request: Request) {
         let refusal = match request {
             Request::Write(_) => Refusal::Unconfirmed {

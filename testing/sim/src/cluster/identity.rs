@@ -75,6 +75,11 @@ impl Cluster {
         self.drive(host, |_, _| ());
     }
 
+    /// Shows a node its hypervisor's generation counter.
+    pub fn set_generation(&mut self, host: Host, generation: u64) {
+        self.drive(host, |node, _| node.set_generation(generation));
+    }
+
     /// Starts a new machine under `host`'s name, and does nothing about the old one. What only its disk holds
     /// counts as lost for now, though it must hand that over if it ever runs again.
     pub fn replace(&mut self, host: Host) -> Host {

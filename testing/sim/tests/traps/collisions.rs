@@ -59,7 +59,7 @@ fn a_node_that_is_reverted_together_with_its_witness_ends_no_saved_put() {
 }
 
 /// An object has 128 versions at the snapshot. It gets this many more before the revert, and one after.
-pub fn versions_after_a_revert_in_a_pile(forgotten: usize) -> usize {
+fn versions_after_a_revert_in_a_pile(forgotten: usize) -> usize {
     let key = object("k");
     let snapshot = || {
         snapshot_after(|cluster| {
@@ -79,9 +79,38 @@ pub fn versions_after_a_revert_in_a_pile(forgotten: usize) -> usize {
 
 #[test]
 fn two_puts_with_one_dot_are_both_kept_among_many_siblings() {
-    for forgotten in [1, 64] {
+    for forgotten in [1, 64, 65] {
         let versions = versions_after_a_revert_in_a_pile(forgotten);
         assert_eq!(versions, 129 + forgotten, "a saved put is lost");
+    }
+}
+
+/// C is cut off from the new puts, so by the time that the two histories meet, neither has hashes of its first ones.
+#[test]
+fn replicas_come_to_hold_both_of_two_puts_that_have_one_dot_and_no_hash() {
+    let key = object("k");
+    let put_many = |cluster: &mut Cluster, name: &str, count| {
+        for number in 0..count {
+            cluster.save(A, &key, put(None, &format!("{name} {number}")));
+        }
+    };
+    let snapshot = || snapshot_after(|cluster| put_many(cluster, "old", 128));
+    let mut cluster = snapshot();
+    put_many(&mut cluster, "forgotten", 100);
+    revert_with_the_witness(&mut cluster, snapshot);
+    cluster.isolate(&[C]);
+    put_many(&mut cluster, "new", 80);
+    let versions = in_the_end(&mut cluster, &key);
+    assert_eq!(versions.split(", ").count(), 308, "a saved put is lost");
+    assert!(versions.split(", ").all(|it| it.starts_with("1 ")));
+    cluster.run_for(seconds(60));
+    for host in cluster.hosts() {
+        let own_copy = cartwheel_checker::Read {
+            r: 1,
+            ..Default::default()
+        };
+        let read = cluster.read_with(host, &key, own_copy);
+        assert_eq!(cluster.says(read), versions);
     }
 }
 

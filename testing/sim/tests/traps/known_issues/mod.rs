@@ -64,13 +64,13 @@ fn add_once(item: &str) -> Write {
     }
 }
 
-fn answer_to(cluster: &mut Cluster, host: Host, key: &Key, write: Write) -> String {
+pub fn answer_to(cluster: &mut Cluster, host: Host, key: &Key, write: Write) -> String {
     let write = cluster.begin(host, key, write);
     cluster.wait(write);
     cluster.says(write)
 }
 
-fn read_strictly(cluster: &mut Cluster, host: Host, key: &Key, r: u8) -> String {
+pub fn read_strictly(cluster: &mut Cluster, host: Host, key: &Key, r: u8) -> String {
     let read = Read {
         r,
         strict: true,

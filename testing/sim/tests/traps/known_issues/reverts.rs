@@ -7,7 +7,7 @@ use super::{A, C, add_alone, answer_to, at_snapshot, in_the_end, on_every_owner,
 use crate::cart_bound_for;
 use crate::collisions::{
     after_a_removal_with_a_read_from_before_a_revert, renewed_around_a_revert,
-    revert_with_the_witness, snapshot_after, versions_after_a_revert_in_a_pile,
+    revert_with_the_witness, snapshot_after,
 };
 
 #[test]
@@ -39,17 +39,6 @@ fn a_node_that_is_reverted_to_when_it_was_the_only_member_counts_an_add_that_is_
     cluster.settle();
     let cart = cluster.shows(joiner, &key);
     assert_eq!(cart, "2 mug, 1 pen", "a saved write is lost");
-}
-
-/// By the time that the two puts meet, a copy of the first keeps no hash of it. With one put fewer, both are kept.
-#[test]
-#[should_panic = "a saved put is lost"]
-fn two_puts_with_one_dot_are_both_kept_among_many_later_siblings() {
-    assert_eq!(
-        versions_after_a_revert_in_a_pile(65),
-        194,
-        "a saved put is lost"
-    );
 }
 
 /// The forgotten write that has its dot has been replaced, by one with an earlier deadline.

@@ -1,8 +1,8 @@
 //! A read misses a saved write, although a node that has the write, or knows better, is in reach. A refusal would do.
 
-use cartwheel_sim::{Cluster, Host, Revert, SlowLink, add, cart, millis, remove, seconds};
+use cartwheel_sim::{Cluster, Host, SlowLink, add, cart, millis, seconds};
 
-use super::{A, B, C, answer_to, at_snapshot, cluster_of, read_strictly};
+use super::{A, B, answer_to, cluster_of, read_strictly};
 use crate::neighbours;
 
 /// Nothing is cut or down. A's peers have been silent for half a second, and their answers are on the way.
@@ -39,69 +39,11 @@ fn a_strict_read_finds_a_degraded_write_from_behind_a_link_that_has_just_become_
     assert_ne!(shown, "nothing", "the read missed a saved write");
 }
 
-/// B is unreachable at the snapshot. It comes back, saves a removal with A, and is slow when A is put back.
+/// B is down at the snapshot. Within two seconds it comes back, saves a removal with A, and is slow when A is put back.
 #[test]
 #[should_panic = "a strict read showed a removed item"]
-fn a_reverted_node_waits_for_a_slow_witness_that_was_unreachable_at_the_snapshot() {
-    let key = cart("k");
-    let at_snapshot = || {
-        let mut cluster = at_snapshot(&key, 1);
-        cluster.isolate(&[B]);
-        cluster.run_for(seconds(20));
-        assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
-        cluster
-    };
-    let mut cluster = at_snapshot();
-    cluster.mend_all();
-    cluster.isolate(&[C]);
-    cluster.run_for(seconds(3));
-    let seen = cluster.read(B, &key);
-    assert_eq!(
-        answer_to(&mut cluster, B, &key, remove(seen, "pen")),
-        "saved"
-    );
-    cluster.crash(A);
-    let link = SlowLink {
-        delay: millis(900),
-        ..SlowLink::default()
-    };
-    cluster.slow_links_of(&[B], link);
-    cluster.run_for(seconds(1));
-    cluster.mend_all();
-    cluster.revert(A, at_snapshot(), Revert::ClockRunsOn);
-    let shown = read_strictly(&mut cluster, A, &key, 2);
-    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
-}
-
-/// The first owner's neighbour coordinates the removal, and is slow afterwards. No other owner has heard from the first since the snapshot.
-#[test]
-#[should_panic = "a strict read showed a removed item"]
-fn a_node_that_is_put_back_by_a_second_waits_for_a_slow_witness_that_shares_no_partition() {
-    let key = cart("k");
-    let mut cluster = at_snapshot(&key, 3);
-    let [first, second, third] = cluster.owners(&key).try_into().unwrap();
-    let [witness, _] = neighbours(&cluster, first);
-    let others = Vec::from_iter(cluster.hosts().filter(|it| ![first, witness].contains(it)));
-    cluster.cut(&[first], &others);
-    cluster.isolate(&[third]);
-    let seen = cluster.read(witness, &key);
-    let answer = answer_to(&mut cluster, witness, &key, remove(seen, "pen"));
-    assert_eq!(answer, "saved");
-    cluster.crash(first);
-    cluster.run_for(seconds(1));
-    let link = SlowLink {
-        delay: millis(900),
-        ..SlowLink::default()
-    };
-    cluster.slow_links_of(&[witness], link);
-    cluster.hold(move |it| {
-        let may_mend = it.may_bring_write() && [first, third].contains(&it.to);
-        may_mend || (it.from == second && it.answers_read())
-    });
-    cluster.mend_all();
-    cluster.revert(first, at_snapshot(&key, 3), Revert::ClockRunsOn);
-    let shown = read_strictly(&mut cluster, first, &key, 2);
-    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
+fn a_node_that_is_put_back_by_a_second_waits_for_a_slow_owner_that_was_down_at_the_snapshot() {
+    crate::slow_witnesses::revert_behind_an_owner_that_was_down(millis(100));
 }
 
 /// Five of nine are on old disks, so by their own list they are the large side.
