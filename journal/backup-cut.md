@@ -34,6 +34,9 @@ A node that takes no part goes on confirming writes, and is to the backup as a d
 A node answers at once, whatever its disk is doing, because the job only takes its place in the queue. The engine then links its tables into a folder of the data directory, and lets no later flush in until that is done.
 Only afterwards does the folder go to the backup volume. Copying there directly would have stalled commits for as long as a copy to another file system takes.
 
+On nine nodes with delayed links, six clients each saved one key after another, and one node was paused or killed as each of 14 cuts began. The two commands whose leader was killed failed.
+The other twelve backups said `every_write`, and each restored an unbroken beginning of every client's keys.
+
 ## Cost
 
 Eight clients added to new carts on six nodes, which shared three cores and had no delay between them. Each row is the slowest write of each of seven runs. No write failed.
@@ -57,4 +60,4 @@ Only in the last row were writes degraded, 14% of them: with two owners away, a 
 
 ## What is left
 
-A degraded write that only missing nodes had is lost, though a later write that built on it may be kept. The backup then says `writes_not_degraded`, and names them. The barrier has not been tried on more than six nodes.
+A degraded write that only missing nodes had is lost, though a later write that built on it may be kept. The backup then says `writes_not_degraded`, and names them. The barrier has not been tried on more than nine nodes.
