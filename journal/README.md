@@ -111,6 +111,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Faults on real processes](fault-runs.md): millions of recorded operations gave no wrong answer, though an independent recorder found late and refused ones.
 - [The load generator](load-generator.md): every benchmark answer is checked, in bounded memory.
 - [The shop workload](shop-workload.md): hash commands cannot say `degraded`, so their answers are judged once the nodes' counters are in.
+- [One pool of tests](test-pool.md): every test is a job, longest first, and those with real clocks have cores of their own.
 - [One of each tool](one-of-each-tool.md): one cluster launcher, admin client and plotter replaced three or four copies of each.
 - [Checking what the tests excuse](checking-the-excuses.md): a review found one excuse with no end, and a limit that random search never reached.
 - [Bugs](bugs.md): every bug found, and the method that found it.

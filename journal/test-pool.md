@@ -1,0 +1,52 @@
+# Every test is a job in one pool, and tests with real clocks have cores of their own
+
+*2027-01-08. Status: current.*
+
+**Decision.** `scripts/test` runs each Rust test as a process, longest first, beside the lints and the planted bugs. Five eighths of
+the cores, in groups of four, go to tests with real processes and to nothing else. The storms have their own build, and start
+while RocksDB compiles. No test was dropped or loosened.
+
+## The problem
+
+The suite took forty minutes on 32 cores. `cargo test` ran 52 programs in turn, and the planted bugs were 964 runs in series.
+These are its parts from a fresh clone, each measured once on a machine that was saturated by other work:
+
+| Part | CPU seconds |
+|---|--:|
+| The build, with RocksDB | 4,650 |
+| Simulations and models | 3,100 |
+| The storms, and their build | 2,200 and 800 |
+| Live tests, which mostly wait: 3,700 s in all | 1,800 |
+| The planted bugs, with their build | 640 |
+| Lints, and installing clients | 360 and 170 |
+
+That is seven minutes of 32 cores. But one storm, in which 600 nodes found a cluster, takes 620 to 650 s of one saturated core.
+It is the critical path, so it and its build outrank all other batch work.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| cargo-nextest | Not tried. It starts no test until all are built, which puts RocksDB before the longest storm. It also runs no doc tests, and pins no cores |
+| Run the 52 programs side by side | Not tried. Each takes every core, and starved clusters fail |
+| Nice the batch work, and pin nothing | Not tried. Live tests would still starve each other, as the test of overload does on purpose |
+| **A pool of our own** | Chosen. On under seven cores, live tests and batch work take turns |
+
+What each further step gained by itself:
+
+- The planted bugs side by side, with each story's clean run made once: two minutes for all 462, build included.
+- Not sorting a read's holders again for each mark: the founding storm fell from 695 to 624 CPU seconds, in runs made at the same time.
+- The `sim` profile for the storms, and no incremental compilation: not measured apart.
+
+## Left undone
+
+The founding storm first spends some 95 s on a second cluster, to learn what steady traffic is. That could run beside it. But a storm's
+limit on memory is on its whole process, so the verdict could change. The rest of its profile is flat.
+
+## Wrong guesses
+
+- That long tests should all outrank the builds. The searches are long because they have a thread for each core, and would
+  have crowded out the one thread that matters.
+- That one core for each live test is enough, as `cargo test` gives. Three copies of the test of joins and leaves with six owners,
+  on three cores, left writes unanswered for 5 s in 16 of 18 runs. Tests that keep a core or more busy now get four. Why those writes
+  waited so long has not been traced.
