@@ -72,7 +72,9 @@ impl Script {
 /// Not every story calls [`Cluster::finish`], but each drops its cluster.
 impl Drop for Script {
     fn drop(&mut self) {
-        if !std::thread::panicking() {
+        // `scripts/planted-bugs` sets this, so that only a story's own assertions can catch a bug.
+        let is_waived = std::env::var_os("CARTWHEEL_RULES_NEED_NOT_MATCH").is_some();
+        if !is_waived && !std::thread::panicking() {
             self.expectations.assert_met();
         }
     }

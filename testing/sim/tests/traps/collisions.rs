@@ -6,7 +6,7 @@ use std::time::Duration;
 use cartwheel_checker::{Read, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{
-    Cluster, Host, Revert, Shape, add, cart, expire, lower, object, put, remove, seconds,
+    Cluster, Host, Revert, Shape, add, cart, expire, lower, millis, object, put, remove, seconds,
 };
 
 use crate::unseen_reverts::{at_snapshot, in_the_end, on_every_owner};
@@ -20,6 +20,9 @@ pub fn revert_with_the_witness(cluster: &mut Cluster, snapshot: impl Fn() -> Clu
     cluster.run_for(seconds(1));
     cluster.crash(C);
     cluster.run_for(seconds(1));
+    // A message that was still on its way from one to the other would give the revert away.
+    [A, B].into_iter().for_each(|host| cluster.crash(host));
+    cluster.run_for(millis(50));
     for host in [A, B] {
         cluster.revert(host, snapshot(), Revert::ClockGoesBack);
     }

@@ -132,6 +132,7 @@ fn late_messages_from_a_holder_that_has_stopped_do_not_keep_its_name_from_a_chal
     cluster.run_for(seconds(1));
     cluster.crash(challenger);
     cluster.run_for(seconds(40));
+    cluster.run_until(seconds(600), |it| it.held().iter().any(|item| item.to == a));
     let late = cluster.take_held();
     cluster.release();
     assert!(late.iter().any(|item| item.to == a) && late.iter().any(|item| item.to == challenger));

@@ -53,7 +53,9 @@ fn a_write_that_arrives_during_a_handoff_is_not_let_go_with_it() {
     let (mut cluster, owners, fallbacks) = hinted(&key);
     cluster.mend_all();
     // The coordinator shares a degraded write with the owners too, which would make up for its loss.
-    cluster.hold(move |item| item.carries_rows() && owners.contains(&item.to));
+    cluster.hold(move |item| {
+        (item.carries_write() || item.carries_rows()) && owners.contains(&item.to)
+    });
     cluster.run_for(seconds(1));
     let gives = cluster.take_held();
 
@@ -127,7 +129,8 @@ fn hints_merge_on_disk_and_are_replayed_once_for_each_key() {
         .sum();
     assert_eq!(hints, 1);
 
-    let gives = cluster.count(|item| item.hands_off() && item.carries_rows());
+    let gives = cluster.count_if_any(|item| item.hands_off() && item.carries_rows());
+    cluster.count(|item| item.hands_off());
     cluster.finish();
     assert!(
         gives.get() <= 1,

@@ -126,7 +126,7 @@ fn a_holder_that_was_suspended_with_its_clock_lends_its_neighbours_no_vote() {
         let since = cluster.now();
         cluster.hold(move |item| {
             item.to == c
-                && !(item.asks_for_read()
+                && !(item.perhaps().asks_for_read()
                     || item.perhaps().is(Kind::Time)
                     || item.perhaps().answers_ping())
         });

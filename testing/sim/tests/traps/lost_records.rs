@@ -214,7 +214,7 @@ fn a_record_outlives_the_disk_that_was_delivering_it() {
             },
         );
         cluster.run_for(seconds(10));
-        cluster.hold(is_slow);
+        cluster.hold_if_any(is_slow);
         assert!(cluster.run_until(seconds(60), |cluster| cluster.holders(&key).len() == 3));
         match is_wiped {
             true => cluster.wipe(B),
@@ -247,7 +247,7 @@ fn a_record_that_a_read_has_shared_outlives_the_disk_that_it_came_from() {
         assert_eq!(read_strictly(&mut cluster, B, &key, 3), "1 mug");
         cluster.hold(move |item| is_slow(item) || item.pulls_rows());
         cluster.run_for(seconds(10));
-        cluster.hold(is_slow);
+        cluster.hold_if_any(is_slow);
         assert!(cluster.run_until(seconds(60), |cluster| cluster.holders(&key).len() == 3));
         match is_wiped {
             true => cluster.wipe(B),

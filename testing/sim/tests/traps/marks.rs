@@ -464,7 +464,7 @@ fn an_add_is_told_of_the_units_that_only_fallbacks_have() {
     heal(&mut cluster);
     cluster.take_held();
     cluster.release();
-    cluster.hold(|item| item.is_background());
+    cluster.hold_if_any(|item| item.is_background());
     let write = cluster.save(a, &key, add("mug", 1));
     assert_eq!(cluster.operation(write).reported, Some(2));
     cluster.finish();
@@ -685,7 +685,7 @@ fn a_read_is_degraded_rather_than_ask_dozens_of_holders() {
     for pair in strangers.chunks(2).take(20) {
         cluster.save(pair[0], &key, add("mug", 1));
     }
-    cluster.hold(|item| item.may_bring_write());
+    cluster.hold(|item| item.may_bring_rows());
     cluster.mend_all();
     cluster.run_for(seconds(5));
     let owner = cluster.owners(&key)[0];

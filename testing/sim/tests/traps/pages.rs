@@ -319,7 +319,7 @@ fn a_page_is_not_empty_because_it_began_with_the_retry_of_a_put_that_was_shown()
             ..put(None, &format!("large{number}"))
         };
         cluster.hold(move |item| {
-            item.to == second && (item.may_bring_write() || item.shares_records())
+            item.to == second && (item.may_bring_write() || item.perhaps().shares_records())
         });
         for number in 1..=4 {
             cluster.save(first, &key, attempt(number));

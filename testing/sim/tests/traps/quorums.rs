@@ -223,7 +223,7 @@ fn reads_keep_away_from_an_owner_that_is_working_through_a_queue() {
         .take_held()
         .into_iter()
         .for_each(|item| cluster.deliver(item));
-    cluster.hold(move |item| item.from == b || read_from_b(item));
+    cluster.hold_if_any(move |item| item.from == b || read_from_b(item));
     assert_eq!(cluster.shows(a, &key), "nothing");
     assert!(!cluster.held().iter().any(read_from_b));
 

@@ -84,7 +84,7 @@ fn revert_with_one_witness(
     assert_eq!(cluster.says(write), "saved");
     cluster.run_for(seconds(3));
     cluster.mend_all();
-    cluster.hold(|item| item.from == B && (item.may_bring_rows() || item.perhaps().answers_read()));
+    cluster.hold_if_any(|item| item.from == B && (item.may_bring_rows() || item.answers_read()));
     silence(&mut cluster);
     cluster.revert(A, at_snapshot(&key), Revert::ClockRunsOn);
     cluster

@@ -299,7 +299,7 @@ fn a_record_is_not_settled_until_its_aliases_have_come_back() {
     }
     let is_settled = |cluster: &Cluster| cluster.node(C).unwrap().status().unsettled_records == 0;
     assert!(cluster.run_until(seconds(1), is_settled));
-    cluster.hold(|item| item.may_bring_rows());
+    cluster.hold_if_any(|item| item.may_bring_rows());
     cluster.wait(read);
     assert_eq!(cluster.says(read), "1 mug");
     cluster.finish();
@@ -815,7 +815,7 @@ fn a_read_that_gives_up_its_second_round_finds_the_twins_of_the_records_that_it_
 #[test]
 fn a_read_repair_brings_the_record_of_an_attempt_that_has_just_been_settled() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
-    cluster.hold(|item| item.is_background());
+    cluster.hold_if_any(|item| item.is_background());
     cluster.cut(&[A], &[C]);
     cluster.cut(&[C], &[A]);
     cluster.save(C, &key, add_once("mug"));

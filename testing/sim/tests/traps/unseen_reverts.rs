@@ -265,7 +265,10 @@ fn a_witness_that_has_restarted_confirms_no_step_of_its_old_chains() {
     cluster.save(A, &key, on_every_owner("mug"));
     cluster.run_for(seconds(1));
     cluster.crash(A);
-    [B, C].into_iter().for_each(|host| cluster.restart(host));
+    // A message that was still on its way to A would give the revert away.
+    [B, C].into_iter().for_each(|host| cluster.crash(host));
+    cluster.run_for(millis(50));
+    [B, C].into_iter().for_each(|host| cluster.start(host));
     cluster.revert(A, at_snapshot(&key, 1), Revert::ClockGoesBack);
     assert!(answer_to(&mut cluster, A, &key, add("tv", 1)).starts_with("saved"));
     assert_nothing_is_lost(&mut cluster, &key, "saved");
