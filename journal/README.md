@@ -62,6 +62,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Transport](transport.md): datagrams beat TCP for requests, with read p99 of 38 ms against 70 under packet loss.
 - [The link](link.md): Noise over UDP and TCP costs about half of QUIC's CPU time for a message, and each node has its own key.
 - [Fewer resets](fewer-resets.md): the clock in each nonce lets links outlive a short pause, and a full stream drops one message where it dropped the link.
+- [Signed orders](signed-orders.md): no count of witnesses tells two thieves from two survivors, so the admission key signs each leave and removal.
 - [Revocation](revocation.md): removing a node revokes the credentials that its name had until then, and the node is told why it is refused.
 - [Mixed versions](mixed-versions.md): the handshake states the wire version, and the newer build decides whether the two can work together.
 - [Path MTU](path-mtu.md): datagrams start large, and shrink only when they seem to vanish. The link has a simpler rule now.
@@ -274,7 +275,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A cluster never settles across a link that its gossip fills](bug-saturated-link-never-settles.md) (fixed): the news of a start is repeated by stream.
 - [Requests wait for ever on a link that passes only streams](bug-requests-wait-on-a-full-link.md) (fixed, but for sweeps): some resends follow the knocks.
 - [A replaced process that was given an order never stops](bug-order-to-a-replaced-process.md) (fixed): it now forgets an order that the members will not take.
-- [An order that only a replaced process has can stop the member that it names](bug-stranded-order-stops-a-member.md) (open): one refusal is believed. A fix let a removed node go on serving, and was undone.
+- [An order that only a replaced process has can stop the member that it names](bug-stranded-order-stops-a-member.md) (fixed): the order is now signed, and passed on. An earlier fix let a removed node go on serving, and was undone.
 - [A thief could join under made-up names](bug-thief-joins-under-made-up-names.md) (fixed): a name with a suffix is never a member.
 - [A cluster with a data center drained is not settled under keyed writes](bug-drained-cluster-does-not-settle.md) (open): after a restart, no record counts as safe for an hour.
 - [A starved node may never catch up](bug-slow-node-never-catches-up.md) (open).

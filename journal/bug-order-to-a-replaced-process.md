@@ -1,6 +1,6 @@
 # A replaced process that was given an order never stops
 
-*2027-01-05. Status: fixed.*
+*2027-01-05. Status: fixed. A [signed order](signed-orders.md) is now passed on, and only an unsigned one is forgotten.*
 
 ## How it showed
 

@@ -22,7 +22,8 @@ Comparing records with the other owners at each start would only move the same r
 These are expected to fail:
 
 - `a_rejoin_after_a_rolling_restart_replays_no_more_than_any_other`
-- `churn_during_an_outage_moves_no_more_than_twice_what_the_two_do_apart`
+
+`churn_during_an_outage_moves_no_more_than_twice_what_the_two_do_apart` has passed since [orders are signed](signed-orders.md#wrong-guesses).
 
 In the second, a join and a leave move 576 copies. With no outage 582 rows are fetched, and during one 12,633. In all, nine times the bytes move that the outage and the churn move apart.
 

@@ -1,6 +1,6 @@
 # A revoked machine stopped the cluster through a joiner
 
-*2027-01-05. Status: fixed for nodes that join, restart, wake or are cut off. [Open](../docs/known-defects.md#a-removed-machine-can-get-in-through-a-node-that-has-not-heard-of-its-removal) for rows, for an empty disk whose only seed is the thief, for two thieves, and for a made-up successor.*
+*2027-01-05. Status: fixed for nodes that join, restart, wake or are cut off. [Open](../docs/known-defects.md#a-removed-machine-can-get-in-through-a-node-that-has-not-heard-of-its-removal) for rows, and for a made-up successor. Leaves and removals are now [signed](signed-orders.md).*
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An order that only a replaced process has can stop the member that it names
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: fixed since, by [signed orders](signed-orders.md).*
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Removing a node revokes its credential
 
-*2027-01-05. Status: current, except that [a removal no longer goes by time](bug-removal-leaves-a-credential.md), and [a refusal is not always believed](bug-revoked-machine-through-a-joiner.md).*
+*2027-01-05. Status: current, except that [a removal no longer goes by time](bug-removal-leaves-a-credential.md), and [removals and refusals are signed](signed-orders.md).*
 
 **Decision.** `cartwheel remove` writes a time into the member's record, and every credential of that name that was issued until then is revoked. The record
 spreads by gossip, and each node's transport then refuses links with those credentials. A refused node is told why, stops, and keeps its disk until an

@@ -7,6 +7,7 @@ pub mod api;
 mod backup;
 mod bad_sectors;
 mod dashboard;
+mod dismissals;
 mod forecast;
 mod health;
 mod history;
@@ -107,8 +108,9 @@ pub fn start(
         .routes(routes!(overview::overview))
         .routes(routes!(history::history))
         .routes(routes!(members::preview))
-        .routes(routes!(members::leave))
-        .routes(routes!(members::remove))
+        .routes(routes!(dismissals::draft))
+        .routes(routes!(dismissals::leave))
+        .routes(routes!(dismissals::remove))
         .routes(routes!(replicas::cart_replicas))
         .routes(routes!(replicas::object_replicas))
         .routes(routes!(orders::start_repair))

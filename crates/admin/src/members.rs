@@ -1,4 +1,4 @@
-//! Who is on the ring, what a change would move, and making the change.
+//! Who is on the ring, and what a change would move.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -9,11 +9,12 @@ use axum::http::StatusCode;
 use cartwheel_api::http::Problem;
 use cartwheel_protocol::{MemberStatus, WrongMember};
 use cartwheel_ring::{Layout, Member, Members, NodeId, Phase, Ring};
-use cartwheel_runtime::{check_name, removal_number};
+use cartwheel_runtime::check_name;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use crate::api::{self, Accepted, Preview, Removed, Share};
+use crate::api::{self, Preview, Share};
+use crate::dismissals::wrong_member;
 use crate::report::Report;
 use crate::roll_call::Order;
 use crate::{Admin, off_thread};
@@ -57,74 +58,6 @@ fn member(
         redis_addr: member.redis_addr.clone(),
         round_trip_ms: round_trip.map(|time| time.as_micros() as f64 / 1000.0),
     }
-}
-
-/// Tell a member to hand everything over and exit
-#[utoipa::path(post, path = "/v1/admin/members/{name}/leave", tag = "admin", params(("name" = String, Path)), responses(
-    (status = 200, description = "The member is leaving", body = Accepted),
-    (status = 404, description = "There is no such member", body = Problem, content_type = "application/problem+json"),
-    (status = 409, description = "Fewer than W active members would remain", body = Problem, content_type = "application/problem+json"),
-    Problem,
-))]
-pub(crate) async fn leave(
-    State(admin): State<Arc<Admin>>,
-    Path(name): Path<String>,
-) -> Result<Json<Accepted>, Problem> {
-    tracing::info!(name, "an operator asked a member to leave");
-    accepted(
-        admin
-            .handle
-            .with_node(move |node, now| node.leave(now, &name))
-            .await?,
-    )
-}
-
-/// Take a dead member off the ring, giving up whatever only it held, and revoke its credentials. For a name that is
-/// not on the ring, even one that never joined, only revoke them
-#[utoipa::path(post, path = "/v1/admin/members/{name}/remove", tag = "admin", params(("name" = String, Path)), responses(
-    (status = 200, description = "The member is off the ring", body = Removed),
-    (status = 404, description = "No node can have that name", body = Problem, content_type = "application/problem+json"),
-    (status = 409, description = "It is the last member", body = Problem, content_type = "application/problem+json"),
-    Problem,
-))]
-pub(crate) async fn remove(
-    State(admin): State<Arc<Admin>>,
-    Path(name): Path<String>,
-) -> Result<Json<Removed>, Problem> {
-    tracing::info!(name, "an operator asked to remove a member");
-    let (id, is_valid) = (NodeId::of(&name), check_name("a node's name", &name));
-    is_valid.map_err(|reason| Problem::new(StatusCode::NOT_FOUND, reason))?;
-    // A credential that is in use is revoked even if it follows a removal that never was.
-    let in_use = admin.handle.peers().latest_credential_of(&name);
-    let removal = admin
-        .handle
-        .with_node(move |node, now| {
-            let date = node.date_of_removal(now);
-            let at_least = removal_number(date).max(in_use.unwrap_or_default());
-            node.remove(now, &name, at_least)?;
-            let listed = node.members().get(id).and_then(|it| it.revoked_until);
-            Ok(listed.unwrap_or(at_least))
-        })
-        .await?
-        .map_err(wrong_member)?;
-    Ok(Json(Removed {
-        accepted: true,
-        removal,
-    }))
-}
-
-fn accepted(result: Result<(), WrongMember>) -> Result<Json<Accepted>, Problem> {
-    result
-        .map(|()| Json(Accepted { accepted: true }))
-        .map_err(wrong_member)
-}
-
-fn wrong_member(error: WrongMember) -> Problem {
-    let status = match error {
-        WrongMember::Unknown(_) => StatusCode::NOT_FOUND,
-        WrongMember::Last(_) | WrongMember::Needed(_) => StatusCode::CONFLICT,
-    };
-    Problem::new(status, error.to_string())
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -13,7 +13,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     cluster: PathBuf,
     /// The admission key [default: where `cartwheel init` left it, beside the cluster file]
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, env = "CARTWHEEL_ADMISSION_KEY", value_name = "FILE")]
     admission_key: Option<PathBuf>,
     /// The node's name
     #[arg(long, value_parser = |name: &str| check_name("a name", name).map(|()| name.to_owned()))]

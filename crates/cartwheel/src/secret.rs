@@ -30,6 +30,7 @@ pub fn run(Args { step, file }: Args) -> Result<()> {
     let next = match step {
         Step::Admission => {
             let key = cluster.create_admission_key(&file)?;
+            cluster.every_order_is_signed = false;
             cluster.replace(&file)?;
             println!(
                 "Changed {path}, and wrote {}. Restart every node with that cluster file and a new credential.",

@@ -1,12 +1,20 @@
 //! `cartwheel join`, `leave` and `remove`: a preview, a question, the change, and its progress.
 
 use std::io::{IsTerminal, stdin};
+use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use cartwheel_admin::api::{Accepted, Node, Overview, Preview, Removed, Status, WorkKind};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD as BASE64;
+use cartwheel_admin::api::{
+    Accepted, Dismissal, Draft, Overview, Preview, Removed, SignedOrder, Status, WorkKind,
+};
+use cartwheel_ring::Order;
+use cartwheel_runtime::{clock, load_admission_key, removal_number};
+use serde::de::DeserializeOwned;
 use serde_json::json;
 
-use crate::client::{Client, Connection, encode, fetch_overview};
+use crate::client::{Client, Connection, JSON, encode, fetch_overview};
 use crate::progress::{self, Progress};
 use crate::text::{bytes, count, table, warn};
 
@@ -84,6 +92,9 @@ impl Join {
 pub struct Dismiss {
     /// The node's name
     name: String,
+    /// The admission key, which signs the order [default: the node that is asked signs it, if it has the key, as in a trial]
+    #[arg(long, env = "CARTWHEEL_ADMISSION_KEY", value_name = "FILE")]
+    admission_key: Option<PathBuf>,
     // Gains a preview that changes nothing; there is nothing to measure. Off because the command is for making the
     // change. Turn it on to plan one. See journal/operating.md.
     /// Only show what would move
@@ -106,7 +117,7 @@ pub struct Dismiss {
 
 impl Dismiss {
     pub fn leave(self) -> Result<()> {
-        self.run(order_leave, "has left", |name, overview, _| {
+        self.run(Self::order_leave, "has left", |name, overview, _| {
             if !is_up(overview, name) {
                 warn(format!("{name} is unreachable, so it can hand nothing over. If it is dead, remove it."));
             } else if overview.nodes().any(|node| node.vitals.is_none()) {
@@ -119,9 +130,9 @@ impl Dismiss {
         let client = self.connection.open()?;
         let status: Status = client.get("/v1/admin/status")?;
         if !status.members.iter().any(|member| member.name == self.name) {
-            return self.only_revoke(&client);
+            return self.only_revoke(&client, &status);
         }
-        self.run(order_removal, "has been removed, and its credentials are revoked", |name, overview, preview| {
+        self.run(Self::order_removal, "has been removed, and its credentials are revoked", |name, overview, preview| {
             warn(match is_up(overview, name) {
                 true => format!("{name} is running. `cartwheel leave {name}` would hand its data over first."),
                 false => format!("Make sure that {name} is stopped. Cut off, it would go on giving degraded answers."),
@@ -144,8 +155,22 @@ impl Dismiss {
     }
 
     /// For a name that is not on the ring: one that has left, has been removed before, or has never joined.
-    fn only_revoke(self, client: &Client) -> Result<()> {
+    fn only_revoke(self, client: &Client, status: &Status) -> Result<()> {
         let name = &self.name;
+        // The node refuses this for a machine's name.
+        self.draft(client)?;
+        let is_named_after = |member: &&str| {
+            member
+                .strip_prefix(name)
+                .is_some_and(|it| it.starts_with('-'))
+        };
+        let members = status.members.iter().map(|it| it.name.as_str());
+        let namesakes = Vec::from_iter(members.filter(is_named_after)).join(", ");
+        if !namesakes.is_empty() {
+            warn(format!(
+                "These stay members, and keep their credentials: {namesakes}."
+            ));
+        }
         eprintln!(
             "{name} is not on the ring, so nothing will move. Any credentials of that name will be revoked, so check its spelling."
         );
@@ -153,25 +178,25 @@ impl Dismiss {
             return Ok(());
         }
         ensure!(self.yes || confirms()?, "nothing was changed");
-        order_removal(client, name)?;
+        self.order_removal(client)?;
         let mut outcome = "are being revoked; `cartwheel status` shows whether the news has spread";
         if !self.no_wait {
             progress::watch(client, &[], |overview| match overview.rings_agree {
                 true => Progress::Done,
-                false => spreading(overview),
+                false => spreading(),
             })?;
             outcome = "are revoked";
         }
         self.connection
             .show(&json!({"node": name, "done": !self.no_wait}), |_| {
-                say!("The credentials of {name} {outcome}.")
+                say!("The credentials of {name} {outcome}. No member was removed.")
             });
         Ok(())
     }
 
     fn run(
         self,
-        order: fn(&Client, &str) -> Result<()>,
+        order: fn(&Self, &Client) -> Result<()>,
         outcome: &str,
         warn_of_risks: impl Fn(&str, &Overview, &Preview),
     ) -> Result<()> {
@@ -195,7 +220,7 @@ impl Dismiss {
             return Ok(());
         }
         ensure!(self.yes || confirms()?, "nothing was changed");
-        order(&client, name)?;
+        order(&self, &client)?;
         if !self.no_wait {
             wait_until_gone(&client, name)?;
         }
@@ -210,21 +235,53 @@ impl Dismiss {
             });
         Ok(())
     }
-}
 
-fn order_leave(client: &Client, name: &str) -> Result<()> {
-    let path = format!("/v1/admin/members/{}/leave", encode(name));
-    let Accepted { .. } = client.send("POST", &path, &[], &[])?;
-    Ok(())
-}
+    fn order_leave(&self, client: &Client) -> Result<()> {
+        let Accepted { .. } = self.order(client, "leave", |_| None)?;
+        Ok(())
+    }
 
-fn order_removal(client: &Client, name: &str) -> Result<()> {
-    let path = format!("/v1/admin/members/{}/remove", encode(name));
-    let Removed { removal, .. } = client.send("POST", &path, &[], &[])?;
-    eprintln!(
-        "Only a credential from `cartwheel admit --after-removal {removal}` will readmit {name}."
-    );
-    Ok(())
+    fn order_removal(&self, client: &Client) -> Result<()> {
+        // This clock keeps two removals of a name in order, if the node has missed the first and its own is slow.
+        let number = |lowest| Some(removal_number(clock::timestamp().0).max(lowest));
+        let Removed { removal, .. } = self.order(client, "remove", number)?;
+        eprintln!(
+            "Only a credential from `cartwheel admit --after-removal {removal}` will readmit {}.",
+            self.name
+        );
+        Ok(())
+    }
+
+    /// `number` is given the lowest number that a removal may have.
+    fn order<T: DeserializeOwned>(
+        &self,
+        client: &Client,
+        verb: &str,
+        number: fn(u64) -> Option<u64>,
+    ) -> Result<T> {
+        let mut body = Dismissal::default();
+        if let Some(path) = &self.admission_key {
+            let (key, draft) = (load_admission_key(path)?, self.draft(client)?);
+            let (generation, removal) = (draft.generation, number(draft.removal));
+            let statement = Order {
+                generation,
+                removal,
+            }
+            .statement(&self.name);
+            let signature = BASE64.encode(key.sign(&statement));
+            body.order = Some(SignedOrder {
+                generation,
+                removal,
+                signature,
+            });
+        }
+        let path = format!("/v1/admin/members/{}/{verb}", encode(&self.name));
+        client.send("POST", &path, &[JSON], &serde_json::to_vec(&body)?)
+    }
+
+    fn draft(&self, client: &Client) -> Result<Draft> {
+        client.get(&format!("/v1/admin/members/{}/order", encode(&self.name)))
+    }
 }
 
 fn is_up(overview: &Overview, name: &str) -> bool {
@@ -236,30 +293,15 @@ fn is_up(overview: &Overview, name: &str) -> bool {
 fn wait_until_gone(client: &Client, name: &str) -> Result<Overview> {
     progress::watch(client, &MOVES, |overview| {
         match overview.nodes().find(|node| node.name == name) {
-            None | Some(Node { leaving: true, .. })
-                if !overview.rings_agree && is_minority(overview) =>
-            {
-                spreading(overview)
-            }
             None => moves(overview),
             Some(node) if node.leaving => Progress::Working,
-            Some(_) => spreading(overview),
+            Some(_) => spreading(),
         }
     })
 }
 
-fn is_minority(overview: &Overview) -> bool {
-    let up = overview.nodes().filter(|node| node.vitals.is_some());
-    2 * up.count() < overview.nodes().count()
-}
-
-/// A minority does not take one node's word for an order.
-fn spreading(overview: &Overview) -> Progress {
-    let advice = match is_minority(overview) {
-        true => "; most members are unreachable, so give the same order to a second node",
-        false => "",
-    };
-    Progress::Waiting(format!("spreading the news{advice}"))
+fn spreading() -> Progress {
+    Progress::Waiting("spreading the news".into())
 }
 
 fn moves(overview: &Overview) -> Progress {

@@ -196,6 +196,8 @@ counters! {
     members_ignored,
     /// Member records ignored because this node had yet to find out whether their sender's credential is revoked
     members_doubted,
+    /// Leaves and removals that a peer told of, and that were ignored because the admission key had not signed them
+    dismissals_unsigned,
     /// Times that a removed or replaced process forgot dismissals which the members would not take from it
     member_lists_taken_back,
     /// Times that a member was found unreachable

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use cartwheel_disk::{Batch, Disk, FinishedRead, Read};
-use cartwheel_ring::{Layout, Member, Members, NodeId, Partition, Phase, Ring};
+use cartwheel_ring::{Layout, Member, Members, NodeId, Order, Partition, Phase, Ring, SignedOrder};
 
 use self::local_reads::TimedRead;
 use self::waking::Held;
@@ -15,7 +15,7 @@ use crate::background::Background;
 use crate::chains;
 use crate::coordinator::{Coordinator, Unwanted};
 use crate::expiry::WallClock;
-use crate::gossip::{Dismissal, Gossip, RollCall};
+use crate::gossip::{Gossip, RollCall, draft_order};
 use crate::identity::{Claim, Departure, Gate, PauseDetector};
 use crate::local::{Local, ReplyTo};
 use crate::marks::MarkMessage;
@@ -312,9 +312,25 @@ impl Node {
         self.local.detector.longest_distance()
     }
 
-    /// Tells a member to hand everything over and exit.
+    /// What an operator must sign for a member to leave, or to be removed with a number of at least `removal`.
+    pub fn draft_order(&self, name: &str, removal: Option<u64>) -> Order {
+        draft_order(self.members(), name, removal)
+    }
+
+    /// Follows an order that an operator has signed, and passes it on.
+    pub fn obey(&mut self, now: Time, name: &str, order: SignedOrder) -> Result<(), WrongMember> {
+        if !self.local.settings.authority.is_genuine(name, &order) {
+            return Err(WrongMember::Forged);
+        }
+        self.begin(now);
+        let result = self.gossip.obey(&mut self.local, name, order);
+        self.finish();
+        result
+    }
+
+    /// Tells a member to hand everything over and exit. As for [`Self::remove`], this node must be able to sign the order.
     pub fn leave(&mut self, now: Time, name: &str) -> Result<(), WrongMember> {
-        self.move_member(now, name, Dismissal::Leave)
+        self.move_member(now, name, None)
     }
 
     /// The date by which to number a removal that is ordered now, in milliseconds since 1970. A slow clock does not lower it,
@@ -326,7 +342,7 @@ impl Node {
     /// Takes a member off the ring without waiting for it, and sets its [`Member::revoked_until`]. The driver enforces that.
     /// The name need not be listed.
     pub fn remove(&mut self, now: Time, name: &str, revoked_until: u64) -> Result<(), WrongMember> {
-        self.move_member(now, name, Dismissal::Remove { revoked_until })
+        self.move_member(now, name, Some(revoked_until))
     }
 
     /// Compares trees with every other replica now, not at the usual interval.
@@ -456,9 +472,14 @@ impl Node {
         }
     }
 
-    fn move_member(&mut self, now: Time, name: &str, order: Dismissal) -> Result<(), WrongMember> {
+    fn move_member(
+        &mut self,
+        now: Time,
+        name: &str,
+        removal: Option<u64>,
+    ) -> Result<(), WrongMember> {
         self.begin(now);
-        let result = self.gossip.move_member(&mut self.local, name, order);
+        let result = self.gossip.move_member(&mut self.local, name, removal);
         self.finish();
         result
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use cartwheel_ring::{Layout, Member};
 use serde::{Deserialize, Serialize};
 
+use crate::Authority;
 use crate::timing::retries::LONG_MEMORY;
 
 /// See [`Settings::max_cart_bytes`].
@@ -21,6 +22,7 @@ pub struct Settings {
     pub layout: Layout,
     /// A disk that was last used in another cluster has been restored from that cluster's backup.
     pub cluster_id: String,
+    pub authority: Authority,
     /// The default quorums, each in `1..=N`.
     pub r: usize,
     pub w: usize,
@@ -72,6 +74,7 @@ impl Settings {
             me,
             layout,
             cluster_id: String::new(),
+            authority: Authority::default(),
             r,
             w,
             reads: Reads::default(),

@@ -103,6 +103,15 @@ pub enum WrongMember {
         "without {0} there would be fewer than W active members, so saved writes would lose a copy; start another node first"
     )]
     Needed(String),
+    #[error("the record of {0} has changed since this order was signed; give the order again")]
+    Outdated(String),
+    #[error(
+        "the admission key must sign this order, and this node does not have it; run `cartwheel leave` or \
+         `cartwheel remove` with --admission-key, or with the key's file named in CARTWHEEL_ADMISSION_KEY"
+    )]
+    Unsigned,
+    #[error("the order was not signed by this cluster's admission key")]
+    Forged,
 }
 
 pub(crate) fn of(

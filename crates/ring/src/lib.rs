@@ -9,6 +9,7 @@ mod key;
 mod location;
 mod members;
 mod numbering;
+mod orders;
 mod placement;
 mod ring;
 
@@ -16,4 +17,5 @@ pub use hashing::{ClusterHasher, Domain, Map, TableHasher, TablesInUse, set_tabl
 pub use key::{Key, KeyHash, MAX_KEY_BYTES, Partition, SLOTS, Space, WrongKeyLength, slot_of};
 pub use members::{BUCKETS, Incarnation, Member, Members, NodeId, Phase};
 pub use numbering::NumberClaim;
+pub use orders::{Order, Orders, SignedOrder};
 pub use ring::{Layout, Owners, Ring};

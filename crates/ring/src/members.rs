@@ -12,7 +12,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
-use crate::NumberClaim;
+use crate::{NumberClaim, Orders};
 
 /// The list is hashed in this many buckets, so two nodes can find the records they differ on
 /// without sending all of them.
@@ -90,7 +90,7 @@ impl Incarnation {
     }
 }
 
-/// One name's record. Anyone may move its phase on or revoke its credentials; only the member itself changes the rest.
+/// One name's record. An operator's order moves its phase on or revokes its credentials; only the member itself changes the rest.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub name: String,
@@ -110,6 +110,7 @@ pub struct Member {
     pub peer_addr: String,
     pub http_addr: String,
     pub redis_addr: Option<String>,
+    pub orders: Orders,
 }
 
 impl Member {
@@ -127,6 +128,7 @@ impl Member {
             peer_addr: String::new(),
             http_addr: String::new(),
             redis_addr: None,
+            orders: Orders::default(),
         }
     }
 
@@ -283,8 +285,8 @@ impl Members {
         let record = match old {
             Some(old) if old.covers(&record) => return false,
             // An order to leave may have been given to a record that the member has since replaced. And a new process
-            // announces itself without the claim and the revocation, which it inherits here.
-            Some(old) if !record.covers(old) => {
+            // announces itself without the claim, the revocation and the orders, which it inherits here.
+            Some(old) => {
                 let later = if record.is_later_than(old) {
                     &record
                 } else {
@@ -295,7 +297,7 @@ impl Members {
                 } else {
                     old
                 };
-                Arc::new(Member {
+                let mut merged = Member {
                     phase: if record.stage() > old.stage() {
                         record.phase
                     } else {
@@ -304,9 +306,12 @@ impl Members {
                     number_claim: claimant.number_claim,
                     revoked_until: record.revoked_until.max(old.revoked_until),
                     ..(**later).clone()
-                })
+                };
+                merged.orders =
+                    Orders::behind(&merged, record.orders.iter().chain(old.orders.iter()));
+                Arc::new(merged)
             }
-            _ => record,
+            None => record,
         };
         let change = old.map_or(0, |old| old.digest()) ^ record.digest();
         self.buckets[id.bucket()] ^= change;

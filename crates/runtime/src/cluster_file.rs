@@ -36,6 +36,10 @@ pub struct ClusterFile {
     pub created: u64,
     /// What nodes check each other's credentials with. Only a file from an earlier version has none.
     pub admission_public_key: Option<Secret>,
+    /// Whether that key has signed every leave and removal since the cluster was founded. If not, nodes must also believe
+    /// each other about earlier ones. See journal/signed-orders.md.
+    #[serde(default)]
+    pub every_order_is_signed: bool,
     /// A node answers no handshake from anyone who lacks this.
     pub secret: Secret,
     /// During a rotation, these are accepted as well.
@@ -98,6 +102,7 @@ impl ClusterFile {
             restored_as: None,
             created: unix_seconds(),
             admission_public_key: None,
+            every_order_is_signed: true,
             secret: Secret::generate(),
             next_secret: None,
             old_secret: None,
@@ -329,6 +334,7 @@ impl ClusterFile {
         let Self {
             id,
             created,
+            every_order_is_signed,
             datacenters,
             replicas_per_dc,
             partitions,
@@ -368,7 +374,9 @@ impl ClusterFile {
              # A node answers no handshake from anyone who lacks this. Change it with `cartwheel secret`.\n\
              {secrets}\n\
              # A node must also show a credential that was signed by this key. See `cartwheel admit`.\n\
-             {admission}\n\
+             {admission}\
+             # Whether it has signed every leave and removal since the cluster was founded. Do not edit this.\n\
+             every_order_is_signed = {every_order_is_signed}\n\n\
              # Signs contexts and tokens. Changing it voids those that clients hold.\n\
              context_key = {context_key:?}\n\
              {next_context_key}{old_context_key}\n\

@@ -7,6 +7,7 @@ use cartwheel_ring::{Member, Members, NodeId};
 use cartwheel_transport::{Card, Peers, To};
 use foldhash::HashMap;
 
+use crate::revocation::proof_of_removal;
 use crate::seeds::Seeds;
 
 pub(crate) struct Directory {
@@ -67,7 +68,7 @@ impl Directory {
                 peers.forget_revocation(name);
             }
             if let Some(until) = revoked_until {
-                peers.revoke(name, *until);
+                peers.revoke(name, *until, &proof_of_removal(member));
             }
             if let Ok(addr) = peer_addr.parse() {
                 peers.introduce(

@@ -79,14 +79,18 @@ impl ClusterFile {
         issued: u64,
     ) -> Result<NodeKey, KeyFileError> {
         let admission = self.admission()?;
-        let key = Secret::try_from(read(key_path)?.trim().to_owned())
-            .ok()
-            .map(|secret| AdmissionKey(secret.0));
-        let key = key.filter(|key| key.public() == admission);
-        Ok(key
-            .ok_or_else(|| KeyFileError::OtherAdmissionKey(key_path.into()))?
-            .admit(name, dc, issued))
+        let key = load_admission_key(key_path)?;
+        if key.public() != admission {
+            return Err(KeyFileError::OtherAdmissionKey(key_path.into()));
+        }
+        Ok(key.admit(name, dc, issued))
     }
+}
+
+pub fn load_admission_key(path: &Path) -> Result<AdmissionKey, KeyFileError> {
+    Secret::try_from(read(path)?.trim().to_owned())
+        .map(|secret| AdmissionKey(secret.0))
+        .map_err(|_| KeyFileError::OtherAdmissionKey(path.into()))
 }
 
 pub fn load_credential_file(path: &Path) -> Result<NodeKey, KeyFileError> {

@@ -21,6 +21,7 @@ mod handle;
 pub mod huge_pages;
 mod key_files;
 pub mod meter;
+mod notary;
 mod readers;
 mod revocation;
 mod rhythm;
@@ -39,6 +40,8 @@ pub use driver::{Driver, Parts};
 pub use endpoint::Endpoint;
 pub use founding::FoundingNote;
 pub use handle::{Aside, Handle, Pending, REJECTED, Room, Stopped};
-pub use key_files::{KeyFileError, create_credential_file, load_credential_file};
+pub use key_files::{
+    KeyFileError, create_credential_file, load_admission_key, load_credential_file,
+};
 pub use revocation::Readmit;
 pub use rhythm::Rhythm;

@@ -20,7 +20,7 @@ pub struct Card {
     pub addr: SocketAddr,
 }
 
-/// The operator's private key, which signs credentials. No node needs it.
+/// The operator's private key, which signs credentials and orders. No node needs it.
 pub struct AdmissionKey(pub [u8; 32]);
 
 /// The public half of the [`AdmissionKey`], with which nodes check each other's credentials.
@@ -46,6 +46,17 @@ pub const FIRST_REMOVAL_NUMBER: u64 = 1_000_000_000_000_000;
 /// not issued to follow a removal, whatever any clock says. The time only keeps two removals of one name apart.
 pub fn removal_number(now: u64) -> u64 {
     FIRST_REMOVAL_NUMBER + now.min(FIRST_REMOVAL_NUMBER)
+}
+
+/// The most that a handshake has room for.
+pub(crate) const MAX_PROOF_BYTES: usize = 70;
+
+/// What the holder of a revoked credential is told.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Removal {
+    /// As in [`Revocation::until`].
+    pub until: u64,
+    pub proof: Vec<u8>,
 }
 
 /// Why a credential no longer admits its holder.
@@ -110,15 +121,27 @@ impl AdmissionKey {
             issued,
             signature: Vec::new(),
         };
-        credential.signature = self.pair().sign(&credential.statement()).as_ref().to_vec();
+        credential.signature = self.sign(&credential.statement());
         NodeKey {
             private_key,
             credential,
         }
     }
 
+    /// Each kind of `statement` must begin with words of its own.
+    pub fn sign(&self, statement: &[u8]) -> Vec<u8> {
+        self.pair().sign(statement).as_ref().to_vec()
+    }
+
     fn pair(&self) -> Ed25519KeyPair {
         Ed25519KeyPair::from_seed_unchecked(&self.0).expect("any 32 bytes are a key")
+    }
+}
+
+impl AdmissionPublicKey {
+    pub fn verifies(self, statement: &[u8], signature: &[u8]) -> bool {
+        let verifier = UnparsedPublicKey::new(&ED25519, self.0);
+        verifier.verify(statement, signature).is_ok()
     }
 }
 
@@ -144,10 +167,9 @@ impl Credential {
         name: &str,
         dc: &str,
     ) -> Result<(), Refusal> {
-        let verifier = UnparsedPublicKey::new(&ED25519, admission.0);
-        verifier
-            .verify(&self.statement(), &self.signature)
-            .map_err(|_| Refusal::NotAdmitted)?;
+        if !admission.verifies(&self.statement(), &self.signature) {
+            return Err(Refusal::NotAdmitted);
+        }
         if public_key != self.public_key {
             return Err(Refusal::OtherKey);
         }

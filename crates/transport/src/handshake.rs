@@ -12,7 +12,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use snow::{Builder, HandshakeState};
 
-use crate::credential::{AdmissionPublicKey, Card, Credential, NodeKey, Refusal};
+use crate::credential::{
+    AdmissionPublicKey, Card, Credential, MAX_PROOF_BYTES, NodeKey, Refusal, Removal,
+};
 use crate::keys::{ClusterKey, SessionKeys, TAG_BYTES, random_bytes};
 use crate::packet::{HandshakePacket, Kind, NOISE_MESSAGE_BYTES, SessionId};
 use crate::version::WireVersion;
@@ -27,8 +29,8 @@ struct Introduction {
     wire: WireVersion,
     card: Card,
     credential: Credential,
-    /// In a welcome: the initiator's credential is revoked, by the removal that has this number.
-    refused_until: Option<u64>,
+    /// In a welcome: the initiator's credential is revoked. To make room, the card then leaves its data center to the credential.
+    removal: Option<Removal>,
     /// In a hello: the [`mark`] of the address that the responder must advertise. Any other node that is shown the hello
     /// ignores it. A seed is called without this, since its address need not be the one that it advertises.
     called: Option<[u8; 8]>,
@@ -65,7 +67,7 @@ pub(crate) struct Agreement {
     /// The peer's. Its signature has been checked, but it may be revoked.
     pub credential: Credential,
     /// As in the peer's [`Introduction`].
-    pub refused_until: Option<u64>,
+    pub removal: Option<Removal>,
     pub keys: Arc<SessionKeys>,
     pub is_initiator: bool,
     /// The session ends when this key's secret is retired.
@@ -87,7 +89,12 @@ impl Identity {
             admission,
             wire,
         };
-        identity.payload(Some(u64::MAX), None).map(|_| identity)
+        let longest = Removal {
+            until: u64::MAX,
+            proof: vec![0; MAX_PROOF_BYTES],
+        };
+        identity.payload(None, Some(identity.card.addr))?;
+        identity.payload(Some(longest), None).map(|_| identity)
     }
 
     pub fn replace_key(&mut self, key: NodeKey) {
@@ -96,17 +103,20 @@ impl Identity {
 
     fn payload(
         &self,
-        refused_until: Option<u64>,
+        removal: Option<Removal>,
         called: Option<SocketAddr>,
     ) -> Option<[u8; PAYLOAD_BYTES]> {
         let mut payload = [0; PAYLOAD_BYTES];
-        let (card, credential) = (self.card.clone(), self.credential.clone());
+        let (mut card, credential) = (self.card.clone(), self.credential.clone());
+        if removal.is_some() {
+            card.dc.clear();
+        }
         postcard::to_slice(
             &Introduction {
                 wire: self.wire,
                 card,
                 credential,
-                refused_until,
+                removal,
                 called: called.map(mark),
             },
             &mut payload,
@@ -149,7 +159,7 @@ impl Identity {
     pub fn respond(
         &self,
         hello: &HandshakePacket,
-        revocation_of: impl FnOnce(&Credential) -> Option<u64>,
+        revocation_of: impl FnOnce(&Credential) -> Option<Removal>,
     ) -> Result<(HandshakePacket, Agreement), Refusal> {
         let mut state = self.begin(hello.session, &hello.cluster_key, false);
         let peer = self.read(&mut state, hello)?;
@@ -197,11 +207,11 @@ impl Identity {
     fn write(
         &self,
         state: &mut HandshakeState,
-        refused_until: Option<u64>,
+        removal: Option<Removal>,
         called: Option<SocketAddr>,
     ) -> Result<Vec<u8>, Refusal> {
         let payload = self
-            .payload(refused_until, called)
+            .payload(removal, called)
             .expect("the longest payload was tried at the start");
         let mut noise = vec![0; NOISE_MESSAGE_BYTES];
         state
@@ -219,7 +229,11 @@ impl Identity {
         state
             .read_message(&packet.noise, &mut payload)
             .map_err(|_| Refusal::NotOurs)?;
-        let peer: Introduction = postcard::from_bytes(&payload).map_err(|_| Refusal::NotOurs)?;
+        let mut peer: Introduction =
+            postcard::from_bytes(&payload).map_err(|_| Refusal::NotOurs)?;
+        if peer.removal.is_some() {
+            peer.card.dc.clone_from(&peer.credential.dc);
+        }
         let public_key = state.get_remote_static().unwrap_or_default();
         peer.credential
             .check(self.admission, public_key, &peer.card.name, &peer.card.dc)?;
@@ -244,14 +258,14 @@ fn agree(state: &mut HandshakeState, hello: &HandshakePacket, peer: Introduction
     let Introduction {
         card: peer,
         credential,
-        refused_until,
+        removal,
         ..
     } = peer;
     Agreement {
         id: hello.session,
         peer,
         credential,
-        refused_until,
+        removal,
         keys: Arc::new(keys),
         is_initiator,
         cluster_key: hello.cluster_key,
@@ -363,5 +377,21 @@ mod tests {
             )
             .is_some()
         );
+    }
+
+    #[test]
+    fn a_refusal_fits_beside_the_longest_names() {
+        let (operator, long) = (crate::AdmissionKey::generate(), "x".repeat(63));
+        let key = operator.admit(&long, &long, 2 * crate::FIRST_REMOVAL_NUMBER);
+        let card = Card {
+            name: format!("{long}~0badcafe"),
+            dc: long,
+            addr: "[::1]:65535".parse().unwrap(),
+        };
+        let wire = WireVersion {
+            own: 100,
+            oldest_peer: 100,
+        };
+        assert!(Identity::new(card, key, operator.public(), wire).is_some());
     }
 }

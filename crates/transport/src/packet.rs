@@ -6,7 +6,7 @@
 //! Welcome  : stamp:u64 noise mac           grants it, and repeats the hello's stamp
 //! Datagram : number:u32 sealed tag salt    carries messages
 //! Unknown  : mac                           says that a datagram named a session which its receiver does not have
-//! Revoked  : sealed(until:u64) tag salt    answers a welcome that showed a revoked credential
+//! Revoked  : sealed(removal) tag salt      answers a welcome that showed a revoked credential
 //! ```
 //!
 //! Packets state their length because the kernel may hand over several from one sender as a single train.
@@ -14,6 +14,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use crate::credential::Removal;
 use crate::handshake::Agreement;
 use crate::keys::{Channel, ClusterKey, SEAL_BYTES, SessionKeys, TAG_BYTES};
 
@@ -109,10 +110,10 @@ impl<'a> Packet<'a> {
             .any(|key| key.verifies(&with_sender(header, sender), mac))
     }
 
-    /// The number of the removal that this [`Kind::Revoked`] states, if it is genuine.
-    pub fn open_revoked(self, keys: &SessionKeys) -> Option<u64> {
-        let until = keys.open(Channel::Notice, 0, &mut self.bytes[HEADER_BYTES..])?;
-        Some(u64::from_le_bytes(until.try_into().ok()?))
+    /// The removal that this [`Kind::Revoked`] states, if it is genuine.
+    pub fn open_revoked(self, keys: &SessionKeys) -> Option<Removal> {
+        let removal = keys.open(Channel::Notice, 0, &mut self.bytes[HEADER_BYTES..])?;
+        postcard::from_bytes(removal).ok()
     }
 }
 
@@ -140,15 +141,16 @@ pub(crate) fn encode_unknown(
     out
 }
 
-pub(crate) fn encode_revoked(agreement: &Agreement, until: u64) -> Vec<u8> {
+pub(crate) fn encode_revoked(agreement: &Agreement, removal: &Removal) -> Vec<u8> {
+    let removal = postcard::to_stdvec(removal).expect("a vector takes any fields");
     let mut out = Vec::new();
     write_header(
         &mut out,
         Kind::Revoked,
-        HEADER_BYTES + size_of::<u64>() + SEAL_BYTES,
+        HEADER_BYTES + removal.len() + SEAL_BYTES,
         agreement.id,
     );
-    out.extend(until.to_le_bytes());
+    out.extend(removal);
     agreement
         .keys
         .seal(Channel::Notice, 0, &mut out, HEADER_BYTES);

@@ -409,9 +409,20 @@ impl Cluster {
         self.dismiss(name, "remove")
     }
 
-    fn dismiss(&mut self, name: &str, verb: &str) -> Result<()> {
+    /// For a removal that the test has ordered by itself.
+    pub fn note_removal(&mut self, name: &str) {
+        self.note_disk_lost(name, 0);
+        self.note_dismissal(name);
+    }
+
+    /// The same for a leave.
+    pub fn note_dismissal(&mut self, name: &str) {
         self.begin(FaultKind::Leaving(name.into()));
         self.launcher.node_mut(name).is_member = false;
+    }
+
+    fn dismiss(&mut self, name: &str, verb: &str) -> Result<()> {
+        self.note_dismissal(name);
         let mut client = if self.node(name).is_running() {
             self.client(name)
         } else {

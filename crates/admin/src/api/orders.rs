@@ -200,6 +200,34 @@ pub struct AcceptedLoss {
     pub partitions: u64,
 }
 
+/// What an order for one name must say, as things stand.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Draft {
+    /// How often the name has joined again.
+    pub generation: u32,
+    /// The lowest number for a removal.
+    pub removal: u64,
+}
+
+/// The body of a request that a member leave or be removed.
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Dismissal {
+    /// Without it the node signs the order, if it has the admission key.
+    pub order: Option<SignedOrder>,
+}
+
+/// An order as `cartwheel leave` and `cartwheel remove` sign it.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SignedOrder {
+    pub generation: u32,
+    /// Only in a removal.
+    pub removal: Option<u64>,
+    /// The admission key's, in base64.
+    pub signature: String,
+}
+
 /// A removal that was taken.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Removed {

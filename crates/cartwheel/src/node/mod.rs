@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use cartwheel_admin::BACKUP_ID_FILE;
 use cartwheel_api::Listeners;
+use cartwheel_protocol::Settings;
 use cartwheel_ring::Member;
 use cartwheel_runtime::{
     ClusterFile, Departure, Driver, FoundingNote, Handle, Parts, Rhythm, Sockets,
@@ -91,11 +92,15 @@ pub fn run(args: Args) -> Result<()> {
     seeds.dedup();
     let bound_addr = sockets.addr();
     let latest = LatestClusterFile::new(&args.cluster, cluster.clone());
+    let authority = cluster.authority(&args.cluster)?;
     let parts = |sockets, me: &Member| Parts {
         cluster: latest.get(),
         key: key.clone(),
         readmit: credential::readmit(&args, &cluster, &key),
-        settings: args.settings(&cluster, me.clone()),
+        settings: Settings {
+            authority: authority.clone(),
+            ..args.settings(&cluster, me.clone())
+        },
         seeds: seeds.clone(),
         founding_note: FoundingNote::if_unwritten(&args.cluster, &cluster),
         sockets,
@@ -336,7 +341,7 @@ async fn explain_doubt(handle: Handle) {
     {
         if was_in_doubt && is_in_doubt {
             tracing::warn!(
-                "this node may have missed a removal, so it takes news of other members only from its seeds: most of \
+                "this node may have missed a removal, so it takes news of joins only from its seeds: most of \
                  them must answer it, or most of the members; if they are gone for good, start it with other seeds"
             );
         }

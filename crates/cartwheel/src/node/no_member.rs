@@ -58,7 +58,7 @@ fn explain_revocation(
 ) -> fmt::Result {
     write!(
         f,
-        "{name} has been removed from the cluster, which revoked its credential. Its data directory is untouched. \
+        "{name} has been removed from the cluster, which revoked its credential. Its rows are still on its disk. \
          To readmit it, issue a new credential with `cartwheel admit --after-removal {}`, and start the node with \
          --credential. In a trial, with the admission key beside the \
          cluster file, delete {KEPT_FILE} from the data directory instead. On the data directory that it had when \

@@ -1,7 +1,7 @@
 //! The command line.
 
 use std::collections::BTreeMap;
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
 use std::sync::mpsc;
@@ -409,20 +409,16 @@ fn bash_completes_commands() -> Result<()> {
 }
 
 #[test]
-fn a_revocation_is_not_reported_as_done_while_a_node_in_reach_ignores_it() -> Result<()> {
+fn a_revocation_is_reported_as_done_only_once_each_node_in_reach_has_it() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;
     let lost = cluster.names_except(&["east-1", "east-2"]);
     cluster.kill_all(&lost)?;
-    let mut command = cartwheel(&cluster, "remove stolen-1 --yes");
-    let mut command = command.stderr(Stdio::piped()).spawn()?;
-    let mut lines = BufReader::new(command.stderr.take().unwrap()).lines();
-    let is_waiting = lines.any(|line| line.is_ok_and(|it| it.contains("to a second node")));
-    assert!(is_waiting, "it did not wait for east-2");
-
-    cluster.restart_all(&lost)?;
-    let status = cluster.wait_for("the order to spread", |_| {
-        command.try_wait()?.context("it still waits")
-    })?;
-    assert!(status.success());
-    Ok(())
+    cartwheel(&cluster, "remove stolen-1 --yes").text()?;
+    // Only a name that it lists can be told to leave.
+    let path = "/v1/admin/members/stolen-1/leave";
+    cluster
+        .client("east-2")
+        .send("POST", path, &[], b"")?
+        .json()
+        .map(drop)
 }

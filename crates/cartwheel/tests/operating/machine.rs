@@ -213,3 +213,29 @@ fn the_nodes_of_a_machine_that_its_peers_reject_are_not_ready_on_old_disks_or_em
     }
     Ok(())
 }
+
+#[test]
+fn removing_a_machines_name_is_refused_with_the_names_of_its_nodes() -> Result<()> {
+    let plan = Cluster::plan(spec(2))?;
+    let _machines = [
+        start(&plan, "east-2", 2)?,
+        start(&plan, "central-1", 1)?,
+        start(&plan, "west-1", 1)?,
+    ];
+    let address = SocketAddr::new(plan.node("west-1").http_addr.ip(), 8080);
+    let mut client = Client::new(address);
+    wait_for("four members", spec(2).patience, || {
+        ensure!(client.status()?["members"][3].is_object());
+        Ok(())
+    })?;
+    let words = ["remove", "east-2", "--yes", "--addr", &address.to_string()];
+    let output = Command::new(BINARY).args(words).output()?;
+    assert!(!output.status.success());
+    expect_in(
+        &String::from_utf8(output.stderr)?,
+        "remove each of its nodes: east-2-1, east-2-2",
+    );
+    let answer = client.send("POST", "/v1/admin/members/east-2/remove", &[], b"")?;
+    assert_eq!(answer.status, 409);
+    Ok(())
+}

@@ -1,7 +1,6 @@
 //! A name is one process's at a time, and a node that has gone stays gone.
 
 use std::fs;
-use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Result, ensure};
@@ -127,8 +126,8 @@ fn a_replaced_node_hands_over_under_a_secret_that_came_after_its_start() -> Resu
     )
 }
 
-/// East-1 takes a write and an order to remove west-1, tells nobody, and is paused and replaced. Also gives its log.
-fn with_a_stranded_order() -> Result<(Cluster, Replaced, PathBuf)> {
+/// East-1 takes a write and an order to remove west-1, tells nobody, and is paused and replaced.
+fn with_a_stranded_order() -> Result<(Cluster, Replaced)> {
     let mut cluster = Cluster::start(spec(1))?;
     cluster.kill_all(&["central-1", "west-1"])?;
     let mut client = cluster.client("east-1");
@@ -137,30 +136,37 @@ fn with_a_stranded_order() -> Result<(Cluster, Replaced, PathBuf)> {
     // The order is on its disk by the time that this is.
     client.add("alone?w=1", "pen", 1)?.json()?;
     cluster.pause("east-1")?;
-    let log = cluster.node("east-1").log.clone();
     cluster.restart_all(&["central-1", "west-1"])?;
     let original = cluster.replace("east-1")?;
     cluster.settle()?;
-    Ok((cluster, original, log))
+    Ok((cluster, original))
 }
 
-/// It must admit the owner that it had shut out, or it could never give up its rows.
+/// Whether west-1 meets the original first or not, it ends up removed for everybody.
 #[test]
-fn a_replaced_node_that_was_given_an_order_hands_over_to_the_member_that_it_had_removed()
--> Result<()> {
-    let (mut cluster, mut original, log) = with_a_stranded_order()?;
-    cluster.kill("west-1")?;
-    original.resume()?;
-    cluster.wait_for("the original to forget the order", |_| {
-        let log = fs::read_to_string(&log)?;
-        let last = log.lines().rfind(|it| it.contains("member=\"west-1\""));
-        ensure!(log.contains("is no member") && last.is_some_and(|it| it.contains("Active")));
-        Ok(())
-    })?;
-    cluster.restart("west-1")?;
+fn a_replaced_node_passes_on_its_order_and_hands_over_its_rows() -> Result<()> {
+    [false, true]
+        .into_iter()
+        .try_for_each(pass_on_a_stranded_order)
+}
+
+fn pass_on_a_stranded_order(is_met_first: bool) -> Result<()> {
+    let (mut cluster, mut original) = with_a_stranded_order()?;
+    cluster.note_removal("west-1");
+    if is_met_first {
+        cluster.kill_all(&["east-1", "central-1"])?;
+        original.resume()?;
+        assert_eq!(cluster.expect_departure("west-1")?.code(), Some(3));
+        cluster.restart_all(&["east-1", "central-1"])?;
+    } else {
+        cluster.kill("west-1")?;
+        original.resume()?;
+    }
     let patience = spec(1).patience;
     let status = wait_for("the original to exit", patience, || original.exit_status())?;
     assert_eq!(status.code(), Some(3));
+    cluster.settle()?;
+    cluster.join("west")?;
     expect_on_all_owners(
         &mut cluster,
         each_cart(["alone".to_owned()], json!({"pen": 1})),
@@ -257,19 +263,4 @@ fn a_node_that_has_left_or_been_removed_stays_out_when_it_is_started_again() -> 
         expect_to_stay_out(&removed, "has been removed")?;
     }
     cluster.settle()
-}
-
-mod known_issues {
-    use super::*;
-
-    /// With central-1 down the original is not outvoted, so it goes on refusing west-1, which every member still lists.
-    #[test]
-    #[should_panic = "the member stopped"]
-    fn a_member_does_not_stop_on_an_order_that_only_a_replaced_process_has() {
-        let (mut cluster, original, _) = with_a_stranded_order().unwrap();
-        cluster.kill("central-1").unwrap();
-        original.resume().unwrap();
-        let departure = cluster.expect_departure("west-1");
-        assert!(departure.is_err(), "the member stopped");
-    }
 }

@@ -13,6 +13,7 @@ mod objects;
 mod partitions;
 mod retries;
 mod revocation;
+mod signed_orders;
 mod sizes;
 mod under_load;
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use cartwheel_harness::{Cluster, Recorder, Workload};
+use cartwheel_harness::{Client, Cluster, Recorder, Workload};
 use cartwheel_runtime::{ClusterFile, clock, create_credential_file};
 use serde_json::json;
 
@@ -14,7 +14,7 @@ use crate::{each_cart, expect_on_all_owners, expect_promises_kept, spec};
 
 const REVOKED: &str = "which revoked its credential";
 
-fn run(cluster: &Cluster, words: &str) -> Result<String> {
+pub fn run(cluster: &Cluster, words: &str) -> Result<String> {
     let mut command = Command::new(env!("CARGO_BIN_EXE_cartwheel"));
     command.current_dir(cluster.dir()).env(
         "CARTWHEEL_ADDR",
@@ -122,7 +122,7 @@ fn removing_a_node_that_has_left_revokes_its_credential() -> Result<()> {
 }
 
 /// As in production, no node has the admission key. Returns where it now is.
-fn hide_admission_key(cluster: &Cluster) -> Result<PathBuf> {
+pub fn hide_admission_key(cluster: &Cluster) -> Result<PathBuf> {
     let is_key = |path: &PathBuf| path.extension().is_some_and(|it| it == "key");
     let mut files = fs::read_dir(cluster.dir())?.flatten().map(|it| it.path());
     let key = files.find(is_key).context("no admission key")?;
@@ -175,12 +175,37 @@ fn a_removal_revokes_an_unused_credential_whatever_its_date_and_only_its_number_
     })
 }
 
+/// Leaves a removal of every member on the disk of the node that `command` starts. A key of the thief's own has signed them.
+pub fn forge_removals(cluster: &mut Cluster, command: &[String], mut client: Client) -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (mut file, path) = (
+        ClusterFile::load(&cluster.cluster_file())?,
+        dir.path().join("cluster.toml"),
+    );
+    let key = file.create_admission_key(&path)?;
+    file.create(&path)?;
+    let name = command.iter().find_map(|word| word.strip_prefix("--name="));
+    let credential = dir.path().join("credential.toml");
+    create_credential_file(
+        &credential,
+        &file.admit(&key, name.context("no name")?, "west", 0)?,
+    )?;
+    let mut command = with_credential(command.to_vec(), &credential);
+    command.push(format!("--cluster={}", path.display()));
+    let _forger = cluster.run_beside(&command)?;
+    for name in cluster.names() {
+        let path = format!("/v1/admin/members/{name}/remove");
+        cluster.wait_for(&path, |_| client.send("POST", &path, &[], b"")?.json())?;
+    }
+    // The orders are on its disk by the time that this is.
+    client.add("junk?w=1", "pen", 1)?.json().map(drop)
+}
+
 /// The thief's node has removed the member in its own list, so it refuses the member's credential.
 #[test]
 fn a_removed_machine_cannot_stop_a_member_that_was_down() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;
-    let thief = cluster.command("west-2");
-    let mut thiefs_client = cluster.client("west-2");
+    let (thief, thiefs_client) = (cluster.command("west-2"), cluster.client("west-2"));
     cluster.kill_all(&["east-2", "west-2"])?;
     cluster.remove("west-2")?;
     let informed = cluster.names_except(&["east-2"]);
@@ -193,13 +218,8 @@ fn a_removed_machine_cannot_stop_a_member_that_was_down() -> Result<()> {
     })?;
     informed.iter().try_for_each(|name| cluster.pause(name))?;
 
+    forge_removals(&mut cluster, &thief, thiefs_client)?;
     let _thief = cluster.run_beside(&thief)?;
-    for name in cluster.names() {
-        let path = format!("/v1/admin/members/{name}/remove");
-        cluster.wait_for(&path, |_| {
-            thiefs_client.send("POST", &path, &[], b"")?.json()
-        })?;
-    }
     cluster.restart("east-2")?;
     cluster.wait_for("the thief to refuse the member", |cluster| {
         let log = fs::read_to_string(&cluster.node("east-2").log)?;

@@ -1,16 +1,16 @@
-//! Checking a peer's word before another member is taken off the ring on it, or put on it.
+//! Checking a peer's word for what no operator has signed.
 //!
 //! A node can be cut off, together with a stolen machine, from the news of that machine's removal. It cannot tell when
-//! that has begun. So it holds every **dismissal** that a peer tells it of, which is a leave, a removal or a replacement
-//! of a third member, and likewise every join, until one of two things has happened:
+//! that has begun. So it holds every join or replacement of a third member that a peer tells it of, the end of every leave,
+//! and any other **dismissal** that [vetting](super::vetting) lets through unproven, until one of two things has happened:
 //!
 //! - Half of the seeds, or of the members, have been asked what is revoked, and the peer is not.
 //! - A second peer has said the same. A node repeats only what it has accepted, so one thief is never two.
 //!
-//! The first takes a round trip, and the second lets a minority act on an order that an operator gives to two of its nodes.
+//! The first takes a round trip, and the second lets a minority take in a node that has met two of its members.
 //! A joiner's own word needs no hearing, since only the holder of a name's credential can speak under it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cartwheel_ring::{Member, Members, NodeId, Phase};
@@ -21,8 +21,6 @@ use crate::local::Local;
 /// Beyond this many from one peer, dismissals are dropped. Comparing lists brings them again.
 const MAX_HELD_PER_PEER: usize = 4096;
 const MAX_PEERS: usize = 64;
-/// Beyond this many, a later number waits for a hearing like any other.
-const MAX_ORDERS: usize = 4096;
 
 /// What one peer has said, and has not been believed yet.
 struct Claims {
@@ -34,31 +32,6 @@ struct Claims {
 pub(super) struct Hearing {
     pub inquest: Inquest,
     claims: BTreeMap<NodeId, Claims>,
-}
-
-/// The names that this node has dismissed on an operator's order or on two peers' word, since a hearing last reached half.
-///
-/// Each node numbers an order by its own clock, so only one node can vouch for the later number of two orders. One is
-/// enough for these names, or the lists of a minority would never agree.
-#[derive(Default)]
-pub(super) struct Orders(BTreeSet<NodeId>);
-
-impl Orders {
-    pub fn note(&mut self, name: NodeId) {
-        if self.0.len() < MAX_ORDERS {
-            self.0.insert(name);
-        }
-    }
-
-    /// Whether `record` only repeats one of them.
-    pub fn is_repeated_by(&self, members: &Members, record: &Member) -> bool {
-        let is_same = |listed: &Arc<Member>| {
-            listed.revoked_until.is_some() && listed.stage() == record.stage()
-        };
-        self.0.contains(&record.id())
-            && record.phase.is_gone()
-            && members.get(record.id()).is_some_and(is_same)
-    }
 }
 
 /// Whether `record` would take a member off the ring, or revoke its credentials.

@@ -1,7 +1,7 @@
 //! Finding out whose word a node may take, when it may have missed a removal.
 //!
 //! A node that has just started, woken from a long pause or heard nobody for long may not know that a machine has been removed. Its transport
-//! then lets that machine in. Member records are not signed, and no later record undoes one, so a single forged removal
+//! then lets that machine in. Nodes do not sign their records, and no later record undoes one, so forged successors
 //! that this node passed on could stop the cluster. Until it is **informed**, it therefore takes from a peer only
 //! [what is harmless](harmless_part), which is chiefly that peer's own record. That is enough for writes, and for a cluster to start cold.
 //!
@@ -15,7 +15,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cartwheel_ring::{Incarnation, Member, Members, NodeId, Phase};
+use cartwheel_ring::{Incarnation, Member, Members, NodeId, Orders, Phase};
 
 use super::seeds::Rota;
 use crate::local::Local;
@@ -183,10 +183,10 @@ impl Inquest {
         if let Some(own) = revoked.get(&witness) {
             self.dismiss(witness);
             let listed = members.get(witness).map(|listed| Member::clone(listed));
-            return Some(Arc::new(Member {
-                revoked_until: own.revoked_until,
-                ..listed.unwrap_or_else(|| Member::never_joined(&own.name, &own.dc))
-            }));
+            let mut record = listed.unwrap_or_else(|| Member::never_joined(&own.name, &own.dc));
+            record.revoked_until = own.revoked_until;
+            record.orders = Orders::behind(&record, own.orders.iter());
+            return Some(Arc::new(record));
         }
         if seed.is_some() {
             self.first_seed_answered.get_or_insert(local.real_now);

@@ -17,10 +17,9 @@ fn a_second_removal_holds_although_its_node_missed_the_first_and_has_a_slow_cloc
     let (mut gossip, mut local) = east_1();
     let mut record = Member::new("east-2", "east");
     gossip.learn_at_once(&mut local, vec![Arc::new(record.clone())]);
-    let order = Dismissal::Remove {
-        revoked_until: 1000,
-    };
-    gossip.move_member(&mut local, "east-2", order).unwrap();
+    gossip
+        .move_member(&mut local, "east-2", Some(1000))
+        .unwrap();
 
     record.incarnation.generation += 1;
     record.revoked_until = Some(2000);

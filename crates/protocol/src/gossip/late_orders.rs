@@ -7,6 +7,8 @@
 //! A node that has been alone since it started knows no such time. So it keeps each order until it has heard the
 //! revocations of half of the cluster, and a time that two machines agree on. It then knows the number that a right
 //! clock would have given. If a removal from before that has outranked the order, it gives the order again.
+//!
+//! Only a node that signs orders itself can do that. Any other order is also dated by the clock of the operator who signs it.
 
 use std::collections::BTreeMap;
 

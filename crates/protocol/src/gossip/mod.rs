@@ -6,7 +6,8 @@
 //! messages whatever the size of the cluster.
 //!
 //! A node that may have missed a removal first holds an [inquest], and until that ends takes little on its peers' word.
-//! Even afterwards, no one peer's word takes another member off the ring, or puts one on it, without a [hearing].
+//! Even afterwards, no one peer's word puts a process on the ring without a [hearing]. Taking a member off it needs an
+//! operator's signature, which [vetting] checks.
 
 mod absentees;
 mod hearing;
@@ -14,25 +15,29 @@ mod inquest;
 #[cfg(test)]
 mod known_issues;
 mod late_orders;
+mod orders;
 mod outvoted;
 mod roll;
 mod seeds;
 #[cfg(test)]
 mod tests;
+mod vetting;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cartwheel_causal::Timestamp;
-use cartwheel_ring::{Member, NodeId, Phase};
+use cartwheel_ring::{Member, NodeId, Phase, SignedOrder};
 
-use self::hearing::{Hearing, Orders, is_dismissal, is_new_process};
+use self::hearing::{Hearing, is_dismissal, is_new_process};
 use self::inquest::{Finding, Inquest, is_made_up, is_revocation_news};
 use self::late_orders::UncheckedOrders;
+pub(crate) use self::orders::draft_order;
 use self::outvoted::Votes;
 pub use self::roll::RollCall;
 use self::seeds::Rota;
+use self::vetting::{Vetted, Vetting};
 use crate::expiry::Asked;
 use crate::local::{Local, ReplyTo};
 use crate::membership::reconciliation::{self, reconcile, redraw_interval};
@@ -69,22 +74,15 @@ enum Seed {
     Myself,
 }
 
-/// An operator's order that takes a member off the ring.
-#[derive(Debug, Clone, Copy)]
-pub(crate) enum Dismissal {
-    Leave,
-    Remove { revoked_until: u64 },
-}
-
 pub(crate) struct Gossip {
     /// Those that are not silent.
     seeds: BTreeMap<usize, Seed>,
     rota: Rota,
     /// Absent once the node is informed.
     inquest: Option<Inquest>,
-    /// Present while dismissals are held.
+    /// Present while records are held.
     hearing: Option<Hearing>,
-    orders: Orders,
+    vetting: Vetting,
     unchecked: UncheckedOrders,
     votes: Votes,
     /// When any peer was last heard from, on the driver's clock.
@@ -112,7 +110,7 @@ impl Gossip {
             rota: Rota::default(),
             inquest: Some(Inquest::new(local)),
             hearing: None,
-            orders: Orders::default(),
+            vetting: Vetting::default(),
             unchecked: UncheckedOrders::default(),
             votes: Votes::default(),
             last_heard: local.real_now,
@@ -174,7 +172,6 @@ impl Gossip {
     fn pursue_hearing(&mut self, local: &mut Local) {
         self.hearing.take_if(|it| it.is_idle(local.view.members()));
         if let Some(hearing) = self.hearing.take_if(|it| it.inquest.has_heard_half(local)) {
-            self.orders = Orders::default();
             let revoked = hearing.inquest.revocations(local);
             self.learn_at_once(local, revoked.into_iter().map(|(_, it)| it).collect());
             self.learn(local, hearing.into_records(local.view.members()));
@@ -187,8 +184,7 @@ impl Gossip {
     fn screen(&mut self, local: &Local, from: NodeId, record: Arc<Member>) -> Option<Arc<Member>> {
         let members = local.view.members();
         // A process that has been replaced must stop at once, on anybody's word.
-        let is_grave = (is_dismissal(members, &record)
-            && !self.orders.is_repeated_by(members, &record))
+        let is_grave = is_dismissal(members, &record)
             || (record.id() != local.me && is_new_process(members, &record));
         // A node with no member list has nobody to ask but the seeds that it already believes.
         if record.id() == from || !local.view.founded || !is_grave {
@@ -196,11 +192,7 @@ impl Gossip {
         }
         let begin = || Hearing::new(local);
         let hearing = self.hearing.get_or_insert_with(begin);
-        let seconded = hearing.hold(members, from, record)?;
-        if is_revocation_news(members, &seconded) {
-            self.orders.note(seconded.id());
-        }
-        Some(seconded)
+        hearing.hold(members, from, record)
     }
 
     fn review_inquest(&mut self, local: &mut Local) {
@@ -286,7 +278,7 @@ impl Gossip {
         for (id, revoked_until) in self.unchecked.pursue(local) {
             if let Some(name) = local.view.members().get(id).map(|it| it.name.clone()) {
                 // The last member stays, as it would have then.
-                _ = self.dismiss(local, &name, Dismissal::Remove { revoked_until });
+                _ = self.sign_and_obey(local, &name, Some(revoked_until));
             }
         }
     }
@@ -388,7 +380,9 @@ impl Gossip {
             question @ GossipMessage::Question { .. } => {
                 self.testify(local, reply_to.traffic, &question)
             }
-            GossipMessage::Testimony(testimony) => {
+            GossipMessage::Testimony(mut testimony) => {
+                let vetted = self.vet(local, from, testimony.revoked);
+                testimony.revoked = vetted.iter().map(|it| it.record.clone()).collect();
                 if let Some(inquest) = &mut self.unchecked.inquest {
                     let admitted = inquest.hear(local, testimony.clone());
                     self.learn_at_once(local, Vec::from_iter(admitted));
@@ -403,6 +397,11 @@ impl Gossip {
                     self.learn_at_once(local, Vec::from_iter(admitted));
                     self.review_inquest(local);
                 }
+                // Only now, or a witness that told of its own removal would not be set aside.
+                self.learn_at_once(
+                    local,
+                    vetted.into_iter().filter_map(|it| it.proven).collect(),
+                );
             }
         }
     }
@@ -504,6 +503,20 @@ impl Gossip {
         self.accept(local, Vec::new());
     }
 
+    fn vet(
+        &mut self,
+        local: &mut Local,
+        from: NodeId,
+        records: impl IntoIterator<Item = Arc<Member>>,
+    ) -> Vec<Vetted> {
+        let vet = |record| {
+            let vetted = self.vetting.vet(local, from, record);
+            local.counters.dismissals_unsigned += u64::from(vetted.is_none());
+            vetted
+        };
+        records.into_iter().filter_map(vet).collect()
+    }
+
     /// Takes as much of what a peer says as the node may believe.
     fn hear(
         &mut self,
@@ -511,6 +524,17 @@ impl Gossip {
         from: NodeId,
         records: impl IntoIterator<Item = Arc<Member>>,
     ) {
+        let (mut proven, mut unproven) = (Vec::new(), Vec::new());
+        for vetted in self.vet(local, from, records) {
+            if (vetted.proven.as_ref()).is_none_or(|part| !part.covers(&vetted.record)) {
+                unproven.push(vetted.record);
+            }
+            proven.extend(vetted.proven);
+        }
+        if !proven.is_empty() {
+            self.learn(local, proven);
+        }
+        let records = unproven;
         if self.believes(from) {
             let had_hearing = self.hearing.is_some();
             let records = records.into_iter();
@@ -594,6 +618,7 @@ impl Gossip {
     fn note_change(&mut self, local: &Local) {
         (self.changed, self.is_echoed) = (local.now, false);
         self.votes = Votes::default();
+        self.vetting.tidy(local);
     }
 
     /// The node is part of the real cluster, which lists it. Only now does it claim its number: with a list that
@@ -678,63 +703,46 @@ impl Gossip {
         }
     }
 
+    /// Has a member leave, or removes it with a number of at least `removal`, on this node's own signature.
     pub fn move_member(
         &mut self,
         local: &mut Local,
         name: &str,
-        order: Dismissal,
+        removal: Option<u64>,
     ) -> Result<(), WrongMember> {
-        self.dismiss(local, name, order)?;
-        if let Dismissal::Remove { revoked_until } = order {
+        self.sign_and_obey(local, name, removal)?;
+        if let Some(number) = removal {
             let id = NodeId::of(name);
             let listed = local.view.members().get(id).and_then(|it| it.revoked_until);
-            self.unchecked.add(local, id, revoked_until, listed);
+            self.unchecked.add(local, id, number, listed);
         }
         Ok(())
     }
 
-    fn dismiss(
+    fn sign_and_obey(
         &mut self,
         local: &mut Local,
         name: &str,
-        order: Dismissal,
+        removal: Option<u64>,
     ) -> Result<(), WrongMember> {
-        let (id, members) = (NodeId::of(name), local.view.members());
-        // A name may have a credential although it has never joined, or this node has not heard that it has.
-        let may_add = matches!(order, Dismissal::Remove { .. }) && local.view.len() < MAX_NAMES;
-        let listed = members
-            .get(id)
-            .cloned()
-            .or_else(|| may_add.then(|| Member::never_joined(name, &local.settings.me.dc).into()))
-            .ok_or_else(|| WrongMember::Unknown(name.to_owned()))?;
-        let staying = members
-            .all()
-            .filter(|(other, record)| *other != id && record.phase == Phase::Active)
-            .count();
-        if staying == 0 {
-            return Err(WrongMember::Last(name.to_owned()));
-        }
-        let is_leave = matches!(order, Dismissal::Leave) && listed.phase == Phase::Active;
-        if is_leave && staying < local.settings.w {
-            return Err(WrongMember::Needed(name.to_owned()));
-        }
-        let mut record = Member::clone(&listed);
-        match order {
-            Dismissal::Leave => record.phase = record.phase.max(Phase::Leaving),
-            Dismissal::Remove { revoked_until } => {
-                self.orders.note(id);
-                // Whatever the clocks say, this revokes the credentials that followed the last removal.
-                let after_last = listed.revoked_until.map(|last| last.saturating_add(1));
-                record.revoked_until = Some(revoked_until).max(after_last);
-                if !record.phase.is_gone() {
-                    record.phase = Phase::Removed;
-                }
-            }
-        }
+        let order = draft_order(local.view.members(), name, removal);
+        let signed = local.settings.authority.sign(name, order);
+        self.obey(local, name, signed.ok_or(WrongMember::Unsigned)?)
+    }
+
+    /// The order must be genuine.
+    pub fn obey(
+        &mut self,
+        local: &mut Local,
+        name: &str,
+        order: SignedOrder,
+    ) -> Result<(), WrongMember> {
+        let record = orders::record_after(local, name, order)?;
         if let Some(inquest) = &mut self.inquest {
-            inquest.dismiss(id);
+            inquest.dismiss(record.id());
         }
-        if !listed.covers(&record) {
+        let listed = local.view.members().get(record.id());
+        if listed.is_none_or(|listed| !listed.covers(&record)) {
             self.announce(local, record);
         }
         Ok(())

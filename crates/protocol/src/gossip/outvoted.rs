@@ -1,6 +1,6 @@
-//! Taking back the dismissals that only a removed or replaced process lists.
+//! Taking back the unsigned dismissals that only a removed or replaced process lists.
 //!
-//! No member takes a dismissal from such a process, since it may be a thief's. But the process needs the members' ring to
+//! Members take a signed order from such a process, and no other dismissal. But the process needs the members' ring to
 //! hand its rows over, and their list to exit. So it gives way to them, which is the only time that a list goes back.
 //! It is then as if it had never heard of the order. No member's list changes.
 //!
@@ -58,7 +58,18 @@ impl Votes {
                 Some(record) => !listed.is_later_than(record),
                 None => listed.phase.is_gone(),
             };
-            id != local.me && is_same_process && is_dismissal(&theirs, listed)
+            let known = theirs
+                .get(id)
+                .map(|it| it.orders.clone())
+                .unwrap_or_default();
+            let has_order_to_pass_on = listed.orders.iter().any(|order| {
+                known.iter().all(|it| it != order)
+                    && local.settings.authority.is_genuine(&listed.name, order)
+            });
+            !has_order_to_pass_on
+                && id != local.me
+                && is_same_process
+                && is_dismissal(&theirs, listed)
         };
         let is_majoritys = Digest(theirs.digest()) == digest && digest != local.view.digest();
         (is_majoritys && has_no_news && mine.all().all(may_go)).then_some(theirs)

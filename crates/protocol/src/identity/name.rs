@@ -29,6 +29,7 @@ pub enum Departure {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct StoredName {
     /// The record that the process last announced.
+    #[serde(with = "crate::membership::BareRecord")]
     pub record: Member,
     /// The disk has lost the name to another process, and has not had it since.
     pub has_lost: bool,

@@ -12,6 +12,7 @@ use super::copy::with_values;
 use super::layout::StoredRow;
 use super::{Digest, OldDisk, Store, StoreUnavailable, layout};
 use crate::identity::StoredName;
+use crate::membership::decode_record;
 use crate::readiness::{CopyNote, Ownership};
 
 const AUDIT_BATCHES: u16 = 1024;
@@ -110,7 +111,7 @@ impl Store {
 
         let mut members = Members::default();
         self.staging.scan_all(layout::MEMBERS, |_, record| {
-            members.merge(postcard::from_bytes(record).ok()?);
+            members.merge(decode_record(record)?.into());
             Some(())
         })?;
         let mut stored = Stored {

@@ -220,7 +220,7 @@ impl Peers {
         }
         let (welcome, agreement) = match self
             .identity
-            .respond(hello, |credential| self.revocation_of(credential))
+            .respond(hello, |credential| self.revocation_of(credential).cloned())
         {
             Ok(answered) => answered,
             Err(Refusal::Misdirected) => {
@@ -282,11 +282,11 @@ impl Peers {
             Err(refusal) => self.control().refuse(dialled, &refusal),
             Ok(agreement) if self.turn_away(now, &agreement) => self.give_up_dial(now, dialled),
             Ok(Agreement {
-                refused_until: Some(until),
+                removal: Some(removal),
                 credential,
                 ..
             }) => {
-                self.note_refusal(credential, dialled, until);
+                self.note_refusal(credential, dialled, removal);
                 self.give_up_dial(now, dialled);
             }
             Ok(agreement) if agreement.peer.addr == dialled => self.establish(

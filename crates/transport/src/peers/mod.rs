@@ -18,7 +18,7 @@ use self::handshakes::Handshakes;
 pub use self::revocation::Notice;
 use crate::allowance::Allowance;
 use crate::control::{Control, Dropped, Gauge};
-use crate::credential::{AdmissionPublicKey, Card, NodeKey};
+use crate::credential::{AdmissionPublicKey, Card, NodeKey, Removal};
 use crate::dial::{Dial, is_small};
 use crate::giant::{FrameMemory, MAX_QUEUED_GIANT_BYTES, is_giant};
 use crate::handshake::Identity;
@@ -100,7 +100,7 @@ pub struct Peers {
     aliases: HashMap<SocketAddr, Alias>,
     handshakes: Handshakes,
     /// By name, as given to [`Self::revoke`].
-    revoked_until: HashMap<String, u64>,
+    removals: HashMap<String, Removal>,
     /// By the name in the refusing peer's credential.
     notices: HashMap<String, Notice>,
     /// The links that have something to send at the next flush.
@@ -165,7 +165,7 @@ impl Peers {
             hellos_due: BTreeSet::new(),
             aliases: HashMap::default(),
             handshakes: Handshakes::new(),
-            revoked_until: HashMap::default(),
+            removals: HashMap::default(),
             notices: HashMap::default(),
             loaded: Vec::new(),
             resets: VecDeque::new(),

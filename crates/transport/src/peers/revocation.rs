@@ -4,7 +4,7 @@
 //! old copies. So a handshake with it is completed, but makes no link. If the revoked node called, the welcome tells it.
 //! If it was called, its credential is seen only in its own welcome, and so a sealed notice follows.
 //!
-//! A notice is only one peer's word, and that peer may be a revoked machine itself. Whether to believe it is left to the node.
+//! The peer that sends a notice may be a revoked machine itself. So a notice carries a proof, which it is for the node to check.
 
 use std::net::SocketAddr;
 
@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::Peers;
 use crate::control::Dropped;
-use crate::credential::{Credential, NodeKey, Revocation};
+use crate::credential::{Credential, MAX_PROOF_BYTES, NodeKey, Removal, Revocation};
 use crate::handshake::Agreement;
 use crate::link::Failure;
 use crate::packet::{Packet, encode_revoked};
@@ -21,6 +21,8 @@ use crate::packet::{Packet, encode_revoked};
 #[derive(Debug, Clone)]
 pub struct Notice {
     pub revocation: Revocation,
+    /// What the peer's node gave to [`Peers::revoke`].
+    pub proof: Vec<u8>,
     /// The peer's credential. There is one notice for each name, however often it has refused.
     pub from: Credential,
     /// An address at which the peer has been reached.
@@ -31,9 +33,14 @@ pub struct Notice {
 
 impl Peers {
     /// Refuses the credentials of `name` that the removal numbered `until` revokes, and ends the links that they made.
-    pub fn revoke(&mut self, name: &str, until: u64) {
-        let revoked_until = self.revoked_until.entry(name.to_owned()).or_default();
-        *revoked_until = until.max(*revoked_until);
+    /// Their holders are shown `proof`, unless a handshake has no room for it.
+    pub fn revoke(&mut self, name: &str, until: u64, proof: &[u8]) {
+        if self.removals.get(name).is_none_or(|it| it.until <= until) {
+            let proof = Some(proof).filter(|it| it.len() <= MAX_PROOF_BYTES);
+            let proof = proof.unwrap_or_default().to_vec();
+            self.removals
+                .insert(name.to_owned(), Removal { until, proof });
+        }
         self.reset_where(Failure::Revoked, |link| {
             let credential = &link.agreement.credential;
             credential.name == name && credential.revoked_by(until).is_some()
@@ -42,7 +49,7 @@ impl Peers {
 
     /// Undoes every [`Self::revoke`] of `name`.
     pub fn forget_revocation(&mut self, name: &str) {
-        self.revoked_until.remove(name);
+        self.removals.remove(name);
     }
 
     /// The refusals of this node's own credential, by peers that are not known to be revoked themselves.
@@ -63,25 +70,22 @@ impl Peers {
         self.rekey();
     }
 
-    /// If a peer's credential is revoked: the number of the removal.
-    pub(super) fn revocation_of(&self, credential: &Credential) -> Option<u64> {
-        Some(
-            credential
-                .revoked_by(*self.revoked_until.get(&credential.name)?)?
-                .until,
-        )
+    /// The removal that has revoked a peer's credential, if any has.
+    pub(super) fn revocation_of(&self, credential: &Credential) -> Option<&Removal> {
+        let removal = self.removals.get(&credential.name)?;
+        credential.revoked_by(removal.until).map(|_| removal)
     }
 
     /// Sends the notice if the other end of a handshake is revoked. Returns whether it is.
     pub(super) fn turn_away(&mut self, now: Instant, agreement: &Agreement) -> bool {
-        let Some(until) = self.revocation_of(&agreement.credential) else {
+        let Some(removal) = self.revocation_of(&agreement.credential) else {
             return false;
         };
         self.control().refuse_revoked(&agreement.peer);
         self.outlet.send_signal(
             now,
             self.route_to(&agreement.peer),
-            encode_revoked(agreement, until),
+            encode_revoked(agreement, removal),
         );
         true
     }
@@ -94,15 +98,15 @@ impl Peers {
             .offered(packet.session)
             .filter(is_admitted)
             .ok_or(Dropped::Stale)?;
-        let until = packet
+        let removal = packet
             .open_revoked(&offered.keys)
             .ok_or(Dropped::Stranger)?;
-        self.note_refusal(offered.credential.clone(), offered.peer.addr, until);
+        self.note_refusal(offered.credential.clone(), offered.peer.addr, removal);
         Ok(())
     }
 
-    pub(super) fn note_refusal(&mut self, from: Credential, addr: SocketAddr, until: u64) {
-        let Some(revocation) = self.identity.credential.revoked_by(until) else {
+    pub(super) fn note_refusal(&mut self, from: Credential, addr: SocketAddr, removal: Removal) {
+        let Some(revocation) = self.identity.credential.revoked_by(removal.until) else {
             return;
         };
         let earlier = self.notices.get(&from.name);
@@ -111,6 +115,7 @@ impl Peers {
         }
         let notice = Notice {
             revocation,
+            proof: removal.proof,
             addr,
             since: earlier.map_or_else(Instant::now, |earlier| earlier.since),
             from,

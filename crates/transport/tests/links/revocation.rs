@@ -6,6 +6,7 @@ use crate::network::{EVERY_WAY, Node, OLD, OPERATOR, card, key, pair, start_peer
 
 /// The other tests' credentials were issued at 0.
 const REMOVAL: u64 = 1000;
+const PROOF: &[u8] = &[7; 70];
 const NOTICE: Option<Revocation> = Some(Revocation {
     issued: 0,
     until: REMOVAL,
@@ -33,7 +34,7 @@ async fn expect_nothing_to_pass(member: &mut Node, revoked: &mut Node) {
 async fn revoking_a_credential_ends_its_link_and_no_new_one_is_made() {
     let (mut member, mut revoked) = pair().await;
     revoked.reaches(&mut member).await;
-    member.peers.revoke("east-2", REMOVAL);
+    member.peers.revoke("east-2", REMOVAL, PROOF);
     assert_eq!(member.control().links_up(), 0);
     expect_nothing_to_pass(&mut member, &mut revoked).await;
 }
@@ -41,7 +42,7 @@ async fn revoking_a_credential_ends_its_link_and_no_new_one_is_made() {
 #[tokio::test]
 async fn a_link_is_made_again_once_the_revocation_is_forgotten() {
     let (mut member, mut revoked) = pair().await;
-    member.peers.revoke("east-2", REMOVAL);
+    member.peers.revoke("east-2", REMOVAL, PROOF);
     expect_nothing_to_pass(&mut member, &mut revoked).await;
     member.peers.forget_revocation("east-2");
     // What was sent meanwhile may come first.
@@ -55,7 +56,7 @@ async fn a_link_is_made_again_once_the_revocation_is_forgotten() {
 async fn a_revoked_node_is_told_why_whichever_end_calls() {
     for does_member_call in [true, false] {
         let (mut member, mut revoked) = pair().await;
-        member.peers.revoke("east-2", REMOVAL);
+        member.peers.revoke("east-2", REMOVAL, PROOF);
         match does_member_call {
             true => member
                 .peers
@@ -66,6 +67,7 @@ async fn a_revoked_node_is_told_why_whichever_end_calls() {
             .run_with(&mut revoked, |revoked| revoked.peers.revocation().is_some())
             .await;
         assert_eq!(revoked.peers.revocation(), NOTICE);
+        assert!(revoked.peers.notices().all(|it| it.proof == PROOF));
         assert!(member.received.is_empty() && revoked.received.is_empty());
     }
 }
@@ -73,8 +75,8 @@ async fn a_revoked_node_is_told_why_whichever_end_calls() {
 #[tokio::test]
 async fn only_a_credential_that_was_issued_after_the_revocation_readmits_the_name() {
     let mut member = Node::start(1).await;
-    member.peers.revoke("east-2", REMOVAL);
-    member.peers.revoke("east-2", 0);
+    member.peers.revoke("east-2", REMOVAL, PROOF);
+    member.peers.revoke("east-2", 0, PROOF);
     for issued in [REMOVAL, REMOVAL + 1] {
         let mut node = Node::start_with(2, OLD, OPERATOR.admit("east-2", "east", issued)).await;
         node.meet(member.id, member.addr);
@@ -94,7 +96,7 @@ async fn only_a_credential_that_was_issued_after_the_revocation_readmits_the_nam
 #[tokio::test]
 async fn a_revoked_credential_is_refused_under_a_suffixed_name() {
     let (mut member, mut revoked) = pair().await;
-    member.peers.revoke("east-2", REMOVAL);
+    member.peers.revoke("east-2", REMOVAL, PROOF);
     let sockets = Sockets::bind(([127, 0, 0, 42], 0).into()).unwrap();
     let mut suffixed = card(2, sockets.addr());
     suffixed.name += "~0badcafe";
@@ -111,8 +113,8 @@ async fn a_revoked_credential_is_refused_under_a_suffixed_name() {
 #[tokio::test]
 async fn a_revoked_node_cannot_tell_a_member_that_it_is_revoked() {
     let (mut member, mut revoked) = pair().await;
-    member.peers.revoke("east-2", REMOVAL);
-    revoked.peers.revoke("east-1", REMOVAL);
+    member.peers.revoke("east-2", REMOVAL, PROOF);
+    revoked.peers.revoke("east-1", REMOVAL, PROOF);
     revoked.send(member.id, Traffic::Gossip, b"a ping");
     revoked
         .run_with(&mut member, |member| {

@@ -29,6 +29,7 @@ mod known_issues;
 mod links;
 mod machine;
 mod network;
+mod notary;
 mod operator;
 mod reach;
 mod script;
@@ -175,6 +176,7 @@ enum Event {
 pub struct Cluster {
     shape: Shape,
     layout: Rc<Layout>,
+    notary: std::sync::Arc<notary::Stamp>,
     now: Time,
     rng: Rng,
     /// What nodes are stirred with. No revert puts it back.
@@ -251,6 +253,7 @@ impl Cluster {
             ledger: Ledger::new(layout.clone(), shape.w, shape.audit),
             shape,
             layout: Rc::new(layout),
+            notary: Default::default(),
             now: Time::default(),
             rng: Rng::with_seed(seed),
             entropy: Rng::with_seed(!seed),
@@ -384,6 +387,7 @@ impl Cluster {
             repair_interval,
             pacing,
             expects_new_cluster,
+            authority: self.authority(),
             long_memory: self.shape.long_memory.unwrap_or(usual.long_memory),
             ..usual
         }

@@ -142,12 +142,6 @@ impl Cluster {
         is_taken
     }
 
-    /// A thief has `via`, and tells it to remove `host`. The operator wants nothing of the kind.
-    pub fn forge_removal(&mut self, host: Host, via: Host) {
-        let name = self.machines[host].member.name.clone();
-        assert!(self.drive(via, |node, now| node.remove(now, &name, 0).is_ok()));
-    }
-
     /// Gives `via` an order to remove `host` that another node has had already. A real order is numbered by its node's clock.
     pub fn repeat_removal(&mut self, host: Host, via: Host, number: u64) {
         let name = self.machines[host].member.name.clone();

@@ -11,28 +11,28 @@ use cartwheel_sim::{Cluster, Host, Kind, Shape, add, cart, millis, seconds};
 
 /// The first five of nine hosts are everybody's seeds.
 const SEEDS: [Host; 5] = [0, 1, 2, 3, 4];
-const VICTIM: Host = 7;
+pub const VICTIM: Host = 7;
 
-fn nine() -> Cluster {
+pub fn nine() -> Cluster {
     Cluster::settled(Shape::default(), 0)
 }
 
-fn separate(cluster: &mut Cluster, one: &[Host], other: &[Host]) -> [usize; 2] {
+pub fn separate(cluster: &mut Cluster, one: &[Host], other: &[Host]) -> [usize; 2] {
     [cluster.cut(one, other), cluster.cut(other, one)]
 }
 
-fn all_but(cluster: &Cluster, some: &[Host]) -> Vec<Host> {
+pub fn all_but(cluster: &Cluster, some: &[Host]) -> Vec<Host> {
     Vec::from_iter(cluster.hosts().filter(|host| !some.contains(host)))
 }
 
-fn lists(cluster: &Cluster, at: Host, host: Host, phase: Phase) -> bool {
+pub fn lists(cluster: &Cluster, at: Host, host: Host, phase: Phase) -> bool {
     let members = cluster.node(at).map(|node| node.members());
     let record = members.and_then(|members| members.get(NodeId::of(cluster.name(host))));
     record.is_some_and(|record| record.phase == phase)
 }
 
 /// The operator removes `thief`, which the members that are awake hear of. The thief then removes all the others.
-fn steal(cluster: &mut Cluster, thief: Host) {
+pub fn steal(cluster: &mut Cluster, thief: Host) {
     let others = all_but(cluster, &[thief]);
     let awake = Vec::from_iter(others.iter().copied().filter(|it| cluster.is_awake(*it)));
     let for_now = separate(cluster, &[thief], &others);
@@ -48,7 +48,7 @@ fn steal(cluster: &mut Cluster, thief: Host) {
 }
 
 /// For `alone`, the victim reaches only the thief, who calls it. Then it reaches the members too.
-fn expect_no_harm(mut cluster: Cluster, thief: Host, victim: Host, alone: Duration) {
+pub fn expect_no_harm(mut cluster: Cluster, thief: Host, victim: Host, alone: Duration) {
     let members = all_but(&cluster, &[thief, victim]);
     let cuts = separate(&mut cluster, &[victim], &members);
     // A node that has just started calls its seeds often.
@@ -309,15 +309,12 @@ fn a_thief_removes_nobody_through_members_that_were_cut_off_with_it() {
 }
 
 #[test]
-fn survivors_that_are_a_minority_follow_an_order_that_is_given_to_two_of_them() {
+fn survivors_that_are_a_minority_follow_an_order_that_is_given_to_one_of_them() {
     let mut cluster = nine();
     let (lost, survivors) = ([0, 1, 2, 3, 5], [4, 6, 7, 8]);
     lost.into_iter().for_each(|host| cluster.crash(host));
     let know = |cluster: &Cluster| survivors.map(|at| lists(cluster, at, 0, Phase::Removed));
     assert!(cluster.remove_alive(0, 7));
-    cluster.run_for(seconds(10));
-    assert_eq!(know(&cluster), [false, false, true, false]);
-    cluster.forge_removal(0, 8);
     assert!(cluster.run_until(seconds(10), |cluster| know(cluster) == [true; 4]));
 }
 
@@ -370,8 +367,8 @@ fn a_minority_comes_to_agree_although_its_two_orders_have_different_numbers() {
     }
 }
 
-/// An operator removes an owner through a node that is cut off, and then replaces that node, which has a write's only copy.
-/// Gives the key's owners. The members take no order from the first any more.
+/// A node that is cut off has an unsigned order to remove an owner, and a write's only copy. It is then replaced.
+/// Gives the key's owners. The members take no such order from the first.
 fn with_a_stranded_order(key: &Key) -> (Cluster, [Host; 3]) {
     let mut cluster = nine();
     let [a, b, c] = cluster.owners(key).try_into().unwrap();
@@ -382,7 +379,7 @@ fn with_a_stranded_order(key: &Key) -> (Cluster, [Host; 3]) {
     };
     cluster.save(a, key, alone);
     cluster.crash(c);
-    cluster.repeat_removal(c, a, 1);
+    cluster.forge_removal(c, a);
     cluster.replace(a);
     cluster.isolate(&[a]);
     cluster.run_for(seconds(10));
@@ -568,21 +565,6 @@ mod known_issues {
         );
     }
 
-    /// It hears just what it would if the other members had been lost, and an operator had given the order to two survivors.
-    #[test]
-    #[should_panic = "a member was removed"]
-    fn two_thieves_remove_nobody_through_a_member_that_is_cut_off_with_them() {
-        let mut cluster = nine();
-        separate(&mut cluster, &[6, VICTIM, 8], &[0, 1, 2, 3, 4, 5]);
-        for thief in [6, 8] {
-            assert!(cluster.remove_alive(thief, 0));
-            cluster.forge_removal(0, thief);
-        }
-        cluster.run_for(seconds(10));
-        let is_listed = lists(&cluster, VICTIM, 0, Phase::Active);
-        assert!(is_listed, "a member was removed");
-    }
-
     /// A process that has been replaced must stop at once, so it takes anybody's word for that.
     #[test]
     #[should_panic = "the member gave up its name"]
@@ -605,32 +587,6 @@ mod known_issues {
         cluster.point_seed_at(impostor, thief);
         let has_given_up = cluster.run_until(seconds(60), |cluster| holder(cluster) != before);
         assert!(!has_given_up, "the member gave up its name");
-    }
-
-    /// Three of the five seeds are on the victim's side of the cut, and the thief is one of them.
-    #[test]
-    #[should_panic = "a member was removed"]
-    fn a_thief_removes_nobody_although_half_of_the_seeds_missed_his_removal() {
-        let (mut cluster, thief) = (nine(), 4);
-        separate(&mut cluster, &[2, 3, thief, VICTIM], &[0, 1, 5, 6, 8]);
-        assert!(cluster.remove_alive(thief, 0));
-        cluster.forge_removal(0, thief);
-        cluster.run_for(seconds(10));
-        let is_listed = lists(&cluster, VICTIM, 0, Phase::Active);
-        assert!(is_listed, "a member was removed");
-    }
-
-    /// With no member list, it has nobody else to ask.
-    #[test]
-    #[should_panic = "a member was removed"]
-    fn a_thief_who_is_the_only_seed_in_reach_of_an_empty_disk_is_not_believed() {
-        let mut cluster = nine();
-        cluster.crash(VICTIM);
-        steal(&mut cluster, 8);
-        cluster.wipe(VICTIM);
-        cluster.start(VICTIM);
-        cluster.point_seed_at(VICTIM, 8);
-        expect_no_harm(cluster, 8, VICTIM, seconds(30));
     }
 
     #[test]

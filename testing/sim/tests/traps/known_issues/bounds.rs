@@ -4,7 +4,7 @@ use cartwheel_checker::Write;
 use cartwheel_sim::storm::{Scenario, Storm};
 use cartwheel_sim::{Cluster, Cpu, Shape, add, cart, expire, millis, remove, seconds};
 
-use super::{A, B, C, add_alone, cluster_of, on_every_owner, shape};
+use super::{A, B, C, add_alone, cluster_of, shape};
 use crate::beside;
 use crate::renewals::clear;
 
@@ -192,53 +192,5 @@ fn an_overload_in_which_nodes_give_up_on_each_other_does_not_grow_a_hot_cart() {
     assert!(
         actors <= 9 && bytes < 4096,
         "the hot cart has grown for good: {bytes} bytes, from {actors} actors"
-    );
-}
-
-/// The bytes that replay and repair move for 1,000 carts, which take ten writes a second for two minutes.
-/// In an outage the third data center is cut off meanwhile. In churn a node joins the first, and one leaves the second.
-fn bytes_moved(has_outage: bool, has_churn: bool) -> u64 {
-    let mut cluster = Cluster::settled(
-        Shape {
-            partitions: 64,
-            ..shape(3)
-        },
-        0,
-    );
-    let keys = Vec::from_iter((0..1000).map(|number| cart(&number.to_string())));
-    for key in &keys {
-        cluster.save(A, key, on_every_owner("mug"));
-    }
-    cluster.settle();
-    let moved = |cluster: &Cluster| {
-        let counters = cluster.counters();
-        counters.get("handoff_sent_bytes") + counters.get("fetched_bytes")
-    };
-    let before = moved(&cluster);
-    if has_outage {
-        cluster.isolate(&[C, C + 3, C + 6]);
-    }
-    cluster.run_for(seconds(10));
-    if has_churn {
-        cluster.join(0);
-        assert!(cluster.leave(B + 3, A));
-    }
-    for key in keys.iter().cycle().take(1200) {
-        cluster.begin(A, key, add("pen", 1));
-        cluster.run_for(millis(100));
-    }
-    cluster.heal();
-    cluster.settle();
-    moved(&cluster) - before
-}
-
-#[test]
-#[should_panic = "far more has moved than differs"]
-fn churn_during_an_outage_moves_no_more_than_twice_what_the_two_do_apart() {
-    let apart = bytes_moved(true, false) + bytes_moved(false, true);
-    let together = bytes_moved(true, true);
-    assert!(
-        together <= 2 * apart,
-        "far more has moved than differs: {together} bytes, against {apart}"
     );
 }

@@ -1,0 +1,34 @@
+//! A member's record on the disk.
+
+use cartwheel_ring::{Incarnation, Member, NumberClaim, Orders, Phase};
+use serde::{Deserialize, Serialize};
+
+/// A record without its orders.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Member")]
+pub(crate) struct BareRecord {
+    name: String,
+    incarnation: Incarnation,
+    phase: Phase,
+    number_claim: Option<NumberClaim>,
+    revoked_until: Option<u64>,
+    dc: String,
+    machine: String,
+    rack: Option<String>,
+    peer_addr: String,
+    http_addr: String,
+    redis_addr: Option<String>,
+    #[serde(skip)]
+    orders: Orders,
+}
+
+/// Reads an entry of the member list. One from format 4 ends before the orders.
+pub(crate) fn decode_record(entry: &[u8]) -> Option<Member> {
+    let mut reader = postcard::Deserializer::from_bytes(entry);
+    let mut record = BareRecord::deserialize(&mut reader).ok()?;
+    let rest = reader.finalize().ok()?;
+    if !rest.is_empty() {
+        record.orders = postcard::from_bytes(rest).ok()?;
+    }
+    Some(record)
+}

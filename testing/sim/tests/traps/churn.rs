@@ -1,0 +1,64 @@
+//! Joins and leaves during an outage.
+
+use cartwheel_checker::Write;
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
+
+const A: Host = 0;
+const B: Host = 1;
+const C: Host = 2;
+
+/// The bytes that replay and repair move for 1,000 carts, which take ten writes a second for two minutes.
+/// In an outage the third data center is cut off meanwhile. In churn a node joins the first, and one leaves the second.
+fn bytes_moved(has_outage: bool, has_churn: bool) -> u64 {
+    let mut cluster = Cluster::settled(
+        Shape {
+            partitions: 64,
+            nodes_per_dc: 3,
+            audit: false,
+            ..Shape::default()
+        },
+        0,
+    );
+    let keys = Vec::from_iter((0..1000).map(|number| cart(&number.to_string())));
+    for key in &keys {
+        cluster.save(
+            A,
+            key,
+            Write {
+                w: 3,
+                ..add("mug", 1)
+            },
+        );
+    }
+    cluster.settle();
+    let moved = |cluster: &Cluster| {
+        let counters = cluster.counters();
+        counters.get("handoff_sent_bytes") + counters.get("fetched_bytes")
+    };
+    let before = moved(&cluster);
+    if has_outage {
+        cluster.isolate(&[C, C + 3, C + 6]);
+    }
+    cluster.run_for(seconds(10));
+    if has_churn {
+        cluster.join(0);
+        assert!(cluster.leave(B + 3, A));
+    }
+    for key in keys.iter().cycle().take(1200) {
+        cluster.begin(A, key, add("pen", 1));
+        cluster.run_for(millis(100));
+    }
+    cluster.heal();
+    cluster.settle();
+    moved(&cluster) - before
+}
+
+#[test]
+fn churn_during_an_outage_moves_no_more_than_twice_what_the_two_do_apart() {
+    let apart = bytes_moved(true, false) + bytes_moved(false, true);
+    let together = bytes_moved(true, true);
+    assert!(
+        together <= 2 * apart,
+        "far more has moved than differs: {together} bytes, against {apart}"
+    );
+}
