@@ -51,6 +51,6 @@ No other failure was left in those seeds. Of the first 6,000 ordinary seeds, 9 m
 - *A degraded write at `w=3` must meet a read at `r=1`.* Two of 4,000 seeds failed on that. Its three nodes need not be the owners, so it binds reads
   as a write at the cluster's W does, which is the history checker's rule too.
 - *A reverted node refuses writes only until a witness's first message.* Two of 4,000 seeds refused later. The node's own count of reverts is the exact sign.
-- *An overload hides writes.* Real processes showed that once. Thirteen simulated overloads of 9 to 60 nodes, with up to 11,923 degraded writes, hid none. So the story of
+- *An overload hides writes.* Real processes showed that once. Eight simulated overloads of 9 to 60 nodes, with 298 to 11,923 degraded writes, hid none. So the story of
   it passes, and a miss beside nothing but slow processors fails the search.
 - *A fallback hides its writes whenever it becomes an owner.* It does if the old owner is dead. If that leaves, it does not, on real processes either.

@@ -79,13 +79,13 @@ impl Item {
         self.answer(Sought::Other("rows of that key"), has_it)
     }
 
-    /// Rows, and all the background work that could lead to some.
+    /// Writes, other rows, and all the background work that could lead to some.
     #[track_caller]
     pub fn may_bring_rows(&self) -> bool {
         let it = self.perhaps();
         self.answer(
             Sought::Other("what may bring rows"),
-            it.carries_rows() || it.is_background(),
+            it.carries_write() || it.carries_rows() || it.is_background(),
         )
     }
 
