@@ -26,6 +26,16 @@ A read that is not degraded can still miss a cart whose every copy is on fallbac
 
 On the small side of a cut, every `EXPIRE` of a missing key gets an error, as after an `HDEL` of the last line. A client that then repeats a whole pipeline repeats its adds.
 
+## Where stale answers are accepted
+
+*2027-01-08.* [The shop workload](shop-workload.md) met that error 233 times in a cut of 12 s, although a cut must refuse no write. After `CART.STALE ON` the answer is now 0, and the renewal is still saved.
+It covers no line, so it neither gives a deadline nor shortens one. The 0 is therefore only stale, like that of `EXISTS` or the nil of `GETEX` on such a connection.
+
+Two other options would have covered every connection:
+
+- **Answer 0 and save nothing.** That loses the renewal of a cart that is out of sight.
+- **Answer 0 if the read shows that the cart was emptied.** It may have been filled again beyond the cut, so a client that has not accepted stale answers would get one.
+
 ## Independent attack
 
 The replies of transactions that expire, delete and refill a key were checked on paper. The only 0 that still gives a deadline is the one above, after a read that is not degraded.

@@ -21,6 +21,11 @@ Both counts are now 0.
 - **Keep back the last byte of the replies until it is silent** (chosen). It cannot begin another pipeline, so 250 ms of silence means that this one has ended.
   A client that sends commands one by one is closed after 2 s, and resends only those that did not run. If a pipeline is still not begun in full by then, the rest is skipped, and refused once its end has come.
 
+That first left out the 1,024 commands that a connection may already have taken. On one key each waits a round trip for the one before, so hundreds outlasted the node's 9 s and were cut off.
+Now a command whose turn comes over 4 s after the signal is refused. To refuse them after 2 s would fail commands that the node had only just taken from a client that never pauses.
+
+redis-py, ioredis, node-redis, go-redis, Jedis and Lettuce, plain and cluster, sent pipelines of up to 1,500 adds through three stops and a leave. None of some 670,000 counted twice.
+
 A stop now takes 0.25 s longer if any Redis client is connected, and 2 s if one never pauses. Each connection's last reply is 0.25 s late.
 
 ## Options for starting
@@ -30,6 +35,5 @@ A stop now takes 0.25 s longer if any Redis client is connected, and 2 s if one 
 
 ## What is left
 
-- Commands that have begun get until 9 s after the signal. Hundreds of edits of one key in one pipeline take longer, and are cut off.
 - A node on an empty disk whose seeds answer only after 2 s has opened its ports, and then holds requests as before.
 - A connection that is [closed in an outage](bug-connection-loses-its-order.md#cost) is closed between commands, which may be within a pipeline.

@@ -36,3 +36,10 @@ The cost is that redis-py, ioredis and go-redis no longer repeat a read by thems
 - We expected to delete the rule that a pipeline with writes gets `-UNAVAILABLE`, since go-redis does not know the new word. But Redisson's source matches `CLUSTERDOWN` by its prefix, as phpredis does,
   and such a client may resend. phpredis's cluster client has no pipelines, and its plain client throws for `-UNAVAILABLE`, so the rule stays at no cost.
 - We expected phpredis to throw wherever it met the prefix. Its `rawCommand` gives `false` for every error, and no word changes that.
+- We gave `-CLUSTERDOWN_UNCONFIRMED` to a transaction that reads, too. Redisson sends it again, up to five times in all. The second try of a checkout, `HGETALL` and `DEL`, succeeded and showed an empty cart.
+  phpredis throws for any error of `EXEC`, so a transaction now gets `-UNCONFIRMED`. A lone `GETDEL` keeps the long word, since phpredis would take the short one for a missing key, and Redisson's own `getAndDelete` is a script.
+- phpredis's plain client gives `false` for every error where it expects an array, as from `hGetAll`. All three words that we tried did the same.
+
+## Other clients
+
+redis-py, ioredis, node-redis, go-redis, Jedis and Lettuce were tried, plain and cluster. Each reports both long words as errors, sends nothing again, and does not fetch the slot map for each.

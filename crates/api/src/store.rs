@@ -27,6 +27,8 @@ pub enum Failure {
     MayBeStale,
     #[error("this node is stopping; ask another")]
     ReadStopped,
+    #[error("this node is stopping, and did not run the command; send it to another")]
+    TurnedAway,
     #[error(
         "this node is stopping, and the write may still appear; retry on another with the same idempotency key"
     )]

@@ -89,6 +89,7 @@ impl From<Failure> for Problem {
             | Failure::MayBeStale
             | Failure::Backlogged
             | Failure::MayLackOwnWrite
+            | Failure::TurnedAway
             | Failure::ReadStopped => StatusCode::SERVICE_UNAVAILABLE,
         };
         Self::new(status, failure)

@@ -95,6 +95,13 @@ struct Connection<'a> {
 impl Connection<'_> {
     fn go_round(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
         self.session.is_over |= self.stage() == Stage::Over;
+        if self
+            .farewell
+            .as_deref()
+            .is_some_and(Farewell::is_out_of_time)
+        {
+            self.environment.give_no_more_turns();
+        }
         self.request_memory.take_turn(cx);
         let had_bytes = self.input.len();
         let read = self.read(cx);

@@ -170,7 +170,8 @@ pub struct Draft<'a> {
     unseen_renewal: Option<Deadline>,
     /// Where `EXPIRE` has answered 0 and given one, among the replies.
     unseen_expires: Vec<Range<usize>>,
-    is_degraded: bool,
+    /// The read was not degraded, or the client has accepted stale answers.
+    may_show: bool,
     /// A command went ahead only because the key had not expired.
     needs_the_key: bool,
     /// The read had a copy that is fit to be shown.
@@ -186,7 +187,7 @@ pub struct Draft<'a> {
 }
 
 impl<'a> Draft<'a> {
-    pub fn new(found: &'a Found, max_reply_bytes: usize) -> Self {
+    pub fn new(found: &'a Found, may_show: bool, max_reply_bytes: usize) -> Self {
         let read = &*found.decoded;
         let (deadline, now) = (Deadline::of(read), Now(found.moment.clocks));
         let (overlay, changes, plan) = Default::default();
@@ -202,7 +203,7 @@ impl<'a> Draft<'a> {
             inheriting: None,
             unseen_renewal: None,
             unseen_expires: Vec::new(),
-            is_degraded: found.degraded,
+            may_show,
             needs_the_key: false,
             knows_quantities: found.source == Source::FitCopy,
             moment: &found.moment,
@@ -252,7 +253,7 @@ impl<'a> Draft<'a> {
     pub fn finish(&mut self, replies: &mut Reply) {
         if let Some(deadline) = self.unseen_renewal.filter(|_| !self.exists()) {
             self.record(self.moment.assigning(deadline));
-            // 0 would say that nothing was set.
+            // 0 would say that there is no key, which may be stale.
             let mut error = Reply::new(replies.protocol);
             error.error("UNCONFIRMED", RENEWED_UNSEEN);
             for zero in self.unseen_expires.drain(..).rev() {
@@ -323,7 +324,7 @@ impl<'a> Draft<'a> {
                 let start = reply.bytes.len();
                 reply.flag(goes_ahead);
                 let is_unseen = !self.exists() && conditions.may_lengthen();
-                if is_unseen && self.is_degraded && self.now.deadline(*when).is_some() {
+                if is_unseen && !self.may_show && self.now.deadline(*when).is_some() {
                     self.unseen_expires.push(start..reply.bytes.len());
                 }
                 if goes_ahead || is_unseen {
@@ -646,7 +647,7 @@ mod tests {
         only_if_exists: Option<bool>,
         deadlines: &[NewDeadline],
     ) -> Vec<Change> {
-        let mut draft = Draft::new(found, 1000);
+        let mut draft = Draft::new(found, true, 1000);
         let mut reply = Reply::new(Protocol::Resp2);
         for &deadline in deadlines {
             let set = Step::SetString(SetString {

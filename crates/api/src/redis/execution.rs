@@ -1,6 +1,8 @@
 //! What a command that takes several steps may ask of its connection.
 
 use std::future::poll_fn;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::task::Poll;
 
@@ -10,6 +12,7 @@ use cartwheel_ring::Key;
 use cartwheel_runtime::Stopped;
 
 use super::freshness::Freshness;
+use super::key_order::Turn;
 use super::waiters::{Sequence, Waiters};
 use crate::limits::{Client, MemoryPermit, ReplyMemory, read_within_budget};
 use crate::own_writes::{Demands, OwnWrites};
@@ -21,6 +24,7 @@ pub struct Environment<'a> {
     pub client: &'a Arc<Client>,
     pub own_writes: OwnWrites<'a>,
     front: Mutex<Front>,
+    is_out_of_time: AtomicBool,
 }
 
 /// The command that may wait for the pool of replies, and those that want to.
@@ -37,7 +41,13 @@ impl<'a> Environment<'a> {
             client,
             own_writes: OwnWrites::new(&client.limits),
             front: Mutex::default(),
+            is_out_of_time: AtomicBool::new(false),
         }
+    }
+
+    /// Call when a stopping node has time only for the commands whose turn has come.
+    pub fn give_no_more_turns(&self) {
+        self.is_out_of_time.store(true, Relaxed);
     }
 
     /// Whether a command found no spare memory for its reply, and waits to be first.
@@ -76,6 +86,15 @@ pub struct Snapshot {
 }
 
 impl Execution<'_> {
+    /// After an error, the command must do nothing with that key.
+    pub async fn wait_for(&self, turn: &Turn) -> Result<(), Failure> {
+        turn.come().await;
+        match self.environment.is_out_of_time.load(Relaxed) {
+            true => Err(Failure::TurnedAway),
+            false => Ok(()),
+        }
+    }
+
     /// `known_bytes` is the size that an earlier attempt met.
     pub async fn fetch(
         &self,

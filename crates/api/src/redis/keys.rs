@@ -33,7 +33,7 @@ impl Counting {
 
     /// Does the work for one key.
     pub async fn run(self, key: Key, execution: Execution<'_>, turn: Turn) -> Result<i64, Failure> {
-        turn.come().await;
+        execution.wait_for(&turn).await?;
         let mut read = Read::of(key.clone());
         let snapshot = match self {
             Self::Exists(freshness) => {

@@ -220,7 +220,9 @@ impl<'a> Pipeline<'a> {
                     .collect();
                 self.run(execution, async move {
                     for turn in &turns {
-                        turn.come().await;
+                        if let failure @ Err(_) = execution.wait_for(turn).await {
+                            return (answered(failure, reply), None);
+                        }
                     }
                     match read_strings(execution, keys, freshness, &mut reply).await {
                         Ok(permit) => (Place::Answered(reply), Some(permit)),
@@ -240,10 +242,10 @@ impl<'a> Pipeline<'a> {
             Work::Batch(batch) => {
                 let turn = self.key_order.take(&batch.key, batch.access());
                 self.run(execution, async move {
-                    let shows_contents = batch.shows_contents();
+                    let may_pass_for_missing = batch.may_pass_for_missing();
                     match batch.run(execution, turn, &mut reply).await {
                         Ok(permit) => (Place::Answered(reply), permit),
-                        Err(failure) if shows_contents => {
+                        Err(failure) if may_pass_for_missing => {
                             reply.failure_to_show(&failure);
                             (Place::Answered(reply), None)
                         }
@@ -580,8 +582,10 @@ impl<'a> Pipeline<'a> {
             self.is_held_back = true;
         }
         self.run(execution, async move {
-            if let Some(turn) = &turn {
-                turn.come().await;
+            if let Some(turn) = &turn
+                && let failure @ Err(_) = execution.wait_for(turn).await
+            {
+                return (answered(failure, Reply::new(protocol)), None);
             }
             member.iter().for_each(Member::begin);
             execution.environment.prepare(&mut request);

@@ -9,7 +9,7 @@ use crate::merge::Inexact;
 use crate::store::Failure;
 
 // Stock clients quietly resend on `TRYAGAIN` and `CLUSTERDOWN`, so the codes are our own.
-pub const UNAVAILABLE: &str = "UNAVAILABLE";
+const UNAVAILABLE: &str = "UNAVAILABLE";
 const UNCONFIRMED: &str = "UNCONFIRMED";
 // But phpredis's cluster client gives `false`, as for a missing key, unless an error begins with `CLUSTERDOWN`.
 const LOUD_UNAVAILABLE: &str = "CLUSTERDOWN_READ";
@@ -133,7 +133,7 @@ impl Reply {
             Failure::Refused(Refusal::Unconfirmed { .. })
             | Failure::WriteStopped
             | Failure::RenewedLate => UNCONFIRMED,
-            Failure::Inexact(_) => UNAVAILABLE,
+            Failure::Inexact(_) | Failure::TurnedAway => UNAVAILABLE,
             Failure::Refused(Refusal::Unavailable | Refusal::OnlyDegraded)
             | Failure::MayBeStale
             | Failure::CannotList

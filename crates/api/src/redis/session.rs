@@ -8,7 +8,7 @@ use super::frame::{Limits, NoFrame};
 use super::freshness::Freshness;
 use super::info::{self, REDIS_VERSION};
 use super::pipeline::{Envelope, Pipeline};
-use super::reply::{Protocol, Reply, UNAVAILABLE};
+use super::reply::{Protocol, Reply};
 use super::request_memory::RequestMemory;
 use super::transaction::Transaction;
 use super::{TOO_MANY_CONNECTIONS, syntax, unsupported};
@@ -16,6 +16,7 @@ use crate::auth::{Proof, Role};
 use crate::check::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES, Wrong};
 use crate::limits::{Client, Rejection};
 use crate::listener::Shared;
+use crate::store::Failure;
 
 const MAX_NAME_BYTES: usize = 256;
 
@@ -140,10 +141,7 @@ impl<'a> Session<'a> {
     /// The reply to a command that a stopping node has skipped.
     pub fn turn_away(&self) -> Reply {
         let mut reply = Reply::new(self.protocol);
-        reply.error(
-            UNAVAILABLE,
-            "this node is stopping, and did not run the command; send it to another",
-        );
+        reply.failure(&Failure::TurnedAway);
         reply
     }
 

@@ -166,8 +166,13 @@ impl Batch {
         }
     }
 
-    pub fn shows_contents(&self) -> bool {
+    fn shows_contents(&self) -> bool {
         self.steps.iter().any(Step::shows_contents)
+    }
+
+    /// Whether a client may take its error for a missing key. None does so with the error of an `EXEC`.
+    pub fn may_pass_for_missing(&self) -> bool {
+        !self.is_transaction && self.shows_contents()
     }
 
     /// Whether it means something without a read, and so must not be refused for want of one.
@@ -210,7 +215,7 @@ impl Batch {
         turn: Turn,
         reply: &mut Reply,
     ) -> Result<Option<MemoryPermit>, Failure> {
-        turn.come().await;
+        execution.wait_for(&turn).await?;
         let only_adds = self.steps.iter().all(|step| step.as_add().is_some());
         if only_adds && self.add_without_reading(execution, reply).await? {
             return Ok(None);
@@ -243,7 +248,7 @@ impl Batch {
             let may_show = !snapshot.found.degraded || self.freshness == Freshness::Waived;
             let max_bytes = 2 * room.unwrap_or(SMALL_ROW_BYTES).max(snapshot.found.bytes());
             let (mut draft, mut replies) = (
-                Draft::new(&snapshot.found, max_bytes),
+                Draft::new(&snapshot.found, may_show, max_bytes),
                 Reply::new(reply.protocol),
             );
             match self

@@ -412,6 +412,38 @@ fn an_expire_that_cannot_see_its_cart_renews_it_and_does_not_answer_zero() -> Re
     Ok(())
 }
 
+/// There 0 is a stale answer like any other. The renewal must cost no line that would have stayed without it.
+#[test]
+fn an_expire_that_sees_no_cart_answers_zero_where_stale_answers_are_accepted() -> Result<()> {
+    let (mut cluster, mut east, mut west) = east_and_west()?;
+    cluster.cut_off(&cluster.names_in("west"))?;
+    for key in ["brief", "long", "lasting"] {
+        east.call(&format!("HSET {key} mug 1"))?;
+    }
+    east.call("EXPIRE brief 1000")?;
+    east.call("EXPIRE long 20000")?;
+    west.call("CART.STALE ON")?;
+    west.call("HINCRBY emptied mug 1")?;
+    west.call("HDEL emptied mug")?;
+    let lifetimes = [
+        ("brief", 8500..=9000),
+        ("long", 19500..=20000),
+        ("lasting", -1..=-1),
+        ("emptied", -1..=-1),
+    ];
+    for (key, _) in &lifetimes {
+        assert_eq!(west.say(&format!("EXPIRE {key} 9000"))?, ":0");
+    }
+    west.call("HINCRBY emptied pen 1")?;
+    cluster.heal()?;
+    cluster.settle()?;
+    for (key, lifetime) in lifetimes {
+        let ttl: i64 = east.say(&format!("TTL {key}"))?[1..].parse()?;
+        assert!(lifetime.contains(&ttl), "{key} has {ttl} s to live");
+    }
+    Ok(())
+}
+
 /// The pace is set so low that a sweep which kept to it would take over a minute.
 #[test]
 fn carts_that_fall_due_together_are_swept_in_time_to_be_erased() -> Result<()> {

@@ -47,6 +47,28 @@ fn a_read_that_fails_does_not_look_like_a_missing_key() -> Result<()> {
     Ok(())
 }
 
+/// Redisson sends it again if the error begins with `CLUSTERDOWN`, and a checkout then finds its own empty cart.
+#[test]
+fn an_unconfirmed_transaction_throws_with_an_error_that_no_client_resends_on() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let (mut redis, address) = (redis(&cluster)?, cluster.node(NODE).redis_addr);
+    redis.call("CART.ADD ada mug 1 W 3")?;
+    redis.call("CART.ADD bob mug 1 W 3")?;
+    cluster.kill_all(&["central-1", "west-1"])?;
+    let replies = redis.pipeline(&["CART.STALE ON", "MULTI", "HGETALL ada", "DEL ada", "EXEC"])?;
+    assert_has(&replies[4], "-UNCONFIRMED ");
+
+    let connecting = format!(
+        "$redis = new RedisCluster(null, ['{address}']); $redis->rawCommand('bob', 'CART.STALE', 'ON')"
+    );
+    let checkout = "$redis->multi()->hGetAll('bob')->del('bob')->exec()";
+    let program = format!(
+        "{connecting}; try {{ {checkout}; }} catch (Exception $e) {{ echo 'thrown ', $redis->getLastError(); }}"
+    );
+    assert_has(php(&[], &program)?, "thrown UNCONFIRMED ");
+    Ok(())
+}
+
 #[test]
 fn a_client_that_ignores_a_failed_select_stays_out_of_database_0() -> Result<()> {
     let cluster = one_node(&[])?;

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use cartwheel_harness::{Cluster, Spec};
@@ -50,6 +51,39 @@ fn a_node_that_stops_answers_the_whole_of_a_pipeline_that_it_has_begun() -> Resu
     Ok(())
 }
 
+/// Each waits a round trip for the one before, so those that the node has taken would outlast it.
+#[test]
+fn a_node_that_stops_answers_the_commands_that_still_wait_for_their_turns() -> Result<()> {
+    const ROUNDS: usize = 200;
+    let mut cluster = three_nodes()?;
+    cluster.slow_down(&[NODE], Duration::from_millis(50))?;
+    let mut redis = redis(&cluster)?;
+    let round = [
+        "HINCRBY cart mug 1\r\n",
+        "HLEN cart\r\n",
+        "HSET list mug 1\r\n",
+        "DEL guest\r\n",
+        "SET session ada\r\n",
+        "MGET session\r\n",
+    ];
+    redis.send(round.concat().repeat(ROUNDS).as_bytes())?;
+    let mut replies = vec![redis.receive()?.to_string()];
+    tell_to_stop(&cluster)?;
+    while let Ok(reply) = redis.receive() {
+        replies.push(reply.to_string());
+    }
+    assert_eq!(replies.len(), ROUNDS * round.len());
+    for error in replies.iter().filter(|reply| reply.starts_with('-')) {
+        assert_has(error, "-UNAVAILABLE this node is stopping, and did not run");
+    }
+
+    let adds = replies.iter().step_by(round.len());
+    let saved = adds.filter(|reply| !reply.starts_with('-')).count();
+    let cart = cluster.client("west-1").cart("cart")?.json()?;
+    assert_eq!(cart["items"], json!({"mug": saved}));
+    Ok(())
+}
+
 #[test]
 fn a_node_that_leaves_closes_a_connection_between_its_pipelines() -> Result<()> {
     let mut cluster = Cluster::start(Spec {
@@ -92,4 +126,38 @@ fn a_node_at_a_new_address_lets_no_client_in_before_it_has_its_name() -> Result<
         cluster.settle()?;
     }
     Ok(())
+}
+
+mod known_issues {
+    use cartwheel_harness::Client;
+
+    use super::*;
+    use crate::known_issues::run;
+
+    /// The node has opened its ports by the time that it learns of its old address.
+    #[test]
+    #[should_panic = "the write was held"]
+    fn a_node_whose_seeds_answer_late_saves_a_write_while_it_takes_its_name() {
+        run(|| {
+            let (mut cluster, seeds) = (three_nodes()?, ["central-1", "west-1"]);
+            cluster.kill(NODE)?;
+            std::fs::remove_dir_all(&cluster.node(NODE).data_dir)?;
+            cluster.move_node(NODE);
+            seeds.iter().try_for_each(|seed| cluster.pause(seed))?;
+            cluster.restart(NODE)?;
+            let (mut redis, mut http) = (redis(&cluster)?, cluster.client(NODE));
+            seeds.iter().try_for_each(|seed| cluster.resume(seed))?;
+
+            let has_its_name = |http: &mut Client| -> Result<bool> {
+                Ok(http.metric("cartwheel_names_taken_total", &[])? > 0.0)
+            };
+            cluster.wait_for("the node to hear of its old address", |_| {
+                ensure!(http.get("/health/ready")?.status != 200 || has_its_name(&mut http)?);
+                Ok(())
+            })?;
+            redis.call("HINCRBY cart mug 1")?;
+            assert!(!has_its_name(&mut http)?, "the write was held");
+            Ok(())
+        });
+    }
 }
