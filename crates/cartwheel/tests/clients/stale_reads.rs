@@ -100,7 +100,7 @@ fn a_read_in_a_pipeline_that_writes_gets_no_error_that_clients_resend_on() -> Re
         let replies = Vec::from_iter(west.pipeline(pipeline)?.iter().map(ToString::to_string));
         let has = |code| replies.iter().any(|reply| reply.starts_with(code));
         ensure!(
-            has("-UNAVAILABLE") && !has("-CLUSTERDOWN_READ"),
+            has("-UNAVAILABLE") && !has("-CLUSTERDOWN") && !has("-TRYAGAIN"),
             "{:?}",
             replies[0]
         );
