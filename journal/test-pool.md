@@ -43,6 +43,9 @@ What each further step gained by itself:
 The founding storm first spends some 95 s on a second cluster, to learn what steady traffic is. That could run beside it. But a storm's
 limit on memory is on its whole process, so the verdict could change. The rest of its profile is flat.
 
+On two cores that other work was also using, the scenario of a data center's rejoin failed its one run: it sent 4.09 times what had
+changed, and its limit is 3.75. It passed both of its runs on four such cores. The cause has not been traced.
+
 ## Wrong guesses
 
 - That long tests should all outrank the builds. The searches are long because they have a thread for each core, and would
