@@ -86,6 +86,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Strings and details](reserved-fields.md): they are fields that no client can name, and a key that got both a `SET` and an `HSET` shows both.
 - [Merging a guest's cart](merging-carts.md) (superseded): the merge first stored what it would move, so that a retry repeated exactly the same add.
 - [Grafts](grafts.md): a merged unit's dot is worked out from the guest's, so merges count once with no plan and no idempotency key.
+- [Correcting merges](correcting-merges.md): a merge is saved on both sides of a split and only hides the guest's lines, so that the sweep can take back what it should not have moved.
 - [Details that pile up](old-details.md) (withdrawn): a second write removed a line's oldest details, which let a clock choose what is kept.
 - [Listing keys](listing.md): a cursor is a partition and a position, so a scan can go on through any node while the ring changes.
 - [Importing from Redis](import.md): Redis names the keys that change and each is copied again, so no command is ever replayed.
@@ -203,7 +204,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Nobody votes on a copy with holes](holes.md), unless enough others are whole: lost tables are not shown as empty carts.
 - [A lone node still hid its holes](bug-lone-node-misses-lost-tables.md) (fixed for N = 1): a salvage knows which tables there should be, and a new owner does not catch up from holes.
 - [Merging a guest's cart revived, doubled and dropped lines](bug-merge-of-a-guests-cart.md) (fixed): a merge now reads every owner, and claims the lines first.
-- [A merge can miss a removal, or be refused for good](bug-merge-misses-or-blocks.md) (fixed in part): attempts now agree on a winner. A removal that is out of reach is still missed.
+- [A merge can miss a removal, or be refused for good](bug-merge-misses-or-blocks.md) (fixed): attempts now agree on a winner. A missed removal was thought to have no cure.
 - [A merge ignored a huge negative number, and drops a line that was lowered to zero](bug-merge-of-odd-numbers.md) (fixed).
 - [A retry counted twice, or brought a removed item back](bug-retry-counts-twice.md) (fixed in part): dots no longer travel ahead of their records, and an owner catches up on records. Two narrow cases with lost disks are left.
 - [A write that was stored again travelled without its record](bug-stored-again-without-its-record.md) (fixed): a third attempt could count too.

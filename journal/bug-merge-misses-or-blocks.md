@@ -1,6 +1,6 @@
 # A merge can miss a removal, or be refused for good
 
-*2027-01-05. Status: the refusal is fixed, and the missed removal is open, with no safe fix.*
+*2027-01-05. Status: the refusal is fixed. A missed removal is now [taken back](correcting-merges.md).*
 
 ## How it showed
 

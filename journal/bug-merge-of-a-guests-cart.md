@@ -1,6 +1,6 @@
 # Merging a guest's cart revived, doubled and dropped lines
 
-*2027-01-05. Status: fixed.*
+*2027-01-05. Status: fixed. A merge no longer reads every owner, but is [corrected afterwards](correcting-merges.md).*
 
 ## How it showed
 

@@ -1,11 +1,13 @@
 //! Moving a guest's cart into a shopper's own, as a shop does at login.
 //!
 //! An [`Attempt`] has the rules, and this module makes its reads and writes. Claims are saved on a majority of the
-//! guest's owners, and every read of that cart is a strict read of a majority, so of two attempts one sees the other.
+//! guest's owners, and that cart is read from a majority, so of two attempts one sees the other. With fewer in reach the merge is
+//! degraded, and moves what it can see. Either way it leaves [a record](Moves), by which the store corrects it.
 
-use cartwheel_causal::{Attempt, Change, Row, Step};
-use cartwheel_protocol::{Edit, Evidence, Found, Read, Refusal, Reply, Request, Write};
+use cartwheel_causal::{Attempt, Change, Moves, Row, Step};
+use cartwheel_protocol::{Edit, Evidence, Found, Read, Refusal, Reply, Request, Source, Write};
 use cartwheel_ring::Key;
+use cartwheel_runtime::clock;
 
 use crate::check::{self, MAX_CHANGES, MAX_QUANTITY, Wrong};
 use crate::fields;
@@ -15,12 +17,14 @@ use crate::store::{self, Failure, Store};
 
 /// An attempt claims anew when its lines have changed under it, but only so often.
 const MOST_READS: usize = 9;
+/// A degraded read may have missed a checkout, so it holds the shopper's cart only to so many times the limit.
+const DEGRADED_LEEWAY: usize = 4;
 
 /// Why a merge could not be exact. This attempt has moved nothing.
 #[derive(Debug, thiserror::Error)]
 pub enum Inexact {
     #[error(
-        "a merge needs most owners of the guest's cart, and they are out of reach or catching up; this attempt moved nothing, so try again later"
+        "too few owners of the guest's cart are in reach and caught up; this attempt moved nothing, so try again later"
     )]
     OwnerMissing,
     #[error("the guest's cart kept changing; this attempt moved nothing, so try again")]
@@ -36,22 +40,23 @@ pub struct Merge {
     cart: Key,
     guest: Key,
     w: Option<usize>,
+    /// Refuse rather than move what a degraded read has shown.
+    strict: bool,
     idempotency_key: Option<Vec<u8>>,
 }
 
 /// The outcome of a merge.
-#[derive(Default)]
 pub struct Merged {
     /// The token of the write to the shopper's cart, unless this attempt found nothing to change there.
     pub token: Option<String>,
-    /// Whether one of the writes was degraded.
+    /// Whether a read of the guest's cart, or one of the writes, was degraded.
     pub degraded: bool,
 }
 
 /// The two carts of a merge, as they were read.
 struct Carts {
     guest: Found,
-    /// `None` unless a read that was not degraded showed it.
+    /// `None` if it could not be read.
     shopper: Option<Found>,
     _permit: Option<MemoryPermit>,
 }
@@ -68,6 +73,7 @@ impl Merge {
         cart: Key,
         guest: Key,
         w: Option<usize>,
+        strict: bool,
         idempotency_key: Option<&[u8]>,
     ) -> Result<Self, Wrong> {
         if cart == guest {
@@ -78,6 +84,7 @@ impl Merge {
             cart,
             guest,
             w,
+            strict,
             idempotency_key: idempotency_key.map(Vec::from),
         })
     }
@@ -99,9 +106,7 @@ impl Merge {
             Ok(planned) => planned,
             Err(failure) => {
                 // If this fails too, the claim stays until the merge is repeated.
-                _ = self
-                    .save_on_owners(store, client, attempt.withdrawal())
-                    .await;
+                _ = (self.save_claim(store, client, attempt.withdrawal(), false)).await;
                 return Err(failure);
             }
         };
@@ -109,18 +114,22 @@ impl Merge {
             w: self.w,
             ..Write::of(key.clone(), Edit::Cart(vec![Change::Graft(delta.into())]))
         };
-        let mut merged = Merged::default();
+        let mut merged = Merged {
+            token: None,
+            degraded: attempt.is_degraded,
+        };
         if !planned.graft.is_empty() {
             let mut saved = store
                 .write(client, write(&self.cart, planned.graft))
                 .await?;
             own_writes.remember(&self.cart, &mut saved);
             merged.token = Some(store.receipt(&self.cart, &saved).0);
-            merged.degraded = saved.degraded;
+            merged.degraded |= saved.degraded;
         }
         if !planned.clearing.is_empty() {
             let write = write(&self.guest, planned.clearing);
             let mut saved = store.write(client, write).await?;
+            saved.delta = saved.delta.hiding_moves().into_owned();
             own_writes.remember(&self.guest, &mut saved);
             merged.degraded |= saved.degraded;
         }
@@ -136,6 +145,8 @@ impl Merge {
         attempt: &mut Attempt,
     ) -> Result<Move, Failure> {
         let client = memory.client();
+        // A degraded read may miss the attempt's own claims.
+        let mut claims = Row::default();
         for _ in 0..MOST_READS {
             let carts = self.read(store, memory, attempt.has_claimed()).await?;
             let guest = &*carts.guest.decoded;
@@ -143,23 +154,46 @@ impl Merge {
             client.ensure_present(guest)?;
             own_writes.ensure_seen_in(&self.guest, guest)?;
             check_movable(guest)?;
-            match attempt.next(guest, carts.guest.moment.hidden()) {
+            attempt.is_degraded |= carts.guest.degraded;
+            let moment = &carts.guest.moment;
+            let stored = moment.revealing_moves(guest).merge(&claims);
+            let now = moment
+                .clocks
+                .map_or_else(clock::timestamp, |clocks| clocks.latest);
+            match attempt.next(&stored, moment.all_hidden(), now) {
                 Step::Yield => return Err(Inexact::Contested.into()),
-                Step::Claim(claim) => self.save_on_owners(store, client, claim).await?,
+                Step::Claim(claim) => {
+                    claims = claims.merge(&claim);
+                    attempt.is_degraded |= self
+                        .save_claim(store, client, claim, attempt.is_degraded)
+                        .await?;
+                }
                 Step::Move {
-                    graft,
+                    mut graft,
                     mut clearing,
                 } => {
                     if let Some(shopper) = &carts.shopper {
                         let limit = store.handle.cluster().max_cart_bytes;
-                        check_room(&shopper.decoded, &graft, limit)?;
+                        check_room(shopper, &graft, limit)?;
                     }
                     let lines = |row: &Row| fields::lines(row).count();
                     // As for `DEL`, so that the guest's deadline takes nothing that is added later.
                     if let Some(Change::Graft(emptying)) = carts.guest.moment.emptying()
-                        && (!graft.is_empty() || lines(&guest.merge(&clearing)) < lines(guest))
+                        && (!graft.is_empty()
+                            || lines(&stored.merge(&clearing).hiding_moves()) < lines(guest))
                     {
                         clearing = clearing.merge(&emptying);
+                    }
+                    // A sweep would soon do this, but the shopper must not see a new quantity beside the one that it replaced.
+                    if !attempt.is_degraded
+                        && let Some(correction) =
+                            Moves::of(&stored).correction(self.cart.as_bytes())
+                    {
+                        attempt.is_degraded = self
+                            .save_claim(store, client, correction.chosen, false)
+                            .await?;
+                        graft = graft.merge(&correction.taking);
+                        clearing = clearing.merge(&correction.taken);
                     }
                     return Ok(Move {
                         graft,
@@ -172,23 +206,29 @@ impl Merge {
         Err(Inexact::KeptChanging.into())
     }
 
-    /// Saves a delta of the guest's cart where every later merge will read it, whatever W the client has asked for.
-    async fn save_on_owners(
+    /// Saves a delta of the guest's cart on a majority, whatever W the client has asked for, unless the merge is `degraded`
+    /// already. Says whether this write was.
+    async fn save_claim(
         &self,
         store: &Store,
         client: &Client,
         delta: Row,
-    ) -> Result<(), Failure> {
+        degraded: bool,
+    ) -> Result<bool, Failure> {
         if delta.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
         let edit = Edit::Cart(vec![Change::Graft(delta.into())]);
         let write = Write {
-            w: Some(store.checker.replicas / 2 + 1),
+            w: if degraded {
+                self.w
+            } else {
+                Some(majority(store))
+            },
             ..Write::of(self.guest.clone(), edit)
         };
         match store.write(client, write).await {
-            Ok(saved) if !saved.degraded => Ok(()),
+            Ok(saved) if !(saved.degraded && self.strict) => Ok(saved.degraded),
             Ok(_) | Err(Failure::Refused(_)) => Err(Inexact::OwnerMissing.into()),
             Err(failure) => Err(failure),
         }
@@ -205,8 +245,8 @@ impl Merge {
         let (mut both_bytes, mut max_bytes) = (None, SMALL_ROW_BYTES);
         loop {
             let read = Read {
-                r: Some(store.checker.replicas / 2 + 1),
-                strict: true,
+                r: Some(majority(store)),
+                strict: self.strict,
                 evidence: Evidence::Clocks,
                 ..Read::of(self.guest.clone())
             };
@@ -238,7 +278,9 @@ impl Merge {
                     both_bytes = Some(guest.bytes() + max_bytes);
                 }
                 outcome => {
-                    let shopper = store::found(outcome).ok().filter(|found| !found.degraded);
+                    let shopper = store::found(outcome)
+                        .ok()
+                        .filter(|found| found.source == Source::FitCopy);
                     return Ok(Carts {
                         guest,
                         shopper,
@@ -248,6 +290,10 @@ impl Merge {
             }
         }
     }
+}
+
+fn majority(store: &Store) -> usize {
+    store.checker.replicas / 2 + 1
 }
 
 fn check_movable(guest: &Row) -> Result<(), Wrong> {
@@ -275,9 +321,11 @@ fn check_movable(guest: &Row) -> Result<(), Wrong> {
 }
 
 /// A graft that the cart already has does not grow it, so a retry is never refused.
-fn check_room(cart: &Row, graft: &Row, limit: usize) -> Result<(), Refusal> {
-    let may_pass_limit = cart.cart_bytes_at_most() + graft.cart_bytes_at_most() > limit;
-    if may_pass_limit && cart.merge(graft).cart_bytes() > limit.max(cart.cart_bytes()) {
+fn check_room(shopper: &Found, graft: &Row, limit: usize) -> Result<(), Refusal> {
+    let cart = &shopper.decoded;
+    let most = limit * if shopper.degraded { DEGRADED_LEEWAY } else { 1 };
+    let may_pass_limit = cart.cart_bytes_at_most() + graft.cart_bytes_at_most() > most;
+    if may_pass_limit && cart.merge(graft).cart_bytes() > most.max(cart.cart_bytes()) {
         return Err(Refusal::CartFull { limit });
     }
     Ok(())

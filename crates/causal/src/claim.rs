@@ -7,8 +7,8 @@
 //! 2. It reads again, saves the claim as accepted, and reads once more. At either read it gives up if another cart has a claim
 //!    on any of the dots that has a higher ballot, or that [may have gone ahead](Entry::may_have_gone_ahead).
 //! 3. It [grafts](Row::graft) the claimed lines into the shopper's cart.
-//! 4. It clears them from the guest's, with the claim. The same write leaves two kinds of dead dot there: those of the
-//!    graft, which say that these lines were moved and not removed, and a **receipt** for the idempotency key.
+//! 4. It saves a [move](crate::moves) in the guest's, which hides them there, and ends the claim. The same write leaves a dead
+//!    dot as a **receipt** for the idempotency key.
 //!
 //! The first two steps are those of Disk Paxos (Gafni and Lamport). Of two attempts that each save and then read, at least one sees
 //! the other. So no claim is accepted over one that has gone ahead, and the cart with the highest accepted claim can always finish.
@@ -16,10 +16,12 @@
 //! An attempt that stops leaves its claim, and the next one for that cart **settles** it: it moves what is still live,
 //! and takes back from the shopper what the guest has removed or replaced since.
 //!
-//! Every read must include all that was saved before it. `tests/merges.rs` tries every order of these steps.
+//! Attempts on two sides of a split see none of each other's claims, and both go ahead. Otherwise every read must include all
+//! that was saved before it. `tests/merges.rs` tries every order of these steps, and `tests/split_merges.rs` adds the splits.
 
 use crate::encoding::{Malformed, put, take};
 use crate::labels::Kind;
+use crate::moves::{Move, Moves, among, meet};
 use crate::row::{DEAD, Run};
 use crate::{Actor, Assignment, Row, STRING_FIELD, Span, Timestamp};
 
@@ -32,18 +34,21 @@ const FIRM_TAG: u8 = b'c';
 /// When one cart has so many claims on a guest, its next claim takes the place of them all.
 const MOST_CLAIMS: usize = 32;
 
-/// A cart's key is known by its hash, so that the guest's row does not keep a shopper's name.
+/// A claim knows a cart's key by its hash, so that one which is never settled does not keep a shopper's name.
 type CartHash = [u8; 16];
 
 /// One attempt to move a guest's lines into a cart.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Attempt {
     guest: Vec<u8>,
+    shopper: Vec<u8>,
     cart: CartHash,
     receipt: Option<Span>,
     /// The dot for its next claim.
     next_dot: Span,
     held: Option<Held>,
+    /// Its driver sets this once any of its reads or writes has been degraded.
+    pub is_degraded: bool,
 }
 
 /// The latest claim that an attempt has made.
@@ -129,14 +134,17 @@ impl Attempt {
             start: 0,
             end: 1,
         };
+        let shopper = cart.into();
         let cart: CartHash = hash("cartwheel claim", &[cart]);
         let receipt = |key| first_dot(u64::from_le_bytes(hash("cartwheel receipt", &[&cart, key])));
         Self {
             guest: guest.into(),
+            shopper,
             cart,
             receipt: idempotency_key.map(receipt),
             next_dot: first_dot(random),
             held: None,
+            is_degraded: false,
         }
     }
 
@@ -158,8 +166,9 @@ impl Attempt {
     }
 
     /// `guest` must have been read after the attempt's last claim was saved. `hidden` has the expired dots, which the
-    /// read shows as superseded. A renewal can bring those back, so they are left alone.
-    pub fn next(&mut self, guest: &Row, hidden: &Row) -> Step {
+    /// read shows as superseded. A renewal can bring those back, so they are left alone. Moved lines must not be hidden in it.
+    pub fn next(&mut self, guest: &Row, hidden: &Row, now: Timestamp) -> Step {
+        let (stored, guest) = (guest, &guest.merge(&Moves::of(guest).closing()));
         let all = Vec::from_iter(claims_in(guest));
         let (ours, rivals): (Vec<_>, Vec<_>) =
             all.iter().partition(|it| it.claim.cart == self.cart);
@@ -177,8 +186,8 @@ impl Attempt {
         }
         let standing = match held.map(|held| held.standing) {
             Some(Standing::Proposed(ballot)) => Standing::Accepted(ballot),
-            Some(_) => return self.moving(guest, lines, &ours, hidden),
-            None if lines.runs.is_empty() => return self.moving(guest, lines, &ours, hidden),
+            Some(_) => return self.moving(stored, lines, &ours, hidden, now),
+            None if lines.runs.is_empty() => return self.moving(stored, lines, &ours, hidden, now),
             None if ours.len() >= MOST_CLAIMS => Standing::Firm,
             None => {
                 let highest = all.iter().filter_map(|it| it.standing.ballot()).max();
@@ -252,29 +261,48 @@ impl Attempt {
         Step::Claim(Row::merge_all(&mut parts))
     }
 
-    fn moving(&self, guest: &Row, lines: &Row, ours: &[&Entry], hidden: &Row) -> Step {
-        let Claim {
-            dots,
-            brought,
-            dropped,
-            ..
-        } = self.claim_on(lines);
-        let (dead, replaced) = (guest.dead(), replaced(guest).without(hidden));
+    fn moving(
+        &self,
+        stored: &Row,
+        lines: &Row,
+        ours: &[&Entry],
+        hidden: &Row,
+        now: Timestamp,
+    ) -> Step {
+        let Claim { dots, brought, .. } = self.claim_on(lines);
+        let earlier = Moves::of(stored);
+        let guest = stored.merge(&earlier.closing());
+        let (dead, replaced) = (guest.dead(), replaced(stored).without(hidden));
         let gone = dead.merge(&replaced).merge(&dots);
-        let mut graft = vec![lines.graft(&self.guest)];
-        let mut clearing = vec![self.withdrawal(), Row::killing(self.receipt)];
+        let moved = earlier.hidden().merge(&dots);
+        let whole = lines.graft(&self.guest);
+        let mut dropped = whole.dead();
+        // A correction beyond the split may be counting on a twin that another merge has brought.
+        if self.is_degraded {
+            let claimed = ours.iter().map(|it| it.claim.brought.clone());
+            dropped = among(&dropped, &Row::merge_all(&mut Vec::from_iter(claimed)));
+        }
+        let mut graft = vec![whole.without(&whole.dead()), dropped.clone()];
+        // The read may have seen an earlier move that was never saved.
+        let mut clearing = vec![earlier.repeating()];
+        clearing.extend([self.withdrawal(), Row::killing(self.receipt)]);
         for Entry { dot, claim, .. } in ours.iter().filter(|it| gone.covers(&it.claim.dots)) {
             // If a twin that it dropped has been moved, then that is what ended the twin that it brought.
             if !meet(&claim.dropped, &dead) {
                 graft.push(claim.brought.without(&brought).without(&dead));
             }
-            clearing.extend([Row::killing([*dot]), claim.dots.clone()]);
+            clearing.extend([Row::killing([*dot]), claim.dots.without(&moved)]);
         }
-        // What was superseded in these lines still has their names.
-        let fields = lines.lines().map(|line| line.field);
-        clearing.push(guest.only_fields(fields).ended().without(hidden));
-        // The dead are repeated, since the read may have seen an earlier clearing that was never saved.
-        clearing.extend([dead, dots, brought, dropped]);
+        if !dots.is_empty() {
+            let record =
+                Move::new(&self.guest, &self.shopper, lines, &earlier, now).dropping_only(&dropped);
+            // The lines go with it, since a copy that lacked one would take it for removed.
+            clearing.extend([record.at(self.next_dot), lines.clone()]);
+            // What was superseded in these lines still has their names.
+            let fields = lines.lines().map(|line| line.field);
+            clearing.push(stored.only_fields(fields).ended().without(hidden));
+            clearing.extend(earlier.are_too_many().then(|| earlier.closing()));
+        }
         Step::Move {
             graft: Row::merge_all(&mut graft),
             clearing: Row::merge_all(&mut clearing),
@@ -318,11 +346,6 @@ fn within(lines: &Row, dots: &Row) -> Row {
         aliases: lines.aliases.clone(),
         ..inside.merge(&lowerings)
     }
-}
-
-/// Whether two sets of dots have one in common.
-fn meet(one: &Row, other: &Row) -> bool {
-    one.without(other).runs != one.runs
 }
 
 /// A firm claim outbids nobody. So for each rival, one claim stays that shows that it has not gone ahead.

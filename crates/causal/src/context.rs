@@ -41,7 +41,9 @@ impl Context {
     pub fn of(row: &Row) -> Self {
         let in_part = row.for_context();
         let row = in_part.as_ref().unwrap_or(row);
-        let mut context = Self::of_all(row);
+        // Lines that a merge has moved are no longer this cart's clients' to end (`moves.rs`).
+        let unmoved = row.hidden_by_moves().map(|moved| row.without(&moved));
+        let mut context = Self::of_all(unmoved.as_ref().unwrap_or(row));
         context.row = context.row.with_burials(row.burials.clone());
         context
     }

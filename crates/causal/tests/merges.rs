@@ -5,11 +5,12 @@ mod cart;
 
 use std::collections::HashSet;
 
-use cartwheel_causal::{Attempt, Change, Row, Span, Step, Value};
+use cartwheel_causal::{Attempt, Change, Moves, Row, Span, Step, Timestamp, Value};
 
 use self::cart::{Cart, add, remove, set};
 
 const GUEST: &[u8] = b"guest";
+const NOW: Timestamp = Timestamp(1);
 const ADA: usize = 0;
 const BOB: usize = 1;
 
@@ -58,8 +59,14 @@ impl World {
     fn write(&mut self, actor: u64, changes: &[Change]) {
         let mut cart = Cart::default();
         cart.row = self.guest.clone();
-        cart.write(actor, &self.guest, changes);
-        self.guest = cart.row;
+        let delta = cart.write(actor, &self.guest.hiding_moves(), changes);
+        self.store(&delta);
+    }
+
+    /// Takes a new write to the guest's cart, as a replica does.
+    fn store(&mut self, delta: &Row) {
+        let spared = self.guest.sparing_moved(delta).unwrap_or_default();
+        self.guest = self.guest.merge(&spared).merge(delta);
     }
 
     fn begin(&mut self, shopper: usize, key: Option<&'static [u8]>) -> usize {
@@ -77,7 +84,7 @@ impl World {
         let login = &mut self.logins[login];
         let (guest, shopper) = (&mut self.guest, &mut self.shoppers[login.shopper]);
         login.next = match &login.next {
-            Next::Read => match login.attempt.next(guest, &Row::default()) {
+            Next::Read => match login.attempt.next(guest, &Row::default(), NOW) {
                 Step::Claim(claim) => Next::Claim(claim),
                 Step::Move { graft, clearing } => Next::Graft(graft, clearing),
                 Step::Yield => Next::Withdraw,
@@ -119,11 +126,15 @@ impl World {
         }
     }
 
-    /// The world after each login has been retried. One may have to wait for another's retry, so there are two rounds.
+    /// The world after each login has been retried and corrected. One may have to wait for another's retry, so there are two rounds.
     fn retried(&self) -> Self {
         let mut world = self.clone();
         for login in self.logins.iter().chain(&self.logins) {
             world.merge(login.shopper, login.key);
+        }
+        for correction in Moves::of(&world.guest).corrections() {
+            let shopper = &mut world.shoppers[usize::from(correction.cart[0])];
+            *shopper = shopper.merge(&correction.taking);
         }
         world
     }
@@ -178,7 +189,7 @@ fn whatever_the_guest_does_meanwhile_each_line_ends_up_once_in_one_cart() {
                     assert_eq!(notes.count() as u64, after.moved("pen"), "{before:#?}");
                     assert!(after.moved("pen") <= 1, "{before:#?}");
                     assert_eq!(after.moved("pen"), 1, "{before:#?}");
-                    assert_eq!(after.guest.lines().count(), 0, "{before:#?}");
+                    assert_eq!(after.guest.hiding_moves().lines().count(), 0, "{before:#?}");
                     // An edit that a merge overtook is an edit of the emptied cart.
                     let overtaken = if is_set { 2 + mugs } else { 2 };
                     let allowed = match (before.edits.is_empty(), before.confirmed_mugs) {
@@ -201,7 +212,7 @@ fn no_attempt_takes_back_what_another_has_moved() {
     world.explore(|before, after| {
         let mugs = 3 - before.edits.len() as u64;
         assert_eq!(after.moved("mug"), mugs, "{before:#?}");
-        assert_eq!(after.guest.lines().count(), 0, "{before:#?}");
+        assert_eq!(after.guest.hiding_moves().lines().count(), 0, "{before:#?}");
     });
 }
 
@@ -213,10 +224,10 @@ fn attempts_with_one_key_leave_what_was_added_after_one_of_them_was_answered() {
         (0..2).for_each(|_| _ = world.begin(ADA, Some(b"login")));
         world.explore(|before, after| {
             for item in &before.late {
-                assert_eq!(after.guest.quantity(item), 1, "{before:#?}");
+                assert_eq!(after.guest.hiding_moves().quantity(item), 1, "{before:#?}");
             }
             for item in ["pen", "tea"].iter().take(2 - before.edits.len()) {
-                let left = after.guest.quantity(item.as_bytes());
+                let left = after.guest.hiding_moves().quantity(item.as_bytes());
                 assert_eq!(after.moved(item) + left, 1, "{before:#?}");
             }
             assert_eq!(after.moved("mug"), 2 * start.len() as u64, "{before:#?}");
@@ -261,7 +272,7 @@ fn attempts_that_keep_failing_leave_few_claims_and_are_all_settled() {
     let mut ada = Cart::default();
     ada.row = world.shoppers[ADA].clone();
     assert_eq!(ada.mugs(), Some(Value::Number(99)));
-    assert_eq!(world.guest.lines().count(), 0);
+    assert_eq!(world.guest.hiding_moves().lines().count(), 0);
 }
 
 #[test]
@@ -272,7 +283,7 @@ fn a_lowering_that_an_attempt_reads_after_its_claim_is_heeded() {
         Row::default(),
     );
     for left in [4, 3] {
-        let Step::Claim(claim) = attempt.next(&world.guest, &nothing) else {
+        let Step::Claim(claim) = attempt.next(&world.guest, &nothing, NOW) else {
             panic!("{left} mugs and one more are to be claimed");
         };
         world.guest = world.guest.merge(&claim);
@@ -280,7 +291,7 @@ fn a_lowering_that_an_attempt_reads_after_its_claim_is_heeded() {
         world.write(2, &[lowering.unwrap().change]);
     }
     let graft = loop {
-        match attempt.next(&world.guest, &nothing) {
+        match attempt.next(&world.guest, &nothing, NOW) {
             Step::Claim(claim) => world.guest = world.guest.merge(&claim),
             Step::Move { graft, .. } => break graft,
             Step::Yield => panic!("there is no rival"),
@@ -310,7 +321,11 @@ fn a_merge_that_is_retried_after_lowerings_brings_what_the_guest_has_left() {
             world.merge(ADA, None);
             let moved = world.shoppers[ADA].quantity(b"mug");
             assert_eq!(moved, left, "{start:?} {steps:?}");
-            assert_eq!(world.guest.lines().count(), 0, "{start:?} {steps:?}");
+            assert_eq!(
+                world.guest.hiding_moves().lines().count(),
+                0,
+                "{start:?} {steps:?}"
+            );
         }
     }
 }
@@ -347,12 +362,12 @@ fn a_line_that_is_hidden_by_expiry_is_neither_ended_nor_taken_back() {
     let mut attempt = Attempt::new(&[ADA as u8], GUEST, None, 7 << 40);
     let mut read = stored.merge(&hidden);
     for _ in ["proposed", "accepted"] {
-        let Step::Claim(claim) = attempt.next(&read, &hidden.seen()) else {
+        let Step::Claim(claim) = attempt.next(&read, &hidden.seen(), NOW) else {
             panic!("the pen is to be claimed");
         };
         read = read.merge(&claim);
     }
-    let Step::Move { graft, clearing } = attempt.next(&read, &hidden.seen()) else {
+    let Step::Move { graft, clearing } = attempt.next(&read, &hidden.seen(), NOW) else {
         panic!("the pen is to be moved");
     };
     assert_eq!(graft.lines().count(), 1);
@@ -369,7 +384,7 @@ fn a_hidden_line_is_not_taken_back_when_the_guest_adds_the_same_item_again() {
     world.write(2, &[add("mug", 1)]);
     let mut attempt = Attempt::new(&[ADA as u8], GUEST, None, 7 << 40);
     let (graft, clearing) = loop {
-        match attempt.next(&world.guest.superseding_each(&hidden), &hidden) {
+        match attempt.next(&world.guest.superseding_each(&hidden), &hidden, NOW) {
             Step::Claim(claim) => world.guest = world.guest.merge(&claim),
             Step::Move { graft, clearing } => break (graft, clearing),
             Step::Yield => panic!("there is no other cart"),
@@ -444,7 +459,7 @@ fn of_three_attempts_for_two_shoppers_one_moves_each_unit() {
         world.explore(|before, after| {
             let mugs = 3 - before.edits.len() as u64;
             assert_eq!(after.moved("mug"), mugs, "{before:#?}");
-            assert_eq!(after.guest.lines().count(), 0, "{before:#?}");
+            assert_eq!(after.guest.hiding_moves().lines().count(), 0, "{before:#?}");
         });
     }
 }
@@ -475,7 +490,7 @@ fn a_rival_that_was_outbid_stays_so_after_any_number_of_failed_attempts() {
     }
     let after = world.retried();
     assert_eq!(
-        after.guest.lines().count(),
+        after.guest.hiding_moves().lines().count(),
         0,
         "the merge cannot be finished"
     );
@@ -490,7 +505,7 @@ fn a_removal_that_reaches_the_guests_cart_after_a_merge_takes_nothing_from_the_s
         let mut world = World::with_guest(&[add("mug", 2)]);
         let late = Cart::default().write(2, &world.guest, &[edit]);
         world.merge(ADA, None);
-        world.guest = world.guest.merge(&late);
+        world.store(&late);
         world.merge(ADA, None);
         assert_eq!(world.moved("mug"), 2, "the shopper has lost a line");
     }

@@ -66,6 +66,10 @@ counters! {
     expiries,
     /// Those of them that left some line, because it was written after the deadline or not known to be older
     partial_expiries,
+    /// Writes made to take back from a shopper's cart what the guest had removed or replaced out of a merge's sight
+    merges_corrected,
+    /// Copies of merges that found too many of their guest's earlier merges open, which are then corrected no further
+    merges_closed_early,
     /// Reads made again with the owners' clocks and notes, because a deadline seemed to have passed
     expiry_checks,
     /// Carts that this node read only because they had fallen due
@@ -152,6 +156,8 @@ counters! {
     declined_no_disk,
     /// Deltas turned away because they made no sense
     declined_malformed,
+    /// Copies of writes that end lines which a merge has moved, and that their coordinator sends again
+    declined_moved,
     /// Rows asked for because a copy had too many gaps or burials
     backfills,
     /// Rows let go after every owner had them on disk

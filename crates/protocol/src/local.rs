@@ -493,7 +493,7 @@ impl Local {
 
     /// What this node's pongs tell of.
     pub fn news_for_expiry(&mut self) -> ForExpiry {
-        if self.store.earliest_due().is_some() {
+        if self.store.may_have_deadlines() {
             self.deadline_held = self.agreement.time;
         }
         ForExpiry {
@@ -507,7 +507,7 @@ impl Local {
     pub fn are_deadlines_in_use(&self) -> bool {
         const REMEMBERED_MILLIS: u64 = 600_000;
         let Timestamp(held) = self.deadline_held;
-        self.store.earliest_due().is_some()
+        self.store.may_have_deadlines()
             || (held > 0 && self.agreement.time.0.saturating_sub(held) < REMEMBERED_MILLIS)
     }
 

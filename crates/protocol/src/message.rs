@@ -413,6 +413,8 @@ pub(crate) struct StoreRequest {
     pub records: Vec<IdempotencyRecord>,
     /// The write may end on too few owners, so a fallback is to take itself for a [holder](crate::marks).
     pub is_needed: bool,
+    /// Present once some replica has said [`Decline::Moved`]: whether that was before W nodes had the write.
+    pub follows_merge: Option<bool>,
     /// The owners that the coordinator cannot reach. Their leases are to be revoked, in case it cannot ask for that later.
     pub revoke: SmallVec<[NodeId; 1]>,
     /// The dots that the writers' contexts are to take from their issuer as dead, beyond the delta's own.
@@ -637,6 +639,9 @@ pub(crate) enum Decline {
     NoDisk,
     /// The delta makes no sense, and would make none a second time.
     Malformed,
+    /// The delta ends lines that a merge has moved. Only its coordinator can tell whether it came after that merge, or is a late
+    /// copy of a write that the merge missed.
+    Moved,
 }
 
 /// Background work. `run` tells one life of the replier's disk from the next.

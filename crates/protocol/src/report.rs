@@ -20,6 +20,7 @@ pub fn why_no_number<'a>(
     cart: &Row,
     mut fields: impl Iterator<Item = &'a Field>,
 ) -> Option<Refusal> {
+    let cart = cart.hiding_moves();
     if cart.has_line(STRING_FIELD) && cart.key_type() == Some(KeyType::String) {
         return Some(Refusal::OnlyAString);
     }
@@ -64,7 +65,7 @@ pub(crate) fn report(
         )
     };
     Ok(Some(
-        only_fields(&*local.store.row(key)?).merge(&only_fields(delta)),
+        only_fields(&local.store.row(key)?.hiding_moves()).merge(&only_fields(delta)),
     ))
 }
 

@@ -23,21 +23,22 @@ pub struct MergeReceipt {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     token: Option<String>,
-    /// One of the merge's writes was degraded, so a read may miss it for a while.
+    /// The merge may have missed some of the guest's writes, or a read may miss the merge for a while.
     degraded: bool,
 }
 
 /// Move a guest's cart into this one
 ///
 /// Quantities add up, and details come along. After a 503 or no answer, send it again. No unit is added twice,
-/// however merges are repeated or overlap. It gets a 503 unless most owners of the guest's cart are in reach, and a 409
-/// while the lines are being merged into another cart.
+/// however merges are repeated or overlap. In a split it moves what it can see, and afterwards the store takes back
+/// what the guest had removed or replaced. It gets a 409 while the lines are being merged into another cart.
 #[utoipa::path(
     post, path = "/v1/carts/{key}/merge-from/{guest}", tag = "carts",
     params(
         KeyPath,
         ("guest" = String, Path, min_length = 1, max_length = 1024, description = "The key of the cart to empty"),
         WriteQuery,
+        ("strict" = Option<bool>, Query, nullable = false, description = "Answer 503 rather than move what a degraded read has shown"),
         ("Idempotency-Key" = Option<String>, Header, min_length = 1, max_length = 255, nullable = false,
             description = "Once a merge of these carts with this key has finished, another leaves what the guest has added since"),
     ),
@@ -55,7 +56,14 @@ pub async fn merge_carts(
         Space::Cart,
         uri.path().rsplit('/').nth(2).unwrap_or_default(),
     )?;
-    let merge = Merge::new(cart, guest, query.w, header(&headers, IDEMPOTENCY_KEY)?)?;
+    let strict = query.strict == Some(true);
+    let merge = Merge::new(
+        cart,
+        guest,
+        query.w,
+        strict,
+        header(&headers, IDEMPOTENCY_KEY)?,
+    )?;
     // An HTTP request follows no other, whatever connection it comes on.
     let no_writes = OwnWrites::new(&shared.limits);
     let Merged { token, degraded } = merge

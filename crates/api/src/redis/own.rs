@@ -15,7 +15,7 @@ const CART_GET: &str = "CART.GET key [R n] [STRICT] [AFTER token]...";
 const CART_WRITE: &str =
     "CART.WRITE key [CONTEXT c] [W n] [ID k] (ADD item n | SET item n | REMOVE item | CLEAR)...";
 const CART_ADD: &str = "CART.ADD key item n [ID k] [W n]";
-const CART_MERGE: &str = "CART.MERGE key guest [W n] [ID k]";
+const CART_MERGE: &str = "CART.MERGE key guest [W n] [ID k] [STRICT]";
 const OBJ_GET: &str = "OBJ.GET key [R n] [STRICT] [AFTER token]... [PAGE p]";
 const OBJ_PUT: &str = "OBJ.PUT key value [CONTEXT c] [W n] [ID k]";
 const OBJ_DEL: &str = "OBJ.DEL key context [W n] [ID k]";
@@ -118,17 +118,17 @@ pub fn cart_merge(checker: &Checker, args: Args) -> Parsed {
         Key::new(Space::Cart, args[1])?,
     );
     let (mut options, mut rest) = (Options::default(), &args[2..]);
-    // STRICT is accepted, though a merge is strict without it.
+    let mut strict = false;
     while let [word, later @ ..] = options.take(checker, rest)? {
         if !is(word, "strict") {
             return out_of_place(word, CART_MERGE);
         }
-        rest = later;
+        (strict, rest) = (true, later);
     }
     if options.context.is_some() {
         return out_of_place(b"CONTEXT", CART_MERGE);
     }
-    Merge::new(cart, guest, options.w, options.id).map(Work::Merge)
+    Merge::new(cart, guest, options.w, strict, options.id).map(Work::Merge)
 }
 
 pub fn obj_put(checker: &Checker, args: Args) -> Parsed {

@@ -3,7 +3,6 @@
 
 use anyhow::{Result, ensure};
 use cartwheel_harness::{Cluster, Spec};
-use serde_json::{Value, json};
 
 use crate::resp::Redis;
 use crate::{BINARY, NODE, one_node, redis, three_nodes};
@@ -20,52 +19,6 @@ fn cluster_of(nodes_per_dc: usize) -> Result<Cluster> {
         nodes_per_dc,
         ..Spec::new(BINARY)
     })
-}
-
-fn strict_read(cluster: &Cluster, key: &str) -> Result<Value> {
-    cluster
-        .client(NODE)
-        .cart(&format!("{key}?strict=true&r=3"))?
-        .json()
-}
-
-/// Every owner of the guest's cart is in reach of the merge. Only the fallbacks that have the removal are not.
-#[test]
-#[should_panic = "the merge brought back a removed item"]
-fn a_merge_follows_a_removal_that_only_fallbacks_have() {
-    run(|| {
-        let mut cluster = cluster_of(2)?;
-        let owners = cluster.owners("carts/guest")?;
-        let mut fallbacks = cluster.names();
-        fallbacks.retain(|name| !owners.contains(name));
-        // The owners must be with most of the cluster. In an even split they refuse the merge, once they have noticed it.
-        fallbacks.truncate(2);
-        cluster.client(NODE).add("guest?w=3", "mug", 2)?.json()?;
-        let context = strict_read(&cluster, "guest")?["context"].take();
-
-        cluster.cut_off(&fallbacks)?;
-        let removal = json!({"op": "remove", "item": "mug"});
-        let mut beyond = cluster.client(&fallbacks[0]);
-        beyond.change("guest", &context, removal)?.json()?;
-        let merge = |cluster: &Cluster| {
-            let path = "/v1/carts/ada/merge-from/guest";
-            cluster
-                .client(&owners[0])
-                .send("POST", path, &[], &[])?
-                .json()
-        };
-        cluster.wait_for("a merge", merge)?;
-        cluster.heal()?;
-        cluster.settle()?;
-        cluster.wait_for("another merge", merge)?;
-        let cart = cluster.wait_for("a strict read", |cluster| strict_read(cluster, "ada"))?;
-        assert_eq!(
-            cart["items"],
-            json!({}),
-            "the merge brought back a removed item"
-        );
-        Ok(())
-    });
 }
 
 /// Only the west's two nodes run, and they can save an add. Gives the answer to a command, after `upset` has had the cart's owner there.

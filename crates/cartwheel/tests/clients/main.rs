@@ -15,6 +15,7 @@ mod libraries;
 mod listing;
 mod lowering;
 mod merging;
+mod merging_in_splits;
 mod own_order;
 mod php;
 mod pipelining;

@@ -14,7 +14,7 @@ use crate::{BINARY, NODE, PATIENCE, assert_has, one_node, redis, three_nodes};
 
 const CENTRAL: &str = "central-1";
 const WEST: &str = "west-1";
-const OWNER_MISSING: &str = "-UNAVAILABLE a merge needs most owners";
+const OWNER_MISSING: &str = "-UNAVAILABLE too few owners of the guest's cart";
 
 #[test]
 fn a_merge_moves_lines_and_details_and_a_retry_moves_nothing_more() -> Result<()> {
@@ -148,10 +148,52 @@ fn attempts_that_race_through_every_node_merge_once() -> Result<()> {
     Ok(())
 }
 
-/// The west's merge is under way when the split comes, and the east's reads another quantity. Only the large side
-/// can begin a merge during the split.
 #[test]
 fn merges_on_both_sides_of_a_split_count_each_unit_once() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let (mut east, mut west) = (
+        redis(&cluster)?,
+        Redis::connect(cluster.node("west-1").redis_addr)?,
+    );
+    east.pipeline(&[
+        "HINCRBY ada mug 100",
+        "HINCRBY guest mug 2",
+        "HSET guest pen 3 note gift",
+    ])?;
+    cluster.wait_for("west to have the guest's cart", |cluster| {
+        let copies = cluster.client(NODE).replicas("carts/guest")?;
+        anyhow::ensure!(
+            copies
+                .iter()
+                .all(|(_, items)| *items == json!({"mug": 2, "pen": 3}))
+        );
+        Ok(())
+    })?;
+    cluster.cut_off(&cluster.names_in("west"))?;
+    east.call("HINCRBY guest mug 10")?;
+    assert_has(east.say("CART.MERGE ada guest ID one-login")?, "[:0 ");
+    assert_has(
+        west.say("CART.MERGE ada guest ID another-login W 1")?,
+        "[:1 ",
+    );
+    cluster.heal()?;
+    cluster.settle()?;
+    for redis in [&mut east, &mut west] {
+        for (cart, expected) in [("ada", "[mug :112 note gift pen :3]]"), ("guest", " []]")] {
+            let from_all_owners = wait_for("a read that is not degraded", PATIENCE, || {
+                let reply = redis.say(&format!("CART.GET {cart} R 3"))?;
+                anyhow::ensure!(reply.starts_with("[:0 "));
+                Ok(reply)
+            })?;
+            assert_has(from_all_owners, expected);
+        }
+    }
+    Ok(())
+}
+
+/// The west's merge is under way when the split comes, and the east's reads another quantity.
+#[test]
+fn a_merge_that_a_split_cuts_short_is_finished_on_both_sides_and_counts_once() -> Result<()> {
     let mut cluster = three_nodes_and_a_rigged_disk(CENTRAL)?;
     let (mut east, mut west) = (
         redis(&cluster)?,
@@ -179,7 +221,7 @@ fn merges_on_both_sides_of_a_split_count_each_unit_once() -> Result<()> {
         "CART.MERGE ada guest ID another-login W 1",
     ];
     assert_has(east.say(merges[0])?, "[:0 ");
-    assert_has(west.say(merges[1])?, OWNER_MISSING);
+    assert_has(west.say(merges[1])?, "[:1 ");
     assert_eq!(east.say("HGETALL guest")?, "[]");
     assert_eq!(east.say("HGETALL ada")?, "[mug 112 note gift pen 3]");
     cluster.heal()?;
@@ -222,10 +264,10 @@ fn a_merge_into_a_full_cart_is_refused_and_moves_nothing() -> Result<()> {
     Ok(())
 }
 
-/// Gives the first answer other than that an owner is missing, which one may seem to be just after it is back.
+/// Gives a strict merge's first answer other than that an owner is missing, which one may seem to be just after it is back.
 fn merge_when_all_are_back(redis: &mut Redis, command: &str) -> Result<String> {
     wait_for("a merge", PATIENCE, || {
-        let reply = redis.say(command)?;
+        let reply = redis.say(&format!("{command} STRICT"))?;
         anyhow::ensure!(!reply.starts_with(OWNER_MISSING), "{reply}");
         Ok(reply)
     })
@@ -435,10 +477,10 @@ fn write_alone(cluster: &Cluster, node: &str, context: &Value, change: Value) ->
         .map(drop)
 }
 
-/// The merge may be refused.
-fn try_to_merge(cluster: &Cluster, node: &str, shopper: &str) -> Result<()> {
+/// So can this.
+fn merge_alone(cluster: &Cluster, node: &str, shopper: &str) -> Result<()> {
     let path = format!("/v1/carts/{shopper}/merge-from/guest?w=1");
-    cluster.client(node).send("POST", &path, &[], &[])?;
+    cluster.client(node).send("POST", &path, &[], &[])?.json()?;
     Ok(())
 }
 
@@ -458,6 +500,10 @@ fn in_the_end(cluster: &mut Cluster, shopper: &str) -> Result<Value> {
     cluster.wait_for("the owners to agree", |cluster| {
         let copies = cluster.client(NODE).replicas("carts/guest")?;
         anyhow::ensure!(copies.len() == 3 && copies.iter().all(|(_, copy)| *copy == copies[0].1));
+        // A copy whose lines were moved shows the same as one whose lines were removed.
+        let path = "/v1/admin/replicas/carts/guest";
+        let stored = cluster.client(NODE).send("GET", path, &[], &[])?.json()?;
+        anyhow::ensure!(stored["agree"] == true);
         let path = format!("/v1/carts/{shopper}/merge-from/guest?w=3&strict=true");
         cluster.client(NODE).send("POST", &path, &[], &[])?.json()?;
         strict_read(cluster, shopper)
@@ -473,7 +519,7 @@ fn a_merge_in_a_cut_does_not_bring_back_what_the_guest_removed() -> Result<()> {
         &context,
         json!({"op": "remove", "item": "mug"}),
     )?;
-    try_to_merge(&cluster, WEST, "ada")?;
+    merge_alone(&cluster, WEST, "ada")?;
     let cart = in_the_end(&mut cluster, "ada")?;
     assert_eq!(
         cart["items"],
@@ -492,8 +538,8 @@ fn merges_on_both_sides_of_a_cut_count_a_line_once() -> Result<()> {
         &context,
         json!({"op": "set", "item": "mug", "quantity": 3}),
     )?;
-    try_to_merge(&cluster, WEST, "ada")?;
-    try_to_merge(&cluster, NODE, "ada")?;
+    merge_alone(&cluster, WEST, "ada")?;
+    merge_alone(&cluster, NODE, "ada")?;
     let cart = in_the_end(&mut cluster, "ada")?;
     assert_eq!(
         cart["items"],
@@ -518,7 +564,7 @@ fn a_merge_in_a_cut_keeps_the_details_that_it_has_not_seen() -> Result<()> {
         &context,
         json!({"op": "set", "item": "pen", "quantity": 2}),
     )?;
-    try_to_merge(&cluster, WEST, "ada")?;
+    merge_alone(&cluster, WEST, "ada")?;
     let cart = in_the_end(&mut cluster, "ada")?;
     assert_eq!(cart["items"]["pen"], 2);
     assert_eq!(
@@ -530,10 +576,11 @@ fn a_merge_in_a_cut_keeps_the_details_that_it_has_not_seen() -> Result<()> {
 
 /// Two merges that merely overlap do the same. The cut makes it certain.
 #[test]
-fn a_guests_line_is_merged_into_only_one_cart() -> Result<()> {
+fn strict_merges_move_a_guests_line_into_only_one_cart() -> Result<()> {
     let (mut cluster, _) = with_a_guest_and_a_cut()?;
-    try_to_merge(&cluster, WEST, "ada")?;
-    try_to_merge(&cluster, NODE, "bob")?;
+    let mut west = Redis::connect(cluster.node(WEST).redis_addr)?;
+    assert_has(west.say("CART.MERGE ada guest W 1 STRICT")?, OWNER_MISSING);
+    merge_alone(&cluster, NODE, "bob")?;
     let carts = [
         in_the_end(&mut cluster, "ada")?,
         in_the_end(&mut cluster, "bob")?,
@@ -562,13 +609,7 @@ fn a_merge_that_is_retried_with_its_key_leaves_what_the_guest_has_added_since() 
 
 /// The removal is on one owner alone, and the other two make a quorum without it.
 #[test]
-#[should_panic = "the merge brought back a removed item"]
-fn a_merge_beside_a_cut_does_not_bring_back_what_the_guest_removed_beyond_it() {
-    let items = merge_beside_a_removal().unwrap();
-    assert_eq!(items, json!({}), "the merge brought back a removed item");
-}
-
-fn merge_beside_a_removal() -> Result<Value> {
+fn a_merge_beside_a_cut_does_not_bring_back_what_the_guest_removed_beyond_it() -> Result<()> {
     let (mut cluster, context) = with_a_guest_and_a_cut()?;
     write_alone(
         &cluster,
@@ -576,8 +617,9 @@ fn merge_beside_a_removal() -> Result<Value> {
         &context,
         json!({"op": "remove", "item": "mug"}),
     )?;
-    try_to_merge(&cluster, NODE, "ada")?;
-    Ok(in_the_end(&mut cluster, "ada")?["items"].take())
+    merge_alone(&cluster, NODE, "ada")?;
+    assert_eq!(in_the_end(&mut cluster, "ada")?["items"], json!({}));
+    Ok(())
 }
 
 #[test]

@@ -73,7 +73,7 @@ impl Inspection {
             return;
         }
         owner.copy = page.and_then(|page| {
-            let row = Arc::new(Row::decode(&page.row).ok()?);
+            let row = Arc::new(Row::decode(&page.row).ok()?.hiding_moves().into_owned());
             Some(
                 answer(
                     &self.read,

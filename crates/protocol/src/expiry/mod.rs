@@ -20,6 +20,9 @@
 //! `coordinator/expiring.rs` carries verdicts out, `store/deadlines.rs` keeps the notes in an index of deadlines, and
 //! `background/sweep.rs` has carts destroyed. `model.rs` shows that each rule for hiding is needed, and
 //! `horizon/model.rs` each rule for destroying.
+//!
+//! The lines that a merge has [moved](cartwheel_causal::Moves) take the same two steps. Reads hide them, and the sweep corrects the
+//! merge if a write that it missed turns up, and destroys them once none can.
 
 mod clocks;
 mod emptyings;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use cartwheel_causal::{Change, Row, STRING_FIELD, Span, Timestamp};
+use cartwheel_causal::{Change, MOVES_FIELD, Row, STRING_FIELD, Span, Timestamp};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -27,8 +27,8 @@ pub(super) const PAST: &[u8] = b"\xffj";
 pub(super) const FIELDS: [&[u8]; 8] = [
     DATING, DEADLINE, DESTROYED, SIGHTING, PIN, LAPSE, IDLE, PAST,
 ];
-/// The fields that [`may_have_expired`] looks at.
-pub(crate) const REPORTED_FIELDS: [&[u8]; 3] = [DATING, DEADLINE, LAPSE];
+/// The fields that [`may_have_expired`] looks at, and the one that hides moved lines.
+pub(crate) const REPORTED_FIELDS: [&[u8]; 4] = [DATING, DEADLINE, LAPSE, MOVES_FIELD];
 
 /// Whether a field is expiry's own, and holds nothing that a client wrote.
 #[inline]
@@ -36,7 +36,7 @@ pub fn is_expiry_field(field: &[u8]) -> bool {
     field > STRING_FIELD
 }
 
-/// Whether a row has, or has had, a deadline. This is all that other rows pay for expiry.
+/// Whether a row has, or has had, a deadline, or has lines that a merge has moved. This is all that other rows pay for expiry.
 #[inline]
 pub(crate) fn is_involved(row: &Row) -> bool {
     row.last_field().is_some_and(is_expiry_field)

@@ -1,6 +1,7 @@
 //! What a coordinator does when a read finds a cart that has, or has had, a deadline.
 
-use cartwheel_causal::{Change, Row, Timestamp};
+use cartwheel_causal::{Change, Moves, Row, Timestamp};
+use cartwheel_ring::Key;
 
 use super::records::{DESTROYED, FIELDS, Record, shown_expiries};
 use super::timeline::Timeline;
@@ -39,6 +40,8 @@ pub(crate) enum Verdict {
 /// A write that must be saved before a read is answered.
 pub(crate) struct Ending {
     pub changes: Vec<Change>,
+    /// The deltas that must be saved before it, one by one from the last, to correct this cart's merges.
+    pub first: Vec<(Key, Row)>,
     /// Whether it destroys a cart that has expired, and then whether any line outlives that.
     pub survivors: Option<bool>,
 }
@@ -48,6 +51,7 @@ impl Ending {
     fn merging(row: Row) -> Self {
         Self {
             changes: vec![Change::Graft(row.into())],
+            first: Vec::new(),
             survivors: None,
         }
     }
@@ -78,9 +82,11 @@ pub(crate) fn judge(findings: &Findings) -> Verdict {
     if findings.is_degraded {
         // It saves nothing, so one note is enough to keep the write that follows it from renewing a line that has expired.
         let wary = Timeline::at(row, now, &|end| witnesses.noted_by_any(end));
+        let moment = wary.moment(clocks);
         let moment = Moment {
+            hidden_in_doubt: Some(Box::new(moment.hidden)),
             hidden: timeline.moment(clocks).hidden,
-            ..wary.moment(clocks)
+            ..moment
         };
         return Verdict::Show(wary.shown(), moment);
     }
@@ -88,7 +94,7 @@ pub(crate) fn judge(findings: &Findings) -> Verdict {
     let save = |ending| Verdict::SaveFirst(ending, timeline.shown(), timeline.moment(clocks));
 
     if findings.evidence == Evidence::Sweep {
-        return sweep(findings).map_or_else(show, save);
+        return (sweep_moves(findings).or_else(|| sweep(findings))).map_or_else(show, save);
     }
     let records = || row.only_fields(FIELDS.into_iter());
     if let Some(lapse) = timeline.missing_lapse() {
@@ -121,6 +127,24 @@ fn may_be_unsaved(findings: &Findings, expiry: &Row) -> bool {
     findings.missed_a_holder || findings.copies.iter().any(|copy| !copy.covers(expiry))
 }
 
+/// Corrects the merges that have moved this cart's lines, or closes them once none can have missed a write.
+fn sweep_moves(findings: &Findings) -> Option<Ending> {
+    let moves = Moves::of(findings.row);
+    let (mut first, mut parts) = (Vec::new(), Vec::new());
+    for correction in moves.corrections() {
+        first.extend(Key::from_bytes(&correction.cart).zip(Some(correction.taking)));
+        first.extend(Key::from_bytes(&correction.guest).zip(Some(correction.chosen)));
+        parts.push(correction.taken);
+    }
+    if moves.last_made()? < findings.horizon {
+        parts.push(moves.closing());
+    }
+    (!parts.is_empty()).then(|| Ending {
+        first,
+        ..Ending::merging(Row::merge_all(&mut parts))
+    })
+}
+
 /// The next thing that a sweep has to do to a cart.
 fn sweep(findings: &Findings) -> Option<Ending> {
     let Findings { row, horizon, .. } = *findings;
@@ -134,6 +158,7 @@ fn sweep(findings: &Findings) -> Option<Ending> {
     let dating = timeline.dating(findings.clocks.filter(|clocks| clocks.agree)?)?;
     Some(Ending {
         changes: vec![dating.assigning()],
+        first: Vec::new(),
         survivors: None,
     })
 }

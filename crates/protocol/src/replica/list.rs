@@ -124,7 +124,7 @@ fn live_key(scanned: Scanned, space: Space, now: Timestamp) -> Option<LiveKey> {
         return None;
     }
     let key_type = match Row::decode(scanned.encoded) {
-        Ok(row) => Some(row.key_type()?).filter(|_| !may_have_expired(&row, now)),
+        Ok(row) => Some(row.hiding_moves().key_type()?).filter(|_| !may_have_expired(&row, now)),
         // The read will find the damage.
         Err(_) => None,
     };

@@ -11,7 +11,7 @@ use cartwheel_ring::{Key, Layout};
 
 use super::{Store, StoreUnavailable, layout, read_all};
 use crate::Map;
-use crate::expiry::{Note, StoredNote, falls_due, note_after_merge, shown_expiries};
+use crate::expiry::{DEADLINE, Note, StoredNote, falls_due, note_after_merge, shown_expiries};
 
 /// Stored in front of a note's dots, which may be none. A note of the whole copy is stored as no bytes.
 const DOTS: u8 = 1;
@@ -33,6 +33,8 @@ pub(super) struct DeadlineIndex {
     filling: Option<Timestamp>,
     in_flight: Option<Timestamp>,
     stored: Option<Timestamp>,
+    /// Whether it may have had an entry for anything but a merge's moves, since the disk was opened.
+    has_had_deadlines: bool,
     /// The carts whose expiry is not yet on the disk, each with the batch that has it.
     unsynced_expiries: Map<Key, u64>,
     /// When the disk was last salvaged, or moved to another machine. An entry may then have gone back to before its note
@@ -68,6 +70,8 @@ impl Store {
             let old_note = |old_due| Ok(self.stored_note(key, old_due)?.dots(old));
             notes.push((due, note_after_merge(clock, &old_dues, due, old_note)?));
         }
+        self.deadlines.has_had_deadlines |=
+            !dues.is_empty() && (!new.has_moves() || new.has_line(DEADLINE));
         for old_due in old_dues.iter().filter(|due| !dues.contains(due)) {
             self.drop_entry(key, *old_due);
         }
@@ -178,6 +182,10 @@ impl Store {
         self.deadlines.stored
     }
 
+    pub fn may_have_deadlines(&self) -> bool {
+        self.deadlines.has_had_deadlines && self.earliest_due().is_some()
+    }
+
     /// Begins a sweep, which takes on every entry that is on the disk now.
     pub fn take_earliest_due(&mut self) -> Option<Timestamp> {
         self.deadlines.stored.take()
@@ -213,6 +221,7 @@ impl Store {
             .due_from(&DueCursor::at(Timestamp(0)), 1)?
             .pop()
             .map(|due| due.time);
+        self.deadlines.has_had_deadlines = self.deadlines.stored.is_some();
         if is_salvaged {
             self.distrust_notes();
         }

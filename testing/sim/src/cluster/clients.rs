@@ -111,17 +111,22 @@ impl Cluster {
 
     /// Asks a running node for a page of keys, and waits for the answer.
     pub fn list(&mut self, host: Host, list: List) -> Result<Listed, Refusal> {
-        self.drive(host, |node, now| {
-            node.request(now, Ticket(LISTING), Request::List(list))
-        });
-        self.run_until(seconds(60), |cluster| {
-            cluster.clients.listing_reply.is_some()
-        });
-        match self.clients.listing_reply.take() {
+        match self.ask_unrecorded(host, Request::List(list)) {
             Some(Reply::Listed(listed)) => Ok(listed),
             Some(Reply::Refused(refusal)) => Err(refusal),
             other => panic!("{list:?} was answered with {other:?}"),
         }
+    }
+
+    /// Makes a request that the history has no operation for, and waits for the answer. Nothing checks it but the story.
+    pub fn ask_unrecorded(&mut self, host: Host, request: Request) -> Option<Reply> {
+        self.drive(host, |node, now| {
+            node.request(now, Ticket(LISTING), request)
+        });
+        self.run_until(seconds(60), |cluster| {
+            cluster.clients.listing_reply.is_some()
+        });
+        self.clients.listing_reply.take()
     }
 
     pub fn operation(&self, id: OperationId) -> &Operation {

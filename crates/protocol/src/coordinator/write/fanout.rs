@@ -193,6 +193,10 @@ impl Fanout {
             .map(|target| target.node)
     }
 
+    pub fn is_on_w_disks(&self) -> bool {
+        self.acknowledged().count() >= self.order.w
+    }
+
     pub fn laggards(&mut self) -> Laggards {
         let owners = self.targets[..self.owners.len()].iter();
         let behind = owners.filter(|owner| !owner.is_acknowledged_as_owner());
@@ -291,6 +295,15 @@ impl Fanout {
             *as_owner &= acknowledgement.owners == Some(digest);
         } else if acknowledgement.stamp.sent >= holding.until {
             *target = Target::new(from, local.now, allowance);
+        }
+    }
+
+    /// Starts over with a node that does not have the delta yet.
+    pub fn send_again(&mut self, now: Time, node: NodeId) {
+        let allowance = self.time_to_send();
+        let is_awaited = |target: &&mut Target| target.node == node && target.holding().is_none();
+        if let Some(target) = self.targets.iter_mut().find(is_awaited) {
+            *target = Target::new(node, now, allowance);
         }
     }
 

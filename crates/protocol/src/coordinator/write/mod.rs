@@ -38,7 +38,7 @@ use super::writers::{self, Destination, WriteConvoys, Writer};
 use super::{Progress, Unwanted};
 use crate::local::Local;
 use crate::marks::RelayNews;
-use crate::message::{Grant, Id, ReplicaRequest, ReplicaResponse, Size, Stamp};
+use crate::message::{Decline, Grant, Id, ReplicaRequest, ReplicaResponse, Size, Stamp};
 use crate::timing::write::{LINGER, RECHECK};
 use crate::{Refusal, Reply, Time, Traffic, expiry};
 
@@ -71,6 +71,15 @@ impl Replicas {
                         },
                         id,
                     );
+                }
+            }
+            ReplicaResponse::Declined {
+                id,
+                reason: Decline::Moved,
+            } => {
+                for size in [Size::Medium, Size::Large] {
+                    self.windows
+                        .acknowledged(local, Stream { to: from, size }, id);
                 }
             }
             ReplicaResponse::Probed { stamp, can_write } => {
@@ -272,7 +281,7 @@ impl Writing {
                 },
             ) => storing.fanout.confirmed(local, from, acknowledgement),
             (Stage::Storing(storing), ReplicaResponse::Declined { reason, .. }) => {
-                storing.fanout.declined(from, reason)
+                storing.declined(local.now, from, reason)
             }
             _ => {}
         }

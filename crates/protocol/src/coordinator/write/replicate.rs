@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cartwheel_causal::{Field, Row};
+use cartwheel_ring::NodeId;
 use smallvec::SmallVec;
 
 use super::Replicas;
@@ -13,7 +14,7 @@ use crate::Time;
 use crate::coordinator::writers::Packed;
 use crate::idempotency::IdempotencyRecord;
 use crate::local::Local;
-use crate::message::{Id, ReplicaRequest, StoreRequest};
+use crate::message::{Decline, Id, ReplicaRequest, StoreRequest};
 use crate::report::{ReportWanted, report};
 use crate::store::Parcel;
 
@@ -23,6 +24,7 @@ pub(super) struct Storing {
     parcel: Parcel,
     records: Vec<IdempotencyRecord>,
     issuers_dead: Row,
+    follows_merge: Option<bool>,
     /// Those of them that are not dead on some replica which has the delta.
     pub not_dead: Row,
     pub fanout: Fanout,
@@ -85,6 +87,7 @@ impl Storing {
             parcel,
             records,
             issuers_dead,
+            follows_merge: None,
             not_dead: Row::default(),
             fanout,
             report,
@@ -106,6 +109,16 @@ impl Storing {
         }
     }
 
+    pub fn declined(&mut self, now: Time, from: NodeId, reason: Decline) {
+        if reason == Decline::Moved {
+            self.follows_merge
+                .get_or_insert(!self.fanout.is_on_w_disks());
+            self.fanout.send_again(now, from);
+        } else {
+            self.fanout.declined(from, reason);
+        }
+    }
+
     pub fn advance(&mut self, local: &mut Local, replicas: &mut Replicas) -> Tally {
         let report = self.report.as_ref().map(|(_, wanted)| wanted);
         let revoke = self.fanout.leases_to_revoke(local);
@@ -117,6 +130,7 @@ impl Storing {
                 report: report.cloned(),
                 records: self.records.clone(),
                 is_needed,
+                follows_merge: self.follows_merge,
                 revoke: revoke.clone(),
                 issuers_dead: self.issuers_dead.clone(),
                 twins: None,

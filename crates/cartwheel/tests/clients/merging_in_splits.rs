@@ -1,0 +1,119 @@
+//! A merge is saved on either side of a split, and the store corrects it afterwards without being asked.
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::{Cluster, Spec};
+use serde_json::{Value, json};
+
+use crate::{BINARY, NODE, assert_has, redis};
+
+fn six_nodes() -> Result<Cluster> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        ..Spec::new(BINARY)
+    })?;
+    cluster.settle()?;
+    Ok(cluster)
+}
+
+/// Every owner gets two mugs and a hat. Gives the cart's context.
+fn fill_guest(cluster: &Cluster) -> Result<Value> {
+    let mut http = cluster.client(NODE);
+    http.add("guest?w=3", "mug", 2)?.json()?;
+    http.add("guest?w=3", "hat", 1)?.json()?;
+    Ok(http.cart("guest")?.json()?["context"].take())
+}
+
+fn merge(cluster: &Cluster, node: &str, shopper: &str) -> Result<Value> {
+    let path = format!("/v1/carts/{shopper}/merge-from/guest");
+    cluster.client(node).send("POST", &path, &[], &[])?.json()
+}
+
+fn wait_for_items(cluster: &mut Cluster, key: &str, items: Value) -> Result<()> {
+    cluster.wait_for("the cart to be right", |cluster| {
+        let path = format!("{key}?strict=true&r=3");
+        let cart = cluster.client(NODE).cart(&path)?.json()?;
+        ensure!(cart["items"] == items, "{key} has {}", cart["items"]);
+        Ok(())
+    })
+}
+
+#[test]
+fn two_sides_merge_into_two_carts_and_both_keep_what_was_not_removed() -> Result<()> {
+    let mut cluster = six_nodes()?;
+    let context = fill_guest(&cluster)?;
+    cluster.cut_off(&cluster.names_in("west"))?;
+    let removal = json!({"op": "remove", "item": "hat"});
+    (cluster.client(NODE).change("guest", &context, removal)?).json()?;
+    assert_eq!(merge(&cluster, "west-1", "ada")?["degraded"], true);
+    merge(&cluster, NODE, "bob")?;
+    let mut west = cluster.client("west-1");
+    assert_eq!(
+        west.cart("ada")?.json()?["items"],
+        json!({"hat": 1, "mug": 2})
+    );
+    assert_eq!(west.cart("guest")?.json()?["items"], json!({}));
+    west.add("guest", "mug", 7)?.json()?;
+    cluster.heal()?;
+    wait_for_items(&mut cluster, "ada", json!({"mug": 2}))?;
+    wait_for_items(&mut cluster, "bob", json!({"mug": 2}))?;
+    wait_for_items(&mut cluster, "guest", json!({"mug": 7}))
+}
+
+/// Every owner of the guest's cart is in reach of the merge. Only the fallbacks that have the removal are not.
+#[test]
+fn a_merge_follows_a_removal_that_only_fallbacks_have() -> Result<()> {
+    let mut cluster = six_nodes()?;
+    let owners = cluster.owners("carts/guest")?;
+    let mut fallbacks = cluster.names();
+    fallbacks.retain(|name| !owners.contains(name));
+    fallbacks.truncate(2);
+    let context = fill_guest(&cluster)?;
+    cluster.cut_off(&fallbacks)?;
+    let removal = json!({"op": "remove", "item": "mug"});
+    let mut beyond = cluster.client(&fallbacks[0]);
+    beyond.change("guest", &context, removal)?.json()?;
+    merge(&cluster, &owners[0], "ada")?;
+    for owner in &owners {
+        cluster.kill(owner)?;
+        cluster.restart(owner)?;
+    }
+    cluster.heal()?;
+    wait_for_items(&mut cluster, "ada", json!({"hat": 1}))
+}
+
+/// With a data center down no move can be closed, so the guest's row has its lines throughout.
+#[test]
+fn moved_lines_show_to_no_command_and_no_command_takes_them_from_the_shopper() -> Result<()> {
+    let mut cluster = six_nodes()?;
+    let context = fill_guest(&cluster)?;
+    let mut redis = redis(&cluster)?;
+    redis.call("HSET guest note gift tea 9")?;
+    let west = cluster.names_in("west");
+    west.iter().try_for_each(|node| cluster.kill(node))?;
+    merge(&cluster, NODE, "ada")?;
+    let mut other = crate::redis(&cluster)?;
+    for (command, answer) in [
+        ("EXISTS guest", ":0"),
+        ("SCAN 0 COUNT 1000", "[0 [ada]]"),
+        ("HINCRBY guest mug 1", ":1"),
+        ("HINCRBY guest note 4", ":4"),
+        ("HINCRBY guest hat -1", ":-1"),
+        ("HSET guest tea 1", ":1"),
+        ("HGETALL guest", "[hat -1 mug 1 note 4 tea 1]"),
+        ("HDEL guest mug", ":1"),
+        ("DEL guest", ":1"),
+    ] {
+        assert_eq!(other.say(command)?, answer, "{command}");
+    }
+    redis.call("SET guest text")?;
+    assert_has(redis.say("HINCRBY guest mug 1")?, "-WRONGTYPE");
+    redis.call("DEL guest")?;
+    let tidying = json!({"op": "clear"});
+    (cluster.client(NODE).change("guest", &context, tidying)?).json()?;
+    west.iter().try_for_each(|node| cluster.restart(node))?;
+    cluster.settle()?;
+    // A merge makes any correction that is due.
+    merge(&cluster, NODE, "ada")?;
+    assert_eq!(redis.say("HGETALL ada")?, "[hat 1 mug 2 note gift tea 9]");
+    Ok(())
+}

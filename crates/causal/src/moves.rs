@@ -1,0 +1,415 @@
+//! Where a guest's lines went, and taking back those that the guest had removed out of the merge's sight.
+//!
+//! A merge that ended the guest's dots could never learn of a removal that it had missed, since that ends the same dots. So it
+//! leaves them live, and saves a **move** beside them: these dots went to that cart, as those dots. Reads [hide](Row::hiding_moves)
+//! moved dots and contexts omit them, so only a writer who did not know of the move can still change them.
+//!
+//! ```text
+//! west    0..2 "mug"   2..3 "hat"   move of 0..3 to ada        the guest shows nothing
+//! east    0..2 "mug"   2..3 dead
+//! both    0..2 "mug"   2..3 dead    move of 0..3 to ada        ada's hat is taken back
+//! ```
+//!
+//! A [`Correction`] takes back what a graft of those dots would no longer bring. It never adds anything, and depends on nothing
+//! but the guest's row, so any node may make it any number of times. Once no earlier write can still turn up the moves are
+//! [closed](Moves::closing). Dead dots in the guest's row keep the rest of the books:
+//!
+//! | Dead there | Means |
+//! |---|---|
+//! | A dot of the graft | It is the shopper's for good: its move is closed, or the guest's line [ended only afterwards](Row::sparing_moved) |
+//! | A [`stub`] of such a dot | It is to be taken back from that cart, or has been |
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::dots::Dots;
+use crate::encoding::{Malformed, put, take};
+use crate::graft::{becomes_units, derived_actor, images};
+use crate::labels::Kind;
+use crate::{Assignment, Dot, Row, Span, Timestamp, details_of};
+
+/// The reserved field whose values are the moves. A read shows them, and the dots that they name, as superseded in it.
+pub const MOVES_FIELD: &[u8] = b"\xffm";
+/// Stored in front of a move, which is thus never a whole number.
+const TAG: u8 = b'm';
+/// The two kinds of [`stub`].
+const CHOSEN: &str = "cartwheel chosen";
+const TAKEN: &str = "cartwheel taken";
+/// A merge that finds so many open moves, or so many bytes in their lines, closes them. They are then corrected no further.
+const MOST_MOVES: usize = 16;
+const MOST_MOVED_BYTES: usize = 256 << 10;
+
+/// The open moves of one guest's row.
+pub struct Moves<'a> {
+    guest: &'a Row,
+    open: Vec<(Span, Move)>,
+}
+
+/// What one merge has moved.
+pub(crate) struct Move {
+    /// The keys of the two carts.
+    guest: Vec<u8>,
+    cart: Vec<u8>,
+    /// About when the merge was made. That decides only when the move is closed.
+    made: Timestamp,
+    /// The guest's dots, as dead.
+    dots: Row,
+    /// Those of the open moves that the merge knew of.
+    earlier: Row,
+    /// The dots that are live in the graft, [`without_values`].
+    brought: Row,
+    /// The same of those that are dead in it.
+    dropped: Row,
+}
+
+/// Three writes that take some moved units back. Each must be saved before the next is made.
+///
+/// Which units go may depend on what the row knows. So the choice is saved first, on a majority of the guest's owners, and
+/// the row must have been read from a majority. A node that takes over from one that crashed then chooses no others.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Correction {
+    /// The keys of the two carts.
+    pub guest: Vec<u8>,
+    pub cart: Vec<u8>,
+    /// For the guest's cart.
+    pub chosen: Row,
+    /// For the shopper's.
+    pub taking: Row,
+    /// For the guest's again.
+    pub taken: Row,
+}
+
+impl Row {
+    /// Whether a merge has left a move in this row that is not yet closed. Other rows pay one comparison for this.
+    #[inline]
+    pub fn has_moves(&self) -> bool {
+        self.last_field() >= Some(MOVES_FIELD) && self.has_line(MOVES_FIELD)
+    }
+
+    /// This row as a client is to see it, without what has been moved to other carts. The result must never be stored.
+    #[inline]
+    pub fn hiding_moves(&self) -> Cow<'_, Self> {
+        match self.has_moves() {
+            true => Cow::Owned(self.merge(&Moves::of(self).hidden().superseded_in(MOVES_FIELD))),
+            false => Cow::Borrowed(self),
+        }
+    }
+
+    /// The dots that [`Self::hiding_moves`] has hidden in this row, as dead.
+    #[inline]
+    pub fn hidden_by_moves(&self) -> Option<Self> {
+        (self.last_field() >= Some(MOVES_FIELD)).then(|| {
+            let part = self.only_fields([MOVES_FIELD].into_iter());
+            part.seen().without(&part.dead())
+        })
+    }
+
+    /// What a replica with this row must store together with a write that is not yet saved. It is nearly always nothing.
+    ///
+    /// A shop may tidy the guest's cart away after the login, with the context that it had before. That ends the same dots as a
+    /// removal which the merge missed. But a missed one was saved on nodes that did not have the move.
+    pub fn sparing_moved(&self, delta: &Self) -> Option<Self> {
+        if !self.has_moves() {
+            return None;
+        }
+        // A writer who knew of the move only repeats the ends that it has read. So does a merge, outside the lines that it sends.
+        let Moves { open, .. } = Moves::of(self);
+        let unknown = (open.iter()).filter(|(dot, _)| delta.runs_of(dot.lane.actor()).is_empty());
+        let moved = match delta.has_moves() {
+            true => among(&Moves::of(self).hidden(), &Moves::of(delta).hidden()),
+            false => self.and_twins(&union(unknown.map(|(_, it)| &it.dots))),
+        };
+        let ending = among(&among(self, &moved), &self.and_twins(&delta.ended()));
+        let source = &open.first()?.1.guest;
+        let spared = (ending.live_runs()).flat_map(|(label, span)| images(source, label, span));
+        let brought = union(open.iter().map(|(_, it)| &it.brought));
+        Some(among(&Self::killing(spared), &brought)).filter(|spared| !spared.is_empty())
+    }
+
+    fn and_twins(&self, dots: &Self) -> Self {
+        Self::killing(self.with_twins(&dots.spans().collect()).spans())
+    }
+
+    fn of_kinds(&self, is_wanted: impl Fn(Kind) -> bool) -> Self {
+        let runs = self.rewrite(|run| is_wanted(self.labels.kind(run.state)?).then_some(run));
+        self.with_runs_of(runs)
+    }
+
+    fn with_runs_of(&self, runs: Self) -> Self {
+        Self {
+            aliases: self.aliases.clone(),
+            ..runs
+        }
+    }
+}
+
+impl<'a> Moves<'a> {
+    pub fn of(guest: &'a Row) -> Self {
+        let stored = guest.assignments(MOVES_FIELD);
+        let open = stored.filter_map(|(dot, stored)| Some((dot, Move::decode(stored).ok()?)));
+        Self {
+            guest,
+            open: open.collect(),
+        }
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Move> + Clone {
+        self.open.iter().map(|(_, it)| it)
+    }
+
+    /// When the last of them was made. They may be closed once the row has every write that was saved by then.
+    pub fn last_made(&self) -> Option<Timestamp> {
+        self.all().map(|it| it.made).max()
+    }
+
+    /// The moves' own dots, those that they name, and the lowerings that saw nothing else.
+    pub(crate) fn hidden(&self) -> Row {
+        if self.open.is_empty() {
+            return Row::default();
+        }
+        let moved = self.guest.and_twins(&union(self.all().map(|it| &it.dots)));
+        let lowerings = self.guest.merge(&moved).idle_lowerings();
+        moved
+            .merge(&lowerings)
+            .merge(&Row::killing(self.open.iter().map(|(dot, _)| *dot)))
+    }
+
+    /// The delta that saves the moves again, with their lines.
+    pub(crate) fn repeating(&self) -> Row {
+        among(self.guest, &self.hidden())
+    }
+
+    /// Whether the next merge that moves anything will close them.
+    pub fn are_too_many(&self) -> bool {
+        self.open.len() >= MOST_MOVES || self.repeating().cart_bytes() > MOST_MOVED_BYTES
+    }
+
+    /// The delta that ends the moves and their lines. Whatever has not been taken back by then is the shopper's for good.
+    pub fn closing(&self) -> Row {
+        union(self.all().flat_map(|it| [&it.brought, &it.dropped])).merge(&self.hidden())
+    }
+
+    /// One for each cart that has something which it should not.
+    pub fn corrections(&self) -> Vec<Correction> {
+        let carts = BTreeSet::from_iter(self.all().map(|it| &it.cart[..]));
+        let corrections = carts.into_iter().filter_map(|cart| self.correction(cart));
+        corrections.collect()
+    }
+
+    /// The one for the cart with this key.
+    pub fn correction(&self, cart: &[u8]) -> Option<Correction> {
+        let moves = Vec::from_iter(self.all().filter(|it| it.cart == cart));
+        let (guest, dead) = (&moves.first()?.guest, self.guest.dead());
+        let given = given_but_for(CHOSEN, &moves, &dead);
+        let unfinished = given_but_for(TAKEN, &moves, &dead).without(&given).seen();
+        let taking = self.surplus(guest, &moves, &given).merge(&unfinished);
+        let stubs = |kind| Row::killing(taking.spans().map(|span| stub(kind, cart, span)));
+        (!taking.is_empty()).then(|| Correction {
+            guest: guest.clone(),
+            cart: cart.into(),
+            chosen: stubs(CHOSEN),
+            taking: taking.clone(),
+            taken: stubs(TAKEN),
+        })
+    }
+
+    /// The part of what some moves have `given` one cart that it should not have, as dead.
+    fn surplus(&self, source: &[u8], moves: &[&Move], given: &Row) -> Row {
+        let moved = union(moves.iter().map(|it| &it.dots));
+        let due = self.due(source, moves, &moved);
+        let grafted = moves.iter().flat_map(|it| [&it.brought, &it.dropped]);
+        let for_good = among(
+            &Row::merge_all(&mut Vec::from_iter(grafted.cloned())),
+            &self.guest.dead(),
+        );
+        let surplus = given.without(&due).without(&for_good);
+        if surplus.is_empty() {
+            return surplus;
+        }
+        // The shopper may lack what is hers, if a twin or a larger set was brought instead. That then stands in for it.
+        let lacking = due.merge(&for_good).without(given);
+        let stand_ins = surplus.lines().flat_map(|line| {
+            let count = lacking.quantity(line.field) + self.lowered_twice(line.field, &moved);
+            let units = surplus.only_fields([line.field].into_iter());
+            Vec::from_iter(Dots::from_iter(units.live_spans()).lowest(count).spans())
+        });
+        let values = lacking
+            .labels
+            .iter()
+            .filter(|it| it.kind == Kind::Superseded);
+        let values = given.only_fields(values.map(|it| it.field)).ended();
+        let surplus = surplus.without(&Row::killing(stand_ins)).without(&values);
+
+        // A line that keeps a unit keeps its price.
+        let left = given.without(&surplus);
+        let details = left.lines().map(|line| details_of(line.field));
+        let lost = Vec::from_iter(details.filter(|it| left.labels.states_of(it).is_empty()));
+        surplus
+            .without(&given.only_fields(lost.iter().map(|it| &it[..])))
+            .seen()
+    }
+
+    /// What grafts of the moved dots would bring, had they known all that the row knows now.
+    fn due(&self, source: &[u8], moves: &[&Move], moved: &Row) -> Row {
+        let live = self.guest.of_kinds(|kind| kind != Kind::Superseded);
+        let lines = live.without(&live.of_kinds(Kind::is_contents).without(moved));
+        let graft = |left_out: &Row| {
+            let graft = live.with_runs_of(lines.without(left_out)).graft(source);
+            graft.without(&graft.dead())
+        };
+        // Concurrent sets never add up. But a set does add to one that had been moved before it was.
+        let sets = lines.of_kinds(|kind| kind == Kind::Assignment);
+        let mut fields_by_order = BTreeMap::<Dots, Vec<&[u8]>>::new();
+        let each =
+            (sets.live_runs()).flat_map(|(label, run)| run.dots().map(move |it| (label, it)));
+        for (label, Dot { lane, counter }) in each {
+            let span = Span {
+                lane,
+                start: counter,
+                end: counter + 1,
+            };
+            let before = moves.iter().filter(|it| it.dots.has_seen_any(span));
+            let after = moves.iter().filter(|it| it.earlier.has_seen_any(span));
+            let others = union((before.map(|it| &it.earlier)).chain(after.map(|it| &it.dots)));
+            let others = Dots::from_iter(others.without(&Row::killing([span])).spans());
+            if !others.is_empty() {
+                fields_by_order.entry(others).or_default().push(label.field);
+            }
+        }
+        let mut parts = Vec::from_iter(fields_by_order.into_iter().map(|(others, fields)| {
+            graft(&among(&sets, &Row::killing(others.spans()))).only_fields(fields.into_iter())
+        }));
+        parts.push(graft(&Row::default()));
+        // A graft brings a zero only if its line has nothing else, and another move may have brought more of that line.
+        parts.extend(moves.iter().map(|it| {
+            let alone = graft(&lines.without(&it.dots));
+            let zeros = alone.lines().filter(|line| line.sum() == Some(0));
+            alone.only_fields(zeros.map(|line| line.field))
+        }));
+        Row::merge_all(&mut parts)
+    }
+
+    /// A lowering may have seen both moved units and others. This is how much is taken from each, and is owed only once.
+    fn lowered_twice(&self, field: &[u8], moved: &Row) -> u64 {
+        let line = self.guest.only_fields([field].into_iter());
+        let line = line.of_kinds(|kind| kind != Kind::Superseded);
+        let tickets = line.of_kinds(|kind| !kind.is_contents()).without(moved);
+        let others = line.of_kinds(Kind::is_contents).without(moved);
+        let lowered_without = |left_out: &Row| {
+            let part = line.without(left_out);
+            let quantity = |part| line.with_runs_of(part).quantity(field);
+            quantity(part.without(&tickets)).saturating_sub(quantity(part))
+        };
+        let owed_by_moved = lowered_without(&Row::default()).saturating_sub(lowered_without(moved));
+        lowered_without(&others).saturating_sub(owed_by_moved)
+    }
+}
+
+/// What some moves to one cart have brought, and none has dropped, less what has a stub of this kind.
+fn given_but_for(kind: &str, moves: &[&Move], dead: &Row) -> Row {
+    let dead = Dots::from_iter(dead.spans());
+    let mut gone = Vec::new();
+    for it in moves {
+        gone.extend(it.dropped.spans());
+        for span @ Span { lane, .. } in it.brought.spans() {
+            gone.extend(
+                (dead.within(stub(kind, &it.cart, span))).map(|stub| Span { lane, ..stub }),
+            );
+        }
+    }
+    let mut brought = Vec::from_iter(moves.iter().map(|it| it.brought.clone()));
+    Row::merge_all(&mut brought).without(&Row::killing(gone))
+}
+
+/// A row with each span in its field: live if it is units, and otherwise superseded.
+fn without_values<'a>(runs: impl Iterator<Item = (&'a [u8], bool, Span)>) -> Row {
+    let row = |(field, is_units, span)| match is_units {
+        true => Row::live(field, span),
+        false => Row::superseding(field, span),
+    };
+    Row::merge_all(&mut Vec::from_iter(runs.map(row)))
+}
+
+/// The dots that say how far these have been taken back from a cart. Two carts can have the same dots of a graft.
+fn stub(kind: &str, cart: &[u8], span: Span) -> Span {
+    let actor = derived_actor(kind, cart, span.lane.actor().lane(0).0, None);
+    Span {
+        lane: actor.lane(span.lane.number()),
+        ..span
+    }
+}
+
+fn union<'a>(rows: impl Iterator<Item = &'a Row>) -> Row {
+    Row::merge_all(&mut Vec::from_iter(rows.map(Row::seen)))
+}
+
+/// The part of a row that is among some dots.
+pub(crate) fn among(row: &Row, dots: &Row) -> Row {
+    row.without(&row.without(dots))
+}
+
+/// Whether two sets of dots have one in common.
+pub(crate) fn meet(one: &Row, other: &Row) -> bool {
+    one.without(other).runs != one.runs
+}
+
+/// `move = tag (length key){2} (length row){4}`. Its time is that of the assignment.
+impl Move {
+    /// The move of `lines` from the cart with the key `guest`, by a merge that knows of `earlier` ones.
+    pub fn new(guest: &[u8], cart: &[u8], lines: &Row, earlier: &Moves, made: Timestamp) -> Self {
+        let graft = lines.graft(guest);
+        let all = (lines.live_runs()).flat_map(|(label, span)| {
+            images(guest, label, span)
+                .into_iter()
+                .map(move |it| (label, it))
+        });
+        let dropped =
+            without_values(all.map(|(label, span)| (label.field, becomes_units(label), span)));
+        let brought =
+            (graft.live_runs()).map(|(it, span)| (it.field, it.kind == Kind::Units, span));
+        Self {
+            guest: guest.into(),
+            cart: cart.into(),
+            made,
+            dots: lines.seen(),
+            earlier: union(earlier.all().map(|it| &it.dots)),
+            brought: without_values(brought),
+            dropped: among(&dropped, &graft.dead()),
+        }
+    }
+
+    /// The same move, if its graft drops only some of the dots that it could.
+    pub fn dropping_only(self, dots: &Row) -> Self {
+        let dropped = among(&self.dropped, dots);
+        Self { dropped, ..self }
+    }
+
+    /// The row that has this move at a dot.
+    pub fn at(&self, dot: Span) -> Row {
+        let rows = [&self.dots, &self.earlier, &self.brought, &self.dropped].map(Row::encode);
+        let mut value = vec![TAG];
+        for part in [&self.guest, &self.cart].into_iter().chain(&rows) {
+            put(&mut value, part.len() as u64);
+            value.extend(part);
+        }
+        let (timestamp, value) = (self.made, &value[..]);
+        Row::assigning(MOVES_FIELD, Assignment { timestamp, value }, dot)
+    }
+
+    fn decode(stored: Assignment) -> Result<Self, Malformed> {
+        let mut rest = stored.value.strip_prefix(&[TAG]).ok_or(Malformed)?;
+        let mut part = || {
+            let length = take(&mut rest)?.try_into().or(Err(Malformed))?;
+            rest.split_off(..length).ok_or(Malformed)
+        };
+        Ok(Self {
+            guest: part()?.into(),
+            cart: part()?.into(),
+            made: stored.timestamp,
+            dots: Row::decode(part()?)?,
+            earlier: Row::decode(part()?)?,
+            brought: Row::decode(part()?)?,
+            dropped: Row::decode(part()?)?,
+        })
+    }
+}

@@ -1,0 +1,608 @@
+//! A model of merges in a split, on real rows. Three sides edit a guest's cart, merge it, correct what they can and hear from
+//! each other, at random. In the end all is healed, nobody merges again, and the carts are compared with a ledger that knows no dots.
+
+mod cart;
+
+use std::collections::BTreeSet;
+
+use cartwheel_causal::{Attempt, Change, Moves, Row, Span, Step, Timestamp, Value, details_of};
+use proptest::prelude::*;
+
+use self::cart::{Cart, add, remove, set};
+
+const SIDES: usize = 3;
+const ITEMS: [&str; 2] = ["mug", "hat"];
+const ADA: usize = 0;
+const BOB: usize = 1;
+
+/// The copies that one side of a split has.
+#[derive(Debug, Clone, Default)]
+struct Side {
+    guest: Row,
+    shoppers: [Row; 2],
+}
+
+#[derive(Debug, Default)]
+struct World {
+    sides: [Side; SIDES],
+    /// The guest's writes alone, as if there had been no merge.
+    unmerged: Row,
+    logins: u64,
+}
+
+impl Side {
+    fn shown(&self) -> Row {
+        self.guest.hiding_moves().into_owned()
+    }
+
+    /// Takes a new write to the guest's cart, as a replica does.
+    fn store(&mut self, delta: &Row) {
+        self.repair(&self.guest.sparing_moved(delta).unwrap_or_default());
+        self.repair(delta);
+    }
+
+    fn repair(&mut self, copy: &Row) {
+        let (merged, had_collision) = self.guest.merge_keeping_both(copy);
+        assert!(!had_collision);
+        self.guest = Row::decode(&merged.burying_idle_lowerings().encode()).unwrap();
+    }
+
+    fn correct(&mut self, crashes_halfway: bool) {
+        for correction in Moves::of(&self.guest).corrections() {
+            self.store(&correction.chosen);
+            let shopper = &mut self.shoppers[usize::from(correction.cart[0])];
+            *shopper = shopper.merge(&correction.taking);
+            if !crashes_halfway {
+                self.store(&correction.taken);
+            }
+        }
+    }
+}
+
+impl World {
+    /// Every side has a guest's cart with these lines.
+    fn with_guest(changes: &[Change]) -> Self {
+        let mut world = Self::default();
+        world.write(0, changes);
+        world.heal();
+        world
+    }
+
+    fn write(&mut self, side: usize, changes: &[Change]) -> Row {
+        self.write_having_seen(side, &self.sides[side].shown(), changes)
+    }
+
+    fn write_having_seen(&mut self, side: usize, seen: &Row, changes: &[Change]) -> Row {
+        let mut cart = Cart::default();
+        cart.row = self.sides[side].guest.clone();
+        let delta = cart.write(side as u64 + 1, seen, changes);
+        self.sides[side].store(&delta);
+        self.unmerged = self.unmerged.merge(&delta);
+        delta
+    }
+
+    /// One write that is sent through two sides. Gives the row that makes them twins.
+    fn write_twice(&mut self, sides: [usize; 2], change: Change) -> Row {
+        let deltas = sides.map(|side| self.write(side, std::slice::from_ref(&change)));
+        let [one, other] = deltas.map(|delta| Vec::<Span>::from_iter(delta.live_spans()));
+        Row::aliasing(&[&one, &other])
+    }
+
+    /// Lowers a line, but not below zero.
+    fn lower(&mut self, side: usize, by: u32) {
+        let shown = self.sides[side].shown();
+        if shown.quantity(b"mug") >= by.into() {
+            let lowering = shown.lowering(&Default::default(), b"mug", by).unwrap();
+            self.write(side, &[lowering.change]);
+        }
+    }
+
+    fn merge(&mut self, side: usize, shopper: usize) {
+        self.logins += 1;
+        let mut attempt = Attempt::new(&[shopper as u8], b"guest", None, self.logins << 40);
+        attempt.is_degraded = true;
+        let side = &mut self.sides[side];
+        loop {
+            match attempt.next(&side.guest, &Row::default(), Timestamp(self.logins)) {
+                Step::Claim(claim) => side.store(&claim),
+                Step::Yield => panic!("no other attempt is under way"),
+                Step::Move { graft, clearing } => {
+                    side.shoppers[shopper] = side.shoppers[shopper].merge(&graft);
+                    side.store(&clearing);
+                    return assert_eq!(side.shown().lines().count(), 0);
+                }
+            }
+        }
+    }
+
+    fn tell(&mut self, from: usize, to: usize) {
+        let (from, to) = (self.sides[from].clone(), &mut self.sides[to]);
+        to.repair(&from.guest);
+        for (own, other) in to.shoppers.iter_mut().zip(&from.shoppers) {
+            *own = own.merge(other);
+        }
+    }
+
+    fn heal(&mut self) {
+        (1..SIDES).for_each(|side| self.tell(side, 0));
+        (1..SIDES).for_each(|side| self.tell(0, side));
+    }
+
+    /// The carts once the split has healed and a sweep has done its work.
+    fn in_the_end(&mut self) -> Side {
+        self.heal();
+        let mut all = self.sides[0].clone();
+        all.correct(false);
+        assert_eq!(Moves::of(&all.guest).corrections(), []);
+        let shown = all.shown();
+        all.store(&Moves::of(&all.guest).closing());
+        assert!(!all.guest.has_moves());
+        assert!(
+            shown.items().eq(all.guest.items()),
+            "closing changed the cart"
+        );
+        all
+    }
+}
+
+type Writes = BTreeSet<usize>;
+
+/// An add or a set.
+#[derive(Debug)]
+struct Written {
+    item: usize,
+    quantity: u32,
+    is_set: bool,
+}
+
+/// What one side has heard of.
+#[derive(Debug, Clone, Default)]
+struct Heard {
+    written: Writes,
+    ended: Writes,
+    moved: Writes,
+}
+
+#[derive(Debug)]
+struct Login {
+    shopper: usize,
+    moved: Writes,
+    moved_before: Writes,
+    tidies: bool,
+}
+
+#[derive(Debug, Default)]
+struct Ledger {
+    writes: Vec<Written>,
+    sides: [Heard; SIDES],
+    logins: Vec<Login>,
+    /// The writes that the guest has ended, and not only a shop that tidied up.
+    removed: Writes,
+}
+
+impl Ledger {
+    fn shown(&self, side: usize, item: Option<usize>) -> Writes {
+        let Heard {
+            written,
+            ended,
+            moved,
+        } = &self.sides[side];
+        let mut shown = &(written - ended) - moved;
+        shown.retain(|it| item.is_none_or(|item| self.writes[*it].item == item));
+        shown
+    }
+
+    fn end(&mut self, side: usize, item: Option<usize>) {
+        let shown = self.shown(side, item);
+        self.removed.extend(&shown);
+        self.sides[side].ended.extend(shown);
+    }
+
+    fn write(&mut self, sides: &[usize], item: usize, quantity: u32, is_set: bool) {
+        for side in sides {
+            self.sides[*side].written.insert(self.writes.len());
+        }
+        self.writes.push(Written {
+            item,
+            quantity,
+            is_set,
+        });
+    }
+
+    fn tell(&mut self, from: usize, to: usize) {
+        let (from, to) = (self.sides[from].clone(), &mut self.sides[to]);
+        to.written.extend(from.written);
+        to.ended.extend(from.ended);
+        to.moved.extend(from.moved);
+    }
+
+    /// The least and the most that some writes may come to. They differ only if one set was moved after another.
+    fn quantity(&self, writes: &Writes, item: usize, shopper: usize) -> [u64; 2] {
+        let of_item = writes.iter().filter(|it| self.writes[**it].item == item);
+        let (sets, adds): (Writes, Writes) = of_item.partition(|it| self.writes[**it].is_set);
+        let quantity = |write: &usize| u64::from(self.writes[*write].quantity);
+        // For each merge of the first, whether it knew that the second had been moved.
+        let follows = |a, b| {
+            let logins =
+                (self.logins.iter()).filter(|it| it.shopper == shopper && it.moved.contains(a));
+            BTreeSet::from_iter(logins.map(|it| it.moved_before.contains(b)))
+        };
+        let pairs = sets
+            .iter()
+            .flat_map(|a| sets.range(..a).map(move |b| (a, b)));
+        let orders = Vec::from_iter(pairs.map(|(a, b)| [follows(a, b), follows(b, a)]));
+        let must_add_up = orders.iter().all(|it| it.contains(&[true].into()));
+        let may_add_up = orders.iter().flatten().any(|it| it.contains(&true));
+        [must_add_up, may_add_up].map(|do_sets_add_up| {
+            let sets = sets.iter().map(quantity);
+            let set = if do_sets_add_up {
+                sets.sum()
+            } else {
+                sets.max().unwrap_or(0)
+            };
+            set + adds.iter().map(quantity).sum::<u64>()
+        })
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Act {
+    Add {
+        item: usize,
+        quantity: u32,
+    },
+    /// It is sent through the next side too, with the same idempotency key.
+    RetriedAdd {
+        item: usize,
+        quantity: u32,
+    },
+    Set {
+        item: usize,
+        quantity: u32,
+    },
+    Remove {
+        item: usize,
+    },
+    Clear,
+    Lower {
+        by: u32,
+    },
+    /// The shop may then clear the guest's cart, with the context that it had before.
+    Merge {
+        shopper: usize,
+        tidies: bool,
+    },
+    Hear {
+        from: usize,
+    },
+    Correct {
+        crashes_halfway: bool,
+    },
+}
+
+fn play(history: &[(usize, Act)]) -> (World, Ledger) {
+    let (mut world, mut ledger) = (World::default(), Ledger::default());
+    let (mut twins, mut last_corrector) = (Vec::<Row>::new(), None);
+    // Attempts become twins on the first side that has both.
+    let tell = |world: &mut World, ledger: &mut Ledger, twins: &[Row], from: usize, to: usize| {
+        let both = world.sides[from].guest.merge(&world.sides[to].guest);
+        for alias in twins {
+            if alias.aliased_spans().all(|span| both.has_seen_any(span)) {
+                world.sides[to].repair(alias);
+            }
+        }
+        world.tell(from, to);
+        ledger.tell(from, to);
+    };
+    for &(side, act) in history {
+        match act {
+            Act::Add { item, quantity } => {
+                world.write(side, &[add(ITEMS[item], quantity)]);
+                ledger.write(&[side], item, quantity, false);
+            }
+            Act::RetriedAdd { item, quantity } => {
+                let sides = [side, (side + 1) % SIDES];
+                twins.push(world.write_twice(sides, add(ITEMS[item], quantity)));
+                ledger.write(&sides, item, quantity, false);
+            }
+            Act::Set { item, quantity } => {
+                world.write(side, &[set(ITEMS[item], quantity)]);
+                ledger.end(side, Some(item));
+                ledger.write(&[side], item, quantity, true);
+            }
+            Act::Remove { item } => {
+                world.write(side, &[remove(ITEMS[item])]);
+                ledger.end(side, Some(item));
+            }
+            Act::Clear => {
+                world.write(side, &[Change::Clear]);
+                ledger.end(side, None);
+            }
+            Act::Lower { by } => world.lower(side, by),
+            Act::Merge { shopper, tidies } => {
+                let (seen, moved) = (world.sides[side].shown(), ledger.shown(side, None));
+                world.merge(side, shopper);
+                if tidies {
+                    world.write_having_seen(side, &seen, &[Change::Clear]);
+                    ledger.sides[side].ended.extend(&moved);
+                }
+                let moved_before = ledger.sides[side].moved.clone();
+                ledger.sides[side].moved.extend(&moved);
+                ledger.logins.push(Login {
+                    shopper,
+                    moved,
+                    moved_before,
+                    tidies,
+                });
+            }
+            Act::Hear { from } => tell(&mut world, &mut ledger, &twins, from, side),
+            Act::Correct { crashes_halfway } => {
+                // Each correction is made by a majority of the owners, so it hears of the one before.
+                let last = last_corrector.replace(side).unwrap_or(side);
+                tell(&mut world, &mut ledger, &twins, last, side);
+                world.sides[side].correct(crashes_halfway);
+            }
+        }
+    }
+    (1..SIDES).for_each(|side| tell(&mut world, &mut ledger, &twins, side, 0));
+    (world, ledger)
+}
+
+fn histories(
+    edit: impl Strategy<Value = Act> + 'static,
+    shoppers: usize,
+    tidying: f64,
+) -> impl Strategy<Value = Vec<(usize, Act)>> {
+    let login = (0..shoppers, prop::bool::weighted(tidying));
+    let act = prop_oneof![
+        5 => edit,
+        3 => login.prop_map(|(shopper, tidies)| Act::Merge { shopper, tidies }),
+        4 => (0..SIDES).prop_map(|from| Act::Hear { from }),
+        1 => any::<bool>().prop_map(|crashes_halfway| Act::Correct { crashes_halfway }),
+    ];
+    prop::collection::vec((0..SIDES, act), 1..30)
+}
+
+fn edits() -> impl Strategy<Value = Act> {
+    (0..9, 0..ITEMS.len(), 1..6u32).prop_map(|(kind, item, quantity)| match kind {
+        0..3 => Act::Add { item, quantity },
+        3 => Act::RetriedAdd { item, quantity },
+        4..6 => Act::Set { item, quantity },
+        6..8 => Act::Remove { item },
+        _ => Act::Clear,
+    })
+}
+
+fn edits_with_lowerings() -> impl Strategy<Value = Act> {
+    (0..7, 1..6u32).prop_map(|(kind, quantity)| match kind {
+        0..3 => Act::Add { item: 0, quantity },
+        3..6 => Act::Lower {
+            by: quantity.div_ceil(2),
+        },
+        _ => Act::Remove { item: 0 },
+    })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(ProptestConfig::default().cases.max(5000)))]
+
+    #[test]
+    fn each_shopper_ends_with_what_was_moved_and_not_removed_or_replaced(history in histories(edits(), 2, 0.15)) {
+        let (mut world, ledger) = play(&history);
+        let end = world.in_the_end();
+        for (item, name) in ITEMS.map(str::as_bytes).into_iter().enumerate() {
+            let [left, _] = ledger.quantity(&ledger.shown(0, None), item, ADA);
+            prop_assert_eq!(end.guest.quantity(name), left);
+            for shopper in [ADA, BOB] {
+                let logins = ledger.logins.iter().filter(|it| it.shopper == shopper);
+                let moved = Writes::from_iter(logins.clone().flat_map(|it| it.moved.clone()));
+                let tidied = Writes::from_iter(logins.filter(|it| it.tidies).flat_map(|it| it.moved.clone()));
+                // To a merge into another cart, tidying up may be a removal out of its sight.
+                let others = ledger.logins.iter().filter(|it| it.tidies && it.shopper != shopper);
+                let tidied = others.fold(tidied, |tidied, it| &tidied - &it.moved);
+                let live = &moved - &ledger.sides[0].ended;
+                let [least, _] = ledger.quantity(&(&live | &(&tidied - &ledger.removed)), item, shopper);
+                // What was tidied away is no longer corrected, for each merge that brought it.
+                let tidied = ledger.logins.iter().filter(|it| it.tidies).flat_map(|it| &it.moved & &moved);
+                let most = (tidied.map(|it| Writes::from([it])).chain([live]))
+                    .map(|writes| ledger.quantity(&writes, item, shopper)[1])
+                    .sum::<u64>();
+                let found = end.shoppers[shopper].quantity(name);
+                prop_assert!((least..=most).contains(&found), "{found} is not in {least}..={most}");
+            }
+        }
+    }
+
+    #[test]
+    fn tidying_up_after_logins_loses_no_unit(
+        history in histories((1..6u32).prop_map(|quantity| Act::Add { item: 0, quantity }), 1, 0.5)
+    ) {
+        let (mut world, ledger) = play(&history);
+        let end = world.in_the_end();
+        let [added, _] = ledger.quantity(&ledger.sides[0].written, 0, ADA);
+        prop_assert_eq!(end.shoppers[ADA].quantity(b"mug") + end.guest.quantity(b"mug"), added);
+    }
+
+    /// Sets of any kind, and lowerings of them too.
+    #[test]
+    fn with_no_split_nothing_is_ever_taken_back(history in prop::collection::vec((0..8, -2..5i32), 1..30)) {
+        let mut world = World::default();
+        for (kind, number) in history {
+            let quantity = number.unsigned_abs() + 1;
+            match kind {
+                0 => _ = world.write(0, &[add("mug", quantity)]),
+                1 => _ = world.write(0, &[set("mug", number)]),
+                2 => _ = world.write(0, &[set("mug", number), set("note", "gift")]),
+                3 => _ = world.write(0, &[remove("mug")]),
+                4 | 5 => world.lower(0, quantity),
+                _ => world.merge(0, usize::from(number < 0)),
+            }
+            prop_assert_eq!(Moves::of(&world.sides[0].guest).corrections(), []);
+        }
+    }
+
+    #[test]
+    fn the_two_carts_have_between_them_what_lowerings_leave(history in histories(edits_with_lowerings(), 1, 0.0)) {
+        let (mut world, _) = play(&history);
+        let end = world.in_the_end();
+        let found = end.shoppers[ADA].quantity(b"mug") + end.guest.quantity(b"mug");
+        prop_assert_eq!(found, world.unmerged.quantity(b"mug"));
+    }
+}
+
+fn mugs(row: &Row) -> Option<i64> {
+    let mut cart = Cart::default();
+    cart.row = row.clone();
+    cart.mugs().map(|value| match value {
+        Value::Number(number) => number,
+        Value::Bytes(_) => panic!("the mugs are text"),
+    })
+}
+
+#[test]
+fn a_replaced_quantity_is_taken_back_and_the_next_merge_brings_the_new_one() {
+    let mut world = World::with_guest(&[add("mug", 2)]);
+    world.write(1, &[set("mug", 1)]);
+    world.merge(0, ADA);
+    let end = world.in_the_end();
+    assert_eq!([&end.shoppers[ADA], &end.guest].map(mugs), [None, Some(1)]);
+    world.merge(0, ADA);
+    assert_eq!(mugs(&world.in_the_end().shoppers[ADA]), Some(1));
+}
+
+#[test]
+fn a_set_quantity_that_was_lowered_out_of_sight_is_lowered_for_the_shopper() {
+    let mut world = World::with_guest(&[set("mug", 5)]);
+    world.lower(1, 2);
+    world.merge(0, ADA);
+    assert_eq!(mugs(&world.in_the_end().shoppers[ADA]), Some(3));
+}
+
+#[test]
+fn a_price_is_taken_back_with_the_last_unit_of_its_line_and_no_sooner() {
+    let field = details_of(b"mug");
+    let price = Change::Set {
+        field: field.clone(),
+        value: "{}".into(),
+    };
+    for has_unseen_add in [false, true] {
+        let mut world = World::with_guest(&[add("mug", 2), price.clone()]);
+        world.write(
+            1,
+            &[
+                remove("mug"),
+                Change::Remove {
+                    field: field.clone(),
+                },
+            ],
+        );
+        if has_unseen_add {
+            world.write(0, &[add("mug", 1)]);
+        }
+        world.merge(0, ADA);
+        let ada = &world.in_the_end().shoppers[ADA];
+        assert_eq!(mugs(ada), has_unseen_add.then_some(1));
+        assert_eq!(ada.has_line(&field), has_unseen_add);
+    }
+}
+
+#[test]
+fn lowerings_of_more_than_was_moved_spare_no_unit() {
+    let mut world = World::default();
+    world.write(1, &[add("mug", 2)]);
+    world.lower(1, 1);
+    world.write(0, &[add("mug", 5)]);
+    world.tell(0, 1);
+    for (side, by) in [(0, 2), (0, 3), (1, 2)] {
+        world.lower(side, by);
+    }
+    world.tell(1, 2);
+    world.merge(0, ADA);
+    world.write(2, &[add("mug", 2)]);
+    world.tell(2, 0);
+    world.lower(0, 2);
+    world.merge(1, ADA);
+    let end = world.in_the_end();
+    assert_eq!(
+        [&end.shoppers[ADA], &end.guest].map(|it| it.quantity(b"mug")),
+        [0, 0]
+    );
+}
+
+#[test]
+fn a_guest_keeps_few_moves_however_long_none_can_be_closed() {
+    let mut world = World::default();
+    for _ in 0..100 {
+        world.write(0, &[set("mug", 2)]);
+        world.merge(0, ADA);
+        assert!(world.sides[0].guest.live_spans().count() <= 2 * 16);
+    }
+    assert_eq!(mugs(&world.in_the_end().shoppers[ADA]), Some(200));
+    for _ in 0..10 {
+        world.write(0, &[set("photo", "x".repeat(200 << 10))]);
+        world.merge(0, BOB);
+        assert!(world.sides[0].guest.cart_bytes() < 500 << 10);
+    }
+}
+
+/// Writes to a busy key share one delta.
+#[test]
+fn tidying_up_in_one_delta_with_a_repeated_merge_loses_nothing() {
+    let mut world = World::with_guest(&[add("mug", 2)]);
+    let tidying = Cart::default().write(1, &world.sides[0].shown(), &[Change::Clear]);
+    world.merge(0, ADA);
+    let mut retry = Attempt::new(&[ADA as u8], b"guest", None, 7 << 40);
+    let step = retry.next(&world.sides[0].guest, &Row::default(), Timestamp(2));
+    let Step::Move { clearing, .. } = step else {
+        panic!("there is nothing to claim");
+    };
+    world.sides[0].store(&clearing.merge(&tidying));
+    assert_eq!(mugs(&world.in_the_end().shoppers[ADA]), Some(2));
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "the add counts twice"]
+    fn a_retried_add_counts_once_though_both_sides_merge_it_and_tidy_up() {
+        let mut world = World::default();
+        let twins = world.write_twice([0, 1], add("mug", 1));
+        for side in [0, 1] {
+            let seen = world.sides[side].shown();
+            world.merge(side, ADA);
+            world.write_having_seen(side, &seen, &[Change::Clear]);
+        }
+        world.heal();
+        world.sides[0].repair(&twins);
+        let found = mugs(&world.in_the_end().shoppers[ADA]);
+        assert_eq!(found, Some(1), "the add counts twice");
+    }
+
+    #[test]
+    #[should_panic = "the sets add up"]
+    fn a_resent_set_counts_once_though_its_twin_is_merged_after_the_heal() {
+        let mut world = World::default();
+        world.write_twice([0, 1], set("mug", 5));
+        world.merge(0, ADA);
+        world.heal();
+        world.merge(0, ADA);
+        let found = mugs(&world.in_the_end().shoppers[ADA]);
+        assert_eq!(found, Some(5), "the sets add up");
+    }
+
+    #[test]
+    #[should_panic = "the third cart keeps the line"]
+    fn a_removed_line_is_taken_back_from_a_third_cart() {
+        let mut first = World::with_guest(&[add("mug", 2)]);
+        first.write(1, &[remove("mug")]);
+        first.merge(0, ADA);
+        let mut second = World::default();
+        second.sides[0].guest = first.sides[0].shoppers[ADA].clone();
+        second.merge(0, BOB);
+        first.heal();
+        second.sides[0].store(&Moves::of(&first.sides[0].guest).corrections()[0].taking);
+        let found = mugs(&second.in_the_end().shoppers[BOB]);
+        assert_eq!(found, None, "the third cart keeps the line");
+    }
+}

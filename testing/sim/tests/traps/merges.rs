@@ -1,0 +1,209 @@
+//! A merge that missed a write is corrected by the sweep, and nothing else takes a moved line from the shopper.
+
+use cartwheel_causal::{Attempt, Change, Row, Step};
+use cartwheel_protocol::{Deadline, Edit, Evidence, Found, Read, Reply, Request, Write};
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, cart, millis, seconds};
+
+use crate::{neighbours, nine};
+
+const GUEST: &str = "a guest's name";
+const ADA: &str = "ada";
+
+fn read(cluster: &mut Cluster, host: Host, key: &str) -> Found {
+    let read = Read {
+        evidence: Evidence::Clocks,
+        ..Read::of(cart(key))
+    };
+    match cluster.ask_unrecorded(host, Request::Read(read)) {
+        Some(Reply::Found(found)) => found,
+        other => panic!("the read got {other:?}"),
+    }
+}
+
+fn shown(cluster: &mut Cluster, host: Host, key: &str) -> String {
+    let row = read(cluster, host, key).decoded;
+    let lines = (row.items()).map(|(item, units)| format!("{units} {}", item.escape_ascii()));
+    Vec::from_iter(lines).join(", ")
+}
+
+fn save(cluster: &mut Cluster, host: Host, key: Key, seen: Option<&Found>, change: Change) {
+    let write = Write {
+        context: seen.map(Found::context),
+        has_old_context: seen.is_some(),
+        ..Write::of(key, Edit::Cart(vec![change]))
+    };
+    let reply = cluster.ask_unrecorded(host, Request::Write(write));
+    assert!(matches!(reply, Some(Reply::Saved(_))), "{reply:?}");
+}
+
+fn edit_guest(cluster: &mut Cluster, host: Host, change: Change) {
+    let seen = read(cluster, host, GUEST);
+    save(cluster, host, cart(GUEST), Some(&seen), change);
+}
+
+fn remove_hat() -> Change {
+    let field = b"hat"[..].into();
+    Change::Remove { field }
+}
+
+fn merge(cluster: &mut Cluster, host: Host) {
+    let last = all_but_the_last_write_of_a_merge(cluster, host);
+    save(cluster, host, cart(GUEST), None, last);
+}
+
+fn all_but_the_last_write_of_a_merge(cluster: &mut Cluster, host: Host) -> Change {
+    let mut attempt = Attempt::new(cart(ADA).as_bytes(), cart(GUEST).as_bytes(), None, 7 << 40);
+    loop {
+        let Found {
+            decoded, moment, ..
+        } = read(cluster, host, GUEST);
+        let (guest, now) = (
+            moment.revealing_moves(&decoded),
+            moment.clocks.unwrap().latest,
+        );
+        let mut save =
+            |key, delta: Row| save(cluster, host, cart(key), None, Change::Graft(delta.into()));
+        match attempt.next(&guest, moment.all_hidden(), now) {
+            Step::Claim(claim) => save(GUEST, claim),
+            Step::Yield => panic!("there is no rival"),
+            Step::Move { graft, clearing } => {
+                save(ADA, graft);
+                return Change::Graft(clearing.into());
+            }
+        }
+    }
+}
+
+/// The guest has a hat and two mugs, and the data center of the last of these owners is cut off.
+fn guest_and_a_cut() -> (Cluster, [Host; 3]) {
+    let (mut cluster, [a, b, c]) = nine(&cart(GUEST));
+    for (item, quantity) in [(b"hat", 1), (b"mug", 2)] {
+        let field = item[..].into();
+        save(
+            &mut cluster,
+            a,
+            cart(GUEST),
+            None,
+            Change::Add { field, quantity },
+        );
+    }
+    cluster.run_for(seconds(10));
+    let [d, e] = neighbours(&cluster, c);
+    cluster.isolate(&[c, d, e]);
+    (cluster, [a, b, c])
+}
+
+/// Heals the cluster, and gives the shopper's cart once no disk has anything left of the guest.
+fn in_the_end(cluster: &mut Cluster) -> String {
+    cluster.heal();
+    cluster.settle();
+    cluster.run_for(seconds(60));
+    for host in cluster.hosts() {
+        let left = cluster.bytes_in_entries_with(host, GUEST.as_bytes());
+        assert_eq!(left, 0, "the move was never closed");
+    }
+    shown(cluster, 0, ADA)
+}
+
+#[test]
+fn a_merge_on_either_side_of_a_long_cut_follows_a_removal_on_the_other() {
+    for is_on_small_side in [true, false] {
+        let (mut cluster, [a, _, c]) = guest_and_a_cut();
+        let (merger, remover) = if is_on_small_side { (c, a) } else { (a, c) };
+        edit_guest(&mut cluster, remover, remove_hat());
+        merge(&mut cluster, merger);
+        cluster.run_for(seconds(120));
+        assert_eq!(shown(&mut cluster, merger, ADA), "1 hat, 2 mug");
+        assert_eq!(shown(&mut cluster, merger, GUEST), "");
+        for host in cluster.hosts() {
+            cluster.crash(host);
+            cluster.restart(host);
+        }
+        assert_eq!(in_the_end(&mut cluster), "2 mug");
+    }
+}
+
+#[test]
+fn clearing_the_guests_cart_after_a_merge_takes_nothing_from_the_shopper() {
+    for has_old_context in [true, false] {
+        let (mut cluster, [a, ..]) = guest_and_a_cut();
+        let before = read(&mut cluster, a, GUEST);
+        merge(&mut cluster, a);
+        let after = read(&mut cluster, a, GUEST);
+        let seen = if has_old_context { before } else { after };
+        save(&mut cluster, a, cart(GUEST), Some(&seen), Change::Clear);
+        cluster.run_for(seconds(10));
+        assert_eq!(in_the_end(&mut cluster), "1 hat, 2 mug");
+    }
+}
+
+#[test]
+fn a_guests_deadline_takes_nothing_from_the_shopper() {
+    let (mut cluster, [a, _, c]) = guest_and_a_cut();
+    let seen = read(&mut cluster, a, GUEST);
+    let deadline = Deadline::after(seconds(10), seen.moment.clocks);
+    save(
+        &mut cluster,
+        a,
+        cart(GUEST),
+        Some(&seen),
+        seen.moment.assigning(deadline),
+    );
+    merge(&mut cluster, c);
+    cluster.run_for(seconds(30));
+    assert_eq!(shown(&mut cluster, a, GUEST), "");
+    assert_eq!(in_the_end(&mut cluster), "1 hat, 2 mug");
+}
+
+#[test]
+fn a_merge_makes_no_removal_wait_for_a_look() {
+    let (mut cluster, [a, ..]) = guest_and_a_cut();
+    merge(&mut cluster, a);
+    cluster.run_for(seconds(5));
+    let seen = read(&mut cluster, a, ADA);
+    save(&mut cluster, a, cart(ADA), Some(&seen), remove_hat());
+    assert_eq!(cluster.node(a).unwrap().counters().looks, 0);
+}
+
+/// Every owner is in reach of the merge, and the next guest at that browser checks out meanwhile.
+#[test]
+fn a_merge_follows_a_removal_that_fallbacks_kept_for_long() {
+    let (mut cluster, [a, _, c]) = guest_and_a_cut();
+    cluster.mend_all();
+    let seen = read(&mut cluster, a, GUEST);
+    let fallbacks = neighbours(&cluster, c);
+    cluster.isolate(&fallbacks);
+    save(
+        &mut cluster,
+        fallbacks[0],
+        cart(GUEST),
+        Some(&seen),
+        remove_hat(),
+    );
+    merge(&mut cluster, a);
+    edit_guest(&mut cluster, a, Change::Clear);
+    cluster.run_for(seconds(120));
+    assert_eq!(in_the_end(&mut cluster), "2 mug");
+}
+
+#[test]
+fn a_merge_follows_a_removal_whose_third_copy_comes_after_it() {
+    let (mut cluster, [a, _, c]) = guest_and_a_cut();
+    cluster.mend_all();
+    let seen = read(&mut cluster, a, GUEST);
+    let last = all_but_the_last_write_of_a_merge(&mut cluster, c);
+    // No sweep may come first.
+    cluster.hold(move |item| {
+        (item.from == a && item.to == c && item.carries_write()) || item.perhaps().asks_for_read()
+    });
+    save(&mut cluster, a, cart(GUEST), Some(&seen), remove_hat());
+    save(&mut cluster, c, cart(GUEST), None, last);
+    let late = cluster.take_held();
+    cluster.hold_if_any(|item| item.perhaps().asks_for_read());
+    cluster.deliver(late.into_iter().next().unwrap());
+    cluster.run_for(millis(200));
+    assert!(cluster.counters().get("declined_moved") > 0);
+    cluster.release();
+    assert_eq!(in_the_end(&mut cluster), "2 mug");
+}
