@@ -34,6 +34,11 @@ None of the others was built.
 | Take "has moved in" for "whole" | A join beside a restarting owner resets that, and a lone node of format 4 has it despite its holes |
 | One whole voter is enough | It may have been cut off while the other two saved a write. `one_whole_owner_does_not_fill_the_holes_of_two` tells that story |
 
+## A wrong guess
+
+A node first told a backup of holes only where they had held up its vote. But that is known only once it has synced with the other owners. A backup that was taken a second after all three had lost
+their tables said `every_write`. A copy now counts as holed from the node's start until it is whole.
+
 ## Cost
 
 A byte for each run of like partitions in a comparison, and a four-byte entry for each owned partition. Two salvages at once, or a salvage while another owner is wiped or replaced,

@@ -366,7 +366,7 @@ impl Node {
 
     /// Whether a salvage may have missed rows that no other member has.
     pub fn has_holes(&self) -> bool {
-        !self.local.partitions.held_up_by_holes().is_empty()
+        self.local.partitions.may_have_holes()
     }
 
     /// Gives those rows up, so that the node can vote. Returns in how many partitions.

@@ -299,6 +299,13 @@ impl PartitionStates {
         &self.held_up
     }
 
+    /// Unlike [`Self::held_up_by_holes`], this needs no sync to find out. A copy with holes counts until it is known to be whole.
+    pub fn may_have_holes(&self) -> bool {
+        let is_kept = |it: &&PartitionState| it.is_owner || it.ownership == Ownership::Releasing;
+        !self.held_up.is_empty()
+            || (self.all.iter().filter(is_kept)).any(|it| it.wholeness == Wholeness::Holed)
+    }
+
     /// `peer` has holes. There is none if only this node has.
     pub fn hold_up(
         &mut self,

@@ -163,3 +163,22 @@ fn holes_outlast_the_wiping_of_one_owner_after_another() {
     }
     assert_stays_refused(&mut cluster, A, &key);
 }
+
+/// If none did, the backup would claim every write.
+#[test]
+fn a_node_tells_a_backup_of_its_holes_from_its_start_until_they_are_filled() {
+    let (mut cluster, key) = three_with_a_mug();
+    let has_holes = |cluster: &Cluster, host| cluster.node(host).unwrap().has_holes();
+    lose_tables(&mut cluster, &[A]);
+    assert_comes_to_show(&mut cluster, A, &key, "1 mug");
+    assert!(!has_holes(&cluster, A));
+
+    lose_tables(&mut cluster, &[A, B, C]);
+    for _ in 0..20 {
+        assert!([A, B, C].iter().all(|host| has_holes(&cluster, *host)));
+        cluster.run_for(seconds(1));
+    }
+    cluster.accept_losses();
+    cluster.settle();
+    assert!(![A, B, C].iter().any(|host| has_holes(&cluster, *host)));
+}
