@@ -6,13 +6,14 @@ use std::process::Stdio;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cartwheel_harness::{Cluster, Spec, wait_for};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::{Run, cartwheel, spec};
+use crate::{Run, cartwheel, expect_in, spec};
 
 /// Six nodes that share a backup directory. East-1 leads every backup.
 struct Shop {
@@ -46,6 +47,23 @@ impl Shop {
         self.order("PUT", "links", &body).map(drop)
     }
 
+    /// Puts a mug into some carts, and returns their names.
+    fn fill(&self) -> Result<Vec<String>> {
+        let keys = Vec::from_iter((0..50).map(|key| key.to_string()));
+        for key in &keys {
+            self.cluster.client("east-1").add(key, "mug", 1)?.json()?;
+        }
+        Ok(keys)
+    }
+
+    fn cut_all(&self) -> Result<Value> {
+        wait_for("a cut of every node", spec(2).patience, || {
+            let cut = self.order("POST", "cuts", &self.cluster.names().join("\n"))?;
+            ensure!(cut["members"]["unreachable"] == json!([]));
+            Ok(cut)
+        })
+    }
+
     /// Has the nodes copy a cut as the backup `taken`, and returns those that could.
     fn copy(&self, cut: &Value) -> Result<Vec<String>> {
         wait_for("the copies", spec(2).patience, || {
@@ -68,7 +86,9 @@ impl Shop {
 
     /// Destroys the cluster, and starts it on the backup `taken`. Nodes with no copy stay down.
     fn restore(&mut self) -> Result<()> {
-        self.cluster.kill_all(&self.cluster.names())?;
+        let mut running = self.cluster.names();
+        running.retain(|it| self.cluster.node(it).is_running());
+        self.cluster.kill_all(&running)?;
         for name in self.copied() {
             let data_dir = &self.cluster.node(&name).data_dir;
             fs::remove_dir_all(data_dir)?;
@@ -141,7 +161,7 @@ fn what_moves_from_one_cart_to_another_during_a_backup_is_in_one_of_them() -> Re
                     .change(cart, &context, json!({"op": "remove", "item": "mug"}))?
                     .json()?;
             }
-            thread::sleep(std::time::Duration::from_millis(20));
+            thread::sleep(Duration::from_millis(20));
         }
         anyhow::Ok(())
     };
@@ -168,16 +188,9 @@ fn what_moves_from_one_cart_to_another_during_a_backup_is_in_one_of_them() -> Re
 #[test]
 fn a_copy_ends_at_its_cut_whatever_happens_before_it_is_made() -> Result<()> {
     let mut shop = Shop::open()?;
-    let keys = Vec::from_iter((0..50).map(|key| key.to_string()));
-    for key in &keys {
-        shop.cluster.client("east-1").add(key, "mug", 1)?.json()?;
-    }
+    let keys = shop.fill()?;
     let members = shop.cluster.names();
-    let cut = wait_for("a cut of every node", spec(2).patience, || {
-        let cut = shop.order("POST", "cuts", &members.join("\n"))?;
-        ensure!(cut["members"]["unreachable"] == json!([]));
-        Ok(cut)
-    })?;
+    let cut = shop.cut_all()?;
     // Some rows go to three owners that have no part in the backup, and the old owners delete them.
     let mut joiners = Vec::new();
     for dc in ["east", "central", "west"] {
@@ -222,6 +235,19 @@ fn a_node_that_hears_of_the_cut_late_makes_no_copy_and_fails_nothing() -> Result
 
 #[test]
 fn writes_go_on_if_the_leader_is_paused_in_a_cut_and_that_cut_is_void() -> Result<()> {
+    // Only a pause that came too late is tried again. The first that is in time decides.
+    for _ in 0..20 {
+        if pause_the_leader_in_a_cut()? {
+            return Ok(());
+        }
+    }
+    bail!("the leader was never paused between a node's cut and the order to lift")
+}
+
+/// False, with nothing checked, if the leader may have lifted the barriers before it was paused.
+fn pause_the_leader_in_a_cut() -> Result<bool> {
+    // A leader waits for a silent node for longer than this.
+    const IN_TIME: Duration = Duration::from_millis(300);
     let mut shop = Shop::open()?;
     let key = shop.new_key(false)?;
     let owners = shop.cluster.owners(&format!("carts/{key}"))?;
@@ -230,7 +256,7 @@ fn writes_go_on_if_the_leader_is_paused_in_a_cut_and_that_cut_is_void() -> Resul
     let mut slow = shop.cluster.names_except(&owners);
     slow.retain(|name| name != "east-1");
     slow.truncate(1);
-    shop.delay_orders_to(&slow, 900)?;
+    shop.cluster.cut_one_way(&["east-1"], &slow)?;
     let cuts = || -> Result<Vec<_>> {
         let names = fs::read_dir(&data_dir)?.flatten().map(|it| it.file_name());
         Ok(names
@@ -240,13 +266,16 @@ fn writes_go_on_if_the_leader_is_paused_in_a_cut_and_that_cut_is_void() -> Resul
 
     let mut leader = shop.cluster.client("east-1");
     let names = [&owners[..], &slow].concat().join("\n");
+    let began = Instant::now();
     let cutting =
         thread::spawn(move || leader.send("POST", "/v1/admin/cuts", &[], names.as_bytes()));
-    while cuts()?.is_empty() {
-        ensure!(!cutting.is_finished(), "no node made a cut");
-        thread::yield_now();
+    while cuts()?.is_empty() && began.elapsed() < IN_TIME {
+        thread::sleep(Duration::from_millis(1));
     }
     shop.cluster.pause("east-1")?;
+    if began.elapsed() >= IN_TIME {
+        return Ok(false);
+    }
     shop.cluster
         .client(&owners[0])
         .add(&format!("{key}?w=3"), "mug", 1)?
@@ -265,11 +294,83 @@ fn writes_go_on_if_the_leader_is_paused_in_a_cut_and_that_cut_is_void() -> Resul
     let cut = cutting.join().expect("the client panicked")?.json()?;
     let took_part = cut["members"]["nodes"].as_array().context("no nodes")?;
     assert!(took_part.iter().all(|it| it["node"] != owners[0]), "{cut}");
+    shop.cluster.heal()?;
     assert!(!shop.copy(&cut)?.contains(&owners[0]));
     wait_for("the cut to be deleted", spec(2).patience, || {
         ensure!(cuts()?.is_empty());
-        Ok(())
+        Ok(true)
     })
+}
+
+/// A copy that knew of their going would shut them out of the restored cluster, with their rows.
+#[test]
+fn members_that_go_between_two_copies_are_members_of_the_restored_cluster() -> Result<()> {
+    let mut shop = Shop::open()?;
+    let keys = shop.fill()?;
+    let cut = shop.cut_all()?;
+    let early = shop.cluster.names_except(&["west-1"]);
+    shop.cluster.cut_one_way(&["east-1"], &["west-1"])?;
+    wait_for("all copies but one", spec(2).patience, || {
+        shop.order("PUT", &format!("backups/taken?cut={}", cut["cut"]), "")?;
+        ensure!(shop.copied() == early);
+        Ok(())
+    })?;
+    let members = shop.cluster.names();
+    shop.cluster.kill("central-2")?;
+    shop.order("POST", "members/central-2/remove", "")?;
+    shop.order("POST", "members/east-2/leave", "")?;
+    let mut west = shop.cluster.client("west-1");
+    let mut listed = || -> Result<usize> {
+        let status = west.status()?;
+        Ok(status["members"].as_array().context("no members")?.len())
+    };
+    wait_for("west-1 to see both go", spec(2).patience, || {
+        ensure!(listed()? == 4);
+        Ok(())
+    })?;
+    shop.cluster.stop("east-2")?;
+    let path = format!("/v1/admin/backups/taken?cut={}", cut["cut"]);
+    wait_for("the last copy", spec(2).patience, || {
+        shop.cluster.client("west-1").send("PUT", &path, &[], &[])?;
+        ensure!(shop.copied() == members);
+        Ok(())
+    })?;
+
+    shop.cluster.heal()?;
+    shop.restore()?;
+    assert_eq!(listed()?, 6);
+    for key in &keys {
+        assert!(shop.has_mug(key)?, "{key}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_that_dies_while_it_makes_its_copy_counts_as_missing() -> Result<()> {
+    let mut shop = Shop::open()?;
+    shop.cluster.rig_reads("west-1")?;
+    shop.cluster.kill("west-1")?;
+    shop.cluster.restart("west-1")?;
+    shop.cluster.settle()?;
+    let keys = shop.fill()?;
+    shop.cluster.slow_file_syncs("west-1")?;
+    let backup = cartwheel(&shop.cluster, "backup taken --json")
+        .stdout(Stdio::piped())
+        .spawn()?;
+    wait_for("the copies to begin", spec(2).patience, || {
+        Ok(fs::metadata(shop.vault.path().join("taken"))?)
+    })?;
+    shop.cluster.kill("west-1")?;
+
+    let said: Value = serde_json::from_slice(&backup.wait_with_output()?.stdout)?;
+    assert_eq!(said["coverage"]["covers"], "writes_not_degraded");
+    assert_eq!(said["coverage"]["missing"], json!(["west-1"]));
+    expect_in(&said["copies"]["west-1"].to_string(), "fell silent");
+    shop.restore()?;
+    for key in &keys {
+        assert!(shop.has_mug(key)?, "{key}");
+    }
+    Ok(())
 }
 
 #[test]
