@@ -60,4 +60,7 @@ Only in the last row were writes degraded, 14% of them: with two owners away, a 
 
 ## What is left
 
-A degraded write that only missing nodes had is lost, though a later write that built on it may be kept. The backup then says `writes_not_degraded`, and names them. The barrier has not been tried on more than nine nodes.
+A degraded write that only missing nodes had is lost, though a later write that built on it may be kept. The backup then says `writes_not_degraded`, and names them. The barrier has not been tried on more than 36 nodes.
+
+With one of 33 nodes dead, backups passed while a fellow owner's packets were delayed by 0.3 s, and failed at 0.5 s. That is a cost of the cut: `207d5b7c` passed at 1 s.
+After a join, six of six failed, since a new owner beside a dead one cannot vote.
