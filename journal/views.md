@@ -31,7 +31,11 @@ and 66 to 87 with all 54, in the test profile on a busy machine.
 We had meant to convert them in one pass, which would save the excused tickets as dead. But which are excused depends on what a copy has, so replicas that differ at the upgrade would each kill others. It also depends on
 which of several concurrent sets is counted. So the old reader stays (`old_tickets.rs`), and a line's next lowering gives its tickets their views.
 
-All of 10,366 whole and partial rows from those histories show what they showed. In 48 no choice of views keeps the quantity, and there the first lowering is a `set` of its result.
+All of 10,366 whole and partial rows from those histories show what they showed. In 48, no one set's excuses keep the quantity, and at first their next lowering was a `set` of its result.
+That was wrong: two at once counted as one, and one beside a checkout brought back up to 94 units. Each excuse raises a line by one at most, so some number of them always keeps the quantity, and a binary search finds it.
+
+What is left is a first lowering on a copy that is behind. Of 4,663 such copies from the hostile histories, which lacked the last one to six writes, 41 ended below both the model and what format 4 had shown, the latter by up to 27.
+Of 4,683 with a gap, 11 did, and 45 ended above both, by up to 18. Format 4 had forgotten what would make them exact. Copies that agree stay as they were.
 
 ## Wrong guesses
 
@@ -41,5 +45,8 @@ All of 10,366 whole and partial rows from those histories show what they showed.
 
 ## What is left
 
-A line with over 53 views may count a lowering in full, if that is older than 32 others and a write just as old has taken the units that it saw. The line then shows too few, but never fewer than a plain counter would.
+A line with over 53 views may count a lowering in full, if that is older than 32 others and a concurrent write has taken the units that it saw. The line then shows too few, but never fewer than a plain counter would.
 [No bounded line can be exact there](bug-concurrent-decrements.md#what-is-left). Before, such a removal undid lowerings instead, after ten rises.
+
+The three wrong histories are such cases, and with no joins all 480 are exact. Two end in a removal and a `set` that had missed 85 and 68 lowerings. In the third, the 32 others were made on both sides of a cut,
+and the error came with the join itself, on a side that lacked the other's latest writes. The proof shows that some limit is needed. That it is 32 is our choice.

@@ -110,15 +110,12 @@ impl Row {
     }
 
     /// The delta that gives views to the bare tickets of a line, and changes nothing that it shows. An excused ticket gets an
-    /// empty one. `None` if concurrent sets have excuses so different that no choice will do.
-    pub(crate) fn giving_views(&self, field: &[u8]) -> Option<Self> {
+    /// empty one.
+    pub(crate) fn giving_views(&self, field: &[u8]) -> Self {
         if !self.labels.has(Kind::BareTickets) {
-            return Some(Self::default());
+            return Self::default();
         }
         let books = self.books(field);
-        let counted = books.assignments.iter().map(|(dots, _)| dots.clone());
-        let counted = counted.chain([books.assigned()]);
-        let choices = BTreeSet::from_iter(counted.map(|it| books.excused_beside(&it)));
         let delta = |excused: Dots| {
             let mut parts = vec![self.relabelling(field, &excused, &View::default())];
             for Group {
@@ -137,7 +134,29 @@ impl Row {
             Self::merge_all(&mut parts)
         };
         let sum = |row: &Self| row.line(field).and_then(|line| line.sum());
-        (choices.into_iter().map(delta)).find(|delta| sum(&self.merge(delta)) == sum(self))
+        let outcome = |delta: &Self| sum(&self.merge(delta)).cmp(&sum(self));
+        let excused = books.excused_beside(&books.assigned());
+        let choices = (books.assignments.iter()).map(|(dots, _)| books.excused_beside(dots));
+        let choices = BTreeSet::from_iter(choices.chain([excused.clone()]));
+        if let Some(delta) = (choices.into_iter().map(delta)).find(|it| outcome(it).is_eq()) {
+            return delta;
+        }
+        // Concurrent sets have different excuses, and the line shows a mix of them. But each further excuse raises it by one
+        // at most, so some number of them leaves it as it is.
+        let others = books.accounts.tickets.without(&excused);
+        let excusing = |count: u64| {
+            let further = others.lowest(count.saturating_sub(excused.count()));
+            delta(excused.lowest(count).or(&further))
+        };
+        let (mut least, mut most) = (0, books.accounts.tickets.count());
+        while least < most {
+            let middle = least.midpoint(most);
+            match outcome(&excusing(middle)).is_lt() {
+                true => least = middle + 1,
+                false => most = middle,
+            }
+        }
+        excusing(least)
     }
 }
 

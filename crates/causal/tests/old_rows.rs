@@ -50,7 +50,7 @@ fn carts_of_a_node() -> impl Iterator<Item = (&'static str, i64, Cart)> {
 
 #[test]
 fn concurrent_lowerings_of_an_old_row_both_count() {
-    for (line, mugs, mut cart) in carts_of_a_node() {
+    for (line, mugs, mut cart) in old_carts().filter(|it| it.1 > 1) {
         let seen = cart.row.clone();
         lower(&mut cart, 5, &seen);
         lower(&mut cart, 6, &seen);
@@ -73,5 +73,37 @@ fn a_set_or_a_removal_leaves_nothing_of_the_lowerings_of_an_old_row() {
                 );
             }
         }
+    }
+}
+
+#[test]
+fn the_first_lowering_of_an_old_row_brings_nothing_back_after_a_checkout() {
+    for (line, _, mut cart) in old_carts() {
+        let seen = cart.row.clone();
+        cart.write(5, &seen, &[remove("mug")]);
+        lower(&mut cart, 6, &seen);
+        assert_eq!(cart.row.quantity(b"mug"), 0, "{line}");
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Two copies of a line that has had over ten rises. The second lacks an old removal, for which the first excuses tickets.
+    /// The first shows 27 mugs, where a model that forgets nothing has 24.
+    #[test]
+    #[should_panic = "an old lowering takes a later add"]
+    fn the_first_lowering_of_an_old_row_on_a_copy_that_is_behind_takes_no_add() {
+        let [whole, behind] = [
+            "CBBtdWcDAQMCTAAABoDgqfqXt96bHgEB/v/qgrTkkPIwAQECARYYVAAAAAkRDBoxEDwAAAAJFj8wCRY6CRY4CRY6CRY6CRQ6CRY4CRQ6CkYoEgpEKBICAoDgqfqXt96bHgsQDAIBDggTBgEGAv7/6oK05JDyMCAEJgoBAxIBAQwB",
+            "CBBtdWcDAQMCPwAAA4DgqfqXt96bHgH//+qCtOSQ8jADACoeEBAAAAAJEBggNgkUKAkUKAkUKAkWKgkWKAkWKgkWKgkUKgkWKAISgOCp+pe33pseFQwBEgEGCBoS///qgrTkkPIwCAQ+",
+        ]
+        .map(|it| Row::decode(&BASE64_STANDARD.decode(it).unwrap()).unwrap());
+        let mut cart = Cart::default();
+        cart.row = whole;
+        assert_eq!(cart.row.quantity(b"mug"), 27);
+        lower(&mut cart, 5, &behind);
+        let mugs = cart.row.quantity(b"mug");
+        assert!(mugs >= 23, "an old lowering takes a later add: {mugs}");
     }
 }
