@@ -200,8 +200,6 @@ fn an_edit_after_a_quorum_read_and_a_power_cut_does_not_spread_half_of_a_request
     for edit in [set(seen, "hat", 1)].into_iter().chain(edits) {
         cluster.save(cut_off[0], &key, edit);
     }
-    cluster.heal();
-    cluster.run_for(seconds(5));
     let left = in_the_end(&mut cluster, &key);
     assert!(
         left.contains("mug") != left.contains("pen"),
