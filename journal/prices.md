@@ -33,5 +33,19 @@ Only the chosen ones were built. The others were weighed on paper.
 
 The read is the look that expiry already makes, so a removal takes one round trip more if its context has details. A context knows a long name only by its hash, so a `clear` with any such name looks too.
 
-A removal that cannot see the other unit within 0.7 s removes the details, and so does one that comes first. If the unit that it sees has been removed out of its sight, by a client that never saw the details, those stay and
-show on the line's next unit.
+A removal that cannot see the other unit within 0.7 s removes the details, and so does one that comes first.
+
+## Spared details outlived their line
+
+At first spared details stayed until a later removal ended them. We had guessed that one nearly always would. On a healthy cluster, the deleted price showed on the next mug in 12 of 12 tries of each of these:
+
+- The phone had never seen the price, and removed its own mug after the laptop's checkout.
+- Both had seen it, each had added a mug, and they checked out at once. Each spared it for the other's mug. Across a cut that happened in 6 of 6.
+
+| Option | Verdict |
+|---|---|
+| The last removal ends details that it never saw | Every removal would need a read, and neither of two concurrent ones is the last |
+| A record of the sparing, under a derived dot | Each race would leave a run of dead dots in the row for good |
+| **A reprieve in the details' own label, which names the units** | Chosen, and the only one built. No dot is added, and stores and readers end the details once those units are dead |
+
+To end them is always safe, since a client has asked for it. Of two concurrent reprieves a merge keeps one, so the details can go while a unit that only the other named stays.

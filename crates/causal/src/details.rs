@@ -1,9 +1,19 @@
 //! A line's details, such as its price. They are a value in a reserved field, which whatever removes the line removes too.
 //!
 //! But a removal leaves the units that it has not seen, and those were added at that price. So one that can see such a unit
-//! spares the details.
+//! spares the details. It gives their dots a **reprieve**, which names those units, and they end when all of those are dead.
+//! No later removal could be relied on to end them: it may never have seen them, or spare them for the units of the first.
+//!
+//! ```text
+//! reprieve = round:8 units        `units` is a row of dead dots; a merge keeps the later round
+//! ```
 
-use crate::{Context, Field, Plan, Row, Value};
+use std::collections::BTreeMap;
+
+use crate::dots::Dots;
+use crate::labels::{Kind, Label};
+use crate::row::Stage;
+use crate::{Context, Field, Plan, Row, Span, Value};
 
 /// Followed by an item's name: the details of that item's line.
 const DETAILS: u8 = 0xFE;
@@ -39,7 +49,41 @@ impl Plan {
         let is_lost = |details: &Field| {
             cart.has_line(details) && !left.has_line(details) && self.assigned(details).is_none()
         };
-        let lost = Vec::from_iter(staying.map(|line| details_of(line.field)).filter(is_lost));
-        self.spared.extend(lost);
+        let bereft = staying.filter(|line| is_lost(&details_of(line.field)));
+        let mut units = BTreeMap::from_iter(bereft.map(|line| (line.field, Vec::new())));
+        for (label, span) in left.live_runs().filter(|it| it.0.kind.is_contents()) {
+            units.entry(label.field).and_modify(|it| it.push(span));
+        }
+        let reprieving = |(label, span): (Label, Span)| {
+            let units = units.get(item_detailed_by(label.field)?)?;
+            let round = label.reprieve().map_or(0, |it| it.0.saturating_add(1));
+            let units = Row::killing(units.iter().copied()).encode();
+            let value = label.reprieved(&[&round.to_be_bytes()[..], &units].concat());
+            Some(Row::live_as(label.field, label.kind, &value, span))
+        };
+        let assignments = cart.live_runs().filter(|it| it.0.kind == Kind::Assignment);
+        let mut parts = Vec::from_iter(assignments.filter_map(reprieving));
+        self.spared = (!parts.is_empty()).then(|| Box::new(Row::merge_all(&mut parts)));
+    }
+}
+
+impl Label<'_> {
+    /// Its round, and its units.
+    fn reprieve(self) -> Option<(u64, Dots)> {
+        let (round, units) = self.split_off_reprieve()?.0.split_first_chunk()?;
+        let units = Row::decode(units).ok()?.dots_from(Stage::Dead);
+        Some((u64::from_be_bytes(*round), units))
+    }
+}
+
+impl Row {
+    /// This row with the details dead whose reprieves are over, if it has any.
+    pub fn ending_reprieves(&self) -> Option<Self> {
+        self.labels.iter().find_map(Label::split_off_reprieve)?;
+        let dead = self.with_twins(&self.dots_from(Stage::Dead));
+        let is_over =
+            |label: Label| (label.reprieve()).is_some_and(|it| it.1.without(&dead).is_empty());
+        let over = Dots::from_iter(self.live_runs().filter(|it| is_over(it.0)).map(|it| it.1));
+        (!over.is_empty()).then(|| self.merge(&Self::killing(self.with_twins(&over).spans())))
     }
 }

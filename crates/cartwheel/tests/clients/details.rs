@@ -258,3 +258,29 @@ fn a_quantity_shows_with_the_details_that_were_set_with_it() -> Result<()> {
     }
     Ok(())
 }
+
+/// The laptop's checkout leaves the price to the phone's mug. The phone has never seen it.
+#[test]
+fn details_that_a_removal_left_do_not_show_on_a_unit_that_comes_after_the_line_has_gone()
+-> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut http = cluster.client(NODE);
+    let empty = http.cart("k")?.json()?;
+    http.change("k", NO_CONTEXT, add("mug", json!({"cents": 899})))?
+        .json()?;
+    let laptop = http.cart("k")?.json()?;
+    let one_mug = json!({"op": "add", "item": "mug", "quantity": 1});
+    let phone = http.change("k", &empty["context"], one_mug)?.json()?;
+    for device in [laptop, phone] {
+        assert_eq!(http.cart("k")?.json()?["details"]["mug"]["cents"], 899);
+        http.change("k", &device["context"], json!({"op": "clear"}))?
+            .json()?;
+    }
+    http.add("k", "mug", 1)?.json()?;
+    let cart = http.cart("k")?.json()?;
+    assert_eq!(
+        (&cart["items"]["mug"], cart.get("details")),
+        (&json!(1), None)
+    );
+    Ok(())
+}

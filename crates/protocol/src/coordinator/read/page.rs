@@ -22,6 +22,9 @@ pub(in crate::coordinator) fn answer(
     degraded: bool,
 ) -> (Found, Vec<(Dot, Bytes)>) {
     if read.key.space() == Space::Cart {
+        // Each copy may have had only one of two removals.
+        let (encoded, whole) = (whole.ending_reprieves())
+            .map_or((encoded, whole), |it| (it.encode().into(), Arc::new(it)));
         return (
             Found {
                 row: encoded,
