@@ -35,6 +35,9 @@ An address keeps its number while it is a seed, and no number is used twice. Oth
 
 A node never follows its name away from an address that is surely its own, since the name may have passed to its successor.
 
+At first every other change was followed at once. A name that gave either of a machine's two addresses at random then restarted its node six times in a minute. No write was lost, but each restart closes
+the clients' connections. Now a move waits until every look-up for a minute has agreed, unless it is from a foreign address to the node's own. Behind NAT, a stale name therefore costs a minute more.
+
 ## What is left
 
 A node knows only the addresses that its resolver gives. Nodes whose name lists only new nodes are a new cluster, as they would be with those addresses typed out. Behind NAT no address is surely

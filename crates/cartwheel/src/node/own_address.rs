@@ -15,6 +15,9 @@ use super::Args;
 
 /// A container's name is often published only once it runs.
 const NAME_PATIENCE: Duration = Duration::from_secs(60);
+/// A move closes every connection, and a name's answers may take turns. So a node is slow to follow one.
+const MOVE_PATIENCE: Duration = Duration::from_secs(60);
+const REVIEW_EVERY: Duration = Duration::from_millis(500);
 
 /// Where other nodes find one that listens at `bound`.
 pub fn find(args: &Args, bound: SocketAddr) -> Result<SocketAddr> {
@@ -62,15 +65,46 @@ pub async fn stop_on_move(
     current: Option<SocketAddr>,
     handle: Handle,
 ) -> Option<SocketAddr> {
-    let mut addresses = name?.follow(bound);
+    let addresses = name.filter(Endpoint::is_name)?.follow(bound);
+    let mut whereabouts = Whereabouts {
+        bound,
+        current: current?,
+        doubted_since: None,
+    };
     loop {
-        addresses.changed().await.ok()?;
-        let chosen = choose(&addresses.borrow(), bound, current);
-        if let Some(address) = chosen.filter(|_| chosen != current) {
+        tokio::time::sleep(REVIEW_EVERY).await;
+        if let Some(address) = whereabouts.review(&addresses.borrow(), Instant::now()) {
             tracing::warn!(%address, "--advertise-peer has another address now, so the node starts again with it");
             handle.stop();
-            return chosen;
+            return Some(address);
         }
+    }
+}
+
+struct Whereabouts {
+    bound: SocketAddr,
+    current: SocketAddr,
+    /// Since when every look-up has said that the node is elsewhere.
+    doubted_since: Option<Instant>,
+}
+
+impl Whereabouts {
+    /// Where to move now, given the name's `addresses`.
+    fn review(&mut self, addresses: &BTreeSet<SocketAddr>, now: Instant) -> Option<SocketAddr> {
+        let since = self.doubted_since.take().unwrap_or(now);
+        let better =
+            choose(addresses, self.bound, Some(self.current)).filter(|it| *it != self.current)?;
+        self.doubted_since = Some(since);
+        let is_sure = is_own(better, self.bound) && !is_own(self.current, self.bound);
+        (is_sure || now - since >= MOVE_PATIENCE).then_some(better)
+    }
+}
+
+/// Whether `addr` surely leads to the node that listens at `bound`.
+fn is_own(addr: SocketAddr, bound: SocketAddr) -> bool {
+    match bound.ip().is_unspecified() {
+        true => !addr.ip().is_loopback() && UdpSocket::bind((addr.ip(), 0)).is_ok(),
+        false => addr.ip() == bound.ip(),
     }
 }
 
@@ -81,14 +115,15 @@ fn choose(
     bound: SocketAddr,
     current: Option<SocketAddr>,
 ) -> Option<SocketAddr> {
-    let is_own = |addr: &SocketAddr| match bound.ip().is_unspecified() {
-        true => !addr.ip().is_loopback() && UdpSocket::bind((addr.ip(), 0)).is_ok(),
-        false => addr.ip() == bound.ip(),
-    };
     let usable = addresses.iter().filter(|it| !it.ip().is_unspecified());
     // Of equals, the last is taken.
-    (usable.rev().copied().chain(current))
-        .max_by_key(|it| (is_own(it), addresses.contains(it), !it.ip().is_loopback()))
+    (usable.rev().copied().chain(current)).max_by_key(|it| {
+        (
+            is_own(*it, bound),
+            addresses.contains(it),
+            !it.ip().is_loopback(),
+        )
+    })
 }
 
 #[cfg(test)]
@@ -110,5 +145,26 @@ mod tests {
             let found = choose(&addresses, at(5), current.map(at));
             assert_eq!(found, Some(at(chosen)), "{story}");
         }
+    }
+
+    #[test]
+    fn a_name_whose_answers_take_turns_moves_no_node() {
+        let at = |host: u8| SocketAddr::from(([127, 0, 0, host], 7000));
+        let second_of_move = |answer: fn(u64) -> u8| {
+            let mut whereabouts = Whereabouts {
+                bound: at(5),
+                current: at(1),
+                doubted_since: None,
+            };
+            let start = Instant::now();
+            (0..3600).find(|second| {
+                let now = start + Duration::from_secs(*second);
+                let addresses = BTreeSet::from([at(answer(*second))]);
+                whereabouts.review(&addresses, now).is_some()
+            })
+        };
+        assert_eq!(second_of_move(|it| if it % 40 < 30 { 2 } else { 1 }), None);
+        assert_eq!(second_of_move(|_| 2), Some(MOVE_PATIENCE.as_secs()));
+        assert_eq!(second_of_move(|_| 5), Some(0));
     }
 }
