@@ -10,7 +10,11 @@ outage, one run on a busy machine moved 11.5 times our estimate of what had to m
 ## Cause
 
 For 65 minutes after a start, a node does not count towards the majority that makes an idempotency record safe, so every record is delivered
-(`protocol/src/idempotency.rs`). The cause with churn is not known.
+(`protocol/src/idempotency.rs`).
+
+With churn, the excess was all one joiner's. It had its 285 rows within seconds, but never counted as caught up, and fetched about 150 of them again each second until the heal. All member lists agreed.
+Why it stuck is not known, and nothing was done to that loop. The planted bug `a-signed-order-needs-a-members-word`, which has the leave wait for hearings, brings it back.
+Without that, about 200 variations of the order, the timing and the nodes did not.
 
 ## Fix
 

@@ -1,7 +1,10 @@
 //! Joins and leaves during an outage.
 
 use cartwheel_checker::Write;
+use cartwheel_ring::Phase;
 use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
+
+use crate::revocation::lists;
 
 const A: Host = 0;
 const B: Host = 1;
@@ -40,13 +43,24 @@ fn bytes_moved(has_outage: bool, has_churn: bool) -> u64 {
         cluster.isolate(&[C, C + 3, C + 6]);
     }
     cluster.run_for(seconds(10));
+    let joiner = has_churn.then(|| cluster.join(0));
     if has_churn {
-        cluster.join(0);
         assert!(cluster.leave(B + 3, A));
     }
     for key in keys.iter().cycle().take(1200) {
         cluster.begin(A, key, add("pen", 1));
         cluster.run_for(millis(100));
+    }
+    if let Some(joiner) = joiner {
+        let phase = if has_outage {
+            Phase::Leaving
+        } else {
+            Phase::Left
+        };
+        assert!(
+            lists(&cluster, B, joiner, Phase::Active) && lists(&cluster, B, B + 3, phase),
+            "the churn never happened"
+        );
     }
     cluster.heal();
     cluster.settle();
