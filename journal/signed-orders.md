@@ -44,13 +44,16 @@ The node lists itself as removed at once, so it serves no old copy. It exits whe
 - An order needs no hearing, so it spreads a round trip sooner at each hop, and one node of a minority is enough.
 - A record grows by 2 bytes, or by about 150 once it is removed.
 - The operator needs the key for each order, where an admin token was enough.
-- A joiner checks a signature or two for every name that has ever gone, on its own thread. That was not measured with a long list.
+- A joiner checks a signature or two for every name that has ever gone, on its own thread. It had joined after 0.15 s of CPU time with 1,000 removed names, and after 0.5 s with 5,000, in one run each.
 
 ## Wrong guesses
 
+- **That a node should believe in its own unsigned removal only if most of its members refuse it.** Two nodes of nine were removed while down, three others left, and the cluster was upgraded. When the two came back, four of eight
+  refused them. They stayed ready, and confirmed 233 writes in 30 s, all lost. Seeds now count as they did before, so a thief at a seed's address can stop a node of such a cluster that has not heard of his removal. He could anyway, with a made-up successor.
+- **That removing a name again signs its record.** One that had left kept its unsigned leave, so peers dropped the record, removal and all. Such a name now becomes removed.
 - **That a node which refuses a bare request is safe from the stock program.** A thief can put a key of his own into his cluster file, give the orders, and put the real file back. The tests on real processes do that.
 - **That this had nothing to do with repair.** In the simulator, a join and a leave during an outage [moved far more](bug-repair-moves-too-much.md) than the two did apart: 8.6 (8.0–9.3) times as much over ten seeds, with orders still going through hearings.
-  With orders taken at once it is 1.24 (1.18–1.29). We did not trace why. With hearings, it was also 1.32 if the leave came 5 s after the join.
+  With orders taken at once it is 1.24 (1.18–1.29). The excess was [one stuck joiner's](bug-repair-moves-too-much.md#cause), and may only be hidden. With hearings, it was also 1.32 if the leave came 5 s after the join.
 
 ## What is left
 

@@ -36,8 +36,10 @@ pub struct ClusterFile {
     pub created: u64,
     /// What nodes check each other's credentials with. Only a file from an earlier version has none.
     pub admission_public_key: Option<Secret>,
-    /// Whether that key has signed every leave and removal since the cluster was founded. If not, nodes must also believe
-    /// each other about earlier ones. See journal/signed-orders.md.
+    /// Whether that key has signed every leave and removal in the member list. Nodes then take no peer's word for one, so a
+    /// removed machine cannot make one up. `init` turns it on. It is off in older files and after `secret admission`, since
+    /// no node could then join a cluster that has unsigned ones. Turn it on once each of those names has been removed again.
+    /// See journal/signed-orders.md.
     #[serde(default)]
     pub every_order_is_signed: bool,
     /// A node answers no handshake from anyone who lacks this.
@@ -334,7 +336,6 @@ impl ClusterFile {
         let Self {
             id,
             created,
-            every_order_is_signed,
             datacenters,
             replicas_per_dc,
             partitions,
@@ -359,6 +360,10 @@ impl ClusterFile {
             .unwrap_or_default();
         let admission =
             line("admission_public_key", self.admission_public_key.as_ref()).unwrap_or_default();
+        let every_order_is_signed = match self.every_order_is_signed {
+            true => "# It has signed every leave and removal.\nevery_order_is_signed = true\n",
+            false => "",
+        };
         let reads = self.reads;
         let context_key = self.context_key.reveal();
         let hash_key = self.hash_key.reveal();
@@ -375,8 +380,7 @@ impl ClusterFile {
              {secrets}\n\
              # A node must also show a credential that was signed by this key. See `cartwheel admit`.\n\
              {admission}\
-             # Whether it has signed every leave and removal since the cluster was founded. Do not edit this.\n\
-             every_order_is_signed = {every_order_is_signed}\n\n\
+             {every_order_is_signed}\n\
              # Signs contexts and tokens. Changing it voids those that clients hold.\n\
              context_key = {context_key:?}\n\
              {next_context_key}{old_context_key}\n\

@@ -140,10 +140,11 @@ fn members_refusing(notices: &[&Notice], node: &Node) -> (usize, usize) {
     (notices.iter().filter(is_member).count(), others.count())
 }
 
+/// Seeds count too: most of the members that an old disk lists may have gone, and what a removed node saves is lost.
 fn are_believed_unsigned(notices: &[&Notice], node: &Node, directory: &Directory) -> bool {
-    if node.is_founded() {
-        let (refusing, others) = members_refusing(notices, node);
-        return 2 * refusing > others || node.departure().is_some();
+    let (refusing, others) = members_refusing(notices, node);
+    if node.is_founded() && (2 * refusing > others || node.departure().is_some()) {
+        return true;
     }
     let seeds = || {
         notices

@@ -1,8 +1,10 @@
 //! A leave or a removal needs the admission key's signature.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use cartwheel_harness::{Cluster, Recorder, Workload};
 
 use crate::identity::expect_to_stay_out;
@@ -105,4 +107,77 @@ fn a_removal_stays_in_force_when_the_admission_key_is_replaced() -> Result<()> {
         &[command, vec![credential]].concat(),
         "which revoked its credential",
     )
+}
+
+/// Most of the members that it knew have gone since, so only its seeds can tell it. Whatever it saves meanwhile is lost.
+#[test]
+fn a_node_that_missed_its_unsigned_removal_stops_although_few_of_its_members_remain() -> Result<()>
+{
+    let mut cluster = Cluster::start(spec(2))?;
+    let (command, gone) = (cluster.command("west-2"), ["west-2", "east-2", "central-2"]);
+    cluster.kill_all(&gone)?;
+    gone.into_iter().try_for_each(|name| cluster.remove(name))?;
+    cluster.settle()?;
+    // The removals are on each disk by the time that this is.
+    cluster.client("east-1").add("ada?w=3", "mug", 1)?.json()?;
+    cluster.kill_all(&cluster.names())?;
+    hide_admission_key(&cluster)?;
+    run(&cluster, "secret admission cluster.toml")?;
+    cluster.restart_all(&["east-1", "central-1"])?;
+    run(
+        &cluster,
+        "admit --cluster cluster.toml --name west-2 --dc west new.toml",
+    )?;
+    hide_admission_key(&cluster)?;
+    let credential = format!("--credential={}", cluster.dir().join("new.toml").display());
+    expect_to_stay_out(
+        &[command, vec![credential]].concat(),
+        "which revoked its credential",
+    )
+}
+
+/// East-2 missed a removal from before the key, and is told too early that every order is signed.
+#[test]
+fn a_revocation_is_not_reported_as_done_while_a_node_in_reach_has_another_list() -> Result<()> {
+    let mut cluster = Cluster::start(spec(2))?;
+    cluster.kill("east-2")?;
+    run(&cluster, "remove stolen-1 --yes")?;
+    let informed = cluster.names_except(&["east-2"]);
+    // The removal is on some disks by the time that this is.
+    cluster.client("east-1").add("ada?w=3", "mug", 1)?.json()?;
+    cluster.kill_all(&informed)?;
+    hide_admission_key(&cluster)?;
+    run(&cluster, "secret admission cluster.toml")?;
+    let text = fs::read_to_string(cluster.cluster_file())?;
+    fs::write(
+        cluster.cluster_file(),
+        text + "every_order_is_signed = true\n",
+    )?;
+    cluster.restart_all(&cluster.names())?;
+    cluster.wait_for("east-2 to be in reach", |cluster| {
+        let overview = cluster
+            .client("east-1")
+            .send("GET", "/v1/admin/overview", &[], b"")?;
+        ensure!(overview.json()?["rings_agree"] == false);
+        Ok(())
+    })?;
+
+    let addr = cluster.node("east-1").http_addr.to_string();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_cartwheel"))
+        .args(["remove", "stolen-2", "--yes", "--addr", &addr])
+        .stderr(Stdio::piped())
+        .spawn()?;
+    let mut lines = BufReader::new(command.stderr.take().unwrap()).lines();
+    let is_waiting = lines.any(|line| line.is_ok_and(|it| it.contains("spreading the news")));
+    assert!(
+        is_waiting && command.try_wait()?.is_none(),
+        "it did not wait for east-2"
+    );
+
+    run(&cluster, "remove stolen-1 --yes")?;
+    let status = cluster.wait_for("the lists to agree", |_| {
+        command.try_wait()?.context("it still waits")
+    })?;
+    assert!(status.success());
+    cluster.settle()
 }

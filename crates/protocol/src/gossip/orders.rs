@@ -44,7 +44,10 @@ pub(super) fn record_after(
     }
     if order.removal.is_some() {
         record.revoked_until = order.removal;
-        if !record.phase.is_gone() {
+        // With a leave that they cannot check, peers would drop the whole record, and this order with it.
+        let has_proof = (record.orders.dismissal.as_ref())
+            .is_some_and(|it| local.settings.authority.is_genuine(name, it));
+        if !record.phase.is_gone() || !has_proof {
             record.phase = Phase::Removed;
         }
     } else if record.phase == Phase::Active {

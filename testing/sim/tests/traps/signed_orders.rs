@@ -99,6 +99,29 @@ fn orders_from_before_the_key_reach_a_member_that_missed_them_and_an_empty_disk(
     cluster.finish();
 }
 
+/// The victim's disk is from before the leave, and it reaches too few members to take their word for that.
+#[test]
+fn removing_a_name_that_left_before_the_key_reaches_a_member_that_still_lists_it() {
+    let (mut cluster, leaver) = (nine(), 8);
+    let old_disk = cluster.snapshot(VICTIM);
+    assert!(cluster.leave(leaver, 0));
+    cluster.settle();
+    // For the leave's end to reach each disk.
+    cluster.run_for(seconds(1));
+    cluster.replace_admission_key();
+    cluster.roll_back(old_disk);
+    for host in [0, 1, 2, VICTIM] {
+        cluster.start(host);
+    }
+    cluster.run_for(seconds(30));
+    assert!(lists(&cluster, 0, leaver, Phase::Left));
+    assert!(lists(&cluster, VICTIM, leaver, Phase::Active));
+
+    cluster.repeat_removal(leaver, 0, 1);
+    let is_out = cluster.run_until(seconds(30), |it| !lists(it, VICTIM, leaver, Phase::Active));
+    assert!(is_out, "a signed removal was ignored");
+}
+
 #[test]
 fn two_thieves_cannot_pass_their_orders_off_as_old_ones() {
     let mut cluster = nine();
