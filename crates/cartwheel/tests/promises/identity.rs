@@ -9,7 +9,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::json;
 
-use crate::{each_cart, expect_on_all_owners, keys, spec, with_leases};
+use crate::{each_cart, expect_on_all_owners, keys, keys_owned_by, mirrors, spec, with_leases};
 
 /// Runs a node that must refuse to serve, and say why.
 pub fn expect_to_stay_out(command: &[String], why: &str) -> Result<()> {
@@ -26,7 +26,46 @@ pub fn expect_to_stay_out(command: &[String], why: &str) -> Result<()> {
 #[test]
 fn a_replaced_node_that_wakes_shows_nothing_stale_hands_over_and_stays_out() -> Result<()> {
     replace_a_paused_node(spec(1))?;
-    replace_a_paused_node(with_leases(spec(1)))
+    replace_a_paused_node(with_leases(spec(1)))?;
+    replace_a_paused_holder()
+}
+
+/// A holder needs a timekeeper, and so a second machine in its data center.
+fn replace_a_paused_holder() -> Result<()> {
+    let mut cluster = Cluster::start(with_leases(spec(2)))?;
+    let [[holder, central, west], _] = mirrors(&cluster)?;
+    let keys = keys_owned_by(&cluster, &[&holder, &central, &west], 30)?;
+    let (mut near, mut far) = (cluster.client(&holder), cluster.client(&central));
+    for key in &keys {
+        far.add(&format!("{key}?w=3"), "mug", 1)?.json()?;
+    }
+    cluster.wait_for("every cart to be read under a lease", |_| {
+        let before = near.metric("cartwheel_leased_reads_total", &[])?;
+        for key in &keys {
+            assert_eq!(near.cart(key)?.json()?["items"], json!({"mug": 1}));
+        }
+        ensure!(near.metric("cartwheel_leased_reads_total", &[])? >= before + 30.0);
+        Ok(())
+    })?;
+    cluster.pause(&holder)?;
+    let mut original = cluster.replace(&holder)?;
+    cluster.settle()?;
+    for key in &keys {
+        let context = far.cart(key)?.json()?["context"].take();
+        far.change(key, &context, json!({"op": "clear"}))?.json()?;
+    }
+
+    original.resume()?;
+    for key in &keys {
+        if let Some(read) = original.client.cart(key).ok().and_then(|it| it.json().ok()) {
+            assert_eq!(read["items"], json!({}));
+        }
+    }
+    let exit = wait_for("the original to exit", spec(2).patience, || {
+        original.exit_status()
+    })?;
+    assert_eq!(exit.code(), Some(3));
+    expect_on_all_owners(&mut cluster, each_cart(keys, json!({})))
 }
 
 fn replace_a_paused_node(shape: Spec) -> Result<()> {
