@@ -34,9 +34,15 @@ Digests that covered values would end it, but every delete would have to read th
 ## Slow witnesses
 
 After a short pause, reads now wait up to 2.5 s for all the peers that were asked, which are the six last heard. To ask every member would cost 600 messages at each hiccup of a busy machine, so a witness beyond those six is still missed.
+On nine processes with 700 ms of delay at one that shares no partition, the first read after a pause of 0.6 s took 186 ms (175–197), against 37 (33–51) before, in eight pauses each. With no slow node it took 35 and 34.
 
-After a long pause, reads wait up to 8.8 s for another owner that was unreachable before it, if somebody has heard that owner since, or if the unreachable members and this node are half of the cluster.
-Otherwise they were a small side, whose writes are degraded. So a dead node or data center costs a large cluster nothing. In a cluster of three with one node down, each long pause or step of the clock costs the 8.8 s.
+After a long pause, reads wait up to 8.8 s for another owner that was unreachable before it, if somebody has heard that very owner since this node last ran. Three wider rules came first, and each made a pause cost 8.8 s while an owner was dead:
 
-`a_long_pause_costs_no_vote_while_another_owner_is_down` allowed three nodes 60 ms. In that time the node sees just what it does in `a_reverted_node_waits_for_a_slow_witness_that_was_unreachable_at_the_snapshot`, so it asked
-for a stale read there. It now holds nine nodes to the 60 ms, and three to the same answer within 9 s.
+| Wait for the owner if | What it cost |
+|---|---|
+| The unreachable members and this node are half of the cluster | Every long pause or step of the clock, with one node of three down. `a_long_pause_costs_no_vote_while_another_owner_is_down` was loosened to 9 s for it, and has its 60 ms again |
+| Any absentee has been heard | A pause in which some other member came back. Answers now name the absentees |
+| It has been heard during the pause, by the sleeper's clock | A step by more than the owner had been dead. Answers now say when the echoed message came, which shows how long the sleeper was really silent |
+
+So one case is a limit: the witness was down at the snapshot, and nobody in reach has heard it since. Until its answer comes, the node has the same memory and the same messages as after a pause with that owner dead.
+It must wait in both or in neither, and pauses beside a dead node are by far the commoner. `a_reverted_node_waits_for_a_slow_witness_that_was_unreachable_at_the_snapshot` is expected to fail.

@@ -270,8 +270,10 @@ pub(crate) enum WakeMessage {
         heard_another_life: bool,
         /// The sender has restarted during that pause.
         has_restarted: bool,
-        /// It has heard one of the absentees during that pause.
-        heard_an_absentee: bool,
+        /// The absentees that it has heard during that pause, each with how long ago.
+        heard_absentees: Vec<(NodeId, Duration)>,
+        /// How long ago the message came that its envelope echoes.
+        echo_age: Option<Duration>,
     },
     /// "I have had a request with that number before."
     Refused,

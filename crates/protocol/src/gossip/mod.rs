@@ -463,7 +463,8 @@ impl Gossip {
                     has_restarted: false,
                     woke: *woke,
                     heard_another_life: false,
-                    heard_an_absentee: false,
+                    heard_absentees: Vec::new(),
+                    echo_age: None,
                 },
             );
         }

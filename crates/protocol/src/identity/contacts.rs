@@ -150,6 +150,7 @@ struct Heard {
     /// How many messages this node had sent to the peer when it first heard from this life.
     sent_before: u64,
     highest: u64,
+    highest_came: Option<Time>,
     /// Lower numbers that may still come, in order.
     gaps: VecDeque<Gap>,
     /// The echo that came with the highest number.
@@ -345,6 +346,11 @@ impl Contacts {
             .is_some_and(|contact| contact.sent.echoed >= Some(since))
     }
 
+    /// When the message came that is being echoed to `peer`.
+    pub fn highest_came(&self, peer: NodeId) -> Option<Time> {
+        self.lives_of(peer).first()?.highest_came
+    }
+
     pub fn last_heard(&self, peer: NodeId) -> Time {
         self.lives_of(peer)
             .first()
@@ -405,6 +411,7 @@ impl Heard {
             rank: Rank::default(),
             sent_before,
             highest: 0,
+            highest_came: None,
             gaps: VecDeque::new(),
             last_echo: None,
             tags: [(0, 0); TAGS_REMEMBERED],
@@ -458,7 +465,7 @@ impl Heard {
                     opened: now,
                 },
             );
-            self.highest = number;
+            (self.highest, self.highest_came) = (number, Some(now));
             return true;
         }
         let index = self.gaps.partition_point(|gap| gap.numbers.end <= number);

@@ -15,11 +15,10 @@
 //!   it has brought no write to a fellow. A large cluster always has one, and a pause must not cost a vote for that.
 //! - Otherwise it answers no read until those that were in reach have answered, for as long as any round trip is waited for.
 //!   After a short pause it waits that long only for its fellows.
-//! - A fellow that is an absentee is waited for too, if it may have saved a write with this node: somebody has heard it since, or
-//!   the absentees and this node are half of the cluster.
+//! - A fellow that is an absentee is waited for too, if somebody has heard it since this node last ran.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,7 +28,8 @@ use super::Contest;
 use crate::local::Local;
 use crate::message::WakeMessage;
 use crate::timing::identity::{
-    ASK_AGAIN_AFTER, CHECK_PATIENCE, READS_PATIENCE, ROUND_TRIP_SLACK, STRANGERS_PATIENCE,
+    ASK_AGAIN_AFTER, CHECK_PATIENCE, LONG_PAUSE, READS_PATIENCE, ROUND_TRIP_SLACK,
+    STRANGERS_PATIENCE,
 };
 use crate::{Time, Traffic};
 
@@ -87,11 +87,12 @@ pub(crate) struct WakeCheck {
     unreachable: Vec<NodeId>,
     /// One of those has been heard during the pause.
     absentee_was_back: bool,
-    /// They may have been a side that saved writes with this node, unheard by those that answer.
-    absentees_are_many: bool,
+    /// The fellows among those, each with when it was last heard.
+    fellows_heard: BTreeMap<NodeId, Time>,
+    /// A peer had a message then that this node remembers sending. After a step of the clock, that is just before it woke.
+    last_ran: Time,
     /// They were too many to ask about.
     has_unnamed_absentees: bool,
-    has_any_answer: bool,
     /// The fellows that have not answered.
     fellows: BTreeSet<NodeId>,
     /// The check lasts at least until then.
@@ -122,9 +123,9 @@ impl WakeCheck {
             awaited: peers,
             unreachable: Vec::new(),
             absentee_was_back: false,
-            absentees_are_many: false,
+            fellows_heard: BTreeMap::new(),
+            last_ran: Time::default(),
             has_unnamed_absentees: false,
-            has_any_answer: false,
             fellows,
             next_ask: woke,
         }
@@ -152,9 +153,9 @@ impl WakeCheck {
             is_second: false,
             spared: 0,
             absentee_was_back: false,
-            absentees_are_many: unreachable.len() + 1 >= awaited.len(),
+            fellows_heard: BTreeMap::new(),
+            last_ran: Time::default(),
             has_unnamed_absentees: unreachable.len() > MAX_ABSENTEES_NAMED,
-            has_any_answer: false,
             awaited,
             unreachable,
             fellows,
@@ -173,16 +174,26 @@ impl WakeCheck {
     }
 
     /// Takes an answer, to the question asked on waking at `woke`, whose envelope showed nothing wrong. Says whether it was awaited.
-    pub fn answered(&mut self, from: NodeId, woke: Time, heard_an_absentee: bool) -> bool {
+    pub fn answered(&mut self, from: NodeId, woke: Time, heard: &[(NodeId, Time)]) -> bool {
         let is_awaited = woke == self.woke && self.awaited.contains(&from);
         if woke == self.woke {
             self.awaited.retain(|node| *node != from);
             self.unreachable.retain(|node| *node != from);
             self.fellows.remove(&from);
-            self.has_any_answer = true;
-            self.absentee_was_back |= heard_an_absentee;
+            self.absentee_was_back |= !heard.is_empty();
+            for &(node, at) in heard.iter().filter(|it| self.fellows.contains(&it.0)) {
+                let latest = self.fellows_heard.entry(node).or_default();
+                *latest = at.max(*latest);
+            }
         }
         is_awaited
+    }
+
+    /// Takes a peer's word of when this node's latest numbered message came. It must have sent none since it woke.
+    pub fn was_heard(&mut self, woke: Time, at: Time) {
+        if woke == self.woke {
+            self.last_ran = self.last_ran.max(at);
+        }
     }
 
     /// Asks whoever is due, and returns the finding once there is one.
@@ -211,11 +222,11 @@ impl WakeCheck {
         is_any_awaited && waited < READS_PATIENCE
     }
 
-    /// A node that nobody answers has no quorum to spoil, so it goes on with its degraded reads.
     fn awaited_absentees(&self) -> impl Iterator<Item = &NodeId> {
-        let may_know_better =
-            self.has_any_answer && (self.absentee_was_back || self.absentees_are_many);
-        (self.unreachable.iter()).filter(move |node| may_know_better && self.fellows.contains(node))
+        // The message that gave `last_ran` may have been slow.
+        let slept = self.last_ran.saturating_sub(LONG_PAUSE);
+        let has_run = move |node| self.fellows_heard.get(node).is_some_and(|at| *at > slept);
+        self.unreachable.iter().filter(move |node| has_run(*node))
     }
 
     /// Whether a member is silent after a long pause, and the node can catch up without it.

@@ -200,8 +200,14 @@ impl Node {
                 let heard_another_life = self.local.contacts.has_heard_another_life(from, slept);
                 let has_restarted =
                     self.local.real_now - self.started < paused_for && !self.local.is_first_run;
-                let heard_an_absentee =
-                    (absentees.iter()).any(|it| self.local.contacts.last_heard(*it) > slept);
+                let (contacts, now) = (&self.local.contacts, self.local.real_now);
+                let heard = absentees
+                    .iter()
+                    .filter(|it| contacts.last_heard(**it) > slept);
+                let heard_absentees = heard
+                    .map(|it| (*it, now - contacts.last_heard(*it)))
+                    .collect();
+                let echo_age = contacts.highest_came(from).map(|at| now - at);
                 // The answer that matters most is the echo in the envelope.
                 self.local.send(
                     from,
@@ -210,7 +216,8 @@ impl Node {
                         woke,
                         heard_another_life,
                         has_restarted,
-                        heard_an_absentee,
+                        heard_absentees,
+                        echo_age,
                     },
                 );
             }
@@ -218,18 +225,25 @@ impl Node {
                 &WakeMessage::Checked {
                     woke,
                     has_restarted,
-                    heard_an_absentee,
+                    ref heard_absentees,
+                    echo_age,
                     ..
                 },
                 gate,
             ) => {
+                let ago = |age| self.local.real_now.saturating_sub(age);
+                let heard =
+                    Vec::from_iter(heard_absentees.iter().map(|&(node, age)| (node, ago(age))));
+                if let (Gate::Checking(check), Some(age)) = (&mut *gate, echo_age) {
+                    check.was_heard(woke, ago(age));
+                }
                 let check = match gate {
                     Gate::Checking(check) => Some(check),
                     _ => None,
                 };
                 let mut was_awaited = false;
                 for check in check.into_iter().chain(&mut self.local.late_check) {
-                    was_awaited |= check.answered(from, woke, heard_an_absentee);
+                    was_awaited |= check.answered(from, woke, &heard);
                 }
                 // It has forgotten what it heard, so its word is no proof that this was only a pause.
                 if was_awaited && has_restarted {

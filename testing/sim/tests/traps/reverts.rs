@@ -302,42 +302,30 @@ fn a_node_that_is_reverted_to_before_it_found_its_cluster_keeps_the_writes_that_
 #[test]
 fn a_long_pause_costs_no_vote_while_another_owner_is_down() {
     let key = cart("k");
-    let (mut nine, [a, ..]) = crate::nine(&key);
-    nine.save(a, &key, add("pen", 1));
-    read_after_long_pauses_with_an_owner_down(nine, &key, millis(60));
-    // Of three nodes, the sleeper and the dead one may have been the large side, so that one is waited for.
-    read_after_long_pauses_with_an_owner_down(at_snapshot(&key), &key, seconds(9));
-}
-
-fn read_after_long_pauses_with_an_owner_down(
-    mut cluster: Cluster,
-    key: &Key,
-    within: std::time::Duration,
-) {
-    let [a, b, c] = cluster.owners(key).try_into().unwrap();
-    cluster.crash(c);
+    let mut cluster = at_snapshot(&key);
+    cluster.crash(C);
     cluster.run_for(seconds(5));
     for is_clock_step in [false, true] {
         if is_clock_step {
-            [a, b]
+            [A, B]
                 .into_iter()
                 .for_each(|host| cluster.jump_clock(host, seconds(3)));
         } else {
-            cluster.pause(a);
+            cluster.pause(A);
             cluster.run_for(seconds(10));
-            cluster.resume(a);
+            cluster.resume(A);
         }
         let woke = cluster.now();
         let read = cluster.read_with(
-            a,
-            key,
+            A,
+            &key,
             Read {
                 strict: true,
                 ..read_of(2)
             },
         );
         assert_eq!(cluster.says(read), "1 pen");
-        assert!(cluster.now() - woke < within);
+        assert!(cluster.now() - woke < millis(60));
         cluster.run_for(seconds(5));
     }
     cluster.finish();

@@ -2,20 +2,59 @@
 
 use std::time::Duration;
 
-use cartwheel_sim::{Revert, SlowLink, cart, millis, remove, seconds};
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, Revert, SlowLink, cart, millis, remove, seconds};
 
 use crate::known_issues::{answer_to, read_strictly};
 use crate::leases::{A, B, C};
 use crate::neighbours;
 use crate::unseen_reverts::at_snapshot;
 
-/// B is unreachable at the snapshot. It comes back, saves a removal with A, and is slow when A is put back.
 #[test]
-fn a_reverted_node_waits_for_a_slow_witness_that_was_unreachable_at_the_snapshot() {
-    revert_behind_an_owner_that_was_down(seconds(3));
+fn a_reverted_node_waits_for_a_slow_witness_that_another_has_heard_since_the_snapshot() {
+    revert_behind_an_owner_that_was_down(seconds(3), true);
 }
 
-pub fn revert_behind_an_owner_that_was_down(back_for: Duration) {
+/// By the clock that has stepped, the peers have heard the dead owner during the pause.
+#[test]
+fn a_step_of_the_clock_by_more_than_an_owner_has_been_down_holds_up_no_read() {
+    for nodes_per_dc in [1, 3] {
+        let key = cart("k");
+        let mut cluster = at_snapshot(&key, nodes_per_dc);
+        let [a, _, c] = cluster.owners(&key).try_into().unwrap();
+        cluster.crash(c);
+        cluster.run_for(seconds(20));
+        cluster.jump_clock(a, seconds(60));
+        assert_reads_at_once(&mut cluster, a, &key);
+    }
+}
+
+#[test]
+fn a_member_that_came_back_during_a_pause_has_no_read_wait_for_an_owner_that_did_not() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 3);
+    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+    let [other, _] = neighbours(&cluster, b);
+    cluster.crash(c);
+    cluster.isolate(&[other]);
+    cluster.run_for(seconds(20));
+    cluster.pause(a);
+    cluster.mend_all();
+    cluster.run_for(seconds(10));
+    cluster.resume(a);
+    assert_reads_at_once(&mut cluster, a, &key);
+}
+
+/// That is a round trip for the check, and one for the read.
+fn assert_reads_at_once(cluster: &mut Cluster, host: Host, key: &Key) {
+    let woke = cluster.now();
+    assert_eq!(read_strictly(cluster, host, key, 2), "1 pen");
+    let took = cluster.now() - woke;
+    assert!(took < millis(60), "the read took {took:?}");
+}
+
+/// B is unreachable at the snapshot. It comes back, saves a removal with A, and is slow when A is put back.
+pub fn revert_behind_an_owner_that_was_down(back_for: Duration, is_heard_by_c: bool) {
     let key = cart("k");
     let at_snapshot = || {
         let mut cluster = at_snapshot(&key, 1);
@@ -26,6 +65,9 @@ pub fn revert_behind_an_owner_that_was_down(back_for: Duration) {
     };
     let mut cluster = at_snapshot();
     cluster.mend_all();
+    if is_heard_by_c {
+        cluster.run_for(seconds(3));
+    }
     cluster.isolate(&[C]);
     cluster.run_for(back_for);
     let seen = cluster.read(B, &key);

@@ -658,7 +658,7 @@ fn a_reverted_node_catches_up_if_only_a_member_that_is_down_could_tell_it() {
 /// The snapshot is too young for the pause to count as long.
 #[test]
 fn a_node_that_is_put_back_by_a_second_waits_for_a_fellow_owner_that_is_slow_or_has_restarted() {
-    let hindrances: [fn(&mut Cluster); 2] = [
+    let hindrances: [fn(&mut Cluster); 3] = [
         |cluster| {
             let link = SlowLink {
                 delay: millis(900),
@@ -667,6 +667,14 @@ fn a_node_that_is_put_back_by_a_second_waits_for_a_fellow_owner_that_is_slow_or_
             cluster.slow_links_of(&[B], link);
         },
         |cluster| cluster.restart(B),
+        // Slower than any but a fellow is waited for.
+        |cluster| {
+            let link = SlowLink {
+                delay: millis(3000),
+                ..SlowLink::default()
+            };
+            cluster.slow_links_of(&[B], link);
+        },
     ];
     for hinder in hindrances {
         let key = cart("k");

@@ -43,7 +43,14 @@ fn a_strict_read_finds_a_degraded_write_from_behind_a_link_that_has_just_become_
 #[test]
 #[should_panic = "a strict read showed a removed item"]
 fn a_node_that_is_put_back_by_a_second_waits_for_a_slow_owner_that_was_down_at_the_snapshot() {
-    crate::slow_witnesses::revert_behind_an_owner_that_was_down(millis(100));
+    crate::slow_witnesses::revert_behind_an_owner_that_was_down(millis(100), false);
+}
+
+/// Nobody in reach has heard B since the snapshot, so A sees just what it would after a pause with B dead.
+#[test]
+#[should_panic = "a strict read showed a removed item"]
+fn a_reverted_node_waits_for_a_slow_witness_that_was_unreachable_at_the_snapshot() {
+    crate::slow_witnesses::revert_behind_an_owner_that_was_down(seconds(3), false);
 }
 
 /// Five of nine are on old disks, so by their own list they are the large side.
