@@ -33,7 +33,7 @@ Digests that covered values would end it, but every delete would have to read th
 
 ## Slow witnesses
 
-After a short pause, reads now wait up to 2.5 s for all the peers that were asked, which are the six last heard. To ask every member would cost 600 messages at each hiccup of a busy machine, so a witness beyond those six is still missed.
+After a short pause, reads now wait up to 2.5 s for all the peers that were asked, which are its fellow owners and the six others last heard. While the owners counted among the six, the story of nine nodes read stale under 4 of 11 seeds. To ask every member would cost 600 messages at each hiccup of a busy machine, so a witness beyond those six is still missed.
 On nine processes with 700 ms of delay at one that shares no partition, the first read after a pause of 0.6 s took 186 ms (175–197), against 37 (33–51) before, in eight pauses each. With no slow node it took 35 and 34.
 
 After a long pause, reads wait up to 8.8 s for another owner that was unreachable before it, if somebody has heard that very owner since this node last ran. Three wider rules came first, and each made a pause cost 8.8 s while an owner was dead:

@@ -33,7 +33,7 @@ use crate::timing::identity::{
 };
 use crate::{Time, Traffic};
 
-/// How many peers are asked after a short pause. The node waits for half of them.
+/// How many peers are asked after a short pause, besides the fellows. The node waits for half of all that it asks.
 const ASKED_AFTER_SHORT_PAUSE: usize = 6;
 /// With more absentees than a datagram has room for, the node assumes that one has been back.
 const MAX_ABSENTEES_NAMED: usize = 32;
@@ -108,9 +108,9 @@ impl WakeCheck {
             .filter(|node| !local.is_down(*node))
             .collect();
         peers.sort_by_key(|node| Reverse(local.contacts.last_heard(*node)));
-        peers.truncate(ASKED_AFTER_SHORT_PAUSE);
         let fellows = fellows(local);
         peers.retain(|node| !fellows.contains(node));
+        peers.truncate(ASKED_AFTER_SHORT_PAUSE);
         peers.extend(fellows.iter().filter(|node| !local.is_down(**node)));
         let woke = local.real_now;
         Self {
