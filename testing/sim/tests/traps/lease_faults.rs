@@ -6,7 +6,8 @@ use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Kind, Revert, add, cart, millis, seconds};
 
 use crate::leases::{
-    A, B, BESIDE_C, C, leave_no_fallback, reads_locally, three_leased, three_owners,
+    A, B, BESIDE_C, C, leave_no_fallback, reads_locally, reads_under_a_lease, three_leased,
+    three_owners,
 };
 
 /// C is cut off from A, so that its only lease is from B, and no write that A coordinates reaches it.
@@ -15,7 +16,7 @@ pub fn leased_only_from_b(key: &Key) -> Cluster {
     cluster.cut(&[A], &[C]);
     cluster.cut(&[C], &[A]);
     cluster.run_for(seconds(4));
-    assert!(reads_locally(&mut cluster, C, key));
+    assert!(reads_under_a_lease(&mut cluster, C, key));
     cluster
 }
 

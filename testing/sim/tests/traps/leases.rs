@@ -58,6 +58,13 @@ fn is_local(cluster: &mut Cluster, host: Host, key: &Key, read: Read) -> bool {
     cluster.now() - began < millis(5)
 }
 
+/// For a story's set-up. Such a read may wait its turn to ask the timekeeper.
+pub fn reads_under_a_lease(cluster: &mut Cluster, host: Host, key: &Key) -> bool {
+    let before = cluster.counters().get("leased_reads");
+    cluster.read(host, key);
+    cluster.counters().get("leased_reads") > before
+}
+
 pub fn reads_locally(cluster: &mut Cluster, host: Host, key: &Key) -> bool {
     is_local(
         cluster,
@@ -256,7 +263,7 @@ fn a_write_waits_for_the_very_process_that_holds_the_lease() {
     });
     assert_eq!(cluster.replace(C), successor);
     cluster.run_for(seconds(5));
-    assert!(reads_locally(&mut cluster, C, &key));
+    assert!(reads_under_a_lease(&mut cluster, C, &key));
     cluster.save(A, &key, add("mug", 1));
     assert_ne!(cluster.shows(C, &key), "1 pen");
     cluster.finish();
