@@ -199,7 +199,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Replaced, removed or reverted owners give stale reads that are not flagged](bug-ousted-owners-read-stale.md) (fixed in part): the small side of a cut flags its reads, and a node that wakes waits or catches up.
 - [A lone node shows carts as empty while their rows read wrong](bug-lone-node-shows-lost-rows-as-empty.md) (fixed): it refuses reads until the rows are back, or are given up.
 - [A lone node hid its holes after a lost table, and in a backup](bug-lone-node-hides-its-holes.md) (fixed): a missing table counts as unread, and the backup fails.
-- [No lease without a timekeeper](no-lease-without-a-timekeeper.md): a data center's only machine reads by quorum.
+- [No lease without a timekeeper](no-lease-without-a-timekeeper.md): a data center's only machine reads by quorum. [A patch](no-lease-without-a-timekeeper.patch) that waits every lease out took writes past 2 s.
 - [A revert is told by the hypervisor](reverts-with-the-witness.md), where it can be. Puts with one dot are compared by value, and slow witnesses are waited for.
 - [Nobody votes on a copy with holes](holes.md), unless enough others are whole: lost tables are not shown as empty carts.
 - [A lone node still hid its holes](bug-lone-node-misses-lost-tables.md) (fixed for N = 1): a salvage knows which tables there should be, and a new owner does not catch up from holes.

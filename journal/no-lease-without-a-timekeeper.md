@@ -48,6 +48,7 @@ So tuning only moves the failure. With enough and resend, the write of seed 1483
 The granted term would have to be under 300 ms, and it has 160 ms of margin for steps of the clock alone. A shorter one was not built.
 
 Resend, with the limit kept, narrows the defect to a grantor that has the write about 1.3 s late. The story of the late write then read fresh under 9 of 11 seeds, and stale under one, so it is no fix.
+`a_keyed_write_that_a_slow_grantor_saves_late_is_read_at_the_holder` meets the defect too, under 1 of 41 seeds, and under none with resend.
 [The patch](no-lease-without-a-timekeeper.patch) has all of these, as they were measured.
 
 ## Tests
