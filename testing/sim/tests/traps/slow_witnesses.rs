@@ -66,6 +66,7 @@ pub fn revert_behind_an_owner_that_was_down(back_for: Duration, is_heard_by_c: b
     let mut cluster = at_snapshot();
     cluster.mend_all();
     if is_heard_by_c {
+        cluster.cut(&[A], &[C]);
         cluster.run_for(seconds(3));
     }
     cluster.isolate(&[C]);
