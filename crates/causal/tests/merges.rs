@@ -3,7 +3,8 @@
 
 mod cart;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use cartwheel_causal::{Attempt, Change, Moves, Row, Span, Step, Timestamp, Value};
 
@@ -136,17 +137,29 @@ impl World {
             let shopper = &mut world.shoppers[usize::from(correction.cart[0])];
             *shopper = shopper.merge(&correction.taking);
         }
+        world.logins = Vec::new();
         world
+    }
+
+    /// Stands for a state that has been checked. Among a billion states, the odds that two share one are under 2^-68.
+    fn fingerprint(&self) -> [u64; 2] {
+        [0, 1].map(|half| BuildHasherDefault::<DefaultHasher>::new().hash_one((half, self)))
     }
 
     /// Checks the retried world of every state that can be reached.
     fn explore(self, check: impl Fn(&Self, &Self)) {
         let (mut seen, mut waiting) = (HashSet::new(), vec![self]);
+        let mut retried = HashMap::new();
         while let Some(world) = waiting.pop() {
-            if !seen.insert(world.clone()) {
+            if !seen.insert(world.fingerprint()) {
                 continue;
             }
-            check(&world, &world.retried());
+            // Retries are new attempts, so what they do depends on the carts alone.
+            let carts = (world.guest.clone(), world.shoppers.clone());
+            check(
+                &world,
+                retried.entry(carts).or_insert_with(|| world.retried()),
+            );
             for login in 0..world.logins.len() {
                 let mut next = world.clone();
                 next.step(login);
