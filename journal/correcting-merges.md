@@ -37,6 +37,20 @@ write again, saying whether W nodes had it by then. If not, the replica marks th
 The replica cannot decide alone. The third copy of a removal that was saved before the merge may arrive after it, and looks the same (`a_merge_follows_a_removal_whose_third_copy_comes_after_it`). Nor can the first copy carry the answer, since
 it is sent before the write is saved. A read before every removal would settle it, and cost each a round trip.
 
+A clear also repeats the ends that its writer had read, and those are no tidying up. At first the replica guessed that a delta with any dot of the merge's came from such a writer. That was wrong, since a context can have
+the merge's claims and still have the lines live. On nine healthy nodes it emptied these shoppers' carts:
+
+| The clear's context | Guessing | Now |
+|---|--:|--:|
+| Was read while the merge ran | 12 of 12 | 0 |
+| Was from before the merge, and came back from an add after it | 12 of 12 | 0 |
+| Was from before the merge, and was sent together with clears from after it | 1 of 12 | 0 |
+
+Now the coordinator names, in its second copy, the dots that its writers had seen dead.
+
+A clear that W nodes save before any with the merge has answered [still empties the shopper's cart](../docs/known-defects.md#clearing-a-guests-cart-after-its-merge-can-empty-the-shoppers): 12 of 12 across a cut, and 12 of 12 with no fault
+when both had `w=1` and went through data centers 28 ms apart. Its replicas see just what they see of a removal that the merge missed. Only wall clocks could tell the two apart, and we have not tried them.
+
 ## The model
 
 `causal/tests/split_merges.rs` has three sides edit, merge, tidy up, correct, crash halfway and hear from each other at random, on real rows. A ledger that knows no dots gives each cart's quantity. It allows a range

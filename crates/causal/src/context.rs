@@ -93,6 +93,11 @@ impl Context {
         self.row.nameless()
     }
 
+    /// The dots that were seen dead. A clear repeats their ends.
+    pub fn dead(&self) -> Row {
+        self.row.dead()
+    }
+
     /// Whether anything that was seen in a field is live or superseded.
     pub fn has_field(&self, field: &[u8]) -> bool {
         self.row

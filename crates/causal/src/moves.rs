@@ -108,16 +108,17 @@ impl Row {
     ///
     /// A shop may tidy the guest's cart away after the login, with the context that it had before. That ends the same dots as a
     /// removal which the merge missed. But a missed one was saved on nodes that did not have the move.
+    ///
+    /// `delta` must be without the ends that its writers [only repeat](crate::Context::dead).
     pub fn sparing_moved(&self, delta: &Self) -> Option<Self> {
         if !self.has_moves() {
             return None;
         }
-        // A writer who knew of the move only repeats the ends that it has read. So does a merge, outside the lines that it sends.
         let Moves { open, .. } = Moves::of(self);
-        let unknown = (open.iter()).filter(|(dot, _)| delta.runs_of(dot.lane.actor()).is_empty());
+        // Outside the lines that it sends, a merge only repeats the ends that it has read.
         let moved = match delta.has_moves() {
             true => among(&Moves::of(self).hidden(), &Moves::of(delta).hidden()),
-            false => self.and_twins(&union(unknown.map(|(_, it)| &it.dots))),
+            false => self.and_twins(&union(open.iter().map(|(_, it)| &it.dots))),
         };
         let ending = among(&among(self, &moved), &self.and_twins(&delta.ended()));
         let source = &open.first()?.1.guest;

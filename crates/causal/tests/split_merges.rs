@@ -563,6 +563,26 @@ fn tidying_up_in_one_delta_with_a_repeated_merge_loses_nothing() {
 mod known_issues {
     use super::*;
 
+    /// One takes back the smaller of two sets. The other has just heard that the larger was removed.
+    #[test]
+    #[should_panic = "the shopper has lost the line"]
+    fn two_corrections_at_once_leave_the_shopper_what_was_not_removed() {
+        let mut world = World::default();
+        world.write(0, &[set("mug", 3)]);
+        world.write(1, &[set("mug", 5)]);
+        world.tell(1, 2);
+        world.write(2, &[remove("mug")]);
+        world.merge(0, ADA);
+        world.merge(1, ADA);
+        world.tell(1, 0);
+        world.tell(0, 2);
+        for side in [0, 2] {
+            world.sides[side].correct(false);
+        }
+        let found = mugs(&world.in_the_end().shoppers[ADA]);
+        assert_eq!(found, Some(3), "the shopper has lost the line");
+    }
+
     #[test]
     #[should_panic = "the add counts twice"]
     fn a_retried_add_counts_once_though_both_sides_merge_it_and_tidy_up() {

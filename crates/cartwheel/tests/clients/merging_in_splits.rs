@@ -73,6 +73,8 @@ fn a_merge_follows_a_removal_that_only_fallbacks_have() -> Result<()> {
     let mut beyond = cluster.client(&fallbacks[0]);
     beyond.change("guest", &context, removal)?.json()?;
     merge(&cluster, &owners[0], "ada")?;
+    let uncorrected = cluster.client(&owners[0]).cart("ada")?.json()?;
+    assert_eq!(uncorrected["items"], json!({"hat": 1, "mug": 2}));
     for owner in &owners {
         cluster.kill(owner)?;
         cluster.restart(owner)?;

@@ -207,3 +207,72 @@ fn a_merge_follows_a_removal_whose_third_copy_comes_after_it() {
     cluster.release();
     assert_eq!(in_the_end(&mut cluster), "2 mug");
 }
+
+/// Another tab shows the guest's cart during the login, so its context has the merge's claim.
+#[test]
+fn clearing_with_a_context_from_during_the_merge_takes_nothing_from_the_shopper() {
+    let (mut cluster, [a, ..]) = guest_and_a_cut();
+    let last = all_but_the_last_write_of_a_merge(&mut cluster, a);
+    let seen = read(&mut cluster, a, GUEST);
+    save(&mut cluster, a, cart(GUEST), None, last);
+    save(&mut cluster, a, cart(GUEST), Some(&seen), Change::Clear);
+    assert_eq!(in_the_end(&mut cluster), "1 hat, 2 mug");
+}
+
+/// The clear's context is from beyond the cut, so it is the first to tell the merge's side that the hat is gone.
+#[test]
+fn a_merge_follows_a_removal_that_a_later_clear_repeats() {
+    let (mut cluster, [a, _, c]) = guest_and_a_cut();
+    edit_guest(&mut cluster, c, remove_hat());
+    let seen = read(&mut cluster, c, GUEST);
+    merge(&mut cluster, a);
+    save(&mut cluster, a, cart(GUEST), Some(&seen), Change::Clear);
+    assert_eq!(in_the_end(&mut cluster), "2 mug");
+}
+
+mod known_issues {
+    use super::*;
+
+    fn assert_nothing_is_lost(cluster: &mut Cluster) {
+        let left = in_the_end(cluster);
+        assert_eq!(left, "1 hat, 2 mug", "the shopper has lost a line");
+    }
+
+    #[test]
+    #[should_panic = "the shopper has lost a line"]
+    fn clearing_beyond_a_cut_after_a_merge_takes_nothing_from_the_shopper() {
+        let (mut cluster, [a, _, c]) = guest_and_a_cut();
+        merge(&mut cluster, a);
+        edit_guest(&mut cluster, c, Change::Clear);
+        assert_nothing_is_lost(&mut cluster);
+    }
+
+    #[test]
+    #[should_panic = "the shopper has lost a line"]
+    fn clearing_while_the_owners_with_the_merge_are_paused_takes_nothing_from_the_shopper() {
+        let (mut cluster, [a, b, c]) = guest_and_a_cut();
+        cluster.run_for(seconds(5));
+        let seen = read(&mut cluster, a, GUEST);
+        merge(&mut cluster, a);
+        [a, b].into_iter().for_each(|host| cluster.pause(host));
+        cluster.mend_all();
+        save(&mut cluster, c, cart(GUEST), Some(&seen), Change::Clear);
+        [a, b].into_iter().for_each(|host| cluster.resume(host));
+        assert_nothing_is_lost(&mut cluster);
+    }
+
+    /// The next guest at that browser sees an empty cart.
+    #[test]
+    #[should_panic = "the shopper has lost a line"]
+    fn an_edit_of_a_guests_cart_that_expired_beyond_a_cut_takes_nothing_from_the_shopper() {
+        let (mut cluster, [a, _, c]) = guest_and_a_cut();
+        merge(&mut cluster, c);
+        let seen = read(&mut cluster, a, GUEST);
+        let deadline = Deadline::after(seconds(10), seen.moment.clocks);
+        edit_guest(&mut cluster, a, seen.moment.assigning(deadline));
+        cluster.run_for(seconds(30));
+        assert_eq!(shown(&mut cluster, a, GUEST), "");
+        edit_guest(&mut cluster, a, remove_hat());
+        assert_nothing_is_lost(&mut cluster);
+    }
+}

@@ -281,7 +281,7 @@ impl Writing {
                 },
             ) => storing.fanout.confirmed(local, from, acknowledgement),
             (Stage::Storing(storing), ReplicaResponse::Declined { reason, .. }) => {
-                storing.declined(local.now, from, reason)
+                storing.declined(local.now, from, reason, &self.convoy.riders)
             }
             _ => {}
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cartwheel_causal::{Field, Row};
+use cartwheel_causal::{Context, Field, Row};
 use cartwheel_ring::NodeId;
 use smallvec::SmallVec;
 
@@ -11,7 +11,7 @@ use super::Replicas;
 use super::fanout::{Fanout, Order};
 use super::sloppy_quorum::Tally;
 use crate::Time;
-use crate::coordinator::writers::Packed;
+use crate::coordinator::writers::{Packed, Writer};
 use crate::idempotency::IdempotencyRecord;
 use crate::local::Local;
 use crate::message::{Decline, Id, ReplicaRequest, StoreRequest};
@@ -24,9 +24,9 @@ pub(super) struct Storing {
     parcel: Parcel,
     records: Vec<IdempotencyRecord>,
     issuers_dead: Row,
-    follows_merge: Option<bool>,
     /// Those of them that are not dead on some replica which has the delta.
     pub not_dead: Row,
+    earlier_ends: Option<Box<Row>>,
     pub fanout: Fanout,
     /// What the replicas know of the fields to report, with the digest that spares them from saying the same.
     report: Option<(Row, ReportWanted)>,
@@ -87,7 +87,7 @@ impl Storing {
             parcel,
             records,
             issuers_dead,
-            follows_merge: None,
+            earlier_ends: None,
             not_dead: Row::default(),
             fanout,
             report,
@@ -109,14 +109,25 @@ impl Storing {
         }
     }
 
-    pub fn declined(&mut self, now: Time, from: NodeId, reason: Decline) {
+    pub fn declined(&mut self, now: Time, from: NodeId, reason: Decline, writers: &[Writer]) {
         if reason == Decline::Moved {
-            self.follows_merge
-                .get_or_insert(!self.fanout.is_on_w_disks());
+            if self.earlier_ends.is_none() {
+                self.earlier_ends = Some(self.ends_so_far(writers).into());
+            }
             self.fanout.send_again(now, from);
         } else {
             self.fanout.declined(from, reason);
         }
+    }
+
+    /// The dots that are known to have ended by now.
+    fn ends_so_far(&self, writers: &[Writer]) -> Row {
+        if self.fanout.is_on_w_disks() {
+            let delta = Row::decode(&self.parcel.row).expect("this node encoded it");
+            return delta.ended();
+        }
+        let contexts = writers.iter().filter_map(|it| it.context.as_ref());
+        Row::merge_all(&mut Vec::from_iter(contexts.map(Context::dead)))
     }
 
     pub fn advance(&mut self, local: &mut Local, replicas: &mut Replicas) -> Tally {
@@ -130,7 +141,7 @@ impl Storing {
                 report: report.cloned(),
                 records: self.records.clone(),
                 is_needed,
-                follows_merge: self.follows_merge,
+                earlier_ends: self.earlier_ends.clone(),
                 revoke: revoke.clone(),
                 issuers_dead: self.issuers_dead.clone(),
                 twins: None,
