@@ -54,11 +54,11 @@ mod settings;
 mod status;
 mod steps;
 mod store;
-mod time;
 mod timing;
 mod unsynced;
 
 use cartwheel_ring::Map;
+use cartwheel_wire::time;
 
 pub use cartwheel_causal::Timestamp;
 pub use counters::Counters;

@@ -18,7 +18,7 @@ impl Time {
     }
 
     /// So long before this moment, or the clock's origin.
-    pub(crate) fn saturating_sub(self, duration: Duration) -> Self {
+    pub fn saturating_sub(self, duration: Duration) -> Self {
         Self(self.0.saturating_sub(duration.as_micros() as u64))
     }
 
@@ -54,6 +54,6 @@ impl Sub for Time {
     }
 }
 
-pub(crate) const fn millis(millis: u64) -> Duration {
+pub const fn millis(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }

@@ -1,0 +1,378 @@
+//! The channel as a node sees it. Nothing here takes time in proportion to the number of peers, unless it says so.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use cartwheel_ring::{Map, NodeId};
+use cartwheel_wire::Time;
+
+use crate::credit::Credit;
+use crate::meters::{Counters, Gauges};
+use crate::packet::{Lane, Packet, weight};
+use crate::path::Verdict;
+use crate::peer::{Flush, Peer};
+use crate::queue::{Backlog, Delivery, Queue};
+use crate::timing::{PROBE_IN_SILENCE, PROBE_SPACING};
+
+/// When more than this waits for all peers together, the session with the most is ended.
+const MAX_OUTBOUND_WEIGHT: usize = 256 << 20;
+/// When this much has come and not been taken, further frames are dropped. They are sent again once there is room.
+const MAX_INBOUND_WEIGHT: usize = 128 << 20;
+/// Twice the most names that a cluster can list. Further peers are not heard.
+const MAX_PEERS: usize = 1 << 17;
+
+/// One node's sessions with all of its peers.
+///
+/// Its clock should stand still while the process does, so that a pause is not held against the peers.
+#[derive(Clone, Default)]
+pub struct Channel {
+    peers: Map<NodeId, Box<Peer>>,
+    last_serial: u64,
+    state: Vec<u8>,
+    state_version: u64,
+    queue: Queue,
+    events: VecDeque<(NodeId, Event)>,
+    to_flush: Vec<NodeId>,
+    timers: BTreeSet<(Time, NodeId)>,
+    counters: Counters,
+    gauges: Gauges,
+}
+
+/// Names a session within this process.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct SessionId(u64);
+
+/// Where an item or a step lies among all that has been sent to a peer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Position {
+    peer: NodeId,
+    session: u64,
+    lane: Lane,
+    frame: u64,
+}
+
+impl Position {
+    pub fn peer(self) -> NodeId {
+        self.peer
+    }
+
+    pub fn session(self) -> SessionId {
+        SessionId(self.session)
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    Waiting,
+    /// The peer has taken it and all before it in its lane, from this history of the sender and no other.
+    Acknowledged,
+    /// Its session has ended. The peer may have had it, and may have forgotten.
+    Void,
+}
+
+/// A change in a peer's standing. There is none for anything that the caller has done itself.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Event {
+    /// More has been acknowledged, so there may be credit again.
+    Acknowledged,
+    /// Everything that was sent is [void](Fate::Void), and nothing more will be delivered from that session.
+    Ended,
+    Judged(Verdict),
+}
+
+/// A peer has proof that this process was put back to a memory snapshot. The caller must [`Channel::reset`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Reverted;
+
+/// Sending. Nothing leaves before the flush.
+impl Channel {
+    /// Sets the item that begins every session. Each peer also gets it before anything that is sent from now on. So a
+    /// peer reads every item of the quick lane under the state in which it was sent.
+    pub fn set_state(&mut self, item: Vec<u8>) {
+        if item != self.state {
+            self.state = item;
+            self.state_version += 1;
+        }
+    }
+
+    /// Sends an item that needs no credit: a reply, or anything else whose number is bounded by other means.
+    pub fn send(&mut self, to: NodeId, lane: Lane, item: &[u8]) -> Position {
+        self.push(to, lane, Some((item, false)))
+    }
+
+    /// Sends an item that makes work for the peer. Call it only while there is [credit](Self::credit). The item may be
+    /// larger than that, or a large one would never leave.
+    pub fn request(&mut self, to: NodeId, lane: Lane, item: &[u8]) -> Position {
+        debug_assert!(self.credit(to, lane) > 0, "a request had no credit");
+        self.push(to, lane, Some((item, true)))
+    }
+
+    /// Sends nothing but the state, and asks for the acknowledgement at once. If this process is put back to a snapshot, at
+    /// most one of its two histories gets that for a later step, in any session that was [open](Self::session) in the snapshot.
+    pub fn step(&mut self, to: NodeId) -> Position {
+        self.push(to, Lane::Quick, None)
+    }
+
+    /// How many more bytes of requests the peer can take.
+    pub fn credit(&self, to: NodeId, lane: Lane) -> usize {
+        match self.peers.get(&to) {
+            Some(peer) => peer.lanes[lane as usize].credit(),
+            None => Credit::new(lane).left(),
+        }
+    }
+
+    pub fn fate(&self, position: Position) -> Fate {
+        let peer = self.peers.get(&position.peer);
+        match peer.filter(|peer| peer.serial == position.session) {
+            None => Fate::Void,
+            Some(peer) if peer.lanes[position.lane as usize].taken() < position.frame => {
+                Fate::Waiting
+            }
+            Some(_) => Fate::Acknowledged,
+        }
+    }
+
+    fn push(&mut self, to: NodeId, lane: Lane, item: Option<(&[u8], bool)>) -> Position {
+        let (state, version) = (std::mem::take(&mut self.state), self.state_version);
+        let position = self.change(to, |peer, _| {
+            let quick = &mut peer.lanes[Lane::Quick as usize];
+            if std::mem::replace(&mut peer.state_sent, version) != version {
+                quick.push(&state, 0, false);
+            }
+            let after = if lane == Lane::Quick { 0 } else { quick.end() };
+            let outbound = &mut peer.lanes[lane as usize];
+            match item {
+                Some((item, is_request)) => outbound.push(item, after, is_request),
+                None => outbound.push_step(),
+            }
+            peer.is_wanted = true;
+            Position {
+                peer: to,
+                session: peer.serial,
+                lane,
+                frame: outbound.end(),
+            }
+        });
+        self.state = state;
+        position
+    }
+}
+
+/// Peers.
+impl Channel {
+    /// As of the last flush.
+    pub fn verdict(&self, peer: NodeId) -> Verdict {
+        (self.peers.get(&peer)).map_or(Verdict::Prompt, |peer| peer.verdict)
+    }
+
+    /// The one that is open, as far as this end knows.
+    pub fn session(&self, peer: NodeId) -> Option<SessionId> {
+        let peer = self.peers.get(&peer)?;
+        peer.session.as_ref().map(|_| SessionId(peer.serial))
+    }
+
+    /// `None` until the peer has answered.
+    pub fn round_trip(&self, peer: NodeId) -> Option<Duration> {
+        self.peers.get(&peer)?.paths.measured_round_trip()
+    }
+
+    /// A peer can acknowledge a request, and die before it replies. So watch it for as long as it owes any reply: it is
+    /// then probed, and its verdict stays true.
+    pub fn watch(&mut self, peer: NodeId, is_watched: bool) {
+        if self.peers.get(&peer).is_some_and(|it| it.is_watched) != is_watched {
+            self.change(peer, |peer, _| peer.is_watched = is_watched);
+        }
+    }
+
+    /// Drops all that is kept for a peer that has gone for good. Until then a silent peer is probed.
+    pub fn forget(&mut self, id: NodeId) {
+        if let Some(peer) = self.peers.remove(&id) {
+            self.gauges.replace(Gauges::of(&peer), Gauges::default());
+            if let Some(at) = peer.timer {
+                self.timers.remove(&(at, id));
+            }
+        }
+    }
+
+    /// Forgets every peer, as a restart would. Every position is void.
+    pub fn reset(&mut self) {
+        *self = Self {
+            last_serial: self.last_serial,
+            state: std::mem::take(&mut self.state),
+            state_version: self.state_version,
+            counters: self.counters,
+            ..Self::default()
+        };
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    pub fn gauges(&self) -> Gauges {
+        self.gauges
+    }
+
+    /// Every change to a peer goes through here, so that it is flushed and the gauges follow. `change` gets a serial that is still unused.
+    fn change<T>(&mut self, id: NodeId, change: impl FnOnce(&mut Peer, u64) -> T) -> T {
+        self.last_serial += 2;
+        let peer = self.peers.entry(id).or_insert_with(|| {
+            self.gauges.peers += 1;
+            Box::new(Peer::new(self.last_serial - 1))
+        });
+        if !std::mem::replace(&mut peer.is_listed_for_flush, true) {
+            self.to_flush.push(id);
+        }
+        let before = Gauges::of(peer);
+        let result = change(peer, self.last_serial);
+        self.gauges.replace(before, Gauges::of(peer));
+        result
+    }
+}
+
+/// A turn: receive, take and poll, and then flush.
+impl Channel {
+    /// This is cheap, and should be given every packet that is waiting. A busy node then still answers its peers, and
+    /// they see its queue. If the packet is the first answer to another, this gives their round trip.
+    pub fn receive(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        packet: Packet,
+    ) -> Result<Option<Duration>, Reverted> {
+        if self.peers.len() >= MAX_PEERS && !self.peers.contains_key(&from) {
+            return Ok(None);
+        }
+        let way = packet.way;
+        let received = self.change(from, |peer, serial| peer.receive(now, packet, serial))?;
+        self.counters.sessions_begun += u64::from(received.has_begun);
+        let events = [
+            received.has_ended.then_some((from, Event::Ended)),
+            (received.has_progressed).then_some((from, Event::Acknowledged)),
+        ];
+        self.events.extend(events.into_iter().flatten());
+
+        let peer = self.peers.get_mut(&from).expect("it has just changed");
+        for frame in received.frames {
+            let session = peer.session.as_mut().expect("frames come in one");
+            if !session.lacks(way.lane(), &frame) {
+                continue;
+            }
+            // Frames that wait for others could fill the room for good, so one that can be taken at once always fits.
+            let is_awaited = self.queue.is_empty() && session.is_next(way.lane(), &frame);
+            if self.gauges.inbound_bytes >= MAX_INBOUND_WEIGHT && !is_awaited {
+                self.counters.frames_refused += 1;
+                continue;
+            }
+            self.gauges.inbound_bytes -= session.early_weight();
+            session.keep(now, way, frame, |lane, frame| {
+                self.gauges.inbound_bytes += weight(&frame.items);
+                self.queue.push(
+                    now,
+                    Delivery {
+                        from,
+                        lane,
+                        session: peer.serial,
+
+                        frame,
+                    },
+                );
+            });
+            self.gauges.inbound_bytes += session.early_weight();
+        }
+        Ok(received.round_trip)
+    }
+
+    /// The next frame's items. The next flush acknowledges them, so they must have had their effect by then. A busy node
+    /// may leave frames for a later turn, and its peers then slow down.
+    pub fn take(&mut self, now: Time) -> Option<Delivery> {
+        loop {
+            let next = self.queue.pop(now)?;
+            self.gauges.inbound_bytes -= weight(&next.frame.items);
+            if (self.peers.get(&next.from)).is_some_and(|peer| peer.serial == next.session) {
+                self.change(next.from, |peer, _| {
+                    let session = peer.session.as_mut().expect("the frame came in it");
+                    session.took(now, next.lane, next.frame.is_step)
+                });
+                return Some(next);
+            }
+        }
+    }
+
+    /// Poll these before taking frames, so that a session's end is known before anything of the next, and again after a flush.
+    pub fn poll_event(&mut self) -> Option<(NodeId, Event)> {
+        self.events.pop_front()
+    }
+
+    /// Ends a turn. `fresh` must give random numbers that differ between two runs from one memory snapshot.
+    pub fn flush(
+        &mut self,
+        now: Time,
+        mut fresh: impl FnMut() -> u64,
+        mut emit: impl FnMut(NodeId, Packet),
+    ) {
+        self.shed();
+        let mut to_flush = std::mem::take(&mut self.to_flush);
+        while let Some(&(_, id)) = self.timers.first().filter(|(at, _)| *at <= now) {
+            self.timers.pop_first();
+            let peer = self.peers.get_mut(&id).expect("a timer goes with its peer");
+            peer.timer = None;
+            to_flush.extend((!peer.is_listed_for_flush).then_some(id));
+        }
+        let pause_in_silence =
+            PROBE_IN_SILENCE.max(PROBE_SPACING * self.gauges.silent_peers as u32);
+        let backlog = Backlog {
+            wait: self.queue.wait(),
+            has_room: self.gauges.inbound_bytes < MAX_INBOUND_WEIGHT || self.queue.is_empty(),
+        };
+        for id in to_flush.drain(..) {
+            let Some(peer) = self.peers.get_mut(&id) else {
+                continue;
+            };
+            peer.is_listed_for_flush = false;
+            let (before, verdict) = (Gauges::of(peer), peer.verdict);
+            peer.flush(&mut Flush {
+                now,
+                fresh: &mut fresh,
+                emit: &mut |packet| emit(id, packet),
+                counters: &mut self.counters,
+                pause_in_silence,
+                backlog,
+            });
+            self.gauges.replace(before, Gauges::of(peer));
+            if peer.verdict != verdict {
+                self.events.push_back((id, Event::Judged(peer.verdict)));
+            }
+            // A timer that fires too soon does no harm, and is cheaper than moving it in every turn.
+            if let Some(at) = peer.deadline(pause_in_silence)
+                && peer.timer.is_none_or(|timer| at < timer)
+            {
+                debug_assert!(at > now, "a flush left something that was due");
+                if let Some(later) = peer.timer.replace(at) {
+                    self.timers.remove(&(later, id));
+                }
+                self.timers.insert((at, id));
+            }
+        }
+        self.to_flush = to_flush;
+    }
+
+    /// When to flush even if nothing happens. It is in the past while anything is unflushed.
+    pub fn next_flush(&self) -> Option<Time> {
+        match self.to_flush.is_empty() {
+            true => self.timers.first().map(|(at, _)| *at),
+            false => Some(Time::default()),
+        }
+    }
+
+    /// Credit keeps queues far below the bound, so this scan is all but never made.
+    fn shed(&mut self) {
+        while self.gauges.outbound_bytes > MAX_OUTBOUND_WEIGHT {
+            let weights = (self.peers.iter()).map(|(id, peer)| (peer.outbound_weight(), *id));
+            let (_, id) = weights.max().expect("some peer has those bytes");
+            self.change(id, Peer::end_session);
+            self.counters.sessions_overflowed += 1;
+            self.events.push_back((id, Event::Ended));
+        }
+    }
+}

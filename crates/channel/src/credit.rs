@@ -1,0 +1,84 @@
+//! How many bytes of requests one lane may have on their way to a peer, or in its queue.
+//!
+//! The peer says how long frames wait in its queue. If `n` bytes were out when a frame left, the peer takes
+//! `n` bytes in a round trip and that wait. The window is what it then takes in a round trip and [`QUEUE`]. This needs no
+//! estimate of what a request costs, or of how many others are sending.
+//!
+//! Each window also gets a little extra, which is a larger part of a small one. All senders see the same wait, so that
+//! brings those who want more than their share to equal windows.
+
+use std::time::Duration;
+
+use crate::packet::{Lane, PACKET_ROOM};
+use crate::timing::QUEUE;
+
+/// A full link takes a window no lower than this.
+const LEAST_ON_A_FULL_LINK: usize = 2 * PACKET_ROOM;
+
+#[derive(Clone)]
+#[cfg_attr(test, derive(Hash))]
+pub(crate) struct Credit {
+    window: usize,
+    widest: usize,
+    in_use: usize,
+}
+
+/// What the sender knows when the peer has taken some requests.
+pub(crate) struct Taken {
+    pub bytes: usize,
+    /// [`Credit::share`] when the last of them was sent.
+    pub share: usize,
+    pub waited: Duration,
+    pub round_trip: Duration,
+    pub is_link_full: bool,
+}
+
+impl Credit {
+    pub fn new(lane: Lane) -> Self {
+        let widest = match lane {
+            Lane::Quick => 256 << 10,
+            Lane::Bulk | Lane::Background => 4 << 20,
+        };
+        Self {
+            window: widest / 8,
+            widest,
+            in_use: 0,
+        }
+    }
+
+    /// The part of the window that is being used, with room for a burst.
+    pub fn share(&self) -> usize {
+        self.window.min(self.in_use * 3 / 2)
+    }
+
+    pub fn left(&self) -> usize {
+        self.window.saturating_sub(self.in_use)
+    }
+
+    pub fn spend(&mut self, bytes: usize) {
+        self.in_use += bytes;
+    }
+
+    pub fn taken(&mut self, taken: Taken) {
+        self.in_use -= taken.bytes;
+        let micros = |wait: Duration| (taken.round_trip + wait).as_micros().max(1);
+        let suited = taken.share as u128 * micros(QUEUE) / micros(taken.waited);
+        let extra = (4 * taken.share.isqrt()).min(12 + taken.share / 16);
+        let suited = suited.min(2 * taken.share as u128) as usize + extra;
+        let window = if taken.waited > QUEUE {
+            suited
+        } else if taken.is_link_full {
+            self.window + PACKET_ROOM * taken.bytes.min(self.window) / self.window
+        } else if taken.waited > QUEUE / 4 {
+            self.window.max(suited)
+        } else {
+            self.window + taken.bytes
+        };
+        self.window = window.clamp(1, self.widest);
+    }
+
+    /// A frame that left with this [share](Self::share) has been lost on a full link.
+    pub fn overran(&mut self, share: usize) {
+        self.window = self.window.min(LEAST_ON_A_FULL_LINK.max(share / 2));
+    }
+}

@@ -1,0 +1,55 @@
+//! How often a peer's datagrams are lost, and what follows from that.
+//!
+//! In an ordered lane one loss stalls everything for a round trip, so even one in a thousand decides the slowest
+//! request in a hundred. Repeating each frame hides that. But a link that loses many is more likely full, and repeats
+//! would fill it further.
+
+use cartwheel_wire::Time;
+
+use crate::timing::REST;
+
+/// A link is no longer lossy after this many frames without a loss.
+const CLEAN_AFTER: u64 = 20_000;
+/// It is taken to be full if losses are fewer than this many frames apart.
+const FULL_BELOW: u64 = 25;
+
+#[derive(Clone)]
+#[cfg_attr(test, derive(Hash))]
+pub(crate) struct Loss {
+    frames_since: u64,
+    /// A moving average of the frames between two losses.
+    spacing: u64,
+    rests_until: Time,
+}
+
+impl Default for Loss {
+    fn default() -> Self {
+        Self {
+            frames_since: CLEAN_AFTER,
+            spacing: 8 * FULL_BELOW,
+            rests_until: Time::default(),
+        }
+    }
+}
+
+impl Loss {
+    pub fn arrived(&mut self, frames: u64) {
+        self.frames_since += frames;
+    }
+
+    pub fn lost(&mut self, now: Time) {
+        let latest = std::mem::take(&mut self.frames_since).min(8 * FULL_BELOW);
+        self.spacing = (7 * self.spacing + latest) / 8;
+        if self.is_full() {
+            self.rests_until = now + REST;
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.spacing.max(self.frames_since / 4) < FULL_BELOW
+    }
+
+    pub fn wants_repeats(&self, now: Time) -> bool {
+        self.frames_since < CLEAN_AFTER && now >= self.rests_until
+    }
+}

@@ -1,0 +1,149 @@
+//! Whether a peer answers by each way, how soon, and when to ask again. This outlives sessions.
+
+use std::time::Duration;
+
+use cartwheel_wire::Time;
+
+use crate::channel::Reverted;
+use crate::packet::{Answer, Echo, Way};
+use crate::timing::{
+    ACKNOWLEDGEMENT, FIRST_ROUND_TRIP, JITTER, KNOCK, KNOCK_IN_SILENCE, LATE, PROBE,
+    PROBE_IN_SILENCE, SILENT,
+};
+
+/// How a peer is doing, best first. One that has been asked nothing is prompt.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Verdict {
+    #[default]
+    Prompt,
+    /// It makes less progress than its link explains. This is a guess, and may only decide where work goes.
+    Late,
+    /// It has answered none of many probes. Only this excuses it from being told or asked.
+    Silent,
+}
+
+/// One way to a peer, and back.
+#[derive(Clone, Default)]
+struct Path {
+    last_stamp: Time,
+    /// The stamp of the last packet that wanted an answer, and whether that could wait.
+    asked: Time,
+    could_wait: bool,
+    /// An echo of this stamp ends the wait. Further probes do not move it, or on a long link they would never end.
+    awaited: Time,
+    echoed: Time,
+    answered_at: Time,
+    /// Since when an answer has been awaited, and none has come.
+    waiting_since: Option<Time>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Paths {
+    paths: [Path; Way::ALL.len()],
+    /// The latest first.
+    round_trips: Option<[Duration; 4]>,
+}
+
+impl Paths {
+    /// The stamp for a packet that is leaving.
+    pub fn stamp(&mut self, way: Way, answer: Answer, now: Time) -> Time {
+        let path = &mut self.paths[way as usize];
+        path.last_stamp = now.max(path.last_stamp + Duration::from_micros(1));
+        if answer != Answer::Never {
+            (path.asked, path.could_wait) = (path.last_stamp, answer == Answer::Soon);
+            if path.waiting_since.is_none() {
+                (path.waiting_since, path.awaited) = (Some(now), path.asked);
+            }
+        }
+        path.last_stamp
+    }
+
+    /// The last packet brings something new, so an answer to an earlier one is not enough.
+    pub fn await_last(&mut self, way: Way) {
+        let path = &mut self.paths[way as usize];
+        path.awaited = path.asked;
+    }
+
+    /// Gives the round trip, if the echo is a new one.
+    pub fn echoed(
+        &mut self,
+        way: Way,
+        echo: Echo,
+        now: Time,
+    ) -> Result<Option<Duration>, Reverted> {
+        let path = &mut self.paths[way as usize];
+        if echo.stamp > path.last_stamp {
+            return Err(Reverted);
+        }
+        if echo.stamp <= path.echoed {
+            return Ok(None);
+        }
+        (path.echoed, path.answered_at) = (echo.stamp, now);
+        path.waiting_since = (echo.stamp < path.awaited).then_some(now);
+        let took = (now - echo.stamp).saturating_sub(echo.held.into());
+        if way == self.quick_way() {
+            let round_trips = self.round_trips.get_or_insert([took; _]);
+            round_trips.rotate_right(1);
+            round_trips[0] = took;
+        }
+        Ok(Some(took))
+    }
+
+    /// The shortest of the last few. So one stall does not lengthen it, and a longer link soon does.
+    pub fn measured_round_trip(&self) -> Option<Duration> {
+        self.round_trips?.into_iter().min()
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.measured_round_trip().unwrap_or(FIRST_ROUND_TRIP)
+    }
+
+    /// How the quick lane's small frames go: by stream only while that works and datagrams do not.
+    pub fn quick_way(&self) -> Way {
+        match self.knock_at() {
+            Some(knock) if self.paths[Way::Stream as usize].echoed >= knock => Way::Stream,
+            _ => Way::Datagram,
+        }
+    }
+
+    /// When datagrams will have gone unanswered for long enough to try a stream.
+    pub fn knock_at(&self) -> Option<Time> {
+        Some(self.paths[Way::Datagram as usize].waiting_since? + KNOCK)
+    }
+
+    pub fn is_waiting(&self, way: Way) -> bool {
+        self.paths[way as usize].waiting_since.is_some()
+    }
+
+    /// When the peer becomes late and when silent, if nothing comes.
+    pub fn deadlines(&self) -> Option<(Time, Time)> {
+        let since = self.paths[self.quick_way() as usize].waiting_since?;
+        let round_trip = self.round_trip();
+        Some((since + round_trip + LATE, since + 2 * round_trip + SILENT))
+    }
+
+    /// When to ask a peer that has answered everything whether it is still there.
+    pub fn next_check(&self, way: Way) -> Time {
+        let pause = if way == self.quick_way() { LATE } else { KNOCK };
+        self.paths[way as usize].answered_at + pause
+    }
+
+    /// When to ask again for an answer that is missing. `in_silence` is the longest pause between datagrams, if the peer is silent.
+    pub fn next_probe(&self, way: Way, in_silence: Option<Duration>) -> Time {
+        let path = &self.paths[way as usize];
+        let waited = (path.waiting_since).map_or(Duration::ZERO, |since| path.asked - since);
+        let round_trip = self.round_trip();
+        let slowest = self.round_trips.and_then(|it| it.into_iter().max());
+        let overdue = slowest.unwrap_or(round_trip).min(round_trip + LATE / 2)
+            + JITTER
+            + ACKNOWLEDGEMENT * u32::from(path.could_wait);
+        let pause = match (way, in_silence) {
+            (Way::Datagram, None) => waited.min(PROBE),
+            (Way::Datagram, Some(longest)) => (waited / 4).min(longest),
+            (_, None) => (waited / 2).clamp(KNOCK, PROBE_IN_SILENCE),
+            (_, Some(_)) => waited.clamp(KNOCK, KNOCK_IN_SILENCE),
+        };
+        // A long link gets several probes in a round trip, so that a few losses never make a silence.
+        path.asked + pause.max(overdue.min(PROBE.max(overdue / 4)))
+    }
+}

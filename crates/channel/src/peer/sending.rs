@@ -1,0 +1,217 @@
+//! What goes to one peer at the end of a turn, and when it must next be looked at.
+
+use std::time::Duration;
+
+use cartwheel_wire::Time;
+
+use super::{Peer, Stranger};
+use crate::meters::Counters;
+use crate::outbound::{Outbound, Reason};
+use crate::packet::{
+    Answer, Body, Echo, FRAME_HEADER_BYTES, FRAME_ROOM, Lane, Nonce, PACKET_ROOM, Packet, Way,
+};
+use crate::path::Verdict;
+use crate::queue::Backlog;
+use crate::timing::{LATE, PROBE};
+
+/// What all peers share during one flush.
+pub(crate) struct Flush<'a> {
+    pub now: Time,
+    pub fresh: &'a mut dyn FnMut() -> u64,
+    pub emit: &'a mut dyn FnMut(Packet),
+    pub counters: &'a mut Counters,
+    /// The longest pause between probes to a silent peer.
+    pub pause_in_silence: Duration,
+    pub backlog: Backlog,
+}
+
+impl Peer {
+    pub fn flush(&mut self, flush: &mut Flush) {
+        let has_come = |deadline: Option<Time>| deadline.is_some_and(|at| at <= flush.now);
+        self.verdict = if has_come(self.silent_at()) {
+            Verdict::Silent
+        } else if has_come(self.late_at()) {
+            Verdict::Late
+        } else {
+            Verdict::Prompt
+        };
+        if self.can_send_frames() {
+            Lane::ALL.iter().for_each(|it| self.send_frames(*it, flush));
+        }
+        for way in Way::ALL {
+            if let Some(stranger) = self.strangers[way as usize].take() {
+                self.answer_stranger(way, stranger, flush);
+            }
+            let has_come = |deadline: Option<Time>| deadline.is_some_and(|at| at <= flush.now);
+            if has_come(self.next_probe(way, flush.pause_in_silence)) {
+                self.probe(way, flush);
+            } else if has_come(self.answer_by(way)) {
+                self.send_data(way, Answer::Never, &[], flush);
+            }
+        }
+    }
+
+    /// When a flush will next do anything, if nothing happens meanwhile.
+    pub fn deadline(&self, pause_in_silence: Duration) -> Option<Time> {
+        let verdict = match self.verdict {
+            Verdict::Prompt => self.late_at(),
+            Verdict::Late => self.silent_at(),
+            Verdict::Silent => None,
+        };
+        let repeat = self.lane(Lane::Quick).next_repeat();
+        let by_way = |way| [self.next_probe(way, pause_in_silence), self.answer_by(way)];
+        (Way::ALL.into_iter().flat_map(by_way))
+            .chain([verdict, repeat.filter(|_| self.can_send_frames())])
+            .flatten()
+            .min()
+    }
+
+    /// A silent peer gets only probes, so nothing piles up in the network or in its socket.
+    fn can_send_frames(&self) -> bool {
+        self.session.is_some() && self.verdict != Verdict::Silent
+    }
+
+    fn lane(&self, lane: Lane) -> &Outbound {
+        &self.lanes[lane as usize]
+    }
+
+    fn late_at(&self) -> Option<Time> {
+        let stalled = (self.lane(Lane::Quick)).stalled_since(self.paths.round_trip());
+        let unanswered = self.paths.deadlines().map(|(late, _)| late);
+        stalled
+            .map(|it| it + LATE)
+            .into_iter()
+            .chain(unanswered)
+            .min()
+    }
+
+    fn silent_at(&self) -> Option<Time> {
+        self.paths.deadlines().map(|(_, silent)| silent)
+    }
+
+    fn answer_by(&self, way: Way) -> Option<Time> {
+        self.session.as_ref()?.answer_by(way)
+    }
+
+    fn next_probe(&self, way: Way, pause_in_silence: Duration) -> Option<Time> {
+        let (paths, lane) = (&self.paths, self.lane(way.lane()));
+        let again = || {
+            let longest = match self.is_wanted {
+                true => PROBE,
+                false => pause_in_silence,
+            };
+            paths.next_probe(way, (self.verdict == Verdict::Silent).then_some(longest))
+        };
+        let is_quick = way == paths.quick_way();
+        let is_awaited = paths.is_waiting(way) && (is_quick || way == Way::Datagram);
+        if is_awaited || lane.first_missing().is_some_and(|(_, by)| by == way) {
+            Some(again())
+        } else if is_quick {
+            let is_busy = self.is_watched || !self.lanes.iter().all(Outbound::is_idle);
+            is_busy.then(|| match self.session {
+                Some(_) => paths.next_check(way),
+                None => Time::default(),
+            })
+        } else if way == Way::Stream {
+            paths.knock_at().map(|knock| knock.max(again()))
+        } else {
+            let is_busy = self.session.is_some() && !lane.is_idle();
+            is_busy.then(|| paths.next_check(way).max(again()))
+        }
+    }
+
+    fn probe(&mut self, way: Way, flush: &mut Flush) {
+        flush.counters.probes += 1;
+        self.is_wanted &= way != Way::Datagram;
+        if self.session.is_none() {
+            let from = self.next_name(flush);
+            return self.emit(way, Answer::AtOnce, Body::Hello { from }, flush);
+        }
+        let missing = self.lane(way.lane()).first_missing();
+        let worth_carrying = missing.filter(|(_, by)| {
+            (*by, way, self.verdict) == (Way::Datagram, Way::Datagram, Verdict::Prompt)
+        });
+        let frame = worth_carrying.map(|(number, _)| (number, Reason::Probe));
+        self.send_data(way, Answer::AtOnce, frame.as_slice(), flush);
+    }
+
+    fn next_name(&mut self, flush: &mut Flush) -> Nonce {
+        *self.next_name.get_or_insert_with(|| Nonce((flush.fresh)()))
+    }
+
+    fn answer_stranger(&mut self, way: Way, stranger: Stranger, flush: &mut Flush) {
+        let to = stranger.name;
+        let echo = Echo {
+            stamp: stranger.stamp,
+            held: (flush.now - stranger.came).into(),
+        };
+        let body = match &self.session {
+            _ if !stranger.is_hello => Body::Unknown { to, echo },
+            // A caller that has been reverted to before the welcome must meet the same session, to find that out.
+            Some(session) if session.theirs == to => {
+                let from = session.mine;
+                Body::Welcome { from, to, echo }
+            }
+            _ => {
+                let from = self.next_name(flush);
+                Body::Welcome { from, to, echo }
+            }
+        };
+        self.emit(way, Answer::Never, body, flush);
+    }
+
+    fn emit(&mut self, way: Way, answer: Answer, body: Body, flush: &mut Flush) {
+        let stamp = self.paths.stamp(way, answer, flush.now);
+        (flush.emit)(Packet { way, stamp, body });
+    }
+
+    fn send_frames(&mut self, lane: Lane, flush: &mut Flush) {
+        let mut due = Vec::new();
+        self.lanes[lane as usize].take_due(flush.now, flush.fresh, &mut due);
+        let mut rest = &due[..];
+        while let Some((first, _)) = rest.first() {
+            let outbound = self.lane(lane);
+            let way = match lane {
+                Lane::Quick if outbound.bytes_of(*first) > FRAME_ROOM => Way::Stream,
+                Lane::Quick => self.paths.quick_way(),
+                Lane::Bulk => Way::Bulk,
+                Lane::Background => Way::Background,
+            };
+            let mut bytes = 0;
+            let fitting = rest.iter().take_while(|(number, _)| {
+                bytes += FRAME_HEADER_BYTES + outbound.bytes_of(*number);
+                bytes <= PACKET_ROOM
+            });
+            let together;
+            (together, rest) = rest.split_at(fitting.count().max(1));
+            let urgency = |&(number, reason): &(u64, Reason)| match reason {
+                Reason::New if !outbound.is_step(number) => Answer::Soon,
+                Reason::Repeat => Answer::Soon,
+                _ => Answer::AtOnce,
+            };
+            let answer = together.iter().map(urgency).max().expect("there is one");
+            self.send_data(way, answer, together, flush);
+        }
+    }
+
+    fn send_data(&mut self, way: Way, answer: Answer, frames: &[(u64, Reason)], flush: &mut Flush) {
+        let session = self.session.as_mut().expect("only a session has data");
+        let lane = &mut self.lanes[way.lane() as usize];
+        let stamp = self.paths.stamp(way, answer, flush.now);
+        if frames.iter().any(|(_, reason)| *reason != Reason::Probe) {
+            self.paths.await_last(way);
+        }
+        let mut data = session.data(flush.now, way, answer, lane.received(), flush.backlog);
+        for &(number, reason) in frames {
+            match reason {
+                Reason::New => flush.counters.frames_sent += 1,
+                Reason::Lost => flush.counters.frames_resent += 1,
+                Reason::Repeat => flush.counters.frames_repeated += 1,
+                Reason::Probe => {}
+            }
+            data.frames.push(lane.dispatch(number, reason, way, stamp));
+        }
+        let body = Body::Data(data);
+        (flush.emit)(Packet { way, stamp, body });
+    }
+}

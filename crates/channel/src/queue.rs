@@ -1,0 +1,64 @@
+//! The frames that are in order and wait for the node, as they came.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cartwheel_ring::NodeId;
+use cartwheel_wire::Time;
+
+use crate::packet::{self, Frame, Lane};
+use crate::timing::ACKNOWLEDGEMENT;
+
+/// The items of one frame.
+#[derive(Clone)]
+pub struct Delivery {
+    pub from: NodeId,
+    pub lane: Lane,
+    pub(crate) session: u64,
+    pub(crate) frame: Frame,
+}
+
+impl Delivery {
+    pub fn items(&self) -> impl Iterator<Item = &[u8]> {
+        packet::items(&self.frame.items)
+    }
+}
+
+/// What every acknowledgement says of the node's queue.
+#[derive(Clone, Copy)]
+pub(crate) struct Backlog {
+    pub wait: Duration,
+    /// Whether a frame that came now could be kept.
+    pub has_room: bool,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Queue {
+    frames: VecDeque<(Time, Delivery)>,
+    wait: Duration,
+    last_popped: Time,
+}
+
+impl Queue {
+    pub fn is_empty(&self) -> bool {
+        self.frames.is_empty()
+    }
+
+    /// Senders come in bursts, one for each acknowledgement. So this is an average over that time, which is the same for all.
+    pub fn wait(&self) -> Duration {
+        self.wait
+    }
+
+    pub fn push(&mut self, now: Time, delivery: Delivery) {
+        self.frames.push_back((now, delivery));
+    }
+
+    pub fn pop(&mut self, now: Time) -> Option<Delivery> {
+        let (came, delivery) = self.frames.pop_front()?;
+        let passed = now - std::mem::replace(&mut self.last_popped, now);
+        let [new, all] =
+            [passed.min(ACKNOWLEDGEMENT), ACKNOWLEDGEMENT].map(|it| it.as_micros() as u32);
+        self.wait = (self.wait * (all - new) + (now - came) * new) / all;
+        Some(delivery)
+    }
+}

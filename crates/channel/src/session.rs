@@ -1,0 +1,134 @@
+//! An open session: what has come in it, and the acknowledgements that are owed.
+
+use cartwheel_wire::Time;
+
+use crate::channel::Reverted;
+use crate::inbound::Inbound;
+use crate::packet::{Answer, Data, Echo, Frame, Lane, Nonce, Way};
+use crate::queue::Backlog;
+use crate::timing::ACKNOWLEDGEMENT;
+
+#[derive(Clone)]
+pub(crate) struct Session {
+    pub mine: Nonce,
+    pub theirs: Nonce,
+    lanes: [Inbound; Lane::ALL.len()],
+    /// By way.
+    heard: [Heard; Way::ALL.len()],
+    /// By lane: how the last frame came.
+    came_by: [Way; Lane::ALL.len()],
+}
+
+#[derive(Clone, Copy, Default)]
+struct Heard {
+    /// The latest stamp, and when it came.
+    latest: Option<(Time, Time)>,
+    answer_by: Option<Time>,
+}
+
+impl Session {
+    pub fn new(mine: Nonce, theirs: Nonce) -> Self {
+        Self {
+            mine,
+            theirs,
+            lanes: Default::default(),
+            heard: Default::default(),
+            came_by: [Way::Datagram, Way::Bulk, Way::Background],
+        }
+    }
+
+    pub fn early_weight(&self) -> usize {
+        self.lanes.iter().map(Inbound::early_weight).sum()
+    }
+
+    /// Takes note of a packet, but not of its frames.
+    pub fn hear(&mut self, now: Time, way: Way, stamp: Time, data: &Data) -> Result<(), Reverted> {
+        if data.acknowledged > self.lanes[way.lane() as usize].received() {
+            return Err(Reverted);
+        }
+        self.note(now, way, stamp, data.answer);
+        Ok(())
+    }
+
+    pub fn note(&mut self, now: Time, way: Way, stamp: Time, answer: Answer) {
+        let heard = &mut self.heard[way as usize];
+        if heard.latest.is_none_or(|(latest, _)| latest < stamp) {
+            heard.latest = Some((stamp, now));
+        }
+        self.owe(way, answer, now);
+    }
+
+    pub fn lacks(&self, lane: Lane, frame: &Frame) -> bool {
+        self.lanes[lane as usize].lacks(frame.number)
+    }
+
+    /// Whether the frame would wait for no other.
+    pub fn is_next(&self, lane: Lane, frame: &Frame) -> bool {
+        frame.number == self.lanes[lane as usize].received() + 1
+            && frame.after <= self.lanes[Lane::Quick as usize].received()
+    }
+
+    /// Keeps a frame that it [lacks](Self::lacks), and yields those that are now in order.
+    pub fn keep(&mut self, now: Time, way: Way, frame: Frame, mut ready: impl FnMut(Lane, Frame)) {
+        self.came_by[way.lane() as usize] = way;
+        self.lanes[way.lane() as usize].keep(frame);
+        for lane in Lane::ALL {
+            let quick_received = self.lanes[Lane::Quick as usize].received();
+            while let Some(frame) = self.lanes[lane as usize].pop(quick_received) {
+                ready(lane, frame);
+            }
+        }
+        if self.lanes[way.lane() as usize].has_gap() {
+            self.owe(way, Answer::AtOnce, now);
+        }
+    }
+
+    /// The node has taken a frame from its queue.
+    pub fn took(&mut self, now: Time, lane: Lane, is_step: bool) {
+        self.lanes[lane as usize].took();
+        let answer = match is_step {
+            true => Answer::AtOnce,
+            false => Answer::Soon,
+        };
+        self.owe(self.came_by[lane as usize], answer, now);
+    }
+
+    fn owe(&mut self, way: Way, answer: Answer, now: Time) {
+        let by = match answer {
+            Answer::Never => return,
+            Answer::Soon => now + ACKNOWLEDGEMENT,
+            Answer::AtOnce => now,
+        };
+        let owed = &mut self.heard[way as usize].answer_by;
+        *owed = Some(owed.map_or(by, |earlier| earlier.min(by)));
+    }
+
+    pub fn answer_by(&self, way: Way) -> Option<Time> {
+        self.heard[way as usize].answer_by
+    }
+
+    /// A packet's body with no frames. It pays what is owed by that way.
+    pub fn data(
+        &mut self,
+        now: Time,
+        way: Way,
+        answer: Answer,
+        acknowledged: u64,
+        queue: Backlog,
+    ) -> Data {
+        let heard = &mut self.heard[way as usize];
+        heard.answer_by = None;
+        Data {
+            from: self.mine,
+            to: self.theirs,
+            answer,
+            echo: heard.latest.map(|(stamp, came)| Echo {
+                stamp,
+                held: (now - came).into(),
+            }),
+            acknowledgement: self.lanes[way.lane() as usize].acknowledgement(queue),
+            acknowledged,
+            frames: Vec::new(),
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! Every duration of the channel. `journal/channel.md` has the measurements.
+
+use std::time::Duration;
+
+use cartwheel_wire::time::millis;
+
+/// A peer is late when it has made no progress for this long, beyond a round trip.
+pub const LATE: Duration = millis(50);
+/// It is silent when it has answered nothing for this long, beyond two round trips. That leaves a write time to be
+/// saved elsewhere within two seconds.
+pub const SILENT: Duration = millis(1600);
+/// Credit keeps the wait in a busy receiver's queue to about this.
+pub const QUEUE: Duration = millis(20);
+/// On a lossy link each datagram's frames go out again after this, which outlasts a short burst of loss.
+pub const REPEAT: Duration = millis(6);
+/// A link that was found full gets no repeats for this long, since they may be what filled it.
+pub const REST: Duration = millis(10_000);
+
+/// An acknowledgement waits this long for a packet that it can share, unless it is wanted at once.
+pub const ACKNOWLEDGEMENT: Duration = millis(10);
+/// One datagram may overtake another by this much, and a round trip may be this much longer than the last few.
+pub const JITTER: Duration = millis(3);
+/// The round trip of a peer that has never answered.
+pub const FIRST_ROUND_TRIP: Duration = millis(50);
+/// The longest pause between probes until a peer is silent, and the shortest afterwards.
+pub const PROBE: Duration = millis(100);
+/// The longest between those to a silent peer, so that a heal is known within two seconds.
+pub const PROBE_IN_SILENCE: Duration = millis(1000);
+/// With very many peers, that pause grows by this for each. So a node that is cut off sends 500 probes a second at most.
+pub const PROBE_SPACING: Duration = millis(2);
+/// When datagrams have gone unanswered for this long, the peer is also tried by stream. It is the shortest pause between
+/// probes on a stream too, since TCP itself takes half as long to repair a loss.
+pub const KNOCK: Duration = millis(400);
+/// The longest pause between probes on a stream. Each costs a dial while the peer is silent.
+pub const KNOCK_IN_SILENCE: Duration = millis(30_000);

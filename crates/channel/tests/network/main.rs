@@ -1,0 +1,8 @@
+//! Channels on a simulated network, with a virtual clock. Run with `--nocapture` to see the figures.
+
+mod bounds;
+mod delivery;
+mod net;
+mod overload;
+mod reverts;
+mod verdicts;

@@ -1,0 +1,36 @@
+//! What one node says to another on the channel, where it arrives in order and once.
+//!
+//! The channel keeps each item's length, so a reader passes over a variant that it does not know, and over further fields
+//! at the end of one that it does. A release that is to share a cluster with the one before may change nothing else.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Item {
+    /// "I have started, perhaps on an older copy of my disk, which lacks hints."
+    Started,
+}
+
+impl Item {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("every item can be written to memory")
+    }
+
+    /// `None` for a kind that this release does not know.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_release_may_add_fields_and_kinds() {
+        let with_a_field = postcard::to_stdvec(&(Item::Started, "more")).unwrap();
+        assert_eq!(Item::decode(&with_a_field), Some(Item::Started));
+        let of_another_kind = postcard::to_stdvec(&(1000_u32, "more")).unwrap();
+        assert_eq!(Item::decode(&of_another_kind), None);
+    }
+}
