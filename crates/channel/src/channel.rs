@@ -8,7 +8,7 @@ use cartwheel_wire::Time;
 
 use crate::credit::Credit;
 use crate::meters::{Counters, Gauges};
-use crate::packet::{Lane, Packet, weight};
+use crate::packet::{Packet, Track, weight};
 use crate::path::Verdict;
 use crate::peer::{Flush, Peer};
 use crate::queue::{Backlog, Delivery, Queue};
@@ -47,7 +47,7 @@ pub struct SessionId(u64);
 pub struct Position {
     peer: NodeId,
     session: u64,
-    lane: Lane,
+    track: Track,
     frame: u64,
 }
 
@@ -64,7 +64,7 @@ impl Position {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Fate {
     Waiting,
-    /// The peer has taken it and all before it in its lane, from this history of the sender and no other.
+    /// The peer has taken it and all before it in its track, from this history of the sender and no other.
     Acknowledged,
     /// Its session has ended. The peer may have had it, and may have forgotten.
     Void,
@@ -87,7 +87,7 @@ pub struct Reverted;
 /// Sending. Nothing leaves before the flush.
 impl Channel {
     /// Sets the item that begins every session. Each peer also gets it before anything that is sent from now on. So a
-    /// peer reads every item of the quick lane under the state in which it was sent.
+    /// peer reads every item of the quick track under the state in which it was sent.
     pub fn set_state(&mut self, item: Vec<u8>) {
         if item != self.state {
             self.state = item;
@@ -96,28 +96,28 @@ impl Channel {
     }
 
     /// Sends an item that needs no credit: a reply, or anything else whose number is bounded by other means.
-    pub fn send(&mut self, to: NodeId, lane: Lane, item: &[u8]) -> Position {
-        self.push(to, lane, Some((item, false)))
+    pub fn send(&mut self, to: NodeId, track: Track, item: &[u8]) -> Position {
+        self.push(to, track, Some((item, false)))
     }
 
     /// Sends an item that makes work for the peer. Call it only while there is [credit](Self::credit). The item may be
     /// larger than that, or a large one would never leave.
-    pub fn request(&mut self, to: NodeId, lane: Lane, item: &[u8]) -> Position {
-        debug_assert!(self.credit(to, lane) > 0, "a request had no credit");
-        self.push(to, lane, Some((item, true)))
+    pub fn request(&mut self, to: NodeId, track: Track, item: &[u8]) -> Position {
+        debug_assert!(self.credit(to, track) > 0, "a request had no credit");
+        self.push(to, track, Some((item, true)))
     }
 
     /// Sends nothing but the state, and asks for the acknowledgement at once. If this process is put back to a snapshot, at
     /// most one of its two histories gets that for a later step, in any session that was [open](Self::session) in the snapshot.
     pub fn step(&mut self, to: NodeId) -> Position {
-        self.push(to, Lane::Quick, None)
+        self.push(to, Track::Quick, None)
     }
 
     /// How many more bytes of requests the peer can take.
-    pub fn credit(&self, to: NodeId, lane: Lane) -> usize {
+    pub fn credit(&self, to: NodeId, track: Track) -> usize {
         match self.peers.get(&to) {
-            Some(peer) => peer.lanes[lane as usize].credit(),
-            None => Credit::new(lane).left(),
+            Some(peer) => peer.tracks[track as usize].credit(),
+            None => Credit::new(track).left(),
         }
     }
 
@@ -125,22 +125,26 @@ impl Channel {
         let peer = self.peers.get(&position.peer);
         match peer.filter(|peer| peer.serial == position.session) {
             None => Fate::Void,
-            Some(peer) if peer.lanes[position.lane as usize].taken() < position.frame => {
+            Some(peer) if peer.tracks[position.track as usize].taken() < position.frame => {
                 Fate::Waiting
             }
             Some(_) => Fate::Acknowledged,
         }
     }
 
-    fn push(&mut self, to: NodeId, lane: Lane, item: Option<(&[u8], bool)>) -> Position {
+    fn push(&mut self, to: NodeId, track: Track, item: Option<(&[u8], bool)>) -> Position {
         let (state, version) = (std::mem::take(&mut self.state), self.state_version);
         let position = self.change(to, |peer, _| {
-            let quick = &mut peer.lanes[Lane::Quick as usize];
+            let quick = &mut peer.tracks[Track::Quick as usize];
             if std::mem::replace(&mut peer.state_sent, version) != version {
                 quick.push(&state, 0, false);
             }
-            let after = if lane == Lane::Quick { 0 } else { quick.end() };
-            let outbound = &mut peer.lanes[lane as usize];
+            let after = if track == Track::Quick {
+                0
+            } else {
+                quick.end()
+            };
+            let outbound = &mut peer.tracks[track as usize];
             match item {
                 Some((item, is_request)) => outbound.push(item, after, is_request),
                 None => outbound.push_step(),
@@ -149,7 +153,7 @@ impl Channel {
             Position {
                 peer: to,
                 session: peer.serial,
-                lane,
+                track,
                 frame: outbound.end(),
             }
         });
@@ -174,6 +178,14 @@ impl Channel {
     /// `None` until the peer has answered.
     pub fn round_trip(&self, peer: NodeId) -> Option<Duration> {
         self.peers.get(&peer)?.paths.measured_round_trip()
+    }
+
+    /// Sends one probe, unless the peer is being probed anyway. Its answer opens a session and times the round trip. No answer
+    /// has no consequence, so this suits a search among many peers, of whom a step would leave each to be probed until it answered.
+    pub fn call(&mut self, peer: NodeId) {
+        self.change(peer, |peer, _| {
+            (peer.is_called, peer.is_wanted) = (true, true)
+        });
     }
 
     /// A peer can acknowledge a request, and die before it replies. So watch it for as long as it owes any reply: it is
@@ -255,23 +267,23 @@ impl Channel {
         let peer = self.peers.get_mut(&from).expect("it has just changed");
         for frame in received.frames {
             let session = peer.session.as_mut().expect("frames come in one");
-            if !session.lacks(way.lane(), &frame) {
+            if !session.lacks(way.track(), &frame) {
                 continue;
             }
             // Frames that wait for others could fill the room for good, so one that can be taken at once always fits.
-            let is_awaited = self.queue.is_empty() && session.is_next(way.lane(), &frame);
+            let is_awaited = self.queue.is_empty() && session.is_next(way.track(), &frame);
             if self.gauges.inbound_bytes >= MAX_INBOUND_WEIGHT && !is_awaited {
                 self.counters.frames_refused += 1;
                 continue;
             }
             self.gauges.inbound_bytes -= session.early_weight();
-            session.keep(now, way, frame, |lane, frame| {
+            session.keep(now, way, frame, |track, frame| {
                 self.gauges.inbound_bytes += weight(&frame.items);
                 self.queue.push(
                     now,
                     Delivery {
                         from,
-                        lane,
+                        track,
                         session: peer.serial,
 
                         frame,
@@ -292,7 +304,7 @@ impl Channel {
             if (self.peers.get(&next.from)).is_some_and(|peer| peer.serial == next.session) {
                 self.change(next.from, |peer, _| {
                     let session = peer.session.as_mut().expect("the frame came in it");
-                    session.took(now, next.lane, next.frame.is_step)
+                    session.took(now, next.track, next.frame.is_step)
                 });
                 return Some(next);
             }

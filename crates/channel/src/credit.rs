@@ -1,4 +1,4 @@
-//! How many bytes of requests one lane may have on their way to a peer, or in its queue.
+//! How many bytes of requests one track may have on their way to a peer, or in its queue.
 //!
 //! The peer says how long frames wait in its queue. If `n` bytes were out when a frame left, the peer takes
 //! `n` bytes in a round trip and that wait. The window is what it then takes in a round trip and [`QUEUE`]. This needs no
@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use crate::packet::{Lane, PACKET_ROOM};
+use crate::packet::{PACKET_ROOM, Track};
 use crate::timing::QUEUE;
 
 /// A full link takes a window no lower than this.
@@ -21,6 +21,7 @@ pub(crate) struct Credit {
     window: usize,
     widest: usize,
     in_use: usize,
+    round_trip: Duration,
 }
 
 /// What the sender knows when the peer has taken some requests.
@@ -34,15 +35,16 @@ pub(crate) struct Taken {
 }
 
 impl Credit {
-    pub fn new(lane: Lane) -> Self {
-        let widest = match lane {
-            Lane::Quick => 256 << 10,
-            Lane::Bulk | Lane::Background => 4 << 20,
+    pub fn new(track: Track) -> Self {
+        let widest = match track {
+            Track::Quick => 256 << 10,
+            Track::Bulk | Track::Background => 4 << 20,
         };
         Self {
             window: widest / 8,
             widest,
             in_use: 0,
+            round_trip: Duration::ZERO,
         }
     }
 
@@ -55,15 +57,21 @@ impl Credit {
         self.window.saturating_sub(self.in_use)
     }
 
+    /// How long these requests take at a window in each round trip.
+    pub fn time_for(&self, bytes: usize) -> Duration {
+        self.round_trip * bytes.min(self.window) as u32 / self.window as u32
+    }
+
     pub fn spend(&mut self, bytes: usize) {
         self.in_use += bytes;
     }
 
     pub fn taken(&mut self, taken: Taken) {
         self.in_use -= taken.bytes;
+        self.round_trip = taken.round_trip;
         let micros = |wait: Duration| (taken.round_trip + wait).as_micros().max(1);
         let suited = taken.share as u128 * micros(QUEUE) / micros(taken.waited);
-        let extra = (4 * taken.share.isqrt()).min(12 + taken.share / 16);
+        let extra = (8 * taken.share.isqrt()).min(12 + taken.share / 16);
         let suited = suited.min(2 * taken.share as u128) as usize + extra;
         let window = if taken.waited > QUEUE {
             suited
@@ -79,6 +87,6 @@ impl Credit {
 
     /// A frame that left with this [share](Self::share) has been lost on a full link.
     pub fn overran(&mut self, share: usize) {
-        self.window = self.window.min(LEAST_ON_A_FULL_LINK.max(share / 2));
+        self.window = self.window.min(LEAST_ON_A_FULL_LINK.max(share * 2 / 3));
     }
 }

@@ -1,11 +1,11 @@
-//! The receiving end of one lane: it puts frames in order, and says which it has.
+//! The receiving end of one track: it puts frames in order, and says which it has.
 
 use std::collections::BTreeMap;
 
 use crate::packet::{Acknowledgement, FRAMES_DESCRIBED, Frame, Nonce, weight};
 use crate::queue::Backlog;
 
-/// A lane has no more frames than this on their way or in the receiver's queue.
+/// A track has no more frames than this on their way or in the receiver's queue.
 pub(crate) const MAX_FRAMES_OUT: u64 = 4096;
 
 #[derive(Clone, Default)]
@@ -45,7 +45,7 @@ impl Inbound {
         assert!(earlier.is_none(), "a frame was kept twice");
     }
 
-    /// The next frame in order, given how many have come in the quick lane.
+    /// The next frame in order, given how many have come in the quick track.
     pub fn pop(&mut self, quick_received: u64) -> Option<Frame> {
         let first = self.early.first_entry()?;
         if *first.key() != self.received + 1 || first.get().after > quick_received {

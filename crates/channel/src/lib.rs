@@ -6,7 +6,7 @@
 //!
 //! - **Items arrive in order, once**, within a **session**. That outlasts any silence, and ends only when one side has
 //!   lost or dropped it. Its items are then void, and [`Event::Ended`] tells the sender to say again what still matters.
-//! - **Large and background items have [`Lane`]s of their own**, and delay no others. Later items of the quick lane may
+//! - **Large and background items have [`Track`]s of their own**, and delay no others. Later items of the quick track may
 //!   overtake them, but they never overtake earlier ones.
 //! - **Lateness makes no work.** A frame is sent again only when an acknowledgement shows that a later packet has come
 //!   without it. A peer that does not answer gets one probe at a time.
@@ -18,7 +18,7 @@
 //!   other tags, and the peer acknowledges only one of the two series. The other is told that it is [`Reverted`].
 //!
 //! `channel` has the interface, `peer` the handshake and the verdict, and `session` the packets of an open session. Each
-//! lane has an `outbound` and an `inbound` end, and each way through the network a `path`.
+//! track has an `outbound` and an `inbound` end, and each way through the network a `path`.
 
 mod channel;
 mod credit;
@@ -37,6 +37,6 @@ mod timing;
 
 pub use channel::{Channel, Event, Fate, Position, Reverted, SessionId};
 pub use meters::{Counters, Gauges};
-pub use packet::{Lane, Packet, SMALL_ITEM_BYTES, Way};
+pub use packet::{Packet, SMALL_ITEM_BYTES, Track, Way};
 pub use path::Verdict;
 pub use queue::Delivery;

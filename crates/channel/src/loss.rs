@@ -1,6 +1,6 @@
 //! How often a peer's datagrams are lost, and what follows from that.
 //!
-//! In an ordered lane one loss stalls everything for a round trip, so even one in a thousand decides the slowest
+//! In an ordered track one loss stalls everything for a round trip, so even one in a thousand decides the slowest
 //! request in a hundred. Repeating each frame hides that. But a link that loses many is more likely full, and repeats
 //! would fill it further.
 
@@ -49,7 +49,11 @@ impl Loss {
         self.spacing.max(self.frames_since / 4) < FULL_BELOW
     }
 
+    pub fn was_lately_full(&self, now: Time) -> bool {
+        now < self.rests_until
+    }
+
     pub fn wants_repeats(&self, now: Time) -> bool {
-        self.frames_since < CLEAN_AFTER && now >= self.rests_until
+        self.frames_since < CLEAN_AFTER && !self.was_lately_full(now)
     }
 }

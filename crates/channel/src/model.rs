@@ -1,4 +1,4 @@
-//! Every state that one lane can reach with three decisions, three frames, a snapshot of the sender and two reverts.
+//! Every state that one track can reach with three decisions, three frames, a snapshot of the sender and two reverts.
 //!
 //! Both ends are the real ones. Any frame or acknowledgement may come late, twice or never, also from a past that was lost.
 //! The sender acts on all that it had decided before a frame left, once that frame is acknowledged. All that it ever acts
@@ -12,7 +12,7 @@ use cartwheel_wire::Time;
 
 use crate::inbound::Inbound;
 use crate::outbound::{Outbound, Report};
-use crate::packet::{Acknowledgement, Frame, Lane, Way};
+use crate::packet::{Acknowledgement, Frame, Track, Way};
 use crate::queue::Backlog;
 
 const DECISIONS: u8 = 3;
@@ -22,7 +22,7 @@ const REVERTS: u8 = 2;
 /// All that a snapshot of the sender holds.
 #[derive(Clone, Hash)]
 struct Memory {
-    lane: Outbound,
+    track: Outbound,
     decided: Vec<u8>,
     /// For each frame, how many decisions had been made when it left.
     vouched_for: Vec<usize>,
@@ -93,11 +93,13 @@ impl World {
     fn send(&mut self, flaw: Flaw) {
         let (sender, mut due) = (&mut self.sender, Vec::new());
         let tag = 1 + self.frames.len() as u64 * u64::from(flaw != Flaw::TagsRepeat);
-        sender.lane.push_step();
-        sender.lane.take_due(Time::default(), &mut || tag, &mut due);
+        sender.track.push_step();
+        sender
+            .track
+            .take_due(Time::default(), &mut || tag, &mut due);
         sender.vouched_for.push(sender.decided.len());
         for (number, reason) in due {
-            let frame = (sender.lane).dispatch(number, reason, Way::Datagram, Time::default());
+            let frame = (sender.track).dispatch(number, reason, Way::Datagram, Time::default());
             self.frames.push(frame);
         }
     }
@@ -123,8 +125,8 @@ impl World {
             round_trip: Duration::ZERO,
         };
         let sender = &mut self.sender;
-        _ = sender.lane.acknowledge(Time::default(), &report);
-        if let Some(decisions) = sender.vouched_for[..sender.lane.taken() as usize].last() {
+        _ = sender.track.acknowledge(Time::default(), &report);
+        if let Some(decisions) = sender.vouched_for[..sender.track.taken() as usize].last() {
             self.acted_on.insert(sender.decided[..*decisions].to_vec());
         }
     }
@@ -146,7 +148,7 @@ fn fingerprint(value: &impl Hash) -> u64 {
 fn explore(flaw: Flaw) {
     let mut unexplored = vec![World {
         sender: Memory {
-            lane: Outbound::new(Lane::Quick),
+            track: Outbound::new(Track::Quick),
             decided: Vec::new(),
             vouched_for: Vec::new(),
         },

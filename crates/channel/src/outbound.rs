@@ -1,4 +1,4 @@
-//! The sending end of one lane: it gathers items into frames, and keeps those until the peer has taken them.
+//! The sending end of one track: it gathers items into frames, and keeps those until the peer has taken them.
 //!
 //! ```text
 //! 1 ..= taken | ..= received    | ..= taken + sent.len() | unsent
@@ -14,7 +14,7 @@ use crate::channel::Reverted;
 use crate::credit::{Credit, Taken};
 use crate::inbound::MAX_FRAMES_OUT;
 use crate::loss::Loss;
-use crate::packet::{self, Acknowledgement, FRAME_ROOM, Frame, Lane, Nonce, Way, weight};
+use crate::packet::{self, Acknowledgement, FRAME_ROOM, Frame, Nonce, Track, Way, weight};
 use crate::timing::{JITTER, REPEAT};
 
 /// No further frame leaves while those that are out weigh this much. A stream holds four times as much.
@@ -23,7 +23,7 @@ const MAX_WEIGHT_OUT: usize = 8 << 20;
 #[derive(Clone)]
 #[cfg_attr(test, derive(Hash))]
 pub(crate) struct Outbound {
-    lane: Lane,
+    track: Track,
     taken: u64,
     /// Of the frame numbered `taken`.
     taken_tag: Nonce,
@@ -42,6 +42,8 @@ pub(crate) struct Outbound {
     last_lost: u64,
     /// When the peer last took a frame.
     progress_at: Time,
+    /// A full link loses most of a burst, so requests leave evenly.
+    paced_until: Time,
     credit: Credit,
     loss: Loss,
 }
@@ -90,9 +92,9 @@ pub(crate) struct Report<'a> {
 }
 
 impl Outbound {
-    pub fn new(lane: Lane) -> Self {
+    pub fn new(track: Track) -> Self {
         Self {
-            lane,
+            track,
             taken: 0,
             taken_tag: Nonce::default(),
             received: 0,
@@ -106,7 +108,8 @@ impl Outbound {
             rescued: 0,
             last_lost: 0,
             progress_at: Time::default(),
-            credit: Credit::new(lane),
+            paced_until: Time::default(),
+            credit: Credit::new(track),
             loss: Loss::default(),
         }
     }
@@ -176,14 +179,17 @@ impl Outbound {
                 due.push((self.repeated, Reason::Repeat));
             }
         }
-        while (self.sent.len() as u64) < MAX_FRAMES_OUT
-            && self.sent_weight < MAX_WEIGHT_OUT
+        while self.next_new().is_some_and(|at| at <= now)
             && let Some(unsent) = self.unsent.pop_front()
         {
+            if self.loss.was_lately_full(now) {
+                self.paced_until = self.paced_until.max(now.saturating_sub(JITTER / 2))
+                    + self.credit.time_for(unsent.requested);
+            }
             self.seal(unsent, Nonce(fresh()), now);
             due.push((self.last_sent(), Reason::New));
         }
-        if self.lane != Lane::Quick || !self.loss.wants_repeats(now) {
+        if self.track != Track::Quick || !self.loss.wants_repeats(now) {
             self.repeated = self.last_sent();
         }
     }
@@ -228,6 +234,13 @@ impl Outbound {
             is_repeat: matches!(reason, Reason::Repeat | Reason::Probe),
             ..sent.frame.clone()
         }
+    }
+
+    /// When the next new frame may leave.
+    pub fn next_new(&self) -> Option<Time> {
+        let has_room =
+            (self.sent.len() as u64) < MAX_FRAMES_OUT && self.sent_weight < MAX_WEIGHT_OUT;
+        (has_room && !self.unsent.is_empty()).then_some(self.paced_until)
     }
 
     pub fn next_repeat(&self) -> Option<Time> {
@@ -284,7 +297,7 @@ impl Outbound {
                 share,
                 waited: report.acknowledgement.waited.into(),
                 round_trip: report.round_trip,
-                is_link_full: self.loss.is_full(),
+                is_link_full: self.loss.was_lately_full(now),
             });
         }
     }

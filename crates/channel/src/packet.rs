@@ -15,29 +15,29 @@ pub(crate) const PACKET_ROOM: usize = 1150;
 /// The most that a frame in a datagram adds to its items.
 pub(crate) const FRAME_HEADER_BYTES: usize = 32;
 pub(crate) const FRAME_ROOM: usize = PACKET_ROOM - FRAME_HEADER_BYTES;
-/// An item of up to this size travels in a datagram. A larger one takes a stream, and the rest of its lane waits for it.
+/// An item of up to this size travels in a datagram. A larger one takes a stream, and the rest of its track waits for it.
 pub const SMALL_ITEM_BYTES: usize = FRAME_ROOM - 2;
 /// An acknowledgement describes so many frames, from the first that is missing.
 pub(crate) const FRAMES_DESCRIBED: u64 = 256;
 
 /// One order of items.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Lane {
+pub enum Track {
     Quick,
     /// For what a client waits for, and is large enough to delay others.
     Bulk,
     Background,
 }
 
-impl Lane {
+impl Track {
     pub const ALL: [Self; 3] = [Self::Quick, Self::Bulk, Self::Background];
 }
 
 /// How a packet is to travel. All but the first are streams, which keep their order unless they break.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Way {
     Datagram,
-    /// For the quick lane's large frames, and for all of them where no datagram gets through.
+    /// For the quick track's large frames, and for all of them where no datagram gets through.
     Stream,
     Bulk,
     Background,
@@ -46,11 +46,11 @@ pub enum Way {
 impl Way {
     pub const ALL: [Self; 4] = [Self::Datagram, Self::Stream, Self::Bulk, Self::Background];
 
-    pub(crate) fn lane(self) -> Lane {
+    pub(crate) fn track(self) -> Track {
         match self {
-            Self::Datagram | Self::Stream => Lane::Quick,
-            Self::Bulk => Lane::Bulk,
-            Self::Background => Lane::Background,
+            Self::Datagram | Self::Stream => Track::Quick,
+            Self::Bulk => Track::Bulk,
+            Self::Background => Track::Background,
         }
     }
 }
@@ -95,7 +95,7 @@ pub(crate) struct Data {
     pub to: Nonce,
     pub answer: Answer,
     pub echo: Option<Echo>,
-    /// This and what follows are about the lane of the packet's way.
+    /// This and what follows are about the track of the packet's way.
     pub acknowledgement: Acknowledgement,
     /// How many frames the receiver has said that it has.
     pub acknowledged: u64,
@@ -153,12 +153,12 @@ pub(crate) struct Acknowledgement {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[cfg_attr(test, derive(Hash))]
 pub(crate) struct Frame {
-    /// From 1 in each lane.
+    /// From 1 in each track.
     pub number: u64,
     pub tag: Nonce,
     /// The tag of the frame before.
     pub follows: Nonce,
-    /// In a slow lane: so many frames of the quick one come first.
+    /// In a slow track: so many frames of the quick one come first.
     pub after: u64,
     pub is_repeat: bool,
     /// Its sender waits for the acknowledgement.

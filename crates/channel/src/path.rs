@@ -29,6 +29,8 @@ struct Path {
     /// The stamp of the last packet that wanted an answer, and whether that could wait.
     asked: Time,
     could_wait: bool,
+    /// The stamp of the first [call](crate::Channel::call) or welcome that is unanswered.
+    called: Option<Time>,
     /// An echo of this stamp ends the wait. Further probes do not move it, or on a long link they would never end.
     awaited: Time,
     echoed: Time,
@@ -58,13 +60,24 @@ impl Paths {
         path.last_stamp
     }
 
+    /// The last datagram was a call, so its loss is not held against the peer.
+    pub fn excuse_last(&mut self) {
+        self.paths[Way::Datagram as usize].waiting_since = None;
+    }
+
+    /// The last packet is likely to be answered, though that is not waited for.
+    pub fn time_last(&mut self, way: Way) {
+        let path = &mut self.paths[way as usize];
+        path.called.get_or_insert(path.last_stamp);
+    }
+
     /// The last packet brings something new, so an answer to an earlier one is not enough.
     pub fn await_last(&mut self, way: Way) {
         let path = &mut self.paths[way as usize];
         path.awaited = path.asked;
     }
 
-    /// Gives the round trip, if the echo is a new one.
+    /// Gives the round trip, if the echo is a new one and an answer was awaited.
     pub fn echoed(
         &mut self,
         way: Way,
@@ -79,8 +92,20 @@ impl Paths {
             return Ok(None);
         }
         (path.echoed, path.answered_at) = (echo.stamp, now);
-        path.waiting_since = (echo.stamp < path.awaited).then_some(now);
+        let was_called = path
+            .called
+            .take_if(|called| *called <= echo.stamp)
+            .is_some();
+        if path.waiting_since.is_some() {
+            path.waiting_since = (echo.stamp < path.awaited).then_some(now);
+        } else if !was_called {
+            return Ok(None);
+        }
         let took = (now - echo.stamp).saturating_sub(echo.held.into());
+        // The two clocks run at different rates, so taking a long time on the peer's from this one's can leave too little.
+        if Duration::from(echo.held) > 2 * ACKNOWLEDGEMENT {
+            return Ok(Some(took.max(self.round_trip())));
+        }
         if way == self.quick_way() {
             let round_trips = self.round_trips.get_or_insert([took; _]);
             round_trips.rotate_right(1);
@@ -98,7 +123,7 @@ impl Paths {
         self.measured_round_trip().unwrap_or(FIRST_ROUND_TRIP)
     }
 
-    /// How the quick lane's small frames go: by stream only while that works and datagrams do not.
+    /// How the quick track's small frames go: by stream only while that works and datagrams do not.
     pub fn quick_way(&self) -> Way {
         match self.knock_at() {
             Some(knock) if self.paths[Way::Stream as usize].echoed >= knock => Way::Stream,
@@ -137,13 +162,14 @@ impl Paths {
         let overdue = slowest.unwrap_or(round_trip).min(round_trip + LATE / 2)
             + JITTER
             + ACKNOWLEDGEMENT * u32::from(path.could_wait);
+        // A long link gets several datagrams in a round trip, so that a few losses never make a silence.
+        let least = overdue.min((overdue / 4).clamp(PROBE, KNOCK));
         let pause = match (way, in_silence) {
-            (Way::Datagram, None) => waited.min(PROBE),
-            (Way::Datagram, Some(longest)) => (waited / 4).min(longest),
-            (_, None) => (waited / 2).clamp(KNOCK, PROBE_IN_SILENCE),
+            (Way::Datagram, None) => waited.min(PROBE).max(least),
+            (Way::Datagram, Some(longest)) => (waited / 4).min(longest).max(least),
+            (_, None) => waited.clamp(KNOCK, PROBE_IN_SILENCE).max(2 * round_trip),
             (_, Some(_)) => waited.clamp(KNOCK, KNOCK_IN_SILENCE),
         };
-        // A long link gets several probes in a round trip, so that a few losses never make a silence.
-        path.asked + pause.max(overdue.min(PROBE.max(overdue / 4)))
+        path.asked + pause
     }
 }

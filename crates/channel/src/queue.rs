@@ -6,14 +6,14 @@ use std::time::Duration;
 use cartwheel_ring::NodeId;
 use cartwheel_wire::Time;
 
-use crate::packet::{self, Frame, Lane};
+use crate::packet::{self, Frame, Track};
 use crate::timing::ACKNOWLEDGEMENT;
 
 /// The items of one frame.
 #[derive(Clone)]
 pub struct Delivery {
     pub from: NodeId,
-    pub lane: Lane,
+    pub track: Track,
     pub(crate) session: u64,
     pub(crate) frame: Frame,
 }

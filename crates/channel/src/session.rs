@@ -4,7 +4,7 @@ use cartwheel_wire::Time;
 
 use crate::channel::Reverted;
 use crate::inbound::Inbound;
-use crate::packet::{Answer, Data, Echo, Frame, Lane, Nonce, Way};
+use crate::packet::{Answer, Data, Echo, Frame, Nonce, Track, Way};
 use crate::queue::Backlog;
 use crate::timing::ACKNOWLEDGEMENT;
 
@@ -12,11 +12,11 @@ use crate::timing::ACKNOWLEDGEMENT;
 pub(crate) struct Session {
     pub mine: Nonce,
     pub theirs: Nonce,
-    lanes: [Inbound; Lane::ALL.len()],
+    tracks: [Inbound; Track::ALL.len()],
     /// By way.
     heard: [Heard; Way::ALL.len()],
-    /// By lane: how the last frame came.
-    came_by: [Way; Lane::ALL.len()],
+    /// By track: how the last frame came.
+    came_by: [Way; Track::ALL.len()],
 }
 
 #[derive(Clone, Copy, Default)]
@@ -31,19 +31,19 @@ impl Session {
         Self {
             mine,
             theirs,
-            lanes: Default::default(),
+            tracks: Default::default(),
             heard: Default::default(),
             came_by: [Way::Datagram, Way::Bulk, Way::Background],
         }
     }
 
     pub fn early_weight(&self) -> usize {
-        self.lanes.iter().map(Inbound::early_weight).sum()
+        self.tracks.iter().map(Inbound::early_weight).sum()
     }
 
     /// Takes note of a packet, but not of its frames.
     pub fn hear(&mut self, now: Time, way: Way, stamp: Time, data: &Data) -> Result<(), Reverted> {
-        if data.acknowledged > self.lanes[way.lane() as usize].received() {
+        if data.acknowledged > self.tracks[way.track() as usize].received() {
             return Err(Reverted);
         }
         self.note(now, way, stamp, data.answer);
@@ -58,39 +58,39 @@ impl Session {
         self.owe(way, answer, now);
     }
 
-    pub fn lacks(&self, lane: Lane, frame: &Frame) -> bool {
-        self.lanes[lane as usize].lacks(frame.number)
+    pub fn lacks(&self, track: Track, frame: &Frame) -> bool {
+        self.tracks[track as usize].lacks(frame.number)
     }
 
     /// Whether the frame would wait for no other.
-    pub fn is_next(&self, lane: Lane, frame: &Frame) -> bool {
-        frame.number == self.lanes[lane as usize].received() + 1
-            && frame.after <= self.lanes[Lane::Quick as usize].received()
+    pub fn is_next(&self, track: Track, frame: &Frame) -> bool {
+        frame.number == self.tracks[track as usize].received() + 1
+            && frame.after <= self.tracks[Track::Quick as usize].received()
     }
 
     /// Keeps a frame that it [lacks](Self::lacks), and yields those that are now in order.
-    pub fn keep(&mut self, now: Time, way: Way, frame: Frame, mut ready: impl FnMut(Lane, Frame)) {
-        self.came_by[way.lane() as usize] = way;
-        self.lanes[way.lane() as usize].keep(frame);
-        for lane in Lane::ALL {
-            let quick_received = self.lanes[Lane::Quick as usize].received();
-            while let Some(frame) = self.lanes[lane as usize].pop(quick_received) {
-                ready(lane, frame);
+    pub fn keep(&mut self, now: Time, way: Way, frame: Frame, mut ready: impl FnMut(Track, Frame)) {
+        self.came_by[way.track() as usize] = way;
+        self.tracks[way.track() as usize].keep(frame);
+        for track in Track::ALL {
+            let quick_received = self.tracks[Track::Quick as usize].received();
+            while let Some(frame) = self.tracks[track as usize].pop(quick_received) {
+                ready(track, frame);
             }
         }
-        if self.lanes[way.lane() as usize].has_gap() {
+        if self.tracks[way.track() as usize].has_gap() {
             self.owe(way, Answer::AtOnce, now);
         }
     }
 
     /// The node has taken a frame from its queue.
-    pub fn took(&mut self, now: Time, lane: Lane, is_step: bool) {
-        self.lanes[lane as usize].took();
+    pub fn took(&mut self, now: Time, track: Track, is_step: bool) {
+        self.tracks[track as usize].took();
         let answer = match is_step {
             true => Answer::AtOnce,
             false => Answer::Soon,
         };
-        self.owe(self.came_by[lane as usize], answer, now);
+        self.owe(self.came_by[track as usize], answer, now);
     }
 
     fn owe(&mut self, way: Way, answer: Answer, now: Time) {
@@ -126,7 +126,7 @@ impl Session {
                 stamp,
                 held: (now - came).into(),
             }),
-            acknowledgement: self.lanes[way.lane() as usize].acknowledgement(queue),
+            acknowledgement: self.tracks[way.track() as usize].acknowledgement(queue),
             acknowledged,
             frames: Vec::new(),
         }

@@ -13,7 +13,7 @@ pub const SILENT: Duration = millis(1600);
 pub const QUEUE: Duration = millis(20);
 /// On a lossy link each datagram's frames go out again after this, which outlasts a short burst of loss.
 pub const REPEAT: Duration = millis(6);
-/// A link that was found full gets no repeats for this long, since they may be what filled it.
+/// A link that was found full gets neither repeats nor bursts for this long.
 pub const REST: Duration = millis(10_000);
 
 /// An acknowledgement waits this long for a packet that it can share, unless it is wanted at once.

@@ -122,6 +122,20 @@ counters! {
     chains_opened,
     /// Steps put to a witness, each for all the decisions about dots that were waiting
     chain_steps,
+    /// Sessions begun on the channel between nodes
+    channel_sessions,
+    /// Sessions that were ended because too much was waiting to be sent
+    channel_overflows,
+    /// Frames sent on the channel for the first time
+    channel_frames_sent,
+    /// Frames sent again because they were lost
+    channel_frames_resent,
+    /// Frames sent twice because their link is lossy
+    channel_frames_repeated,
+    /// Frames dropped on arrival for want of room
+    channel_frames_refused,
+    /// Probes sent on the channel, to peers from which an answer was awaited
+    channel_probes,
     /// Grants of dots that were left unused, because the witness was late or had forgotten the chain
     grants_unwitnessed,
     /// Actors drawn for one allocation alone, because no witness was in reach in time

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use cartwheel_causal::{Row, Timestamp};
+use cartwheel_channel::Channel;
 use cartwheel_ring::{Key, Member, Members, NodeId, Owners, Partition, Phase};
 use smallvec::SmallVec;
 
@@ -97,6 +98,8 @@ pub(crate) struct Local {
 
     pub name: Name,
     pub contacts: Contacts,
+    /// It runs on [`Self::now`].
+    pub channel: Channel,
     /// A check that has let the gate open. This node's copies answer no read until it is over.
     pub late_check: Option<WakeCheck>,
     /// When the node last heard of a removal or a replacement, or may have.
@@ -170,6 +173,7 @@ impl Local {
             memory_begins: None,
             name,
             contacts: Contacts::new(&mut rng),
+            channel: Channel::default(),
             late_check: None,
             fenced_at: now,
             view: View::new(layout),
@@ -378,6 +382,7 @@ impl Local {
         for record in &news {
             self.store.put_member(record);
             if record.phase.is_gone() {
+                self.channel.forget(record.id());
                 self.detector.forget(record.id());
                 self.budget.forget(record.id());
                 self.markers.forget(record.id());

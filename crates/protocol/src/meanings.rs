@@ -3,7 +3,9 @@
 //! The simulator's stories pick traffic by these meanings. When a message is replaced, give its meanings to its
 //! successor here, and the stories go on to test the successor. The node itself never asks.
 
+use cartwheel_channel::Packet;
 use cartwheel_ring::Key;
+use cartwheel_wire::Item;
 
 use crate::message::{Body, HandoffStep, RepairMessage, ReplicaRequest};
 use crate::{Kind, Message, Traffic};
@@ -30,6 +32,8 @@ pub enum Meaning {
     /// Asks a witness to acknowledge a step, before dots leave their issuer.
     AsksWitness,
     WitnessesStep,
+    /// Says that the sender has started.
+    AnnouncesStart,
 
     /// Has rows for the receiver to keep: a write, or a copy that repair makes. A read's rounds do not count.
     CarriesRows,
@@ -62,7 +66,7 @@ pub enum Meaning {
 }
 
 impl Kind {
-    /// There is no wildcard, so that a new kind does not compile until it has been thought about.
+    /// Those that it can have. There is no wildcard, so that a new kind does not compile until it has been thought about.
     pub fn meanings(self) -> &'static [Meaning] {
         use Meaning::*;
         match self {
@@ -75,8 +79,7 @@ impl Kind {
             Self::Allocate => &[AsksForDots],
             Self::Allocated => &[GrantsDots],
             Self::Cancel => &[ReturnsDots],
-            Self::Step => &[AsksWitness],
-            Self::Ruled => &[WitnessesStep],
+            Self::Channel => &[AsksWitness, WitnessesStep, AnnouncesStart],
             Self::Mend => &[PushesRows, CarriesRows],
             Self::Fetch => &[PullsRows],
             Self::Fetched => &[AnswersPull, CarriesRows],
@@ -100,8 +103,6 @@ impl Kind {
             | Self::HasWrites
             | Self::AskTime
             | Self::Time
-            | Self::OpenChain
-            | Self::OpenedChain
             | Self::Marked
             | Self::Relayed
             | Self::Inquire
@@ -131,9 +132,7 @@ impl Kind {
             | Self::Handed
             | Self::Marker
             | Self::Echo
-            | Self::Delivered
-            | Self::Started
-            | Self::StartHeard => &[],
+            | Self::Delivered => &[],
         }
     }
 }
@@ -154,10 +153,28 @@ impl Meaning {
     }
 }
 
+/// A packet of the channel means what any of its items does. Any but a handshake may acknowledge a step.
+fn packet_means(packet: &Packet, meaning: Meaning) -> bool {
+    let meanings = |item| match item {
+        Item::Started => [Meaning::AnnouncesStart],
+    };
+    match meaning {
+        Meaning::AsksWitness => packet.has_step(),
+        Meaning::WitnessesStep => !packet.is_handshake(),
+        _ => {
+            (packet.items().filter_map(Item::decode)).any(|item| meanings(item).contains(&meaning))
+        }
+    }
+}
+
 impl Message {
     /// Whether it has a meaning, when it is sent as this `traffic`.
     pub fn means(&self, meaning: Meaning, traffic: Traffic) -> bool {
-        meaning.traffic() == Some(traffic) || self.kind().meanings().contains(&meaning)
+        meaning.traffic() == Some(traffic)
+            || match &self.body {
+                Body::Channel(packet) => packet_means(packet, meaning),
+                _ => self.kind().meanings().contains(&meaning),
+            }
     }
 
     /// The keys of the rows in a message that [carries rows](Meaning::CarriesRows). A deleted one may be nameless.

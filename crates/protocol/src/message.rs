@@ -10,13 +10,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cartwheel_causal::{Allocation, Dot, Need, Outlines, Row, Timestamp};
+use cartwheel_channel::Packet;
 use cartwheel_disk::Urgency;
 use cartwheel_ring::{Key, Member, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub(crate) use self::list::{KeysHeld, ListRequest, ListResponse, LiveKey};
-use crate::chains::ChainMessage;
+
 use crate::expiry::{Evidence, Handover, Witness};
 use crate::idempotency::{IdempotencyRecord, KeyedRequest, RecordReport, Twins};
 use crate::identity::Envelope;
@@ -100,10 +101,7 @@ message_kinds! {
         Body::Lease(LeaseMessage::Has { .. }) => HasWrites: "has writes",
         Body::Lease(LeaseMessage::AskTime { .. }) => AskTime: "ask time",
         Body::Lease(LeaseMessage::Time { .. }) => Time: "time",
-        Body::Chain(ChainMessage::Open { .. }) => OpenChain: "open chain",
-        Body::Chain(ChainMessage::Opened { .. }) => OpenedChain: "opened chain",
-        Body::Chain(ChainMessage::Step { .. }) => Step: "step",
-        Body::Chain(ChainMessage::Ruled { .. }) => Ruled: "ruled",
+        Body::Channel(_) => Channel: "channel",
         Body::Marks(MarkMessage::Mark { .. }) => Mark: "mark",
         Body::Marks(MarkMessage::Marked { .. }) => Marked: "marked",
         Body::Marks(MarkMessage::Relay { .. }) => Relay: "relay",
@@ -154,8 +152,6 @@ message_kinds! {
         Body::Background(RepairMessage::Echo { .. }) => Echo: "echo",
         Body::Background(RepairMessage::Deliver { .. }) => Deliver: "deliver",
         Body::Background(RepairMessage::Delivered { .. }) => Delivered: "delivered",
-        Body::Background(RepairMessage::Started { .. }) => Started: "started",
-        Body::Background(RepairMessage::StartHeard { .. }) => StartHeard: "start heard",
     }
 }
 
@@ -172,7 +168,7 @@ pub(crate) enum Body {
     Background(RepairMessage),
     Wake(WakeMessage),
     Lease(LeaseMessage),
-    Chain(ChainMessage),
+    Channel(Packet),
     Marks(MarkMessage),
 }
 
@@ -190,7 +186,6 @@ impl Body {
     pub fn is_reply(&self) -> bool {
         match self {
             Self::Background(chore) => chore.is_reply(),
-            Self::Chain(message) => message.is_reply(),
             _ => matches!(
                 self,
                 Self::Response(_)
@@ -215,7 +210,6 @@ impl Body {
                 | ReplicaRequest::Confirm { .. }
                 | ReplicaRequest::Read { .. },
             ) => true,
-            Self::Chain(message) => !message.is_reply(),
             _ => false,
         }
     }
@@ -759,13 +753,6 @@ pub(crate) enum RepairMessage {
         verdict: Verdict,
         meeting: Meeting,
     },
-    /// "I have started, perhaps on an older disk", as `background/announcement.rs` explains.
-    Started {
-        run: Id,
-    },
-    StartHeard {
-        run: Id,
-    },
 }
 
 /// What came of putting delivered records beside an owner's own.
@@ -787,7 +774,6 @@ impl RepairMessage {
                 | Self::Handed { .. }
                 | Self::Echo { .. }
                 | Self::Delivered { .. }
-                | Self::StartHeard { .. }
         )
     }
 }
@@ -842,4 +828,4 @@ macro_rules! into_body {
     )*};
 }
 
-into_body!(GossipMessage => Gossip, WakeMessage => Wake, LeaseMessage => Lease, ChainMessage => Chain, MarkMessage => Marks, ReplicaRequest => Request, ReplicaResponse => Response, RepairMessage => Background);
+into_body!(GossipMessage => Gossip, WakeMessage => Wake, LeaseMessage => Lease, Packet => Channel, MarkMessage => Marks, ReplicaRequest => Request, ReplicaResponse => Response, RepairMessage => Background);

@@ -1,5 +1,6 @@
 //! The node: a thin router from events to the roles that handle them.
 
+mod channel;
 mod local_reads;
 mod waking;
 
@@ -194,6 +195,7 @@ impl Node {
         if self.local.outputs.is_empty() && self.gate.is_open() {
             chains::begin_steps(&mut self.local);
             leases::timekeeper::ask_time(&mut self.local);
+            self.flush_channel();
         }
         let mut output = self.local.outputs.pop_front()?;
         if let Output::Send { to, message, .. } = &mut output {
@@ -463,7 +465,15 @@ impl Node {
         let (cache_hits, cache_misses) = self.local.store.cache_hits_and_misses();
         let rows_scanned = self.local.store.rows_scanned();
         let cold_reads = self.local.store.cold_reads();
+        let channel = self.local.channel.counters();
         Counters {
+            channel_sessions: channel.sessions_begun,
+            channel_overflows: channel.sessions_overflowed,
+            channel_frames_sent: channel.frames_sent,
+            channel_frames_resent: channel.frames_resent,
+            channel_frames_repeated: channel.frames_repeated,
+            channel_frames_refused: channel.frames_refused,
+            channel_probes: channel.probes,
             cache_hits,
             cache_misses,
             cold_reads,
@@ -521,11 +531,7 @@ impl Node {
             Body::Background(message) => self.background.replied(local, from.node, message),
             Body::Request(_) => unreachable!("a request has an urgency"),
             Body::Lease(message) => leases::receive(local, from.node, message),
-            Body::Chain(message) => {
-                if chains::receive(local, from, message) {
-                    self.found_reverted(from.node);
-                }
-            }
+            Body::Channel(packet) => self.receive_packet(from.node, packet),
             Body::Marks(MarkMessage::Marked {
                 write: Some(write), ..
             }) => self.coordinator.marked(local, from.node, write, None),

@@ -61,8 +61,7 @@ pub struct Status {
     pub outstanding_keys: usize,
     /// Decisions about dots that wait for a witness, and acknowledgements that wait for a timekeeper.
     pub awaiting_witness: usize,
-    /// Other nodes' chains that this node is the witness of.
-    pub chains_witnessed: usize,
+    pub channel: cartwheel_channel::Gauges,
     /// How many keys, or whole partitions, this node knows to have degraded writes that are still on fallbacks.
     pub marks: usize,
     /// The same, for what this node has stored as an owner with no vote.
@@ -152,7 +151,7 @@ pub(crate) fn of(
         unsynced_bytes: local.store.unsynced_bytes(),
         cached_bytes: local.store.cached_bytes(),
         awaiting_witness: local.chains.held() + local.leases.timekeeper.withheld(),
-        chains_witnessed: local.chains.witnessed(),
+        channel: local.channel.gauges(),
         outstanding_keys: local.chains.issuers().map(|it| it.outstanding_keys()).sum(),
         marks: local.marks.table.len(),
         reserved_marks: local.marks.reserve.len(),

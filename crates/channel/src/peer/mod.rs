@@ -18,7 +18,7 @@ use cartwheel_wire::Time;
 pub(crate) use self::sending::Flush;
 use crate::channel::Reverted;
 use crate::outbound::{Outbound, Report};
-use crate::packet::{Answer, Body, Data, Echo, Frame, Lane, Nonce, Packet, Way};
+use crate::packet::{Answer, Body, Data, Echo, Frame, Nonce, Packet, Track, Way};
 use crate::path::{Paths, Verdict};
 use crate::session::Session;
 
@@ -29,12 +29,13 @@ pub(crate) struct Peer {
     pub session: Option<Session>,
     /// This end's name in the next session, once a hello or a welcome has given it out.
     next_name: Option<Nonce>,
-    pub lanes: [Outbound; Lane::ALL.len()],
+    pub tracks: [Outbound; Track::ALL.len()],
     pub paths: Paths,
     pub verdict: Verdict,
     /// The version of the node's state that was last sent in this session.
     pub state_sent: u64,
     pub is_watched: bool,
+    pub is_called: bool,
     /// It has spoken, or been given something new, since it was last probed.
     pub is_wanted: bool,
     /// By way: the last packet that belongs to no session, until it has been answered.
@@ -69,11 +70,12 @@ impl Peer {
             serial,
             session: None,
             next_name: None,
-            lanes: Lane::ALL.map(Outbound::new),
+            tracks: Track::ALL.map(Outbound::new),
             paths: Paths::default(),
             verdict: Verdict::Prompt,
             state_sent: 0,
             is_watched: false,
+            is_called: false,
             is_wanted: false,
             strangers: Default::default(),
             timer: None,
@@ -82,7 +84,7 @@ impl Peer {
     }
 
     pub fn outbound_weight(&self) -> usize {
-        self.lanes.iter().map(Outbound::weight).sum()
+        self.tracks.iter().map(Outbound::weight).sum()
     }
 
     pub fn early_weight(&self) -> usize {
@@ -93,7 +95,7 @@ impl Peer {
     pub fn end_session(&mut self, next_serial: u64) {
         self.serial = next_serial;
         self.session = None;
-        self.lanes = Lane::ALL.map(Outbound::new);
+        self.tracks = Track::ALL.map(Outbound::new);
         self.state_sent = 0;
     }
 
@@ -170,11 +172,11 @@ impl Peer {
                 .map_or(Time::default(), |Echo { stamp, .. }| stamp),
             round_trip: self.paths.round_trip(),
         };
-        let lane = &mut self.lanes[way.lane() as usize];
-        let taken = lane.taken();
-        lane.acknowledge(now, &report)?;
+        let track = &mut self.tracks[way.track() as usize];
+        let taken = track.taken();
+        track.acknowledge(now, &report)?;
         Ok(Received {
-            has_progressed: lane.taken() > taken,
+            has_progressed: track.taken() > taken,
             round_trip,
             frames: data.frames,
             ..Received::default()

@@ -8,7 +8,7 @@ use super::{Peer, Stranger};
 use crate::meters::Counters;
 use crate::outbound::{Outbound, Reason};
 use crate::packet::{
-    Answer, Body, Echo, FRAME_HEADER_BYTES, FRAME_ROOM, Lane, Nonce, PACKET_ROOM, Packet, Way,
+    Answer, Body, Echo, FRAME_HEADER_BYTES, FRAME_ROOM, Nonce, PACKET_ROOM, Packet, Track, Way,
 };
 use crate::path::Verdict;
 use crate::queue::Backlog;
@@ -36,7 +36,9 @@ impl Peer {
             Verdict::Prompt
         };
         if self.can_send_frames() {
-            Lane::ALL.iter().for_each(|it| self.send_frames(*it, flush));
+            Track::ALL
+                .iter()
+                .for_each(|it| self.send_frames(*it, flush));
         }
         for way in Way::ALL {
             if let Some(stranger) = self.strangers[way as usize].take() {
@@ -49,6 +51,11 @@ impl Peer {
                 self.send_data(way, Answer::Never, &[], flush);
             }
         }
+        if std::mem::take(&mut self.is_called) && !self.paths.is_waiting(Way::Datagram) {
+            self.probe(Way::Datagram, flush);
+            self.paths.excuse_last();
+            self.paths.time_last(Way::Datagram);
+        }
     }
 
     /// When a flush will next do anything, if nothing happens meanwhile.
@@ -58,10 +65,12 @@ impl Peer {
             Verdict::Late => self.silent_at(),
             Verdict::Silent => None,
         };
-        let repeat = self.lane(Lane::Quick).next_repeat();
+        let quick = self.track(Track::Quick);
+        let frames = [quick.next_repeat(), quick.next_new()];
         let by_way = |way| [self.next_probe(way, pause_in_silence), self.answer_by(way)];
         (Way::ALL.into_iter().flat_map(by_way))
-            .chain([verdict, repeat.filter(|_| self.can_send_frames())])
+            .chain(frames.into_iter().filter(|_| self.can_send_frames()))
+            .chain([verdict])
             .flatten()
             .min()
     }
@@ -71,12 +80,12 @@ impl Peer {
         self.session.is_some() && self.verdict != Verdict::Silent
     }
 
-    fn lane(&self, lane: Lane) -> &Outbound {
-        &self.lanes[lane as usize]
+    fn track(&self, track: Track) -> &Outbound {
+        &self.tracks[track as usize]
     }
 
     fn late_at(&self) -> Option<Time> {
-        let stalled = (self.lane(Lane::Quick)).stalled_since(self.paths.round_trip());
+        let stalled = (self.track(Track::Quick)).stalled_since(self.paths.round_trip());
         let unanswered = self.paths.deadlines().map(|(late, _)| late);
         stalled
             .map(|it| it + LATE)
@@ -94,7 +103,7 @@ impl Peer {
     }
 
     fn next_probe(&self, way: Way, pause_in_silence: Duration) -> Option<Time> {
-        let (paths, lane) = (&self.paths, self.lane(way.lane()));
+        let (paths, track) = (&self.paths, self.track(way.track()));
         let again = || {
             let longest = match self.is_wanted {
                 true => PROBE,
@@ -104,10 +113,10 @@ impl Peer {
         };
         let is_quick = way == paths.quick_way();
         let is_awaited = paths.is_waiting(way) && (is_quick || way == Way::Datagram);
-        if is_awaited || lane.first_missing().is_some_and(|(_, by)| by == way) {
+        if is_awaited || track.first_missing().is_some_and(|(_, by)| by == way) {
             Some(again())
         } else if is_quick {
-            let is_busy = self.is_watched || !self.lanes.iter().all(Outbound::is_idle);
+            let is_busy = self.is_watched || !self.tracks.iter().all(Outbound::is_idle);
             is_busy.then(|| match self.session {
                 Some(_) => paths.next_check(way),
                 None => Time::default(),
@@ -115,7 +124,7 @@ impl Peer {
         } else if way == Way::Stream {
             paths.knock_at().map(|knock| knock.max(again()))
         } else {
-            let is_busy = self.session.is_some() && !lane.is_idle();
+            let is_busy = self.session.is_some() && !track.is_idle();
             is_busy.then(|| paths.next_check(way).max(again()))
         }
     }
@@ -127,7 +136,7 @@ impl Peer {
             let from = self.next_name(flush);
             return self.emit(way, Answer::AtOnce, Body::Hello { from }, flush);
         }
-        let missing = self.lane(way.lane()).first_missing();
+        let missing = self.track(way.track()).first_missing();
         let worth_carrying = missing.filter(|(_, by)| {
             (*by, way, self.verdict) == (Way::Datagram, Way::Datagram, Verdict::Prompt)
         });
@@ -158,6 +167,9 @@ impl Peer {
             }
         };
         self.emit(way, Answer::Never, body, flush);
+        if stranger.is_hello {
+            self.paths.time_last(way);
+        }
     }
 
     fn emit(&mut self, way: Way, answer: Answer, body: Body, flush: &mut Flush) {
@@ -165,17 +177,17 @@ impl Peer {
         (flush.emit)(Packet { way, stamp, body });
     }
 
-    fn send_frames(&mut self, lane: Lane, flush: &mut Flush) {
+    fn send_frames(&mut self, track: Track, flush: &mut Flush) {
         let mut due = Vec::new();
-        self.lanes[lane as usize].take_due(flush.now, flush.fresh, &mut due);
+        self.tracks[track as usize].take_due(flush.now, flush.fresh, &mut due);
         let mut rest = &due[..];
         while let Some((first, _)) = rest.first() {
-            let outbound = self.lane(lane);
-            let way = match lane {
-                Lane::Quick if outbound.bytes_of(*first) > FRAME_ROOM => Way::Stream,
-                Lane::Quick => self.paths.quick_way(),
-                Lane::Bulk => Way::Bulk,
-                Lane::Background => Way::Background,
+            let outbound = self.track(track);
+            let way = match track {
+                Track::Quick if outbound.bytes_of(*first) > FRAME_ROOM => Way::Stream,
+                Track::Quick => self.paths.quick_way(),
+                Track::Bulk => Way::Bulk,
+                Track::Background => Way::Background,
             };
             let mut bytes = 0;
             let fitting = rest.iter().take_while(|(number, _)| {
@@ -196,12 +208,12 @@ impl Peer {
 
     fn send_data(&mut self, way: Way, answer: Answer, frames: &[(u64, Reason)], flush: &mut Flush) {
         let session = self.session.as_mut().expect("only a session has data");
-        let lane = &mut self.lanes[way.lane() as usize];
+        let track = &mut self.tracks[way.track() as usize];
         let stamp = self.paths.stamp(way, answer, flush.now);
         if frames.iter().any(|(_, reason)| *reason != Reason::Probe) {
             self.paths.await_last(way);
         }
-        let mut data = session.data(flush.now, way, answer, lane.received(), flush.backlog);
+        let mut data = session.data(flush.now, way, answer, track.received(), flush.backlog);
         for &(number, reason) in frames {
             match reason {
                 Reason::New => flush.counters.frames_sent += 1,
@@ -209,7 +221,7 @@ impl Peer {
                 Reason::Repeat => flush.counters.frames_repeated += 1,
                 Reason::Probe => {}
             }
-            data.frames.push(lane.dispatch(number, reason, way, stamp));
+            data.frames.push(track.dispatch(number, reason, way, stamp));
         }
         let body = Body::Data(data);
         (flush.emit)(Packet { way, stamp, body });

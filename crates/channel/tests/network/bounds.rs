@@ -1,6 +1,6 @@
 //! What happens when something is full, or makes no sense.
 
-use cartwheel_channel::{Event, Fate, Lane};
+use cartwheel_channel::{Event, Fate, Track};
 use cartwheel_ring::NodeId;
 use cartwheel_wire::time::millis;
 
@@ -20,12 +20,12 @@ fn steps_to_a_silent_peer_take_no_room() {
 fn when_too_much_waits_the_fullest_session_ends_and_no_other() {
     let (mut net, other) = (Net::open(3, Links::of(28)), NodeId(2));
     net[A].is_deaf = true;
-    let small = net[A].channel.send(other, Lane::Quick, &item(1, 8));
+    let small = net[A].channel.send(other, Track::Quick, &item(1, 8));
     let large = item(2, 1 << 20);
-    let first = net[A].channel.send(B, Lane::Bulk, &large);
+    let first = net[A].channel.send(B, Track::Bulk, &large);
     net.run_with(millis(300), |net| {
         assert!(net[A].channel.gauges().outbound_bytes <= 256 << 20);
-        net[A].channel.send(B, Lane::Bulk, &large);
+        net[A].channel.send(B, Track::Bulk, &large);
     });
     assert_eq!(net[A].channel.counters().sessions_overflowed, 1);
     assert_eq!(net[A].channel.fate(first), Fate::Void);
@@ -41,7 +41,7 @@ fn a_node_that_takes_nothing_holds_a_bounded_amount_and_loses_nothing() {
     net[A].capacity = Some(0);
     let large = item(1, 1 << 20);
     for id in net.ids().skip(1) {
-        (0..4).for_each(|_| _ = net[id].channel.request(A, Lane::Bulk, &large));
+        (0..4).for_each(|_| _ = net[id].channel.send(A, Track::Bulk, &large));
     }
     net.run(millis(300));
     assert!(net[A].channel.gauges().inbound_bytes <= 130 << 20);
@@ -58,9 +58,9 @@ fn damaged_packets_never_panic_and_the_nodes_recover() {
         (net.damage, net.links.loss) = (0.1, 0.1);
         net.run_with(millis(2000), |net| {
             let (from, to) = net.rng.choice([(A, B), (B, A)]).unwrap();
-            let lane = net.rng.choice(Lane::ALL).unwrap();
-            if net[from].channel.credit(to, lane) > 0 {
-                net[from].channel.request(to, lane, &item(1, 8));
+            let track = net.rng.choice(Track::ALL).unwrap();
+            if net[from].channel.credit(to, track) > 0 {
+                net[from].channel.request(to, track, &item(1, 8));
             }
         });
         net.damage = 0.0;

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use cartwheel_channel::{Channel, Event, Fate, Lane, Position, SMALL_ITEM_BYTES};
+use cartwheel_channel::{Channel, Event, Fate, Position, SMALL_ITEM_BYTES, Track};
 use cartwheel_ring::NodeId;
 use cartwheel_wire::time::millis;
 
@@ -12,7 +12,7 @@ const STATES: u64 = 1 << 60;
 
 struct Sent {
     from: NodeId,
-    lane: Lane,
+    track: Track,
     position: Position,
     state: u64,
     was_acknowledged: bool,
@@ -34,17 +34,17 @@ fn send_through_faults(net: &mut Net) -> Vec<Sent> {
             7 => net.links.chaos = net.rng.choice([0.0, 0.01, 0.3]).unwrap(),
             8..30 => *state += 1,
             30..300 => {
-                let lane = net.rng.choice(Lane::ALL).unwrap();
+                let track = net.rng.choice(Track::ALL).unwrap();
                 let bytes = net.rng.choice([8, 8, 8, 700, 3000]).unwrap();
                 let (channel, item_) = (&mut net[from].channel, item(sent.len() as u64, bytes));
                 channel.set_state(item(*state, 8));
-                let position = match channel.credit(to, lane) {
-                    0 => channel.send(to, lane, &item_),
-                    _ => channel.request(to, lane, &item_),
+                let position = match channel.credit(to, track) {
+                    0 => channel.send(to, track, &item_),
+                    _ => channel.request(to, track, &item_),
                 };
                 sent.push(Sent {
                     from,
-                    lane,
+                    track,
                     position,
                     state: *state,
                     was_acknowledged: false,
@@ -82,15 +82,15 @@ fn check_order(net: &Net, sent: &[Sent]) {
             assert_eq!((it.from, it.position.peer()), (got.from, to));
             assert!(!has[number], "{number} came twice");
             has[number] = true;
-            for lane in [got.lane, Lane::Quick] {
+            for track in [got.track, Track::Quick] {
                 let before = sent[..number].iter().rposition(|earlier| {
-                    (earlier.from, earlier.lane) == (it.from, lane)
+                    (earlier.from, earlier.track) == (it.from, track)
                         && earlier.position.session() == it.position.session()
                 });
                 assert!(before.is_none_or(|it| has[it]), "{number} came too soon");
             }
-            match got.lane {
-                Lane::Quick => assert_eq!(states[&got.from], it.state),
+            match got.track {
+                Track::Quick => assert_eq!(states[&got.from], it.state),
                 _ => assert!(states[&got.from] >= it.state),
             }
         }
@@ -136,7 +136,7 @@ fn items_arrive_in_order_and_once_through_any_faults_and_then_all_is_quiet() {
 fn a_session_outlasts_an_hour_of_silence() {
     let mut net = Net::open(2, Links::of(28));
     net[B].is_deaf = true;
-    let position = net[A].channel.send(B, Lane::Quick, &item(7, 8));
+    let position = net[A].channel.send(B, Track::Quick, &item(7, 8));
     net.run(millis(3_600_000));
     net[B].is_deaf = false;
     assert!(net.wait_for(A, position) < millis(1100));
@@ -152,12 +152,12 @@ fn a_restart_ends_the_session_and_the_next_begins_with_the_state() {
     net.wait_for(A, told);
     net[B].channel = Channel::default();
 
-    let lost = net[A].channel.send(B, Lane::Quick, &item(2, 8));
+    let lost = net[A].channel.send(B, Track::Quick, &item(2, 8));
     assert!(net.wait_for(A, lost) < millis(35));
     assert_eq!(net[A].channel.fate(lost), Fate::Void);
     assert!(net[A].events.iter().any(|it| it.2 == Event::Ended));
 
-    let again = net[A].channel.send(B, Lane::Bulk, &item(3, 8));
+    let again = net[A].channel.send(B, Track::Bulk, &item(3, 8));
     net.wait_for(A, again);
     assert!(net[B].got.iter().map(|it| it.number).eq([1, 1, 3]));
 }
@@ -177,7 +177,7 @@ fn two_nodes_that_call_each_other_at_once_get_one_session() {
 fn a_large_item_on_a_thin_link_is_sent_once_however_long_it_takes() {
     let mut net = Net::open(2, Links::of(28));
     net.links.thin = Some((20_000, millis(100_000)));
-    let position = net[A].channel.request(B, Lane::Bulk, &item(1, 1 << 20));
+    let position = net[A].channel.request(B, Track::Bulk, &item(1, 1 << 20));
     assert!(net.wait_for(A, position) > millis(50_000));
     assert_eq!(net[A].channel.counters().frames_resent, 0);
     assert!(net[A].bytes_sent < (1 << 20) * 11 / 10);
@@ -187,10 +187,10 @@ fn a_large_item_on_a_thin_link_is_sent_once_however_long_it_takes() {
 fn a_lost_large_item_delays_no_small_one() {
     let mut net = Net::open(2, Links::of(28));
     net[B].is_deaf = true;
-    let large = net[A].channel.request(B, Lane::Bulk, &item(1, 1 << 20));
+    let large = net[A].channel.request(B, Track::Bulk, &item(1, 1 << 20));
     net.run(millis(20));
     net[B].is_deaf = false;
-    let small = net[A].channel.request(B, Lane::Quick, &item(2, 8));
+    let small = net[A].channel.request(B, Track::Quick, &item(2, 8));
     assert!(net.wait_for(A, small) < millis(45));
     assert!(net.wait_for(A, large) < millis(500));
     assert!(net[B].got.iter().map(|it| it.number).eq([2, 1]));
@@ -202,7 +202,7 @@ fn steady_load(loss: f64) -> (u128, f64) {
     net.links.loss = loss;
     net.run_with(millis(30_000), |net| {
         let item = item(net.now.as_micros(), SMALL_ITEM_BYTES);
-        (0..3).for_each(|_| _ = net[A].channel.send(B, Lane::Quick, &item));
+        (0..3).for_each(|_| _ = net[A].channel.send(B, Track::Quick, &item));
     });
     assert!(net.largest_datagram <= 1260, "{}", net.largest_datagram);
     let cost = net[A].bytes_sent as f64 / (net[B].got.len() * SMALL_ITEM_BYTES) as f64;
@@ -224,10 +224,10 @@ fn a_request_and_its_reply_take_three_packets_and_a_step_two() {
     let mut net = Net::open(2, Links::of(28));
     let packets = |net: &Net| net[A].packets_sent + net[B].packets_sent;
     let before = packets(&net);
-    net[A].channel.request(B, Lane::Quick, &item(1, 8));
+    net[A].channel.request(B, Track::Quick, &item(1, 8));
     net.run_with(millis(1000), |net| {
         if net[B].got.pop().is_some() {
-            net[B].channel.send(A, Lane::Quick, &item(2, 8));
+            net[B].channel.send(A, Track::Quick, &item(2, 8));
         }
     });
     assert_eq!((net[A].got.len(), packets(&net) - before), (1, 3));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cartwheel_channel::{Channel, Event, Fate, Lane, Packet, Position, Way};
+use cartwheel_channel::{Channel, Event, Fate, Packet, Position, Track, Way};
 use cartwheel_ring::NodeId;
 use cartwheel_wire::Time;
 use cartwheel_wire::time::millis;
@@ -40,7 +40,7 @@ impl Links {
 pub struct Got {
     pub at: Time,
     pub from: NodeId,
-    pub lane: Lane,
+    pub track: Track,
     pub number: u64,
 }
 
@@ -237,7 +237,7 @@ impl Node {
                 self.got.push(Got {
                     at: now,
                     from: delivery.from,
-                    lane: delivery.lane,
+                    track: delivery.track,
                     number: item.first_chunk().map_or(0, |it| u64::from_le_bytes(*it)),
                 });
             }

@@ -1,6 +1,6 @@
 //! Credit: overload waits at its senders, and they share the receiver.
 
-use cartwheel_channel::{Event, Lane, Verdict};
+use cartwheel_channel::{Event, Track, Verdict};
 use cartwheel_ring::NodeId;
 use cartwheel_wire::time::millis;
 
@@ -13,8 +13,8 @@ fn press(net: &mut Net, from: NodeId, most: usize) {
     let item = item(net.now.as_micros(), ITEM_BYTES);
     let channel = &mut net[from].channel;
     for _ in 0..most {
-        if channel.credit(A, Lane::Quick) > 0 {
-            channel.request(A, Lane::Quick, &item);
+        if channel.credit(A, Track::Quick) > 0 {
+            channel.request(A, Track::Quick, &item);
         }
     }
 }

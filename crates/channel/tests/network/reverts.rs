@@ -1,6 +1,6 @@
 //! A process that is put back to a memory snapshot.
 
-use cartwheel_channel::{Fate, Lane, SessionId};
+use cartwheel_channel::{Fate, SessionId, Track};
 use cartwheel_wire::time::millis;
 
 use crate::net::{A, B, Links, Net, item};
@@ -12,7 +12,7 @@ fn live(net: &mut Net, first: u64, open: SessionId) -> bool {
     net.run_with(how_long, |net| {
         if net.rng.u32(..10) == 0 {
             let number = first + steps.len() as u64;
-            net[A].channel.send(B, Lane::Quick, &item(number, 8));
+            net[A].channel.send(B, Track::Quick, &item(number, 8));
             steps.push(net[A].channel.step(B));
         }
         was_acknowledged |= steps
@@ -57,13 +57,13 @@ fn a_session_acknowledges_and_delivers_only_one_of_two_histories() {
 fn a_receiver_that_has_forgotten_what_it_acknowledged_is_told() {
     let mut net = Net::open(2, Links::of(28));
     let snapshot = net[B].channel.clone();
-    let first = net[A].channel.send(B, Lane::Quick, &item(1, 8));
+    let first = net[A].channel.send(B, Track::Quick, &item(1, 8));
     net.wait_for(A, first);
     net[B].channel = snapshot;
     // Its stamps then no longer give it away.
     net[A].is_deaf = true;
     net[B].channel.step(A);
-    net[A].channel.send(B, Lane::Quick, &item(2, 8));
+    net[A].channel.send(B, Track::Quick, &item(2, 8));
     net.run(millis(20));
     assert_eq!((net[A].reverts_found, net[B].reverts_found), (0, 1));
     assert_eq!(net[B].got.len(), 1);

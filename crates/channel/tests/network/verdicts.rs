@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cartwheel_channel::{Event, Fate, Lane, Verdict};
+use cartwheel_channel::{Event, Fate, Track, Verdict};
 use cartwheel_wire::Time;
 use cartwheel_wire::time::millis;
 
@@ -20,7 +20,7 @@ fn verdicts(net: &Net, start: Time) -> Vec<(Verdict, u128)> {
 fn send_every(net: &mut Net, pause: u64, how_long: Duration) {
     net.run_with(how_long, |net| {
         if net.now.as_micros().is_multiple_of(1000 * pause) {
-            net[A].channel.send(B, Lane::Quick, &item(0, 100));
+            net[A].channel.send(B, Track::Quick, &item(0, 100));
         }
     });
 }
@@ -49,7 +49,7 @@ fn a_peer_that_is_cut_off_is_late_within_a_tenth_of_a_second_and_silent_within_t
 fn a_peer_that_dies_after_it_has_acknowledged_is_noticed_only_if_it_is_watched() {
     for is_watched in [false, true] {
         let mut net = Net::open(2, Links::of(28));
-        let request = net[A].channel.request(B, Lane::Quick, &item(1, 8));
+        let request = net[A].channel.request(B, Track::Quick, &item(1, 8));
         net[A].channel.watch(B, is_watched);
         net.wait_for(A, request);
         net[B].is_deaf = true;
@@ -108,7 +108,7 @@ fn a_path_without_datagrams_is_used_by_stream_until_they_work_again() {
     net.links.drops_datagrams = false;
     net.run(millis(1100));
     net.largest_datagram = 0;
-    net[A].channel.send(B, Lane::Quick, &item(0, 1000));
+    net[A].channel.send(B, Track::Quick, &item(0, 1000));
     net.turn();
     assert!(net.largest_datagram > 1000);
 }
@@ -129,4 +129,18 @@ fn a_node_that_is_cut_off_from_hundreds_sends_little_and_knows_of_the_heal_withi
     net.run(millis(1100));
     let is_told = |step| net[A].channel.fate(step) == Fate::Acknowledged;
     assert!(steps.into_iter().all(is_told));
+}
+
+#[test]
+fn a_call_is_one_packet_that_opens_a_session_or_counts_for_nothing() {
+    for is_deaf in [false, true] {
+        let mut net = Net::new(2, Links::of(28), 1);
+        net[B].is_deaf = is_deaf;
+        net[A].channel.call(B);
+        net.run(millis(5000));
+        assert_eq!(net[A].channel.session(B).is_none(), is_deaf);
+        assert_eq!(net[A].channel.round_trip(B).is_none(), is_deaf);
+        assert_eq!(net[A].packets_sent, 2 - usize::from(is_deaf));
+        assert_eq!(verdicts(&net, Time::default()), []);
+    }
 }

@@ -113,14 +113,7 @@ impl Background {
             markers::echo(local, from, run, sent);
             return Ok(());
         }
-        let is_ready = self.is_ready(local);
-        // A node with no disk answers too, since it will catch up once it has one.
-        if let RepairMessage::Started { run } = *request {
-            self.settling.hear_of_start(local.now);
-            local.answer(from, RepairMessage::StartHeard { run });
-            return Ok(());
-        }
-        if !is_ready {
+        if !self.is_ready(local) {
             return Ok(());
         }
         match *request {
@@ -226,12 +219,17 @@ impl Background {
                 } => self
                     .records
                     .answered(local, from, id, partition, &verdict, meeting),
-                RepairMessage::StartHeard { run } if run == local.run => {
-                    self.announcement.heard_by(from)
-                }
+
                 _ => self.syncs.replied(local, from, reply),
             }
             self.catch_up.credit(local, self.syncs.take_finished());
+        }
+    }
+
+    /// A member has started. A node with no disk may forget that, since it will catch up once it has one.
+    pub fn hear_of_start(&mut self, local: &mut Local) {
+        if self.is_ready(local) {
+            self.settling.hear_of_start(local.now);
         }
     }
 

@@ -1,34 +1,29 @@
 //! No decision about a dot takes effect in two histories of one process.
 //!
 //! A machine that is put back to a memory snapshot, clocks and all, cannot tell. It would issue its next dots again, and
-//! nothing can part two writes with one dot afterwards. So a node has a **chain** of numbered **steps** at a **witness**, a
-//! near member on another machine. Each step has a nonce that no snapshot holds, and the witness confirms only one nonce
-//! for each number. A decision is [`Held`] until a step that began after it has been confirmed. So two runs from one snapshot
-//! both act on a decision only if it was made before the snapshot, and then it is the same decision.
+//! nothing can part two writes with one dot afterwards. So a node has a **chain** of **steps** in its session with a **witness**, a
+//! near member on another machine. The channel acknowledges the steps of only one history. A decision is [`Held`] until a step
+//! that began after it has been acknowledged. So two runs from one snapshot both act on a decision only if it was made before
+//! the snapshot, and then it is the same decision.
 //!
 //! Each chain has an issuer, whose actors no other chain uses. A node turns to another chain when a witness is late, and
-//! back when it answers again. A chain that its witness has forgotten is over, and so are its actors. A write that can
+//! back when it answers again. A chain ends with its session, and so do its actors. A write that can
 //! wait for no witness gets an actor that is drawn for it alone, and so needs none.
-//!
-//! A node has at most one step under way on each of a few chains, so their resends need no budget.
 
 mod chain;
-#[cfg(test)]
-mod model;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use cartwheel_ring::NodeId;
-use serde::{Deserialize, Serialize};
 
-use self::chain::{Chain, Register, Ruling, Step};
-use crate::backoff::Backoff;
+use self::chain::Chain;
+
 use crate::budget::Purpose;
 use crate::health::{Health, Wait};
 use crate::issuer::{Issuer, Requester};
 use crate::local::{Local, ReplyTo};
-use crate::membership::check_on;
+
 use crate::message::{Id, ReplicaRequest, ReplicaResponse};
 use crate::timing::chains::{
     HOLDDOWN, LOOK_NEARER, SEARCH_WAVES, STAY_IF_SILENT, STAY_IF_SLOW, STAY_WITHIN,
@@ -36,42 +31,12 @@ use crate::timing::chains::{
 use crate::timing::health::{GIVE_UP_SILENCE, IN_TIME};
 use crate::timing::hot_keys::{HOT_MEMORY, LATELY};
 use crate::timing::write::{ALLOCATING, RESEND_PAUSE};
-use crate::{Map, Time, Traffic};
+use crate::{Map, Time};
 
 /// Each may add a lane to a row. With this many, a node opens another only in place of one that is down or farther away.
 const MAX_CHAINS: usize = 3;
 /// A chain that holds this many decisions takes no more.
 const MAX_HELD: usize = 1 << 15;
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum ChainMessage {
-    Open {
-        id: Id,
-        sent: Time,
-    },
-    Opened {
-        id: Id,
-        sent: Time,
-        chain: Id,
-    },
-    Step {
-        chain: Id,
-        step: Step,
-        sent: Time,
-    },
-    Ruled {
-        chain: Id,
-        step: Step,
-        sent: Time,
-        ruling: Ruling,
-    },
-}
-
-impl ChainMessage {
-    pub fn is_reply(&self) -> bool {
-        matches!(self, Self::Opened { .. } | Self::Ruled { .. })
-    }
-}
 
 /// A decision that waits for a step. It cannot be taken back, because a lost past may have acted on it.
 pub(crate) enum Held {
@@ -112,10 +77,9 @@ struct Own {
     rank: Rank,
     chain: Chain<Held>,
     issuer: Issuer,
-    /// When the step under way began, when it is next sent, and how often it has been.
+    /// When the step under way began, and whether it has yet taken longer than usual.
     began: Time,
-    due: Time,
-    tries: u32,
+    is_late: bool,
     /// Until then the chain is not prompt, because a step was overdue.
     held_down: Time,
     /// Until then it counts as one whose actors a hot key has.
@@ -153,13 +117,13 @@ struct Search {
 pub(crate) struct Chains {
     /// Best first.
     own: Vec<Own>,
-    register: Register,
+
     /// The requests whose grants are held, with the chain of each.
     withheld: Map<Requester, Id>,
     /// The decisions that have been confirmed, for the node to carry out.
     released: VecDeque<Held>,
-    /// Of the requests to open a chain. It changes with each chain that is taken, so none is taken twice.
-    opening: Option<Id>,
+    /// The members that have been asked to be a witness, since the last chain was taken.
+    asked: BTreeSet<NodeId>,
     search: Option<Search>,
     /// The chain that was last chosen, and since when another has been prompt while it was not.
     usual: Option<Id>,
@@ -231,16 +195,11 @@ impl Chains {
         self.own.iter().map(|own| own.chain.held()).sum()
     }
 
-    /// How many chains of other nodes this one is the witness of.
-    pub fn witnessed(&self) -> usize {
-        self.register.len()
-    }
-
-    /// Whether a step may soon have to be sent again.
+    /// Whether a step may soon be overdue.
     pub fn is_busy(&self, now: Time) -> bool {
-        self.own.iter().any(|own| match own.chain.under_way() {
-            Some(_) => now - own.began < RESEND_PAUSE,
-            None => own.chain.held() > 0,
+        self.own.iter().any(|own| match own.chain.is_stepping() {
+            true => now - own.began < RESEND_PAUSE,
+            false => own.chain.held() > 0,
         })
     }
 }
@@ -305,7 +264,7 @@ pub(crate) fn choose_for_hot_key(local: &mut Local, in_reach: Option<NodeId>) ->
     let now = local.now;
     let other = local.chains.get(chosen).expect("it has just been chosen");
     let is_kept = |own: &&Own| {
-        let is_bettered = own.chain.under_way().is_some()
+        let is_bettered = own.chain.is_stepping()
             && now - own.began >= ALLOCATING.deadline
             && (local.detector).has_answered_in_time(other.witness, own.began);
         now < own.hot_until
@@ -335,15 +294,15 @@ pub(crate) fn check_on_witness(local: &mut Local) {
     }
 }
 
-/// Whether the chain's witness has just answered in time. If not, it is pinged: one that is asked nothing looks prompt.
+/// Whether the chain's witness has just answered in time. If not, it is sent a step: one that is asked nothing looks prompt.
 pub(crate) fn is_proven(local: &mut Local, chain: Id) -> bool {
     let Some(witness) = local.chains.witness(chain) else {
         return false;
     };
     let since = local.now.saturating_sub(2 * IN_TIME);
     let has_answered = local.detector.has_answered_in_time(witness, since);
-    if !has_answered && !local.detector.is_awaited(witness) {
-        check_on(local, witness);
+    if !has_answered && witness != local.me && !local.detector.is_awaited(witness) {
+        local.channel.step(witness);
     }
     has_answered
 }
@@ -352,19 +311,18 @@ pub(crate) fn is_proven(local: &mut Local, chain: Id) -> bool {
 /// were sent before are still on their way.
 fn stay_with_usual(local: &mut Local, is_patient: bool) -> Option<Id> {
     let chains = &local.chains;
-    let place = (chains.own.iter()).position(|own| Some(own.id) == chains.usual)?;
-    let own = &chains.own[place];
+    let own = chains.get(chains.usual?)?;
     if is_prompt(local, own) || own.chain.held() >= MAX_HELD {
         return None;
     }
-    let stepping_for = (own.chain.under_way()).map_or(Duration::ZERO, |_| local.now - own.began);
+    let stepping_for = (local.now - own.began) * u32::from(own.chain.is_stepping());
     let is_out_of_time = stepping_for + 4 * local.detector.longest_distance() >= STAY_WITHIN;
     if !is_patient && (is_out_of_time || local.is_down(own.witness)) {
         return None;
     }
     let (usual, silence) = (own.id, local.detector.silence(own.witness, local.now));
-    if let (None, Some(step)) = (chains.bettered, own.chain.under_way()) {
-        send(local, place, step, Traffic::Hedge);
+    if chains.bettered.is_none() && own.chain.is_stepping() {
+        local.channel.step(own.witness);
     }
     let bettered_for = local.now - *local.chains.bettered.get_or_insert(local.now);
     (bettered_for < STAY_IF_SLOW && bettered_for.min(silence) < STAY_IF_SILENT).then_some(usual)
@@ -376,7 +334,7 @@ pub(crate) fn is_overdue(local: &Local, chain: Id) -> bool {
         let usual = local.detector.timeout(own.witness, Wait::Network);
         let patience = (ALLOCATING.usual_times * usual)
             .clamp(ALLOCATING.least_silence, ALLOCATING.most_silence);
-        own.chain.under_way().is_some() && local.now - own.began >= patience
+        own.chain.is_stepping() && local.now - own.began >= patience
     })
 }
 
@@ -408,29 +366,28 @@ fn follow_members(local: &mut Local) {
         end(local, place);
     }
     if is_alone && local.chains.own.is_empty() {
-        let chain = local.new_id();
-        begin(local, local.me, chain);
+        begin(local, local.me);
     }
 }
 
-fn begin(local: &mut Local, witness: NodeId, id: Id) {
-    let rank = rank(local, witness);
+fn begin(local: &mut Local, witness: NodeId) {
+    let (id, rank) = (local.new_id(), rank(local, witness));
     let chains = &mut local.chains;
     let own = Own {
         id,
         witness,
         rank,
-        chain: Chain::new(),
+        chain: Chain::new(local.channel.session(witness)),
         issuer: Issuer::default(),
         began: local.now,
-        due: local.now,
-        tries: 0,
+        is_late: false,
         held_down: local.now,
         hot_until: local.now,
     };
     let place = chains.own.iter().position(|it| rank.is_well_above(it.rank));
     chains.own.insert(place.unwrap_or(chains.own.len()), own);
-    (chains.opening, chains.search) = (None, None);
+    chains.asked.clear();
+    chains.search = None;
     local.counters.chains_opened += 1;
 }
 
@@ -500,14 +457,18 @@ fn search(local: &mut Local, in_reach: Option<NodeId>) -> Duration {
 }
 
 fn ask_to_open(local: &mut Local, member: NodeId) {
-    let id = local.chains.opening.unwrap_or_else(|| local.new_id());
-    local.chains.opening = Some(id);
-    let sent = local.now;
-    local.ask(member, Traffic::Request, ChainMessage::Open { id, sent });
+    local.chains.asked.insert(member);
+    local.channel.call(member);
 }
 
-/// Takes a chain that a member has opened, if it is better than those that the node has.
-fn opened(local: &mut Local, witness: NodeId, chain: Id, took: Duration) {
+/// Begins a chain with a member that was asked and has answered, if that is better than those that the node has.
+pub(crate) fn answered(local: &mut Local, witness: NodeId, took: Duration) {
+    if !local.chains.asked.remove(&witness) {
+        return;
+    }
+    if local.channel.session(witness).is_none() {
+        return ask_to_open(local, witness);
+    }
     let is_far_worse = |own: &Own| {
         local.is_down(own.witness) && local.detector.silence(own.witness, local.now) >= 2 * took
     };
@@ -534,105 +495,50 @@ fn opened(local: &mut Local, witness: NodeId, chain: Id, took: Duration) {
         };
         end(local, place);
     }
-    begin(local, witness, chain);
+    begin(local, witness);
 }
 
-/// Says whether the message proves that this process has been put back to a snapshot.
-#[must_use]
-pub(crate) fn receive(local: &mut Local, from: ReplyTo, message: ChainMessage) -> bool {
-    if let ChainMessage::Opened { sent, .. } | ChainMessage::Ruled { sent, .. } = message {
-        let now = local.now;
-        local
-            .detector
-            .timed(from.node, Wait::Network, now - sent, now);
+/// Releases what a witness has acknowledged, or ends its chain.
+pub(crate) fn follow(local: &mut Local, witness: NodeId) {
+    let Some(place) = local
+        .chains
+        .own
+        .iter()
+        .position(|own| own.witness == witness)
+    else {
+        return;
+    };
+    let was_overdue = is_overdue(local, local.chains.own[place].id);
+    let own = &mut local.chains.own[place];
+    if own.chain.is_over(&local.channel, witness) {
+        end(local, place);
+    } else if let Some(decisions) = own.chain.take_confirmed(&local.channel) {
+        if was_overdue {
+            own.held_down = local.now + HOLDDOWN;
+        }
+        local.chains.released.extend(decisions);
     }
-    match message {
-        ChainMessage::Open { id, sent } => {
-            let chain = local.new_id();
-            local.chains.register.open(from.node, chain);
-            local.answer(from, ChainMessage::Opened { id, sent, chain });
-        }
-        ChainMessage::Opened { id, sent, chain } => {
-            if local.chains.opening == Some(id) {
-                opened(local, from.node, chain, local.now - sent);
-            }
-        }
-        ChainMessage::Step { chain, step, sent } => {
-            let ruling = local.chains.register.rule(from.node, chain, step);
-            let ruled = ChainMessage::Ruled {
-                chain,
-                step,
-                sent,
-                ruling,
-            };
-            local.answer(from, ruled);
-        }
-        ChainMessage::Ruled {
-            chain,
-            step,
-            ruling,
-            ..
-        } => {
-            let is_awaited = |own: &Own| {
-                (own.witness, own.id, own.chain.under_way()) == (from.node, chain, Some(step))
-            };
-            let Some(place) = local.chains.own.iter().position(is_awaited) else {
-                return false;
-            };
-            if ruling != Ruling::Confirmed {
-                end(local, place);
-                return ruling == Ruling::Forked;
-            }
-            let was_overdue = is_overdue(local, chain);
-            let own = &mut local.chains.own[place];
-            if was_overdue {
-                own.held_down = local.now + HOLDDOWN;
-            }
-            local.chains.released.extend(own.chain.confirm(step));
-        }
-    }
-    false
 }
 
 /// Begins a step on each chain that has decisions waiting.
 pub(crate) fn begin_steps(local: &mut Local) {
-    for place in 0..local.chains.own.len() {
-        let own = &mut local.chains.own[place];
-        if let Some(step) = own.chain.begin(|| Id(local.entropy.u64(..))) {
-            (own.began, own.tries) = (local.now, 0);
+    for own in &mut local.chains.own {
+        if own.chain.begin(&mut local.channel, own.witness) {
+            (own.began, own.is_late) = (local.now, false);
             local.counters.chain_steps += 1;
-            send(local, place, step, Traffic::Request);
         }
     }
 }
 
-fn send(local: &mut Local, place: usize, step: Step, traffic: Traffic) {
-    let own = &mut local.chains.own[place];
-    let pauses = Backoff {
-        first: local.detector.timeout(own.witness, Wait::Network),
-        doublings: 6,
-    };
-    own.due = local.now + pauses.pause(own.tries).min(RESEND_PAUSE.max(pauses.first));
-    own.tries = own.tries.saturating_add(1);
-    let (witness, chain, sent) = (own.witness, own.id, local.now);
-    local.ask(witness, traffic, ChainMessage::Step { chain, step, sent });
-}
-
-/// Sends steps again, and opens a spare chain in case the only one becomes overdue. A witness that is down is left to
-/// the failure detector's pings.
+/// Opens a spare chain when the only one is late, in case it becomes overdue.
 pub(crate) fn tick(local: &mut Local) {
-    for place in 0..local.chains.own.len() {
-        let own = &local.chains.own[place];
-        if let Some(step) = own.chain.under_way()
-            && local.now >= own.due
-            && !local.is_down(own.witness)
-        {
-            let wants_spare = own.tries == 1 && local.chains.own.len() == 1;
-            send(local, place, step, Traffic::Hedge);
-            if wants_spare && let Some((_, member)) = candidates(local).min() {
-                ask_to_open(local, member);
-            }
-        }
+    if let [own] = &mut local.chains.own[..]
+        && own.chain.is_stepping()
+        && local.now - own.began >= local.detector.timeout(own.witness, Wait::Network)
+        && !std::mem::replace(&mut own.is_late, true)
+        && let Some((_, member)) = candidates(local).min()
+    {
+        ask_to_open(local, member);
     }
 }
 

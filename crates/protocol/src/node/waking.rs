@@ -40,6 +40,7 @@ impl Node {
         } else {
             if finding != Finding::MayBeOutlived {
                 self.local.contacts.begin_new_life(&mut self.local.rng);
+                self.local.channel.reset();
             }
             self.local.catch_up_again();
         }

@@ -46,6 +46,7 @@ impl Item {
         returns_dots => ReturnsDots,
         asks_witness => AsksWitness,
         witnesses_step => WitnessesStep,
+        announces_start => AnnouncesStart,
         carries_rows => CarriesRows,
         pushes_rows => PushesRows,
         pulls_rows => PullsRows,

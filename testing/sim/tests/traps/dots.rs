@@ -78,7 +78,8 @@ fn nor_does_one_that_can_reach_only_its_witness() {
     let key = cart_bound_for(&three().0, &["a2"]);
     let (mut cluster, [a, ..]) = three();
     // Otherwise the neighbour that joins would become its witness.
-    cluster.hold(move |item| item.from == a && item.is(Kind::OpenChain));
+    let joiner = cluster.hosts().count();
+    cluster.hold(move |item| item.from == a && item.to == joiner && item.is(Kind::Channel));
     cluster.save(a, &key, add("mug", 1));
     cluster.join(0);
     cluster.run_for(seconds(10));

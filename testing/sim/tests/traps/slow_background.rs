@@ -2,8 +2,8 @@
 
 use cartwheel_checker::{Read, Write};
 use cartwheel_sim::{
-    Bottleneck, Cluster, Count, DiskSpeed, Host, Kind, Shape, SlowLink, add, cart, millis, object,
-    put, seconds,
+    Bottleneck, Cluster, Count, DiskSpeed, Host, Shape, SlowLink, add, cart, millis, object, put,
+    seconds,
 };
 
 use crate::{neighbours, nine, three};
@@ -299,11 +299,15 @@ fn a_start_is_announced_for_good_across_a_link_that_gossip_fills() {
     cluster.slow_link(&far, &near, link);
     cluster.run_for(seconds(5));
     near[..2].iter().for_each(|host| cluster.restart(*host));
-    let told = |cluster: &Cluster| cluster.sent(Kind::Started).bytes;
+    let told = cluster.count(|item| item.announces_start());
     cluster.run_for(seconds(60));
-    let before = told(&cluster);
+    let before = told.get();
+    for host in &near[..2] {
+        let waiting = cluster.node(*host).unwrap().status().channel.outbound_bytes;
+        assert_eq!(waiting, 0, "a member has yet to be told");
+    }
     cluster.run_for(seconds(60));
-    assert_eq!(told(&cluster), before, "members are still being told");
+    assert_eq!(told.get(), before, "members are still being told");
     cluster.finish_slowly();
 }
 

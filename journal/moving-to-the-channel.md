@@ -1,0 +1,61 @@
+# Messages move to the channel as they are replaced
+
+*2027-01-08. Status: current.*
+
+**Decision.** [The channel](channel.md) does not go beneath today's reads and writes. Each mechanism moves when it is rewritten, and its resend
+loop is deleted with it. The retry budget and the failure detector go with the last. Witnesses' steps and the news of a start have moved.
+
+## The problem
+
+The plan was to put the channel beneath all of today's messages first, and delete the resend loops and the budget at once.
+
+## Options
+
+**Everything at once.** We sent every request and response of the coordinator through the channel, and left the rest as it was. Of the first 329 stories, 32 failed, with every resend loop still in place.
+The coordinator's resends are more than resends. They are the failure detector's evidence, they carry the stamps by which acknowledgements count together,
+and they make up for requests that a replica drops when it has no room to park them. Each would need a successor, in code that writes at the home and holders then delete.
+
+**One mechanism at a time**, beginning with those that stay. Steps are on the path of nearly every write, so every story, every random seed and every
+real-process test now runs the channel.
+
+| | Before | After |
+|---|--:|--:|
+| Kinds of message for steps and starts | 6 | 1, which all later items share |
+| Their resend loops | 2 | 0 |
+| Failures in 3,000 random seeds | 0 | 0 |
+| Seeds on which a hot cart's write on a small island takes over 2 s | 10 of 16 | 1 of 13 |
+
+The last row is a bug that the move showed. A witness had to prove itself by a ping, which the budget could withhold for seconds. It is now sent a step.
+
+The witness's register of chains is gone, with its exhaustive model. `crates/channel/src/model.rs` explores the same histories on the real frames, and demands more: all
+that is ever acted on lies in one history. A witness's restart is no longer in that model. Random faults and a story with a planted bug cover it.
+
+## The interfaces that the other layers build on
+
+`wire` has the time and `Item`. `channel` knows only bytes, `NodeId` and time. `node/channel.rs` decodes items and routes them, and is the only place that polls events.
+New code takes `&mut Channel`, and never `Local`.
+
+| A layer needs | It uses |
+|---|---|
+| To send work | `credit`, then `request`, in batches of up to `SMALL_ITEM_BYTES`. With no credit the work stays with its owner until `Event::Acknowledged` |
+| To reply | `send`. Check `credit` before building a large reply |
+| To wait for a reply | `watch` while the peer owes any, and act on `Event::Judged` and `Event::Ended`. No timer |
+| To choose a home or a voter | `verdict` and `round_trip` |
+| To have its ring, votes, holdings and promises known | `set_state`. The state precedes each peer's next item, and costs an idle peer nothing |
+| To announce a holding | `step` to every member. It is announced when each `fate` is acknowledged or the member is silent. On `Ended`, step again |
+| To witness dots | `session`, and a `step` in it |
+| To look for any prompt member | `call` |
+
+These are not in the channel, and are left to the layers that know of them:
+
+- **Stuck.** The channel sees frames taken, not writes synced. Whoever sends `Store`s keeps the oldest that is unconfirmed for each peer, and a bound on those. Credit bounds only the queue for the processor.
+- **A frame's number and tag**, for counted `Store`s, and **clocks in acknowledgements**, for expiry. A tag is drawn at the flush, so a `Store` cannot name its tag in another
+  session as it is written. A random number of the batch's own, sent to all its receivers, does the same.
+- **Acknowledging first.** The node takes each frame as it comes, so its queue is the socket's, and credit does not yet see overload. Once requests are on the channel, the driver must give
+  the channel all waiting packets, and the node take frames for a bounded time in each turn.
+- **Stories.** A held item holds its packet, and so all that follows it on that track. A story that holds one kind of message and expects later ones to pass must hang a disk or cut a link instead.
+
+## Wrong guesses
+
+That the stories would show a regression plainly. The first run failed five of 772, and all five also failed without the channel under other seeds, on 3 to 40% of them. Only the odds over many seeds showed
+which were real: three, each a fault in the channel or its use. Judge a change of timing with `scripts/luck`, before and after.
