@@ -11,7 +11,7 @@ The plan was to put the channel beneath all of today's messages first, and delet
 
 ## Options
 
-**Everything at once.** We sent every request and response of the coordinator through the channel, and left the rest as it was. Of the first 329 stories, 32 failed, with every resend loop still in place.
+**Everything at once.** We sent every request and response of the coordinator through the channel, and left the rest as it was. Of 789 stories, 81 failed, with every resend loop still in place.
 The coordinator's resends are more than resends. They are the failure detector's evidence, they carry the stamps by which acknowledgements count together,
 and they make up for requests that a replica drops when it has no room to park them. Each would need a successor, in code that writes at the home and holders then delete.
 
@@ -26,6 +26,9 @@ real-process test now runs the channel.
 | Seeds on which a hot cart's write on a small island takes over 2 s | 10 of 16 | 1 of 13 |
 
 The last row is a bug that the move showed. A witness had to prove itself by a ping, which the budget could withhold for seconds. It is now sent a step.
+
+It showed another in seed 4000000000291, where a write to a hot key took 2.06 s. Its issuer was behind a full link, which dropped the request or the reply for 1.5 s. Turning to the first
+prompt fallback of three made that 2.4 s, and grew an overloaded cart to 17 actors. The request now goes by stream once, as a delta already does.
 
 The witness's register of chains is gone, with its exhaustive model. `crates/channel/src/model.rs` explores the same histories on the real frames, and demands more: all
 that is ever acted on lies in one history. A witness's restart is no longer in that model. Random faults and a story with a planted bug cover it.

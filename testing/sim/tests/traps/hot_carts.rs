@@ -558,3 +558,18 @@ fn writes_to_a_hot_cart_are_saved_within_two_seconds_however_far_down_the_health
     }
     assert!(late.is_empty(), "{late:#?}");
 }
+
+/// As behind a full link, which passes a ping now and then, so that nobody is out of reach.
+#[test]
+fn a_write_to_a_hot_cart_gets_its_dots_although_every_datagram_that_asks_for_them_is_lost() {
+    let mut hot = HotCart::in_cluster_of(10);
+    let writer = (hot.cluster.hosts().find(|it| !hot.owners.contains(it))).unwrap();
+    hot.cluster.hold(move |item| {
+        item.from == writer
+            && item.traffic != cartwheel_protocol::Traffic::Ordered
+            && item.asks_for_dots()
+    });
+    let write = hot.cluster.begin(writer, &hot.key, add("item0", 1));
+    hot.cluster.run_for(seconds(1));
+    assert_eq!(hot.cluster.says(write), "saved");
+}
