@@ -28,7 +28,11 @@ real-process test now runs the channel.
 The last row is a bug that the move showed. A witness had to prove itself by a ping, which the budget could withhold for seconds. It is now sent a step.
 
 It showed another in seed 4000000000291, where a write to a hot key took 2.06 s. Its issuer was behind a full link, which dropped the request or the reply for 1.5 s. Turning to the first
-prompt fallback of three made that 2.4 s, and grew an overloaded cart to 17 actors. The request now goes by stream once, as a delta already does.
+prompt fallback of three made that 2.4 s, and grew an overloaded cart to 17 actors. The request now goes by stream once, as a delta already does. On the seed's
+old course, with the fix at that one node, the write took 1.5 s, and one at another node, which lacked the fix, took 2.03.
+
+And a third. An overloaded hot cart gained its actors in the 200 ms after the overload *ended*, when whichever node recovered first was taken as proof against the usual issuer or witness. A write
+that is already late now waits 600 ms more for those. Seeds on which the cart passed nine actors fell from 6 of 16 to 1.
 
 The witness's register of chains is gone, with its exhaustive model. `crates/channel/src/model.rs` explores the same histories on the real frames, and demands more: all
 that is ever acted on lies in one history. A witness's restart is no longer in that model. Random faults and a story with a planted bug cover it.

@@ -354,6 +354,9 @@ pub(crate) mod hot_keys {
     pub const PATIENCE: Duration = millis(900);
     /// At this age a write asks the first fallback as well, if that is prompt, although its owners are in reach.
     pub const OWNERS_PATIENCE: Duration = millis(1200);
+    /// When an overload ends, nodes recover within this of each other. So a hot key that is late already waits this much
+    /// longer for its usual issuer or witness, once another is prompt.
+    pub const RECOVERY: Duration = millis(600);
     /// How long a coordinator remembers that an issuer called a key hot.
     pub const HOT_MEMORY: Duration = millis(30_000);
     /// Between the repeats of a cancellation, and for how long they go on with no answer.

@@ -20,7 +20,7 @@ use cartwheel_ring::NodeId;
 use self::chain::Chain;
 
 use crate::budget::Purpose;
-use crate::health::{Health, Wait};
+use crate::health::{Grace, Health, Wait};
 use crate::issuer::{Issuer, Requester};
 use crate::local::{Local, ReplyTo};
 
@@ -80,6 +80,7 @@ struct Own {
     /// When the step under way began, and whether it has yet taken longer than usual.
     began: Time,
     is_late: bool,
+    grace: Grace,
     /// Until then the chain is not prompt, because a step was overdue.
     held_down: Time,
     /// Until then it counts as one whose actors a hot key has.
@@ -261,21 +262,25 @@ pub(crate) fn choose_for_hot_key(local: &mut Local, in_reach: Option<NodeId>) ->
     let (Choice::Prompt(chosen) | Choice::Slow(chosen)) = choice else {
         return choice;
     };
-    let now = local.now;
+    let (now, mut places) = (local.now, 0..local.chains.own.len());
     let other = local.chains.get(chosen).expect("it has just been chosen");
-    let is_kept = |own: &&Own| {
+    let (witness, rank, hot_until) = (other.witness, other.rank, other.hot_until);
+    let is_kept = |place: &usize| {
+        let own = &mut local.chains.own[*place];
         let is_bettered = own.chain.is_stepping()
             && now - own.began >= ALLOCATING.deadline
-            && (local.detector).has_answered_in_time(other.witness, own.began);
+            && (local.detector).has_answered_in_time(witness, own.began)
+            && own.grace.is_over(own.began, now);
+        let own = &local.chains.own[*place];
         now < own.hot_until
             && own.chain.held() < MAX_HELD
             && local.may_yet_answer(own.witness)
-            && !other.rank.is_well_above(own.rank)
+            && !rank.is_well_above(own.rank)
             && !is_bettered
     };
-    let kept = local.chains.own.iter().find(is_kept);
+    let kept = places.find(is_kept).map(|place| &local.chains.own[place]);
     let mut chain = chosen;
-    if let Some(own) = kept.filter(|_| now >= other.hot_until) {
+    if let Some(own) = kept.filter(|_| now >= hot_until) {
         (chain, choice) = (own.id, Choice::Slow(own.id));
         if is_overdue(local, chain) {
             is_proven(local, chosen);
@@ -381,6 +386,7 @@ fn begin(local: &mut Local, witness: NodeId) {
         issuer: Issuer::default(),
         began: local.now,
         is_late: false,
+        grace: Grace::default(),
         held_down: local.now,
         hot_until: local.now,
     };
@@ -524,7 +530,7 @@ pub(crate) fn follow(local: &mut Local, witness: NodeId) {
 pub(crate) fn begin_steps(local: &mut Local) {
     for own in &mut local.chains.own {
         if own.chain.begin(&mut local.channel, own.witness) {
-            (own.began, own.is_late) = (local.now, false);
+            (own.began, own.is_late, own.grace) = (local.now, false, Grace::default());
             local.counters.chain_steps += 1;
         }
     }

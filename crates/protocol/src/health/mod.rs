@@ -12,6 +12,7 @@
 
 mod datacenter;
 mod disk;
+mod grace;
 mod peer;
 mod round_trips;
 
@@ -21,6 +22,7 @@ use cartwheel_ring::NodeId;
 
 use self::datacenter::Datacenter;
 pub(crate) use self::disk::{DiskHealth, WriteDelay};
+pub(crate) use self::grace::Grace;
 use self::peer::{Peer, Silence};
 use self::round_trips::Estimate;
 pub(crate) use self::round_trips::Wait;
