@@ -107,3 +107,7 @@ and owes each something, sends at most 500 probes a second, and has told them al
 - **That a receiver with no room can just drop frames.** Thirty-two frames of 1 MiB were sent 1,400 times in 0.3 s. It now says that it has no room.
 - **That six gaps are enough in an acknowledgement.** At 10% loss the delay was 2.8 s. With a bitmap of 256 frames it was 0.19.
 - **That resends should fit in the window.** Replies need no credit, so they outran their own resends, and the delay was 25 s. Resends now follow arrivals.
+- **That a pause which nobody objects to need not end sessions.** An independent review lost a saved add that way: the pause was a revert of the witness, which then acknowledged a second history.
+  Every long pause now resets the channel, as it had emptied the old register.
+- The same review found three stalls. A small frame that had gone by stream waited for TCP although datagrams worked again. An idle peer without UDP got ten probes a second for ever. And one
+  first answer that had waited out a pause of 10 s put off silence to 21 s.
