@@ -35,12 +35,13 @@ impl Node {
         // Even if no member heard from it, a node that ran cut off may have shown its dots to a client.
         self.local.draw_new_identifiers(seed);
         self.coordinator.forget_allocations();
+        // As a witness, it may have forgotten steps that it acknowledged.
+        self.local.channel.reset();
         if finding == Finding::LongPause {
             self.local.contacts.note_long_pause(self.local.real_now);
         } else {
             if finding != Finding::MayBeOutlived {
                 self.local.contacts.begin_new_life(&mut self.local.rng);
-                self.local.channel.reset();
             }
             self.local.catch_up_again();
         }

@@ -440,6 +440,25 @@ fn a_node_that_is_reverted_together_with_its_witness_takes_new_actors_if_it_sees
     assert_no_dot_was_used_twice(&cluster);
 }
 
+/// B is A's witness. It cannot tell its pause from a revert, so it must not vouch for any step in a session from before.
+#[test]
+fn a_witness_that_has_seen_a_long_pause_confirms_no_step_of_its_old_chains() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 1);
+    cluster.save(A, &key, on_every_owner("mug"));
+    cluster.run_for(seconds(5));
+    // A message that was still on its way would give the revert away.
+    [A, B].into_iter().for_each(|host| cluster.crash(host));
+    cluster.isolate(&[C]);
+    cluster.run_for(millis(50));
+    cluster.revert(A, at_snapshot(&key, 1), Revert::ClockGoesBack);
+    cluster.revert(B, at_snapshot(&key, 1), Revert::ClockRunsOn);
+    cluster.run_for(seconds(1));
+    assert!(answer_to(&mut cluster, A, &key, add("mug", 1)).starts_with("saved"));
+    let cart = in_the_end(&mut cluster, &key);
+    assert_eq!(cart, "2 mug, 1 pen", "a saved write is lost");
+}
+
 /// B is A's witness. C still has the mug, but has restarted, and so has forgotten what it heard from A. A merge would keep the
 /// item whose name is later.
 #[test]
