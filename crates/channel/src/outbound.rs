@@ -15,7 +15,7 @@ use crate::credit::{Credit, Taken};
 use crate::inbound::MAX_FRAMES_OUT;
 use crate::loss::Loss;
 use crate::packet::{self, Acknowledgement, FRAME_ROOM, Frame, Nonce, Track, Way, weight};
-use crate::timing::{JITTER, REPEAT};
+use crate::timing::{JITTER, KNOCK, REPEAT};
 
 /// No further frame leaves while those that are out weigh this much. A stream holds four times as much.
 const MAX_WEIGHT_OUT: usize = 8 << 20;
@@ -314,6 +314,8 @@ impl Outbound {
             let lead = match sent.way {
                 Way::Datagram => JITTER * (1 << sent.resends.min(6)),
                 way if way == report.way => Duration::from_micros(1),
+                // It went by stream only for want of datagrams, and now the stream may be what fails.
+                Way::Stream if sent.frame.items.len() <= FRAME_ROOM => KNOCK,
                 _ => continue,
             };
             if room == 0 && self.loss.is_full() {

@@ -2,7 +2,9 @@
 
 mod bounds;
 mod delivery;
+mod mixed;
 mod net;
 mod overload;
 mod reverts;
 mod verdicts;
+mod ways;

@@ -22,6 +22,7 @@ pub struct Links {
     /// The chance that any packet is lost, that it comes twice, and that it comes seconds late.
     pub chaos: f64,
     pub drops_datagrams: bool,
+    pub drops_streams: bool,
     /// Bytes a second, and how long a queue a datagram can join.
     pub thin: Option<(u64, Duration)>,
 }
@@ -55,6 +56,8 @@ pub struct Node {
     overdrawn: i64,
     /// Nothing reaches it.
     pub is_deaf: bool,
+    /// How far its clock is behind the network's.
+    pub lag: Duration,
     pub packets_sent: usize,
     pub bytes_sent: usize,
 }
@@ -158,7 +161,7 @@ impl Net {
             let node = &mut self[to];
             if let Ok(packet) = postcard::from_bytes(&bytes)
                 && !node.is_deaf
-                && node.channel.receive(now, from, packet).is_err()
+                && node.channel.receive(node.clock(now), from, packet).is_err()
             {
                 node.reverts_found += 1;
                 node.channel.reset();
@@ -168,10 +171,11 @@ impl Net {
     }
 
     fn flush(&mut self, from: NodeId) {
-        let (now, mut packets) = (self.now, Vec::new());
+        let (now, mut packets) = (self[from].clock(self.now), Vec::new());
         let channel = &mut self.nodes[from.0 as usize].channel;
         if channel.next_flush().is_some_and(|at| at <= now) {
             channel.flush(now, || self.rng.u64(..), |to, it| packets.push((to, it)));
+            assert!(channel.next_flush().is_none_or(|at| at > now), "it spins");
         }
         for (to, packet) in packets {
             self.launch(from, to, &packet);
@@ -203,6 +207,8 @@ impl Net {
             if links.drops_datagrams || self.rng.f64() < links.loss {
                 return;
             }
+        } else if links.drops_streams {
+            return;
         } else {
             let end = self.stream_ends.entry((from, to, packet.way() as usize));
             let end = end.or_default();
@@ -225,12 +231,16 @@ impl Net {
 }
 
 impl Node {
+    pub fn clock(&self, now: Time) -> Time {
+        now.saturating_sub(self.lag)
+    }
+
     fn work(&mut self, now: Time) {
         let events = std::iter::from_fn(|| self.channel.poll_event());
         (self.events).extend(events.map(|(peer, event)| (now, peer, event)));
         self.overdrawn = self.overdrawn.max(0) - self.capacity.unwrap_or(i64::MAX);
         while self.overdrawn < 0
-            && let Some(delivery) = self.channel.take(now)
+            && let Some(delivery) = self.channel.take(self.clock(now))
         {
             for item in delivery.items() {
                 self.overdrawn += 1;

@@ -1,0 +1,26 @@
+//! Paths that pass only datagrams, or only streams.
+
+use cartwheel_channel::{Fate, Verdict};
+use cartwheel_wire::time::millis;
+
+use crate::net::{A, B, Links, Net};
+
+/// Datagrams have failed, and a step has been acknowledged by stream.
+fn on_a_stream() -> Net {
+    let mut net = Net::open(2, Links::of(28));
+    net.links.drops_datagrams = true;
+    let step = net[A].channel.step(B);
+    net.wait_for(A, step);
+    net
+}
+
+#[test]
+fn a_step_that_a_stream_has_lost_goes_by_datagram_when_only_those_work() {
+    let mut net = on_a_stream();
+    net.links.drops_streams = true;
+    let step = net[A].channel.step(B);
+    net.run(millis(3000));
+    net.links.drops_datagrams = false;
+    net.run(millis(2000));
+    assert_eq!(net[A].channel.fate(step), Fate::Acknowledged);
+}
