@@ -153,7 +153,7 @@ impl Paths {
         self.paths[way as usize].answered_at + pause
     }
 
-    /// When to ask again for an answer that is missing. `in_silence` is the longest pause between datagrams, if the peer is silent.
+    /// When to ask again for an answer that is missing. `in_silence` is the longest pause between datagrams, if the peer is silent or a stream has replaced them.
     pub fn next_probe(&self, way: Way, in_silence: Option<Duration>) -> Time {
         let path = &self.paths[way as usize];
         let waited = (path.waiting_since).map_or(Duration::ZERO, |since| path.asked - since);

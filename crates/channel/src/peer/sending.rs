@@ -109,7 +109,9 @@ impl Peer {
                 true => PROBE,
                 false => pause_in_silence,
             };
-            paths.next_probe(way, (self.verdict == Verdict::Silent).then_some(longest))
+            let is_bypassed = way == Way::Datagram && paths.quick_way() != way;
+            let is_silent = self.verdict == Verdict::Silent || is_bypassed;
+            paths.next_probe(way, is_silent.then_some(longest))
         };
         let is_quick = way == paths.quick_way();
         let is_awaited = paths.is_waiting(way) && (is_quick || way == Way::Datagram);

@@ -24,3 +24,14 @@ fn a_step_that_a_stream_has_lost_goes_by_datagram_when_only_those_work() {
     net.run(millis(2000));
     assert_eq!(net[A].channel.fate(step), Fate::Acknowledged);
 }
+
+#[test]
+fn an_idle_peer_with_no_datagrams_is_probed_no_more_than_a_silent_one() {
+    let mut net = on_a_stream();
+    net[B].is_deaf = true;
+    net.run(millis(10_000));
+    let before = net[A].packets_sent;
+    net.run(millis(60_000));
+    let probes = net[A].packets_sent - before;
+    assert!(probes <= 65, "{probes}");
+}
