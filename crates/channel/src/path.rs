@@ -107,7 +107,8 @@ impl Paths {
             return Ok(Some(took.max(self.round_trip())));
         }
         if way == self.quick_way() {
-            let round_trips = self.round_trips.get_or_insert([took; _]);
+            // The first answer may have waited out a pause, so a long one needs as much proof as a link that has grown.
+            let round_trips = self.round_trips.get_or_insert([took.min(PROBE); _]);
             round_trips.rotate_right(1);
             round_trips[0] = took;
         }

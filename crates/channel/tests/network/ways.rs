@@ -35,3 +35,17 @@ fn an_idle_peer_with_no_datagrams_is_probed_no_more_than_a_silent_one() {
     let probes = net[A].packets_sent - before;
     assert!(probes <= 65, "{probes}");
 }
+
+#[test]
+fn a_peer_that_was_paused_when_first_called_is_silent_within_two_seconds_of_its_death() {
+    let mut net = Net::new(2, Links::of(28), 1);
+    net.links.one_way = millis(10_000);
+    net[A].channel.call(B);
+    net.turn();
+    net.links = Links::of(28);
+    net.run(millis(20_000));
+    net[B].is_deaf = true;
+    net[A].channel.step(B);
+    net.run(millis(2000));
+    assert_eq!(net[A].channel.verdict(B), Verdict::Silent);
+}
