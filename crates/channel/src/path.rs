@@ -92,19 +92,18 @@ impl Paths {
             return Ok(None);
         }
         (path.echoed, path.answered_at) = (echo.stamp, now);
-        let was_called = path
-            .called
-            .take_if(|called| *called <= echo.stamp)
-            .is_some();
+        let called = path.called.take_if(|called| *called <= echo.stamp);
+        // A welcome asks nothing, so its echo only times the link.
+        let was_asked = path.waiting_since.is_some() || called.is_some_and(|it| it <= path.asked);
         if path.waiting_since.is_some() {
             path.waiting_since = (echo.stamp < path.awaited).then_some(now);
-        } else if !was_called {
+        } else if called.is_none() {
             return Ok(None);
         }
         let took = (now - echo.stamp).saturating_sub(echo.held.into());
         // The two clocks run at different rates, so taking a long time on the peer's from this one's can leave too little.
         if Duration::from(echo.held) > 2 * ACKNOWLEDGEMENT {
-            return Ok(Some(took.max(self.round_trip())));
+            return Ok(was_asked.then(|| took.max(self.round_trip())));
         }
         if way == self.quick_way() {
             // The first answer may have waited out a pause, so a long one needs as much proof as a link that has grown.
@@ -112,7 +111,7 @@ impl Paths {
             round_trips.rotate_right(1);
             round_trips[0] = took;
         }
-        Ok(Some(took))
+        Ok(was_asked.then_some(took))
     }
 
     /// The shortest of the last few. So one stall does not lengthen it, and a longer link soon does.
