@@ -54,6 +54,29 @@ fn a_session_acknowledges_and_delivers_only_one_of_two_histories() {
 }
 
 #[test]
+fn nor_are_both_acknowledged_if_the_receiver_restarts() {
+    let mut winners = 0;
+    for seed in 0..5000 {
+        let mut net = Net::new(2, Links::of(10), seed);
+        net[A].channel.call(B);
+        // In the shorter time only the caller has the session.
+        net.run(millis([12, 30][seed as usize % 2]));
+        let open = net[A].channel.session(B).unwrap();
+        (net.links.loss, net.links.jitter) = (0.3, millis(60));
+
+        let snapshot = net[A].channel.clone();
+        winners += usize::from(live(&mut net, 1000, open));
+        net[B].channel = Default::default();
+        net[A].channel = snapshot;
+        if net.rng.bool() {
+            net[B].channel.step(A);
+        }
+        assert!(!live(&mut net, 2000, open), "seed {seed}");
+    }
+    assert!(winners > 100, "{winners}");
+}
+
+#[test]
 fn a_receiver_that_has_forgotten_what_it_acknowledged_is_told() {
     let mut net = Net::open(2, Links::of(28));
     let snapshot = net[B].channel.clone();
