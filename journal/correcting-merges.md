@@ -32,7 +32,7 @@ when a move is closed. One that closes too soon leaves the shopper a line, and n
 
 [The earlier proof](bug-merge-misses-or-blocks.md#fix) said that a removal cannot follow its graft, because a shop may clear the guest's cart after the login with its old context. That holds only if the clearing
 is itself out of reach of the merge, and we now count such a one as the guest's removal. Any other meets a replica that has the move before it is saved. That replica answers `Decline::Moved`, and the coordinator sends the
-write again, saying whether W nodes had it by then. If not, the replica marks those units as the shopper's for good, in the same batch.
+write again, saying whether its client had been answered by then. If not, the replica marks those units as the shopper's for good, in the same batch.
 
 The replica cannot decide alone. The third copy of a removal that was saved before the merge may arrive after it, and looks the same (`a_merge_follows_a_removal_whose_third_copy_comes_after_it`). Nor can the first copy carry the answer, since
 it is sent before the write is saved. A read before every removal would settle it, and cost each a round trip.
@@ -48,7 +48,10 @@ the merge's claims and still have the lines live. On nine healthy nodes it empti
 
 Now the coordinator names, in its second copy, the dots that its writers had seen dead.
 
-A clear that W nodes save before any with the merge has answered [still empties the shopper's cart](../docs/known-defects.md#clearing-a-guests-cart-after-its-merge-can-empty-the-shoppers): 12 of 12 across a cut, and 12 of 12 with no fault
+At first, too, a clear counted as earlier than the merge once W disks had it. With two owners out, two nearby fallbacks can have it before the last owner declines. With one node of nine down and one paused, that
+emptied the carts of 86 of 708 logins that cleared with an old context. Going by whether the client has been answered, it emptied 0 of 629.
+
+A clear that is answered before any node with the merge is heard from [still empties the shopper's cart](../docs/known-defects.md#clearing-a-guests-cart-after-its-merge-can-empty-the-shoppers): 12 of 12 across a cut, and 12 of 12 with no fault
 when both had `w=1` and went through data centers 28 ms apart. Its replicas see just what they see of a removal that the merge missed. Only wall clocks could tell the two apart, and we have not tried them.
 
 ## The model

@@ -410,7 +410,7 @@ pub(crate) struct StoreRequest {
     /// The write may end on too few owners, so a fallback is to take itself for a [holder](crate::marks).
     pub is_needed: bool,
     /// Present once some replica has said [`Decline::Moved`]: the dots whose ends may have come before the merge. Those
-    /// are the ones that the writers had seen dead, or all of the delta's if W nodes had it by then.
+    /// are the ones that the writers had seen dead, or all of the delta's if they had been answered by then.
     pub earlier_ends: Option<Box<Row>>,
     /// The owners that the coordinator cannot reach. Their leases are to be revoked, in case it cannot ask for that later.
     pub revoke: SmallVec<[NodeId; 1]>,

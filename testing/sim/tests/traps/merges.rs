@@ -230,6 +230,20 @@ fn a_merge_follows_a_removal_that_a_later_clear_repeats() {
     assert_eq!(in_the_end(&mut cluster), "2 mug");
 }
 
+/// The clear is on two fallbacks before the one owner that is left has declined it.
+#[test]
+fn clearing_through_other_fallbacks_than_the_merges_takes_nothing_from_the_shopper() {
+    let (mut cluster, [a, b, c]) = guest_and_a_cut();
+    cluster.mend_all();
+    let [far, _] = neighbours(&cluster, c);
+    let seen = read(&mut cluster, a, GUEST);
+    [b, c].into_iter().for_each(|host| cluster.crash(host));
+    cluster.run_for(seconds(10));
+    merge(&mut cluster, a);
+    save(&mut cluster, far, cart(GUEST), Some(&seen), Change::Clear);
+    assert_eq!(in_the_end(&mut cluster), "1 hat, 2 mug");
+}
+
 mod known_issues {
     use super::*;
 

@@ -193,10 +193,6 @@ impl Fanout {
             .map(|target| target.node)
     }
 
-    pub fn is_on_w_disks(&self) -> bool {
-        self.acknowledged().count() >= self.order.w
-    }
-
     pub fn laggards(&mut self) -> Laggards {
         let owners = self.targets[..self.owners.len()].iter();
         let behind = owners.filter(|owner| !owner.is_acknowledged_as_owner());

@@ -109,10 +109,11 @@ impl Storing {
         }
     }
 
-    pub fn declined(&mut self, now: Time, from: NodeId, reason: Decline, writers: &[Writer]) {
+    /// `waiting` are the writers who have yet to be answered.
+    pub fn declined(&mut self, now: Time, from: NodeId, reason: Decline, waiting: &[Writer]) {
         if reason == Decline::Moved {
             if self.earlier_ends.is_none() {
-                self.earlier_ends = Some(self.ends_so_far(writers).into());
+                self.earlier_ends = Some(self.ends_so_far(waiting).into());
             }
             self.fanout.send_again(now, from);
         } else {
@@ -120,13 +121,13 @@ impl Storing {
         }
     }
 
-    /// The dots that are known to have ended by now.
-    fn ends_so_far(&self, writers: &[Writer]) -> Row {
-        if self.fanout.is_on_w_disks() {
+    /// The dots that are known to have ended by now. Until a write is answered it can count as made later, whichever disks have it.
+    fn ends_so_far(&self, waiting: &[Writer]) -> Row {
+        if waiting.is_empty() {
             let delta = Row::decode(&self.parcel.row).expect("this node encoded it");
             return delta.ended();
         }
-        let contexts = writers.iter().filter_map(|it| it.context.as_ref());
+        let contexts = waiting.iter().filter_map(|it| it.context.as_ref());
         Row::merge_all(&mut Vec::from_iter(contexts.map(Context::dead)))
     }
 
