@@ -34,8 +34,11 @@ old course, with the fix at that one node, the write took 1.5 s, and one at anot
 And a third. An overloaded hot cart gained its actors in the 200 ms after the overload *ended*, when whichever node recovered first was taken as proof against the usual issuer or witness. A write
 that is already late now waits 600 ms more for those. Seeds on which the cart passed nine actors fell from 6 of 16 to 1.
 
+And a fourth, in seed 4500000000081. Marks too large for a datagram were resent by stream five times a second, which kept a link of 28 KB/s too full for their replies, for ever. After fifty
+tries they now wait 5 s, and the same course settles by 82 s. These last three are patches to loops that the channel is to replace, and go with them.
+
 The witness's register of chains is gone, with its exhaustive model. `crates/channel/src/model.rs` explores the same histories on the real frames, and demands more: all
-that is ever acted on lies in one history. A witness's restart is no longer in that model. Random faults and a story with a planted bug cover it.
+that is ever acted on lies in one history. But it has one session only. A witness's restart and a change of chain are now covered by random tests and a story with a planted bug, which is weaker.
 
 ## The interfaces that the other layers build on
 

@@ -247,6 +247,9 @@ pub(crate) mod marks {
     pub const RING_NEWS: Duration = millis(800);
     /// Between the tries to bring an owner a mark that nobody else will.
     pub const TELL_AGAIN_AFTER: Duration = millis(200);
+    /// The same, after so many tries in vain to an owner that still answers now and then.
+    pub const CLOGGED_PAUSE: Duration = millis(5000);
+    pub const CLOGGING_SENDINGS: u32 = 50;
     /// A node reminds one owner and asks one holder in each turn, and none twice in a round.
     pub const TURN: Duration = millis(200);
     pub const ROUND: Duration = millis(1000);

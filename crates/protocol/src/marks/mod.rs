@@ -44,7 +44,9 @@ use crate::local::Local;
 use crate::message::Id;
 use crate::steps::Steps;
 use crate::store::Store;
-use crate::timing::marks::{LONGEST_RETURN, ROUND, SUSPICION, TELL_AGAIN_AFTER, TURN};
+use crate::timing::marks::{
+    CLOGGED_PAUSE, CLOGGING_SENDINGS, LONGEST_RETURN, ROUND, SUSPICION, TELL_AGAIN_AFTER, TURN,
+};
 use crate::{Map, Time, Traffic};
 
 /// How many peers are sent their marks at each beat.
@@ -128,6 +130,8 @@ struct Outbox {
     unanswered: usize,
     /// That sending left some marks behind.
     has_more: bool,
+    /// How many sendings in a row have had no reply, while the owner was neither healthy nor given up on.
+    ignored: u32,
 }
 
 #[derive(Default)]
@@ -435,6 +439,10 @@ fn confirmed(local: &mut Local, from: NodeId, sent: Time, subjects: &[Subject]) 
     }
 }
 
+fn is_limping(local: &Local, owner: NodeId) -> bool {
+    local.health(owner) != Health::Healthy && local.may_yet_answer(owner)
+}
+
 pub(crate) fn beat(local: &mut Local) {
     if local.view.founded {
         reserve::review(local);
@@ -446,6 +454,13 @@ pub(crate) fn beat(local: &mut Local) {
             true => TELL_AGAIN_AFTER,
             false => TELL_AGAIN_AFTER.max(2 * round_trip),
         };
+        // Marks that fit no datagram go by stream, and could keep a thin link too full for their replies.
+        let is_clogging = outbox.ignored >= CLOGGING_SENDINGS && is_limping(local, **owner);
+        let pause = if is_clogging {
+            pause.max(CLOGGED_PAUSE)
+        } else {
+            pause
+        };
         !outbox.subjects.is_empty()
             && outbox.last_sent.is_none_or(|at| now - at >= pause)
             && !local.is_cut_off(**owner)
@@ -454,6 +469,13 @@ pub(crate) fn beat(local: &mut Local) {
     let mut due = Vec::from_iter(due.map(|(owner, outbox)| (outbox.last_sent, *owner)));
     due.sort_unstable();
     for (_, owner) in due.into_iter().take(PEERS_PER_BEAT) {
+        let is_limping = is_limping(local, owner);
+        let outbox = local.marks.outboxes.entry(owner).or_default();
+        outbox.ignored = if is_limping && outbox.unanswered > 0 {
+            outbox.ignored.saturating_add(1)
+        } else {
+            0
+        };
         send_outbox(local, owner);
     }
     if now >= local.marks.next_round {
