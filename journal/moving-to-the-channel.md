@@ -40,6 +40,16 @@ tries they now wait 5 s, and the same course settles by 82 s. These last three a
 The witness's register of chains is gone, with its exhaustive model. `crates/channel/src/model.rs` explores the same histories on the real frames, and demands more: all
 that is ever acted on lies in one history. But it has one session only. A witness's restart and a change of chain are now covered by random tests and a story with a planted bug, which is weaker.
 
+## Cost
+
+None that shows, and no gain yet. `207d5b7c` and a build with the channel and this release's other fixes ran alternately on 32 idle EPYC cores, three times each. That build lacked the review's five fixes.
+
+| Nine one-core nodes | `207d5b7c` | With the channel |
+|---|---|---|
+| Operations per CPU-second, from `bench/holiday --in-flight 8192 --warm-up 5 --seconds 15` | 22,327, 24,677 and 20,766 | 25,298, 21,196 and 21,977 |
+| Worst read p99 through a cut of 60 s, at 11,667 operations a second a core | 42, 72 and 39 s | 36, 56 and 44 s |
+| Requests that the cut left unanswered | 135,415, 877,601 and 149,803 | 0, 409,046 and 218,241 |
+
 ## The interfaces that the other layers build on
 
 `wire` has the time and `Item`. `channel` knows only bytes, `NodeId` and time. `node/channel.rs` decodes items and routes them, and is the only place that polls events.
