@@ -11,6 +11,7 @@ mod leases;
 mod refusals;
 mod reverts;
 mod stale_reads;
+mod transports;
 mod unavoidable;
 mod untimely_reverts;
 

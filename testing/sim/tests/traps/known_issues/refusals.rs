@@ -88,7 +88,7 @@ fn a_node_on_which_an_event_takes_two_seconds_catches_up() {
     assert_eq!(status.catching_up, 0, "the node has not caught up");
 }
 
-fn assert_saved_in_time(cluster: &mut Cluster, write: OperationId) {
+pub fn assert_saved_in_time(cluster: &mut Cluster, write: OperationId) {
     cluster.wait(write);
     assert!(cluster.says(write).starts_with("saved"));
     let write = cluster.operation(write);

@@ -1,0 +1,95 @@
+//! Writes that are refused or late when datagrams and streams fare differently.
+
+use std::time::Duration;
+
+use cartwheel_checker::OperationId;
+use cartwheel_protocol::Traffic;
+use cartwheel_sim::{Cluster, Host, Item, Shape, add, cart, millis, seconds};
+
+use super::refusals::assert_saved_in_time;
+use super::{A, B, C, cluster_of, shape};
+
+fn is_datagram(item: &Item) -> bool {
+    matches!(
+        item.traffic,
+        Traffic::Gossip | Traffic::Request | Traffic::Hedge
+    )
+}
+
+/// Begins `count` writes, through each of `hosts` in turn.
+fn write_steadily(
+    cluster: &mut Cluster,
+    hosts: &[Host],
+    count: usize,
+    gap: Duration,
+) -> Vec<OperationId> {
+    Vec::from_iter((0..count).map(|number| {
+        let (host, key) = (hosts[number % hosts.len()], cart(&number.to_string()));
+        let write = cluster.begin(host, &key, add("mug", 1));
+        cluster.run_for(gap);
+        write
+    }))
+}
+
+/// Whether B takes itself for reverted, and refuses a write, when TCP brings what A had queued for it during a cut.
+/// C has restarted, so a jump of A's clock begins a new life.
+fn refuses_after_a_heal(seed: u64, jumps: usize) -> bool {
+    let shape = Shape {
+        round_trips: [10, 12, 14].map(millis),
+        ..shape(3)
+    };
+    let mut cluster = Cluster::settled(shape, seed);
+    cluster.restart(C);
+    cluster.settle();
+    cluster.hold(|it| it.from == B || it.to == B);
+    cluster.run_for(millis(2200));
+    for step in 0..8 {
+        if step < jumps {
+            cluster.jump_clock(A, seconds(3600));
+        }
+        cluster.run_for(millis(70));
+    }
+    cluster.run_for(millis(1200));
+    let is_queued = |it: &Item| (it.from, it.to) == (A, B) && !is_datagram(it);
+    let queued = cluster.take_held().into_iter().filter(is_queued);
+    cluster.hold_if_any(is_queued);
+    let mut writes = write_steadily(&mut cluster, &[A, B], 40, millis(5));
+    queued.for_each(|it| cluster.deliver(it));
+    cluster.release();
+    writes.extend(write_steadily(&mut cluster, &[A, B], 100, millis(5)));
+
+    let is_any_refused = writes.into_iter().any(|write| {
+        cluster.wait(write);
+        cluster.says(write) == "refused"
+    });
+    let reverts = cluster.node(B).unwrap().counters().reverts;
+    assert!(
+        !is_any_refused || reverts > 0,
+        "a refusal had another cause"
+    );
+    is_any_refused
+}
+
+/// The order in which messages cross decides, so the story is told several times.
+#[test]
+#[should_panic = "a node took late messages for a revert"]
+fn writes_are_saved_after_a_heal_although_a_clock_jumped_many_times_in_the_cut() {
+    for seed in 0..12 {
+        assert!(!refuses_after_a_heal(seed, 1));
+        assert!(
+            !refuses_after_a_heal(seed, 8),
+            "a node took late messages for a revert"
+        );
+    }
+}
+
+#[test]
+#[should_panic = "the write took over 2 s"]
+fn writes_are_saved_in_time_although_only_streams_get_through() {
+    let mut cluster = cluster_of(3);
+    cluster.hold(is_datagram);
+    let hosts = Vec::from_iter(cluster.hosts());
+    for write in write_steadily(&mut cluster, &hosts, 100, millis(100)) {
+        assert_saved_in_time(&mut cluster, write);
+    }
+}
