@@ -108,3 +108,11 @@ It looks like [the known bug in reads of every owner](bug-degraded-after-a-clock
 | 82005 | `undead` | C | 55 to 65 | 23,869 | 28,322 | 0 |
 | 82006 | `retries` | C | 56 to 68 | 25,859 | 30,135 | 0 |
 | 82007 | `leases` | C | 59 to 70 | 9,254 | 11,602 | 0 |
+
+## Again at e961b073
+
+After the last change to the protocol, another independent run covered thirteen modes, with seeds 492301 to 492313, on a busy machine. None of 335,102 saved attempts was lost.
+Eleven modes had no avoidable finding.
+
+- `undead` 492309 had 4: a stored write's retries were [refused as too large](bug-full-cart-refuses-a-retry.md).
+- `links,long` 492312 had 18. Seventeen reads missed a saved write, one of them strict, and one showed a removed item. All came in a cut between random pairs, within 0.18 s of the write. They were not traced.
