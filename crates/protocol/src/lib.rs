@@ -34,6 +34,7 @@ mod health;
 mod idempotency;
 mod identity;
 mod issuer;
+mod item;
 mod leases;
 mod listing;
 mod local;

@@ -5,8 +5,8 @@
 
 use cartwheel_channel::Packet;
 use cartwheel_ring::Key;
-use cartwheel_wire::Item;
 
+use crate::item::Item;
 use crate::message::{Body, HandoffStep, RepairMessage, ReplicaRequest};
 use crate::{Kind, Message, Traffic};
 

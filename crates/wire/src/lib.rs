@@ -1,7 +1,5 @@
-//! Plain data that every layer of a node shares: the time, and the items that travel on the channel.
+//! Plain data that every layer of a node shares.
 
-mod item;
 pub mod time;
 
-pub use item::Item;
 pub use time::Time;

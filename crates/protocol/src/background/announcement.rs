@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cartwheel_channel::{Fate, Position, Track};
 use cartwheel_ring::NodeId;
-use cartwheel_wire::Item;
 
+use crate::item::Item;
 use crate::local::Local;
 
 use crate::store::Digest;

@@ -2,10 +2,10 @@
 
 use cartwheel_channel::{Event, Packet, Reverted, Way};
 use cartwheel_ring::NodeId;
-use cartwheel_wire::Item;
 
 use super::Node;
 use crate::health::Wait;
+use crate::item::Item;
 use crate::{Destination, Message, Output, Traffic, chains};
 
 impl Node {

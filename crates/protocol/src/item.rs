@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Item {
+pub(crate) enum Item {
     /// "I have started, perhaps on an older copy of my disk, which lacks hints."
     Started,
 }
