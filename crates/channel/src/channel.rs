@@ -95,6 +95,11 @@ impl Channel {
         }
     }
 
+    /// Whether the peer has been sent the present state in this session.
+    pub fn has_sent_state(&self, peer: NodeId) -> bool {
+        (self.peers.get(&peer)).is_some_and(|it| it.state_sent == self.state_version)
+    }
+
     /// Sends an item that needs no credit: a reply, or anything else whose number is bounded by other means.
     pub fn send(&mut self, to: NodeId, track: Track, item: &[u8]) -> Position {
         self.push(to, track, Some((item, false)))
@@ -293,6 +298,10 @@ impl Channel {
             self.gauges.inbound_bytes += session.early_weight();
         }
         Ok(received.round_trip)
+    }
+
+    pub fn has_deliveries(&self) -> bool {
+        !self.queue.is_empty()
     }
 
     /// The next frame's items. The next flush acknowledges them, so they must have had their effect by then. A busy node

@@ -28,8 +28,6 @@ counters! {
     lease_epochs,
     /// Leases that this node revoked, because a write was waiting for their holder
     leases_revoked,
-    /// Writes, or convoys of them, answered degraded because neither a lease's holder nor its grantor answered in time
-    lease_waits_given_up,
     /// Renewals that this node held back, because their holder had not confirmed a write
     lease_renewals_withheld,
     /// Reads refused
@@ -40,12 +38,12 @@ counters! {
     writes,
     /// Writes saved degraded
     degraded_writes,
-    /// Degraded writes, or convoys of them, whose keys were marked so that reads find them
-    writes_marked,
+    /// Writes, or convoys of them, that this node saved as their home on too few voters, so that their nodes became holders
+    short_writes,
     /// Fallbacks that reads asked, because a mark named them
     holders_asked,
-    /// Reads that were degraded or refused because marks named too many fallbacks to ask
-    reads_with_too_many_holders,
+    /// Times that this node became a holder, and told every member
+    episodes,
     /// Reads made to tell adds their quantities, because the replicas that saved them may have lacked a write
     recounts,
     /// Those of them that were late, so that the quantities were left unknown
@@ -60,8 +58,8 @@ counters! {
     size_checks_undecided,
     /// Those of them that were checked again, because other writes had grown the cart by its whole limit meanwhile
     size_checks_repeated,
-    /// Grants of dots that later writes to their cart were not judged against, because too many were awaited
-    promises_not_noted,
+    /// Offers of dots that were forgotten while open, because there were too many
+    offers_forgotten,
     /// Expired carts that this node destroyed. Two nodes may each destroy the same one
     expiries,
     /// Those of them that left some line, because it was written after the deadline or not known to be older
@@ -84,20 +82,10 @@ counters! {
     oversized_reads,
     /// Writes that were stored in one delta with another to the same key
     shared_writes,
-    /// Messages sent again, or to another replica, because a reply was late
-    hedges,
-    /// Times that a resend or hedge was put off, because the retry budget for that peer was empty
-    retries_postponed,
+    /// Times that a write went to another home, because the last was late or unable
+    homes_left,
     /// Sweeps over the members, begun because a write could not find W nodes
     searches,
-    /// Acknowledgements that came so far apart that their nodes were asked to confirm them
-    confirmations,
-    /// Large deltas that had to wait for room on a stream
-    stores_held_back,
-    /// Large deltas sent again, once the first copy was known to be lost or declined
-    stores_resent,
-    /// Repeated reads answered with a note, because their large page had been sent already
-    pages_not_resent,
     /// Stalled requests dropped from a backlogged node, because their clients had gone
     requests_abandoned,
     /// Rows sent to a replica that a read found behind
@@ -110,18 +98,14 @@ counters! {
     read_repairs_skipped,
     /// Allocations of dots made for other coordinators
     allocations,
-    /// Unused allocations taken back
-    allocations_returned,
-    /// Requests for dots that waited, because their key had a full window of grants whose writes had not come
-    allocations_held_back,
     /// Times that returned dots found no other write, and were declared dead
     allocations_voided,
     /// Actors given up in order to forget their counters
     actors_retired,
-    /// Chains opened at a witness, each with actors of its own
-    chains_opened,
-    /// Steps put to a witness, each for all the decisions about dots that were waiting
-    chain_steps,
+    /// Sessions with a witness in which this node has begun to issue dots
+    series_begun,
+    /// Steps that this node has asked a witness to acknowledge
+    witness_steps,
     /// Sessions begun on the channel between nodes
     channel_sessions,
     /// Sessions that were ended because too much was waiting to be sent
@@ -136,8 +120,8 @@ counters! {
     channel_frames_refused,
     /// Probes sent on the channel, to peers from which an answer was awaited
     channel_probes,
-    /// Grants of dots that were left unused, because the witness was late or had forgotten the chain
-    grants_unwitnessed,
+    /// Requests for dots that were numbered again, because their witness was late
+    writes_numbered_again,
     /// Actors drawn for one allocation alone, because no witness was in reach in time
     single_use_actors,
     /// Merges that found two writes under the same dots, and kept both. Some machines have been put back to memory snapshots
@@ -164,14 +148,10 @@ counters! {
     records_expired,
     /// Deltas kept for partitions that this node does not own
     hints_stored,
-    /// Requests turned away because too much was waiting for the disk
-    declined_buffer_full,
-    /// Requests turned away because the disk had failed or the node had left
-    declined_no_disk,
+    /// Peers' requests that this node could not take on, for want of a disk or of room
+    requests_turned_down,
     /// Deltas turned away because they made no sense
     declined_malformed,
-    /// Copies of writes that end lines which a merge has moved, and that their coordinator sends again
-    declined_moved,
     /// Rows asked for because a copy had too many gaps or burials
     backfills,
     /// Rows let go after every owner had them on disk

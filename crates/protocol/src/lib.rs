@@ -24,8 +24,7 @@
 
 mod background;
 mod backoff;
-mod budget;
-mod chains;
+
 mod coordinator;
 mod counters;
 mod expiry;
@@ -33,14 +32,15 @@ mod gossip;
 mod health;
 mod idempotency;
 mod identity;
-mod issuer;
+
 mod item;
 mod leases;
 mod listing;
 mod local;
-mod marks;
+
 mod meanings;
 mod membership;
+mod mending;
 mod message;
 mod message_kinds;
 mod node;
@@ -48,9 +48,9 @@ mod output;
 mod pacing;
 mod parked;
 mod readiness;
-mod replica;
 mod report;
 mod request;
+mod serve;
 mod settings;
 mod status;
 mod steps;
@@ -74,7 +74,7 @@ pub use meanings::Meaning;
 pub use membership::{Authority, Notary};
 pub use message::{Kind, Message, NotAMessage, OLDEST_PEER_VERSION, WIRE_VERSION};
 pub use message_kinds::{KindSent, MessagesSent};
-pub use node::Node;
+pub use node::{Node, Work};
 pub use output::{Destination, Output, Traffic};
 pub use report::why_no_number;
 pub use request::{

@@ -1,35 +1,25 @@
 //! The state that all of a node's roles share, and the ways they reach the outside.
 
-use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use cartwheel_causal::{Row, Timestamp};
-use cartwheel_channel::Channel;
+
 use cartwheel_ring::{Key, Member, Members, NodeId, Owners, Partition, Phase};
 use smallvec::SmallVec;
 
-use crate::budget::{Budget, Purpose};
-use crate::chains::Chains;
-use crate::expiry::{
-    self, Agreement, Asked, Clearance, Evidence, Handover, Horizon, Machine, WallClock, Witness,
-};
-use crate::health::{DiskHealth, FailureDetector, Health};
-use crate::idempotency::{IdempotencyId, IdempotencyRecord, Twins};
+use crate::expiry::{self, Agreement, Asked, Clearance, Handover, Horizon, Machine, WallClock};
+use crate::health::{FailureDetector, Health};
 use crate::identity::{Contacts, Name, StoredName, WakeCheck};
-use crate::issuer::Issuer;
+
 use crate::leases::Leases;
-use crate::marks::{self, Marks};
 use crate::membership::{Panel, View};
-use crate::message::{Body, ForExpiry, Id, ReplicaResponse};
+use crate::message::{Body, ForExpiry, Id};
 use crate::pacing::{Links, Markers, Pacer};
 use crate::readiness::PartitionStates;
-use crate::readiness::Readiness;
-use crate::store::{
-    Hold, MAX_CARRIED, Merged, Parcel, Recovered, Store, StoreUnavailable, read_all,
-};
-use crate::timing::health::{IN_TIME, LAG};
-use crate::timing::hot_keys;
+use crate::serve::{Peers, Turn};
+use crate::store::{Hold, MAX_CARRIED, Recovered, Store, StoreUnavailable};
+use crate::timing::ACKNOWLEDGEMENT_LIFE;
 use crate::timing::identity::FENCE_DELAY;
 use crate::unsynced::{UnsyncedReplies, UnsyncedReply};
 use crate::{
@@ -41,32 +31,6 @@ use crate::{
 pub(crate) struct ReplyTo {
     pub node: NodeId,
     pub traffic: Traffic,
-}
-
-impl ReplyTo {
-    /// Whether a read has been sent before. Its first try never goes by stream.
-    pub fn is_repeated_read(self) -> bool {
-        matches!(self.traffic, Traffic::Hedge | Traffic::Ordered)
-    }
-
-    /// For a short reply, which is not worth a stream of its own, nor a wait behind large messages.
-    pub fn by_datagram(self) -> Self {
-        match self.traffic {
-            Traffic::Ordered | Traffic::Bulk => Self {
-                traffic: Traffic::Request,
-                ..self
-            },
-            _ => self,
-        }
-    }
-}
-
-/// A request that is half done, and waits for the disk.
-struct Resuming {
-    batch: u64,
-    from: ReplyTo,
-    rest: Body,
-    bytes: usize,
 }
 
 pub(crate) struct Local {
@@ -99,7 +63,9 @@ pub(crate) struct Local {
     pub name: Name,
     pub contacts: Contacts,
     /// It runs on [`Self::now`].
-    pub channel: Channel,
+    pub peers: Peers,
+    /// Most of the panel was down at the last tick.
+    pub is_on_small_side: bool,
     /// A check that has let the gate open. This node's copies answer no read until it is over.
     pub late_check: Option<WakeCheck>,
     /// When the node last heard of a removal or a replacement, or may have.
@@ -112,12 +78,11 @@ pub(crate) struct Local {
     pub store: Store,
     pub partitions: PartitionStates,
     pub leases: Leases,
-    pub chains: Chains,
-    pub marks: Marks,
+
     pub pacer: Pacer,
     pub links: Links,
     pub markers: Markers,
-    pub budget: Budget,
+
     pub counters: Counters,
     /// For choices that may repeat after a revert.
     pub rng: fastrand::Rng,
@@ -135,9 +100,6 @@ pub(crate) struct Local {
     pub loopback: VecDeque<(ReplyTo, Body)>,
     /// Replies that may leave once the batch with that number is synced.
     pub unsynced: UnsyncedReplies,
-    /// Requests that go on once a batch is durable, and the bytes of their deltas.
-    resuming: VecDeque<Resuming>,
-    resuming_bytes: usize,
 }
 
 impl Local {
@@ -173,7 +135,8 @@ impl Local {
             memory_begins: None,
             name,
             contacts: Contacts::new(&mut rng),
-            channel: Channel::default(),
+            peers: Peers::new(settings.me.id(), now),
+            is_on_small_side: false,
             late_check: None,
             fenced_at: now,
             view: View::new(layout),
@@ -183,12 +146,11 @@ impl Local {
             store: Store::new(layout.clone(), settings.cache_bytes),
             partitions: PartitionStates::new(layout),
             leases: Leases::default(),
-            chains: Chains::default(),
-            marks: Marks::default(),
+
             pacer: Pacer::new(settings.pacing, now),
             links: Links::new(dc, layout.datacenters.len()),
             markers: Markers::default(),
-            budget: Budget::default(),
+
             counters: Counters::default(),
             outputs: VecDeque::new(),
             unanswered: Map::default(),
@@ -196,11 +158,37 @@ impl Local {
             deadline_held: Timestamp(0),
             loopback: VecDeque::new(),
             unsynced: UnsyncedReplies::default(),
-            resuming: VecDeque::new(),
-            resuming_bytes: 0,
+
             entropy: fastrand::Rng::with_seed(rng.u64(..)),
             rng,
             settings,
+        }
+    }
+
+    /// Lends the data path its parts.
+    pub fn turn(&mut self) -> Turn<'_> {
+        let has_long_memory = (self.memory_begins)
+            .is_none_or(|begins| self.now - begins >= self.settings.long_memory);
+        Turn {
+            me: self.me,
+            dc: self.dc,
+            run: self.run,
+            now: self.now,
+            real_now: self.real_now,
+            steady_now: self.steady_now,
+            wall_clock: &self.wall_clock,
+            agreed_time: self.agreement.time,
+            is_cut_off: self.is_on_small_side,
+            has_long_memory,
+            settings: &self.settings,
+            view: &self.view,
+            contacts: &self.contacts,
+            store: &mut self.store,
+            partitions: &mut self.partitions,
+            leases: &mut self.leases,
+            peers: &mut self.peers,
+            counters: &mut self.counters,
+            entropy: &mut self.entropy,
         }
     }
 
@@ -252,7 +240,6 @@ impl Local {
         );
         self.partitions
             .follow(&self.view, self.dc, self.me, &mut self.store);
-        marks::hold_every_hint(self);
     }
 
     fn read_name(&mut self, stored: Option<&StoredName>) {
@@ -319,22 +306,12 @@ impl Local {
     /// Drops the messages that wait to be handled, now or after an fsync.
     pub fn drop_waiting_messages(&mut self) {
         self.loopback.clear();
-        self.resuming.clear();
-        self.resuming_bytes = 0;
     }
 
     /// Leaves behind every actor and id that a lost past may have used.
     pub fn draw_new_identifiers(&mut self, seed: u64) {
         self.rng = fastrand::Rng::with_seed(seed);
         self.entropy = fastrand::Rng::with_seed(self.rng.u64(..));
-        self.chains = Chains::default();
-    }
-
-    /// Whether another of these owners has lately taken this process for a member.
-    pub fn is_vouched_for(&self, owners: &Owners) -> bool {
-        owners
-            .iter()
-            .any(|owner| self.contacts.is_vouched_for_by(*owner, self.real_now))
     }
 
     /// Whether a process that this node has stopped vouching for may still rely on its word.
@@ -348,13 +325,8 @@ impl Local {
         }
         self.run = self.new_id();
         self.unsynced = UnsyncedReplies::default();
-        self.resuming.clear();
-        self.resuming_bytes = 0;
+
         self.partitions = PartitionStates::new(&self.settings.layout);
-        // Its rows were the record of which dots had been issued.
-        self.chains
-            .issuers_mut()
-            .for_each(|issuer| *issuer = Issuer::default());
     }
 
     /// Takes in member records, moves to the ring they imply, and returns those that were news.
@@ -377,16 +349,19 @@ impl Local {
                 }
             }
         }
+        let is_new_here = !self.view.founded || self.now - self.run_began < ACKNOWLEDGEMENT_LIFE;
         let ring_before = self.view.ring().clone();
         let news = self.view.merge(&self.settings.layout, records);
         for record in &news {
             self.store.put_member(record);
             if record.phase.is_gone() {
-                self.channel.forget(record.id());
+                self.peers.forget(record.id());
                 self.detector.forget(record.id());
-                self.budget.forget(record.id());
+
                 self.markers.forget(record.id());
                 self.horizon.forget(record.id());
+            } else {
+                self.peers.meet(record.id(), is_new_here);
             }
         }
         if !news.is_empty() {
@@ -430,34 +405,13 @@ impl Local {
         }
         self.store.begin_run();
         let outcome = step(self);
-        if outcome.is_err() {
-            self.store.hold_misses(hold, self.now);
-        }
-        if !hold.is_waiting() {
-            hold.release();
-        }
+        self.store.end_run(hold, outcome.is_err(), self.now);
         outcome
     }
 
     /// What this node's own wall clock says, which may be wrong.
     pub fn own_clock(&self) -> Timestamp {
         self.wall_clock.at(self.real_now)
-    }
-
-    /// This node's evidence for a read.
-    #[inline]
-    pub fn witness(
-        &mut self,
-        key: &Key,
-        evidence: Evidence,
-    ) -> Result<Option<Box<Witness>>, StoreUnavailable> {
-        let notes = match evidence {
-            Evidence::None => return Ok(None),
-            _ if self.store.is_open() => self.store.notes(key)?,
-            _ => Vec::new(),
-        };
-        let (clock, run) = (self.own_clock(), self.run);
-        Ok(Some(Box::new(Witness { clock, run, notes })))
     }
 
     pub fn machine_of(&self, node: NodeId) -> Option<Machine> {
@@ -538,56 +492,6 @@ impl Local {
         self.store.is_slow(self.now)
     }
 
-    /// Merges a parcel into this node's copy. A node keeps whatever it is sent, owner or not, and
-    /// hands on later what is not its own.
-    pub fn keep(&mut self, parcel: &Parcel, row: &Row) -> Result<Merged, StoreUnavailable> {
-        if !parcel.records.is_empty() || !parcel.recent.is_empty() {
-            self.keep_carried(parcel, row)?;
-        }
-        let merged = self
-            .store
-            .merge(parcel, row, || self.wall_clock.at(self.real_now))?;
-        self.counters.dot_collisions += u64::from(merged.had_collision);
-        let partition = self.partition_of(&parcel.key);
-        if merged.changed {
-            marks::reserve_if_cut_off(self, &parcel.key, partition, row);
-        }
-        self.partitions.note_rows(partition);
-        if self.partitions.of(partition).is_owner {
-            for issuer in self.chains.issuers_mut() {
-                issuer.forget_shown(&parcel.key, &merged.row);
-            }
-        }
-        Ok(merged)
-    }
-
-    /// Keeps the records whose dots a parcel brings, and takes on seeing the unsettled ones to the owners. They share a batch with the
-    /// dots, and the sender has them on disk meanwhile.
-    fn keep_carried(&mut self, parcel: &Parcel, row: &Row) -> Result<(), StoreUnavailable> {
-        let own = self.store.row(&parcel.key)?;
-        let is_new =
-            |record: &&IdempotencyRecord| record.is_seen_by(row) && !record.is_wholly_seen_by(&own);
-        // First, since a step that finds a record cold is run again, and must not have logged any.
-        let recent = Vec::from_iter(parcel.recent.iter().filter(is_new).cloned());
-        if !recent.is_empty() && self.are_records_of(&parcel.key, &recent) {
-            self.keep_records(self.partition_of(&parcel.key), &recent)?;
-            self.store.note_recent(&recent);
-        }
-        let records = Vec::from_iter(parcel.records.iter().filter(is_new).cloned());
-        if !records.is_empty() && self.are_records_of(&parcel.key, &records) {
-            let partition = self.partition_of(&parcel.key);
-            self.keep_records(partition, &records)?;
-            self.store
-                .log_undelivered(partition, &records, None, self.now);
-            self.counters.records_carried += records.len() as u64;
-        }
-        Ok(())
-    }
-
-    pub fn are_records_of(&self, key: &Key, records: &[IdempotencyRecord]) -> bool {
-        (records.iter()).all(|record| record.key == self.store.nameless(key))
-    }
-
     /// Whether a key has more unsettled records than can go with its row, so that the row is to wait. It does not wait
     /// while they cannot be settled, since a saved write would then stay on too few disks.
     pub fn must_await_records(&self, key: &Key) -> bool {
@@ -611,106 +515,6 @@ impl Local {
         let owners = self.owners_of(key);
         owners.iter().filter(|it| self.is_reachable(**it)).count() > owners.len() / 2
             && !self.store.is_settling_stuck(self.partition_of(key))
-    }
-
-    /// Merges a row that needs no values: a cart's, or one in which nothing is live.
-    pub fn keep_bare(&mut self, key: &Key, row: &Row) -> Result<Merged, StoreUnavailable> {
-        self.keep(&Parcel::bare(key.clone(), row.encode().into()), row)
-    }
-
-    /// As [`Self::keep_records`], for those that a delivery or a read brings. Only the node that has them in its log is sure to see
-    /// them to the other owners, and it may lose its disk first. So a voter keeps those that are new to it dormant too.
-    /// `holder` is that node, if it is known.
-    pub fn keep_passed_on(
-        &mut self,
-        holder: Option<NodeId>,
-        partition: Partition,
-        records: &[IdempotencyRecord],
-    ) -> Result<Vec<Twins>, StoreUnavailable> {
-        if records.is_empty() || self.partitions.of(partition).readiness < Readiness::Quorum {
-            return self.keep_records(partition, records);
-        }
-        read_all((records.iter()).map(|it| self.store.records(partition, it.request.id)))?;
-        let mut new = Vec::new();
-        for record in records {
-            let known = self.store.records(partition, record.request.id)?;
-            new.extend((!known.contains(record)).then_some(record));
-        }
-        let twins = self.keep_records(partition, records)?;
-        let owners = self.view.ring().owners(partition);
-        // Which owner lacks them is known only if there is just one other.
-        let others = owners
-            .iter()
-            .filter(|it| **it != self.me && Some(**it) != holder);
-        let absentee = match Vec::from_iter(others)[..] {
-            [other] if holder.is_some() => *other,
-            _ => self.me,
-        };
-        self.counters.records_dormant += new.len() as u64;
-        for record in new {
-            self.store.keep_dormant(partition, absentee, record);
-        }
-        Ok(twins)
-    }
-
-    /// Keeps some of a partition's idempotency records, makes aliases of any twins, and says which those are.
-    /// Doing it again changes nothing.
-    pub fn keep_records(
-        &mut self,
-        partition: Partition,
-        records: &[IdempotencyRecord],
-    ) -> Result<Vec<Twins>, StoreUnavailable> {
-        if records.len() > 1 {
-            // So that any that are cold are waited for together.
-            read_all(
-                records
-                    .iter()
-                    .map(|record| self.store.records(partition, record.request.id)),
-            )?;
-        }
-        // Twins may come together, and then each must meet the others before any is stored.
-        let mut attempts = Map::<IdempotencyId, Vec<IdempotencyRecord>>::default();
-        let mut aliases_by_key = BTreeMap::<&Key, Vec<Row>>::new();
-        let mut known_before_each = Vec::with_capacity(records.len());
-        let mut twins = Vec::new();
-        for record in records {
-            let known = match attempts.entry(record.request.id) {
-                Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(unknown) => {
-                    unknown.insert(self.store.records(partition, record.request.id)?)
-                }
-            };
-            let aliases = record.aliases_with(known);
-            if !aliases.is_empty() {
-                aliases_by_key
-                    .entry(&record.key)
-                    .or_default()
-                    .push(aliases.clone());
-                twins.push(Twins {
-                    request: record.request,
-                    aliases,
-                });
-            }
-            known_before_each.push(known.clone());
-            if !known.contains(record) {
-                known.push(record.clone());
-            }
-        }
-        read_all(aliases_by_key.keys().map(|key| self.store.row(key)))?;
-        // One merge for each key: one for each record would cost a hot cart the square of its twins.
-        for (key, mut aliases) in aliases_by_key {
-            let merged = self.keep_bare(key, &Row::merge_all(&mut aliases))?;
-            self.counters.twins_aliased += u64::from(merged.changed);
-        }
-        for (record, known) in records.iter().zip(known_before_each) {
-            self.store.put_record(
-                partition,
-                record,
-                known,
-                self.partitions.of(partition).is_owner,
-            );
-        }
-        Ok(twins)
     }
 
     pub fn partition_of(&self, key: &Key) -> Partition {
@@ -769,68 +573,10 @@ impl Local {
                 .is_reachable(node, self.view.dc_of(node), self.now)
     }
 
-    pub fn disk_health_mut(&mut self, node: NodeId) -> &mut DiskHealth {
-        self.detector.disk_mut(node, self.view.dc_of(node))
-    }
-
-    /// Says whether the budget allows `request` to be sent again to `node`, which has not answered it. It then counts as sent.
-    pub fn pay_for_resend(&mut self, node: NodeId, request: Id, purpose: Purpose) -> bool {
-        if node == self.me {
-            return true;
-        }
-        let members = self.view.present().len();
-        let is_paid = self.budget.spend(node, purpose, members, self.now)
-            || (!self.detector.is_awaited(node) && self.budget.lend(node, self.now));
-        if is_paid {
-            self.budget.keep_receipt(node, request, purpose, self.now);
-        }
-        self.counters.retries_postponed += u64::from(!is_paid);
-        is_paid
-    }
-
-    /// To be shown every response, so that the resends which made up for a loss are refunded.
-    pub fn claim_refund(&mut self, replier: ReplyTo, response: &ReplicaResponse) {
-        if self.budget.has_receipts() {
-            let ReplyTo { node, traffic } = replier;
-            let prompt = IN_TIME.max(self.detector.distance(self.view.dc_of(node)) + LAG);
-            let health = self.health(node);
-            self.budget
-                .answered(node, traffic, response, prompt, health, self.now);
-        }
-    }
-
-    /// Says whether the budget allows any other retry or hedge to `node`, which then counts as sent.
-    pub fn pay_for_retry(&mut self, node: NodeId) -> bool {
-        self.pay(node, Purpose::Retry)
-    }
-
-    pub fn pay(&mut self, node: NodeId, purpose: Purpose) -> bool {
-        let is_paid = node == self.me
-            || self
-                .budget
-                .spend(node, purpose, self.view.present().len(), self.now);
-        self.counters.retries_postponed += u64::from(!is_paid && purpose != Purpose::Ping);
-        is_paid
-    }
-
     /// Whether a node may be only slow. No request is refused for want of one that may.
     pub fn may_yet_answer(&self, node: NodeId) -> bool {
         node == self.me
             || (self.detector.may_yet_answer(node, self.now) && self.view.is_present(node))
-    }
-
-    /// Whether a hot key may pass the node over. That takes far more than being down, which a busy node often is.
-    pub fn is_out_of_reach(&self, node: NodeId) -> bool {
-        let round_trip = self.detector.round_trip(node).unwrap_or_default();
-        self.detector.silence(node, self.now) >= hot_keys::PATIENCE + 2 * round_trip
-            || !self.is_reachable(node)
-            || !self.may_yet_answer(node)
-    }
-
-    /// Whether a read waits for it before it settles for a degraded answer.
-    pub fn may_be_only_slow(&self, node: NodeId) -> bool {
-        self.may_yet_answer(node)
-            && (!self.is_down(node) || self.detector.may_be_queued(node, self.now))
     }
 
     /// For sorting nodes, nearest first: this one, then its data center, then the others by their round trips.
@@ -852,22 +598,6 @@ impl Local {
 
     pub fn send(&mut self, to: NodeId, traffic: Traffic, body: impl Into<Body>) {
         let body = body.into();
-        let is_diverted = traffic == Traffic::Hedge
-            && body.may_be_diverted()
-            && self.detector.take_diversion(to, self.now);
-        let traffic = if is_diverted {
-            Traffic::Ordered
-        } else {
-            traffic
-        };
-        let timekeeper = &mut self.leases.timekeeper;
-        if let Some(body) = timekeeper.withhold(to, traffic, body, self.real_now) {
-            self.send_at_once(to, traffic, body);
-        }
-    }
-
-    /// For an acknowledgement that has had its wait for the [timekeeper](crate::leases::timekeeper).
-    pub fn send_at_once(&mut self, to: NodeId, traffic: Traffic, body: Body) {
         if to == self.me {
             return self.loopback.push_back((
                 ReplyTo {
@@ -877,7 +607,7 @@ impl Local {
                 body,
             ));
         }
-        self.counters.hedges += u64::from(traffic == Traffic::Hedge);
+
         let message = Message::new(body);
         self.outputs.push_back(Output::Send {
             to: Destination::Member(to),
@@ -894,20 +624,6 @@ impl Local {
         self.send(to, traffic, body);
     }
 
-    /// The same, for a message whose reply waits for an fsync. Silence about that says nothing of a node whose disk is known to be slow.
-    pub fn ask_disk(&mut self, to: NodeId, traffic: Traffic, body: impl Into<Body>) {
-        let is_slow = self
-            .detector
-            .disk(to)
-            .delay()
-            .is_some_and(|delay| !delay.is_prompt());
-        if is_slow {
-            self.send(to, traffic, body)
-        } else {
-            self.ask(to, traffic, body)
-        }
-    }
-
     pub fn answer(&mut self, reply_to: ReplyTo, body: impl Into<Body>) {
         self.send(reply_to.node, reply_to.traffic, body);
     }
@@ -921,38 +637,19 @@ impl Local {
                 batch,
                 to: reply_to,
                 body: body.into(),
-                since: self.now,
             }),
             None => self.answer(reply_to, body),
         }
     }
 
-    /// Handles `rest` as if `from` had sent it, once everything changed so far is on disk, and never if that fails.
-    pub fn resume_when_durable(&mut self, from: ReplyTo, rest: impl Into<Body>, bytes: usize) {
-        match self.store.awaited_batch() {
-            Some(batch) => {
-                self.resuming_bytes += bytes;
-                self.resuming.push_back(Resuming {
-                    batch,
-                    from,
-                    rest: rest.into(),
-                    bytes,
-                });
-            }
-            None => self.loopback.push_back((from, rest.into())),
-        }
-    }
-
     /// Whether the node can take on more that must be synced before it is confirmed.
     pub fn can_write(&self) -> bool {
-        const MAX_RESUMING_BYTES: usize = 32 << 20;
-        let has_room = self.store.has_room() && self.resuming_bytes < MAX_RESUMING_BYTES;
-        has_room && self.can_defer_replies() && !self.phase().is_gone()
+        self.store.has_room() && self.can_defer_replies() && !self.phase().is_gone()
     }
 
     pub fn can_defer_replies(&self) -> bool {
         const MAX_UNSYNCED_REPLIES: usize = 1 << 17;
-        self.unsynced.len() + self.resuming.len() < MAX_UNSYNCED_REPLIES
+        self.unsynced.len() < MAX_UNSYNCED_REPLIES
     }
 
     pub fn batch_synced(&mut self) {
@@ -960,28 +657,8 @@ impl Local {
             return;
         };
         self.counters.batches += 1;
-        // A slow fsync releases many replies at once, and a thin link drops the last of them. So the answers to the
-        // probes that a late write causes go last, or they could crowd out its acknowledgement every time.
-        let mut less_urgent = Vec::new();
-        while let Some(UnsyncedReply {
-            to: reply_to, body, ..
-        }) = self.unsynced.pop_synced(synced)
-        {
-            if reply_to.traffic == Traffic::Gossip {
-                less_urgent.push((reply_to, body))
-            } else {
-                self.answer(reply_to, body)
-            }
-        }
-        less_urgent
-            .into_iter()
-            .for_each(|(reply_to, body)| self.answer(reply_to, body));
-        while let Some(Resuming {
-            from, rest, bytes, ..
-        }) = self.resuming.pop_front_if(|next| next.batch <= synced)
-        {
-            self.resuming_bytes -= bytes;
-            self.loopback.push_back((from, rest));
+        while let Some(UnsyncedReply { to, body, .. }) = self.unsynced.pop_synced(synced) {
+            self.answer(to, body);
         }
     }
 

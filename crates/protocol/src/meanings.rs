@@ -8,12 +8,17 @@ use cartwheel_ring::Key;
 
 use crate::item::Item;
 use crate::message::{Body, HandoffStep, RepairMessage, ReplicaRequest};
+use crate::serve;
 use crate::{Kind, Message, Traffic};
 
 /// Something that a message does. It may do several of these, or none.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Meaning {
-    /// Takes a client's write to a node that is to save it.
+    /// Takes a client's write from its entry to its home.
+    SavesAtHome,
+    /// Tells the entry that it is saved.
+    ReportsSaved,
+    /// Takes it from its home to a node that is to store it.
     CarriesWrite,
     /// Says that a write is on the sender's disk.
     ConfirmsDisk,
@@ -70,16 +75,18 @@ impl Kind {
     pub fn meanings(self) -> &'static [Meaning] {
         use Meaning::*;
         match self {
+            Self::Save => &[SavesAtHome],
+            Self::Done => &[ReportsSaved],
             Self::Store => &[CarriesWrite, PushesRows, CarriesRows],
             Self::Stored => &[ConfirmsDisk],
-            Self::Declined => &[Declines],
-            Self::Read => &[AsksForRead],
-            Self::Found => &[AnswersRead],
+            Self::Unable => &[Declines],
+            Self::Ask => &[AsksForRead],
+            Self::Answer => &[AnswersRead],
             Self::List | Self::Listed => &[ListsKeys],
-            Self::Allocate => &[AsksForDots],
-            Self::Allocated => &[GrantsDots],
-            Self::Cancel => &[ReturnsDots],
-            Self::Channel => &[AsksWitness, WitnessesStep, AnnouncesStart],
+            Self::Number => &[AsksForDots],
+            Self::Dots => &[GrantsDots],
+            Self::Decline => &[ReturnsDots],
+            Self::Channel => &[AsksWitness, WitnessesStep, AnnouncesStart, AnnouncesHolder],
             Self::Mend => &[PushesRows, CarriesRows],
             Self::Fetch => &[PullsRows],
             Self::Fetched => &[AnswersPull, CarriesRows],
@@ -87,7 +94,7 @@ impl Kind {
             Self::Give => &[HandsOff, CarriesRows],
             Self::Deliver => &[DeliversRecords],
             Self::Share => &[SharesRecords],
-            Self::Mark | Self::Relay => &[AnnouncesHolder],
+
             Self::GrantLease => &[GrantsLease],
             Self::Ping => &[Pings],
             Self::Pong => &[AnswersPing],
@@ -103,24 +110,16 @@ impl Kind {
             | Self::HasWrites
             | Self::AskTime
             | Self::Time
-            | Self::Marked
-            | Self::Relayed
-            | Self::Inquire
-            | Self::Holding
-            | Self::Withdraw
+            | Self::Roll
+            | Self::Present
+            | Self::Sync
+            | Self::Synced
+            | Self::Merged
+            | Self::Announced
+            | Self::Alarm
             | Self::RecordsVerdict
-            | Self::Confirm
-            | Self::Probe
-            | Self::Knock
-            | Self::Missed
             | Self::Backfill
             | Self::Reread
-            | Self::Cancelled
-            | Self::Buffered
-            | Self::Confirmed
-            | Self::Knocked
-            | Self::Probed
-            | Self::AlreadySent
             | Self::FoundAgain
             | Self::Shared
             | Self::Glance
@@ -153,17 +152,17 @@ impl Meaning {
     }
 }
 
-/// A packet of the channel means what any of its items does. Any but a handshake may acknowledge a step.
+/// A packet of the channel means what any of its items does, apart from those that are [work](crate::Work). Any but a handshake may acknowledge a step.
 fn packet_means(packet: &Packet, meaning: Meaning) -> bool {
     let meanings = |item| match item {
-        Item::Started => [Meaning::AnnouncesStart],
+        Item::Started => Some(Meaning::AnnouncesStart),
+        Item::State(state) => (!state.holdings.is_empty()).then_some(Meaning::AnnouncesHolder),
+        Item::Serve(_) => None,
     };
     match meaning {
         Meaning::AsksWitness => packet.has_step(),
         Meaning::WitnessesStep => !packet.is_handshake(),
-        _ => {
-            (packet.items().filter_map(Item::decode)).any(|item| meanings(item).contains(&meaning))
-        }
+        _ => (packet.items().filter_map(Item::decode)).any(|item| meanings(item) == Some(meaning)),
     }
 }
 
@@ -180,7 +179,10 @@ impl Message {
     /// The keys of the rows in a message that [carries rows](Meaning::CarriesRows). A deleted one may be nameless.
     pub fn keys_of_rows(&self) -> impl Iterator<Item = &Key> {
         let parcels = match &self.body {
-            Body::Request(ReplicaRequest::Store(store)) => std::slice::from_ref(&store.delta),
+            Body::Serve(serve::Item::Request(
+                _,
+                serve::Request::Replica(serve::ToReplica::Store(store)),
+            )) => std::slice::from_ref(&store.delta.parcel),
             Body::Request(ReplicaRequest::Mend(parcel)) => std::slice::from_ref(parcel),
             Body::Background(RepairMessage::Fetched { load, .. }) => &load.parcels[..],
             Body::Background(RepairMessage::Hand {

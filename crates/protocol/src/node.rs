@@ -10,26 +10,28 @@ use std::time::Duration;
 use cartwheel_disk::{Batch, Disk, FinishedRead, Read};
 use cartwheel_ring::{Layout, Member, Members, NodeId, Order, Partition, Phase, Ring, SignedOrder};
 
+pub use self::channel::Work;
 use self::local_reads::TimedRead;
 use self::waking::Held;
 use crate::background::Background;
-use crate::chains;
 use crate::coordinator::{Coordinator, Unwanted};
 use crate::expiry::WallClock;
 use crate::gossip::{Gossip, RollCall, draft_order};
 use crate::identity::{Claim, Departure, Gate, PauseDetector};
 use crate::local::{Local, ReplyTo};
-use crate::marks::MarkMessage;
-use crate::message::{Body, RepairMessage, ReplicaRequest, ReplicaResponse};
+use crate::mending::{self, Backfills};
+use crate::serve::{self, Serve, ToReplica};
+
+use crate::message::{Body, RepairMessage};
 use crate::parked::{Parked, Waiting};
 use crate::readiness::Readiness;
-use crate::replica::{self, Replica};
+
 use crate::store::{Hold, StoreUnavailable};
 use crate::time::millis;
 use crate::timing::leases::{GRANTORS_TICK, LONGEST_STEP};
 use crate::{
     Counters, Message, OldRows, Output, Pacing, Recovered, Recovery, Request, Settings, Status,
-    Ticket, Time, Traffic, WrongMember, leases, marks, status,
+    Ticket, Time, Traffic, WrongMember, leases, status,
 };
 
 /// How often timers are looked at while requests are under way, while only background work is, and
@@ -45,7 +47,10 @@ const STALLED_ALLOWANCE: usize = 4;
 pub struct Node {
     local: Local,
     coordinator: Coordinator,
-    replica: Replica,
+    serve: Serve,
+    backfills: Backfills,
+    /// What is left of the last frame that was taken from the channel.
+    work: VecDeque<Work>,
     gossip: Gossip,
     background: Background,
     parked: Parked,
@@ -71,7 +76,9 @@ impl Node {
         local.open_disk(disk);
         let mut node = Self {
             coordinator: Coordinator::default(),
-            replica: Replica::default(),
+            serve: Serve::default(),
+            backfills: Backfills::default(),
+            work: VecDeque::new(),
             gossip: Gossip::new(&local),
             background: Background::default(),
             parked: Parked::default(),
@@ -91,6 +98,7 @@ impl Node {
             node.gate = Gate::Closed;
             node.local.outputs.push_back(Output::Left);
         }
+        node.ask_who_holds();
         node.finish();
         node
     }
@@ -147,16 +155,18 @@ impl Node {
             return self.finish();
         }
         let local = &mut self.local;
-        chains::tick(local);
+        local.peers.tick();
+        local.is_on_small_side = !local.is_most_of_panel_up();
         self.coordinator.tick(local);
         if local.now >= self.next_beat {
             self.next_beat = local.now + BEAT;
-            local.budget.beat(local.now);
+
             self.gossip.beat(local);
-            self.replica.beat(local);
+            self.backfills.beat(local.now);
+            local.store.expire_records(local.now);
+            self.serve.beat(&mut local.turn());
             leases::beat(local);
-            chains::beat(local);
-            marks::beat(local);
+
             self.background.beat(local);
             // A read can end without being made, as when the disk fails.
             self.resume();
@@ -192,10 +202,8 @@ impl Node {
 
     pub fn poll_output(&mut self) -> Option<Output> {
         // Only now, so that all the events of a turn share a step.
-        if self.local.outputs.is_empty() && self.gate.is_open() {
-            chains::begin_steps(&mut self.local);
-            leases::timekeeper::ask_time(&mut self.local);
-            self.flush_channel();
+        if self.local.outputs.is_empty() {
+            self.end_turn();
         }
         let mut output = self.local.outputs.pop_front()?;
         if let Output::Send { to, message, .. } = &mut output {
@@ -218,6 +226,9 @@ impl Node {
     pub fn batch_synced(&mut self, now: Time) {
         self.begin(now);
         self.local.batch_synced();
+        if self.gate.is_open() {
+            self.serve.resume(&mut self.local.turn());
+        }
         self.finish();
     }
 
@@ -266,7 +277,7 @@ impl Node {
         let OldRows { unmerged, hold } = rows;
         if self.gate.is_open() && self.local.store.has_room_for_bulk() {
             _ = self.local.attempt(hold, |local| {
-                unmerged.retain(|(parcel, row)| local.keep(parcel, row).is_err());
+                unmerged.retain(|(parcel, row)| local.turn().keep(parcel, row).is_err());
                 unmerged.is_empty().then_some(()).ok_or(StoreUnavailable)
             });
         }
@@ -458,6 +469,7 @@ impl Node {
             self.coordinator.in_flight(),
             self.parked.len(),
             &self.background,
+            self.serve.load(),
         )
     }
 
@@ -465,7 +477,7 @@ impl Node {
         let (cache_hits, cache_misses) = self.local.store.cache_hits_and_misses();
         let rows_scanned = self.local.store.rows_scanned();
         let cold_reads = self.local.store.cold_reads();
-        let channel = self.local.channel.counters();
+        let channel = self.local.peers.channel.counters();
         Counters {
             channel_sessions: channel.sessions_begun,
             channel_overflows: channel.sessions_overflowed,
@@ -498,26 +510,26 @@ impl Node {
         if self.is_read_too_soon(&body) {
             return self.hold_message(from, body);
         }
-        if matches!(&body, Body::Request(ReplicaRequest::Read { key, .. }) if self.must_ask_time_for(key))
+        if let Body::Serve(serve::Item::Request(_, serve::Request::Replica(ToReplica::Ask(ask)))) =
+            &body
+            && self.must_ask_time_for(&ask.key)
         {
             return self.await_time(Held::Message(from, body));
         }
         let local = &mut self.local;
+        if let Body::Serve(item) = body {
+            if let Some((tag, reply)) = self.serve.receive(&mut local.turn(), from.node, item) {
+                self.coordinator.receive(local, from.node, tag, reply);
+            }
+            return;
+        }
         local.detector.received(
             from.node,
             local.view.dc_of(from.node),
             body.is_reply(),
             local.now,
         );
-        match (&body, from.traffic) {
-            (Body::Response(ReplicaResponse::Knocked), _) => {
-                local.detector.knock_answered(from.node, local.now)
-            }
-            (_, Traffic::Gossip | Traffic::Request | Traffic::Hedge) if body.is_reply() => {
-                local.detector.answered_by_datagram(from.node)
-            }
-            _ => {}
-        }
+
         if let Some(urgency) = body.urgency() {
             return self.admit(Waiting {
                 from,
@@ -527,23 +539,12 @@ impl Node {
         }
         match body {
             Body::Gossip(message) => self.gossip.receive(local, from, message),
-            Body::Response(message) => self.coordinator.receive(local, from, message),
+
             Body::Background(message) => self.background.replied(local, from.node, message),
-            Body::Request(_) => unreachable!("a request has an urgency"),
+            Body::Request(_) | Body::Serve(_) => unreachable!("these have been handled"),
             Body::Lease(message) => leases::receive(local, from.node, message),
             Body::Channel(packet) => self.receive_packet(from.node, packet),
-            Body::Marks(MarkMessage::Marked {
-                write: Some(write), ..
-            }) => self.coordinator.marked(local, from.node, write, None),
-            Body::Marks(MarkMessage::Relayed {
-                coordinator,
-                write,
-                news,
-            }) if coordinator == local.me => {
-                marks::relayed(local, from.node, write, &news);
-                self.coordinator.marked(local, from.node, write, Some(news));
-            }
-            Body::Marks(message) => marks::receive(local, from.node, message),
+
             Body::Wake(message) => self.receive_wake_message(from.node, &message),
         }
     }
@@ -563,11 +564,7 @@ impl Node {
         let urgency = request.hold.urgency();
         let has_room =
             self.parked.has_room(urgency) && local.store.has_room_to_wait(urgency, local.now);
-        if let Body::Request(asked) = &request.body
-            && (!has_room || local.has_slow_disk())
-        {
-            replica::tell_to_go_on(local, request.from, asked);
-        }
+
         if has_room {
             local.counters.requests_parked += 1;
             self.parked.park(request);
@@ -582,7 +579,7 @@ impl Node {
         Waiting { from, body, hold }: &mut Waiting,
     ) -> Result<(), StoreUnavailable> {
         let outcome = self.local.attempt(hold, |local| match &*body {
-            Body::Request(request) => self.replica.receive(local, *from, request),
+            Body::Request(request) => mending::receive(local, *from, request),
             Body::Background(request) => self.background.serve(local, *from, request),
             _ => unreachable!("only requests have an urgency"),
         });
@@ -590,9 +587,7 @@ impl Node {
             return outcome;
         }
         // The peer learns what became of a background request from its next marker.
-        if let (Err(StoreUnavailable), Body::Request(request)) = (outcome, body) {
-            replica::decline(&mut self.local, *from, request);
-        }
+
         Ok(())
     }
 
@@ -607,6 +602,7 @@ impl Node {
                 self.parked.park(request);
             }
         }
+        self.serve.resume(&mut self.local.turn());
         self.background.resume(&mut self.local);
         self.local.store.drop_unheld_reads();
     }
@@ -622,10 +618,11 @@ impl Node {
         }
         self.local.steady_now += running.min(LONGEST_STEP);
         self.local.real_now = previous.max(now);
+        (self.local.peers).begin(self.local.now, self.local.has_slow_disk());
         if self.pauses.epoch() != epoch {
             self.woke(previous);
             self.local.detector.reset_after_pause(self.local.now);
-            self.local.marks.forget_absentees();
+
             self.local.panel.reset_after_pause(self.local.now);
         }
     }
@@ -641,18 +638,14 @@ impl Node {
 
     fn finish(&mut self) {
         if self.gate.is_open() {
-            leases::report_buffered_writes(&mut self.local);
             self.serve_timed_events();
         }
         self.deliver_loopback();
         self.advance_gate();
         self.deliver_loopback();
-        self.local.update_leases();
+        self.local.turn().update_leases();
         let awaits_time = self.local.leases.timekeeper.is_awaited();
-        if awaits_time
-            || self.coordinator.in_flight() > 0
-            || self.local.chains.is_busy(self.local.now)
-        {
+        if awaits_time || self.coordinator.in_flight() > 0 || self.serve.is_busy() {
             self.next_tick = self.next_tick.min(self.local.real_now + BUSY_TICK);
         } else if !self.local.leases.granted.is_empty() {
             self.next_tick = self.next_tick.min(self.local.real_now + GRANTORS_TICK);
@@ -663,33 +656,59 @@ impl Node {
             .expect_event_by(self.next_tick.max(self.local.real_now));
     }
 
+    /// Handles all that the node has said to itself, and all that follows from a change in its peers.
     fn deliver_loopback(&mut self) {
+        let mut has_advanced = false;
         loop {
             self.let_go_of_failed_disk();
+            let local = &mut self.local;
             if !self.gate.is_open() {
                 break;
-            } else if let Some((from, body)) = self.local.loopback.pop_front() {
+            } else if let Some((from, body)) = local.loopback.pop_front() {
                 self.route(from, body);
-            } else if let Some(decision) = self.local.chains.take_released() {
-                self.carry_out(decision);
+            } else if let Some(item) = local.peers.next_own_item() {
+                let (node, traffic) = (local.me, Traffic::Request);
+                self.route(ReplyTo { node, traffic }, Body::Serve(item));
+            } else if let Some(waiter) = local.peers.next_unblocked() {
+                match waiter.is_at_home {
+                    true => self.serve.go_on_saving(&mut local.turn(), waiter.id),
+                    false => self.coordinator.go_on(local, waiter.id),
+                }
             } else {
-                break;
+                let has_changed = local.peers.take_change();
+                if std::mem::replace(&mut has_advanced, true) && !has_changed {
+                    break;
+                }
+                self.serve.advance(&mut local.turn(), has_changed);
+                self.coordinator.review(local, has_changed);
+                for key in self.serve.take_ragged_keys() {
+                    self.backfills.ask(local, key);
+                }
+                continue;
             }
+            has_advanced = false;
         }
     }
 
-    /// A witness has confirmed the decision.
-    fn carry_out(&mut self, decision: chains::Held) {
-        let local = &mut self.local;
-        match decision {
-            chains::Held::Grant { to, response, .. } => local.answer(to, response),
-            chains::Held::Use { issuer, response } => {
-                self.coordinator.use_dots(local, issuer, response)
+    /// Does once what all the events of a turn can share, and sends what has come of them.
+    fn end_turn(&mut self) {
+        while self.gate.is_open() {
+            self.serve.end_turn(&mut self.local.turn());
+            if self.local.peers.is_quiet() {
+                leases::timekeeper::ask_time(&mut self.local);
+                self.flush_channel();
+                if self.local.peers.is_quiet() {
+                    break;
+                }
             }
-            chains::Held::Cancel { issuer, request } => {
-                self.coordinator.give_back(local, issuer, request)
-            }
-            chains::Held::Void(request) => local.send(local.me, Traffic::Request, request),
+            self.finish();
         }
+    }
+
+    /// Asks every member what it holds.
+    fn ask_who_holds(&mut self) {
+        self.serve.advance(&mut self.local.turn(), false);
+        let id = self.local.new_id();
+        self.local.peers.call_roll(id, self.local.view.present());
     }
 }

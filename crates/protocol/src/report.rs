@@ -11,8 +11,8 @@ use smallvec::SmallVec;
 
 use crate::Refusal;
 use crate::expiry::{REPORTED_FIELDS, is_involved};
-use crate::local::Local;
 use crate::readiness::Readiness;
+use crate::serve::Turn;
 use crate::store::{Digest, StoreUnavailable};
 
 /// Why Redis would refuse to add to these fields of a cart, if it would.
@@ -33,19 +33,19 @@ pub fn why_no_number<'a>(
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct ReportWanted {
     pub fields: SmallVec<[Field; 1]>,
-    /// The digest of the report that the coordinator has already, and need not be sent.
+    /// The digest of the report that the home has already, and need not be sent.
     pub known: Digest,
 }
 
 /// What this node's copy has of some fields, with `delta` merged in. `None` if it is not fit to say.
 pub(crate) fn report(
-    local: &mut Local,
+    turn: &mut Turn,
     key: &Key,
     fields: &[Field],
     delta: &Row,
 ) -> Result<Option<Row>, StoreUnavailable> {
-    let partition = local.partition_of(key);
-    let state = local.partitions.of(partition);
+    let partition = turn.partition_of(key);
+    let state = turn.partitions.of(partition);
     if !state.is_owner || state.readiness == Readiness::WriteOnly {
         return Ok(None);
     }
@@ -65,7 +65,7 @@ pub(crate) fn report(
         )
     };
     Ok(Some(
-        only_fields(&local.store.row(key)?.hiding_moves()).merge(&only_fields(delta)),
+        only_fields(&turn.store.row(key)?.hiding_moves()).merge(&only_fields(delta)),
     ))
 }
 
@@ -73,27 +73,27 @@ impl ReportWanted {
     /// What an owner that is not fit to report has of the fields. That can show a quantity to be in doubt, though it adds nothing to one.
     pub(crate) fn objection(
         &self,
-        local: &Local,
+        turn: &Turn,
         partition: Partition,
         row: &Row,
     ) -> Option<Box<Row>> {
-        let own = local.partitions.of(partition);
+        let own = turn.partitions.of(partition);
         let fields = self.fields.iter().map(|field| &field[..]);
         (own.is_owner && own.readiness < Readiness::DegradedOnly)
             .then(|| row.only_fields(fields).nameless().into())
     }
 
-    /// The report to send, if the node is fit to make one. It has no bytes if the coordinator knows as much.
+    /// The report to send, if the node is fit to make one. It has no bytes if the home knows as much.
     pub(crate) fn news(
         &self,
-        local: &mut Local,
+        turn: &mut Turn,
         key: &Key,
         delta: &Row,
     ) -> Result<Option<Bytes>, StoreUnavailable> {
         let encoded =
-            report(local, key, &self.fields, delta)?.map(|report| Bytes::from(report.encode()));
+            report(turn, key, &self.fields, delta)?.map(|report| Bytes::from(report.encode()));
         Ok(encoded.map(
-            |encoded| match local.store.digest_of(key, &encoded) == self.known {
+            |encoded| match turn.store.digest_of(key, &encoded) == self.known {
                 true => Bytes::new(),
                 false => encoded,
             },

@@ -62,10 +62,14 @@ pub struct Status {
     /// Decisions about dots that wait for a witness, and acknowledgements that wait for a timekeeper.
     pub awaiting_witness: usize,
     pub channel: cartwheel_channel::Gauges,
-    /// How many keys, or whole partitions, this node knows to have degraded writes that are still on fallbacks.
-    pub marks: usize,
-    /// The same, for what this node has stored as an owner with no vote.
-    pub reserved_marks: usize,
+    /// Offers of dots whose writes have yet to end.
+    pub open_offers: usize,
+    /// Writes that this node is saving as their home.
+    pub writes_being_saved: usize,
+    /// Partitions in which this node may hold degraded writes that the owners lack.
+    pub held_partitions: usize,
+    /// Those in which it knows any member to.
+    pub partitions_with_holders: usize,
     /// Writes whose idempotency records are not yet known to be safe on the owners.
     pub unconfirmed_records: usize,
     /// Partitions with idempotency records that this node must deliver, whether their owners are in reach or not.
@@ -118,6 +122,7 @@ pub(crate) fn of(
     requests_in_flight: usize,
     parked_requests: usize,
     background: &Background,
+    load: crate::serve::Load,
 ) -> Status {
     let member = |(id, member): (_, &Arc<Member>)| MemberStatus {
         member: member.clone(),
@@ -146,15 +151,17 @@ pub(crate) fn of(
         pacing: local.pacer.pacing(),
         pace_bytes_per_second: local.pacer.rate(),
         requests_in_flight,
-        parked_requests,
+        parked_requests: parked_requests + load.parked,
         held_reads: local.store.held_reads(),
         unsynced_bytes: local.store.unsynced_bytes(),
         cached_bytes: local.store.cached_bytes(),
-        awaiting_witness: local.chains.held() + local.leases.timekeeper.withheld(),
-        channel: local.channel.gauges(),
-        outstanding_keys: local.chains.issuers().map(|it| it.outstanding_keys()).sum(),
-        marks: local.marks.table.len(),
-        reserved_marks: local.marks.reserve.len(),
+        awaiting_witness: load.awaiting_witness,
+        channel: local.peers.channel.gauges(),
+        outstanding_keys: load.outstanding_keys,
+        open_offers: load.open_offers,
+        writes_being_saved: load.being_saved,
+        held_partitions: load.held_partitions,
+        partitions_with_holders: local.peers.holders.partitions(),
         unconfirmed_records: local.store.awaiting().len(),
         undelivered_partitions: local.store.overdue().len(),
         unsettled_records: local.store.unsettled_counts().0,

@@ -14,19 +14,6 @@ use crate::time::millis;
 /// the other nodes, or will have to ask for its acknowledgements to be confirmed.
 pub(crate) const ACKNOWLEDGEMENT_LIFE: Duration = millis(2000);
 
-/// How long a resend that the budget could not pay for waits before it tries again.
-pub(crate) const BUDGET_PAUSE: Duration = millis(25);
-
-/// The retry budget's.
-pub(crate) mod budget {
-    use super::{Duration, millis};
-
-    /// How often an empty account lends the price of a resend.
-    pub const LOAN_PAUSE: Duration = millis(500);
-    /// A resend that is answered later than this is not refunded.
-    pub const RECEIPT_LIFE: Duration = millis(1000);
-}
-
 /// Whether the durations are in strictly rising order.
 const fn is_rising(durations: &[Duration]) -> bool {
     match durations {
@@ -46,8 +33,7 @@ const fn sum(durations: &[Duration]) -> Duration {
 
 /// A write's. Its *age* counts from when its client asked.
 pub(crate) mod write {
-    use super::{ACKNOWLEDGEMENT_LIFE, Duration, is_rising, millis, sum};
-    use crate::backoff::Backoff;
+    use super::{ACKNOWLEDGEMENT_LIFE, Duration, is_rising, millis};
 
     /// With W healthy nodes in reach, a write of ordinary size is answered within this. Stock Redis clients resend then.
     pub const ANSWER_WITHIN: Duration = millis(2000);
@@ -55,39 +41,7 @@ pub(crate) mod write {
     pub const REFUSE_AFTER: Duration = millis(1800);
     /// The longest that a request waits for others to travel with.
     pub const LONGEST_GATHERING: Duration = millis(300);
-
-    /// When a node is late, in one stage of a write.
-    pub struct Limits {
-        /// It is silent if it has answered nothing for so many of its usual times, within the next two.
-        pub usual_times: u32,
-        pub least_silence: Duration,
-        pub most_silence: Duration,
-        /// It is late after this, whatever else it answers and however long it usually takes.
-        pub deadline: Duration,
-        /// Or after this, if it was late before, or stands in for one that is, or the write has reached the next age.
-        pub short_deadline: Duration,
-        pub hurry_at_age: Duration,
-    }
-
-    pub const ALLOCATING: Limits = Limits {
-        usual_times: 2,
-        least_silence: millis(25),
-        most_silence: millis(150),
-        deadline: millis(400),
-        short_deadline: millis(120),
-        hurry_at_age: millis(430),
-    };
-    pub const STORING: Limits = Limits {
-        usual_times: 3,
-        least_silence: millis(60),
-        most_silence: millis(180),
-        deadline: millis(400),
-        short_deadline: millis(150),
-        hurry_at_age: millis(1000),
-    };
-
-    /// A write whose cart may be full is accepted at this age, if no read has decided the matter. It then tries one issuer
-    /// before the coordinator itself.
+    /// A write whose cart may be full is accepted at this age, if no read has decided the matter.
     pub const CHECK_SIZE_UNTIL_AGE: Duration = millis(700);
     /// Before a write is checked again, so that the writes which outdated its check can be stored.
     pub const RECHECK_SIZE_AFTER: Duration = millis(50);
@@ -95,173 +49,63 @@ pub(crate) mod write {
     pub const AWAIT_RECORD_FOR: Duration = millis(5000);
     /// Something large is given the time to cross a link of 4 Mbit/s, before its deadline begins to run.
     pub const MICROS_PER_BYTE: usize = 2;
+    /// An add that has to read its line for its answer waits for that until this age.
+    pub const RECOUNT_UNTIL_AGE: Duration = millis(1900);
 
-    /// A write that is saved on fallbacks is not answered while owners may yet spare it from being degraded, until
-    /// either it has been storing for the first of these, or its age is the second.
-    pub const HOLD_FOR_OWNERS: Duration = millis(800);
-    pub const HOLD_UNTIL_AGE: Duration = millis(1200);
-    /// An add that has to read its line for its answer waits for that until this age. That leaves room for the 300 ms
-    /// which a step of the clock can cost the coordinator, and which no request's age counts.
-    pub const RECOUNT_UNTIL_AGE: Duration = millis(1600);
-    /// After the client has its answer, the remaining copies are pursued for this long at most.
-    pub const LINGER: Duration = millis(1500);
-
-    /// How often a write with a node in doubt is looked at, before [`ANSWER_WITHIN`] and after.
-    pub const RECHECK: Duration = millis(8);
-    pub const STALLED_RECHECK: Duration = millis(100);
-    /// The longest pause before a datagram is sent again: to a node that may be healthy, and to any.
-    pub const RESEND_PAUSE: Duration = millis(300);
-    pub const LONGEST_RESEND_PAUSE: Duration = millis(4000);
-    /// How soon to ask whether a stream has lost something, and how soon again while there is no answer.
-    pub const STREAM_PROBES: Backoff = Backoff {
-        first: millis(100),
-        doublings: 2,
-    };
-    /// How far one datagram may overtake another without causing a delta to be sent twice.
-    pub const REORDERING: Duration = millis(30);
-
-    /// A write that is this old, and still lacks W nodes in prospect, searches the whole cluster. Were it sooner,
-    /// disks that are slow everywhere would set off a search on every node, though they save each write in time.
-    pub const SEARCH_AT_AGE: Duration = millis(1100);
-    /// In the search for W nodes: between one sample of the members and the next, and between sweeps over them all.
-    pub const SAMPLE_PAUSE: Duration = millis(50);
-    pub const SWEEP_PAUSE: Duration = millis(400);
-    pub const SWEEP_PAUSE_PER_MEMBER: Duration = millis(20);
-    /// Between probes of the members that were given up on, while writes are about to be refused for want of them.
-    pub const RECALL_PAUSE: Duration = millis(500);
-    /// How long the nodes that it has found are ranked for.
-    pub const RANKING_LIFE: Duration = millis(20);
-
-    const HEALTHY: Duration = super::health::IN_TIME;
-    /// The oldest that a write is when it has its dots: after two owners and two fallbacks, from the coordinator itself.
-    /// It waits for no witness after that.
-    pub const ALLOCATED: Duration = sum(&[
-        ALLOCATING.hurry_at_age,
-        ALLOCATING.short_deadline.saturating_mul(3),
-        super::hot_keys::PONG_WAIT,
-    ]);
-    const _: () = assert!(is_rising(&[
-        sum(&[LONGEST_GATHERING, ALLOCATING.short_deadline]),
-        ALLOCATING.hurry_at_age
-    ]));
-    const _: () = assert!(is_rising(&[
-        sum(&[ALLOCATED, STORING.short_deadline]),
-        STORING.hurry_at_age
-    ]));
-    const _: () = assert!(is_rising(&[
-        sum(&[
-            CHECK_SIZE_UNTIL_AGE,
-            ALLOCATING.short_deadline,
-            STORING.short_deadline
-        ]),
-        STORING.hurry_at_age
-    ]));
-    /// The oldest that it is when it is saved: its owners and two waves of fallbacks were late, and a proven node was not.
-    const SAVED: Duration = sum(&[
-        STORING.hurry_at_age,
-        STORING.short_deadline,
-        STORING.short_deadline,
-        HEALTHY,
-    ]);
-    // That leaves time for one lost packet, and for a retry to store its alias.
-    const _: () = assert!(is_rising(&[
-        HOLD_UNTIL_AGE,
-        SAVED,
-        sum(&[SAVED, RESEND_PAUSE, STORING.short_deadline, HEALTHY]),
-        ANSWER_WITHIN
-    ]));
-    // Nobody is refused before the members have been probed, and no write that is answered in time needs confirming.
-    const _: () = assert!(is_rising(&[
-        sum(&[
-            SEARCH_AT_AGE,
-            SAMPLE_PAUSE.saturating_mul(3),
-            HEALTHY,
-            HEALTHY
-        ]),
-        REFUSE_AFTER,
-        ANSWER_WITHIN
-    ]));
     const _: () = assert!(!is_rising(&[ACKNOWLEDGEMENT_LIFE, ANSWER_WITHIN]));
+}
+
+/// The data path's. The channel has those that say when a peer is late or silent.
+pub(crate) mod serve {
+    use super::{Duration, is_rising, millis, write};
+
+    /// A peer is late with a read after the first of these beyond a round trip, and with dots or a write after the second.
+    pub const LATE_ANSWER: Duration = millis(50);
+    pub const LATE_WORK: Duration = millis(150);
+    /// After this a write no longer counts on the owners alone: a stand-in may be its home, and every disk is tried.
+    pub const OWNERS_PATIENCE: Duration = millis(800);
+    /// After this it may be short although its voters answer. One that takes so long is stuck.
+    pub const PATIENCE: Duration = millis(1400);
+    /// How long a node that was slow to store a write is held to be so, if it is sent no other.
+    pub const SLOWNESS_MEMORY: Duration = millis(5000);
+    /// How long other owners are preferred to one that has answered a read without a vote.
+    pub const CATCHING_UP_MEMORY: Duration = millis(200);
+    /// A silent peer may be only slow, so no request is refused for want of it until it has been silent for this long. The
+    /// second is for one whose own packets still arrive.
+    pub const GIVE_UP: Duration = millis(3200);
+    pub const GIVE_UP_IF_HEARD: Duration = millis(7200);
+    /// Between the probes of one peer, and between alarms to it or calls to all that are silent.
+    pub const PROBE_PAUSE: Duration = millis(100);
+    pub const RECALL_PAUSE: Duration = millis(500);
+    /// An offer that is still open after this no longer counts toward the size of its cart.
+    pub const OFFER_LIFE: Duration = millis(10_000);
+    /// Before a node that has said that it cannot help yet is asked again.
+    pub const ASK_AGAIN_AFTER: Duration = millis(40);
+
     const _: () = assert!(is_rising(&[
-        HEALTHY,
-        ALLOCATING.short_deadline,
-        STORING.short_deadline,
-        STORING.deadline
-    ]));
-    // Over the Redis protocol most writes begin with a read.
-    const _: () = assert!(is_rising(&[
-        sum(&[
-            super::read::DEGRADE_AFTER,
-            HOLD_FOR_OWNERS,
-            super::marks::AWAIT_RELAY_FOR
-        ]),
-        ANSWER_WITHIN
+        LATE_WORK,
+        OWNERS_PATIENCE,
+        PATIENCE,
+        write::ANSWER_WITHIN
     ]));
 }
 
 /// A read's.
 pub(crate) mod read {
-    use super::{Duration, is_rising, millis};
+    use super::{Duration, millis};
 
     /// When to settle for a degraded answer, while replicas say that they are catching up.
     pub const DEGRADE_AFTER: Duration = millis(1000);
     /// And while one that is not down has yet to answer. That is as long as any round trip is waited for.
     pub const SLOW_REPLY_PATIENCE: Duration = super::health::GIVE_UP_UNANSWERED;
-    /// How long one of Redis's own reads waits for owners that are down. The least patient stock client waits for two
-    /// seconds, and so may a write whose reply is behind the read's.
-    pub const STOCK_PATIENCE: Duration = millis(1800);
     /// Once all have replied: how long to keep asking for a token's write, or for an owner to become ready.
     pub const TOKEN_PATIENCE: Duration = millis(120);
     pub const READINESS_PATIENCE: Duration = millis(400);
     /// How long a degraded read waits for the replicas that have answered it to compare their idempotency records, if they
     /// seem to be down or a write is waiting for it.
     pub const SHARING_PATIENCE: Duration = millis(150);
-    pub const ASK_AGAIN_AFTER: Duration = millis(40);
     /// How often a read with a replica in doubt is looked at.
     pub const RECHECK: Duration = millis(6);
-    /// The longest pause before a replica is asked again.
-    pub const LONGEST_RESEND_PAUSE: Duration = millis(4000);
-    /// For how long a replica answers each repeat of a question with another copy of a middling page.
-    pub const COPY_PAGES_FOR: Duration = millis(1000);
-    /// How long after it was last asked a replica remembers that it has sent a large page.
-    pub const SENT_PAGE_MEMORY: Duration = millis(10_000);
-    const _: () = assert!(is_rising(&[
-        LONGEST_RESEND_PAUSE.saturating_mul(2),
-        SENT_PAGE_MEMORY
-    ]));
-}
-
-/// Those of the marks that lead reads to degraded writes.
-pub(crate) mod marks {
-    use super::{Duration, is_rising, millis, write};
-
-    /// How long a degraded write waits for owners to take its marks. It waits for its fallbacks until the next age too.
-    pub const AWAIT_OWNERS_FOR: Duration = write::STORING.short_deadline;
-    pub const AWAIT_HOLDERS_UNTIL_AGE: Duration = millis(1700);
-    /// It does not wait for an owner that has been silent for this long. So a command that has read first still ends in time.
-    pub const LONGEST_SILENCE: Duration = millis(1600);
-    /// How long it waits for a node that relays its mark, and between the requests to do so.
-    pub const AWAIT_RELAY_FOR: Duration = AWAIT_OWNERS_FOR;
-    pub const RELAY_AGAIN_AFTER: Duration = millis(60);
-    /// How long the news of a change of ring takes to reach every member that is in touch.
-    pub const RING_NEWS: Duration = millis(800);
-    /// Between the tries to bring an owner a mark that nobody else will.
-    pub const TELL_AGAIN_AFTER: Duration = millis(200);
-    /// The same, after so many tries in vain to an owner that still answers now and then.
-    pub const CLOGGED_PAUSE: Duration = millis(5000);
-    pub const CLOGGING_SENDINGS: u32 = 50;
-    /// A node reminds one owner and asks one holder in each turn, and none twice in a round.
-    pub const TURN: Duration = millis(200);
-    pub const ROUND: Duration = millis(1000);
-    /// An owner that is back has passed on the marks of its absence by this time, although it may never run out of new ones.
-    pub const LONGEST_RETURN: Duration = millis(3000);
-    /// How long a holder's marks stand after it has started or been removed. Repair spreads the owners' copies meanwhile.
-    pub const SUSPICION: Duration = millis(30_000);
-
-    const _: () = assert!(is_rising(&[
-        AWAIT_HOLDERS_UNTIL_AGE.saturating_add(AWAIT_OWNERS_FOR),
-        write::ANSWER_WITHIN
-    ]));
 }
 
 /// Those of read leases.
@@ -282,7 +126,7 @@ pub(crate) mod leases {
     /// So a holder that lacks a write has no lease this long after its grantor stored it, whoever can be reached.
     pub const UNCONFIRMED_TERM: Duration = sum(&[CONFIRM_WITHIN, GRANTED_TERM]);
     /// A holder remembers each write for at least this long. A coordinator may be that late with the grantor's copy.
-    pub const RECEIPT_MEMORY: Duration = write::LONGEST_RESEND_PAUSE;
+    pub const RECEIPT_MEMORY: Duration = write::ANSWER_WITHIN.saturating_mul(2);
     /// Between the repeats of a question to a timekeeper, and how long a read waits for the answer. A queue that
     /// delays the answer would delay a quorum read too.
     pub const ASK_TIME_AGAIN: Duration = millis(20);
@@ -293,10 +137,6 @@ pub(crate) mod leases {
     pub const PROMPT_TIMEKEEPER: Duration = millis(100);
     /// A replica whose disk has kept a write for this long says that it has the write in memory.
     pub const SLOW_SYNC: Duration = health::LAG;
-    /// How long a write waits for a holder before it has the lease revoked.
-    pub const REVOKE_AFTER: Duration = write::STORING.deadline;
-    /// A write that is on W disks is answered at this age, whatever has become of the leases. That leaves a retry time to store its alias.
-    pub const GIVE_UP_AT_AGE: Duration = millis(1700);
     /// How long a holder whose lease was revoked gets no other, by how often that has happened, and how long that is remembered.
     pub const HOLDDOWN: Backoff = Backoff {
         first: millis(2000),
@@ -317,60 +157,6 @@ pub(crate) mod leases {
         identity::FENCE_DELAY,
         ACKNOWLEDGEMENT_LIFE
     ]));
-    const _: () = assert!(is_rising(&[
-        sum(&[write::STORING.hurry_at_age, health::IN_TIME, GRANTED_TERM]),
-        GIVE_UP_AT_AGE
-    ]));
-}
-
-/// Those of the chains that witnesses keep.
-pub(crate) mod chains {
-    use super::{Duration, millis};
-    use crate::backoff::Backoff;
-
-    /// How long other chains are preferred to one whose step was overdue.
-    pub const HOLDDOWN: Duration = millis(1000);
-    /// How long an issuer or a hot key stays with its chain once another is prompt, if the witness is silent and if it is slow.
-    pub const STAY_IF_SILENT: Duration = millis(100);
-    /// Any other write stays for as long as it could still be saved within this, by way of the other chain.
-    pub const STAY_WITHIN: Duration = millis(130);
-    pub const STAY_IF_SLOW: Duration = millis(2000);
-    /// Between the requests for a new witness, while no chain is prompt.
-    pub const SEARCH_WAVES: Backoff = Backoff {
-        first: millis(25),
-        doublings: 5,
-    };
-    /// How often a node looks for a much better witness than it has.
-    pub const LOOK_NEARER: Duration = millis(1000);
-}
-
-/// Those that keep a hot key's row small.
-pub(crate) mod hot_keys {
-    use super::{Duration, millis};
-    use crate::backoff::Backoff;
-
-    /// How long a grant of dots takes up room in its key's window, and how long a request waits for room.
-    pub const GRANT_LIFE: Duration = millis(1000);
-    /// How long dots that were cancelled wait for a write that needs the very same.
-    pub const SPARE_LIFE: Duration = millis(1000);
-    /// How long an issuer or a witness must be silent, beyond two of its round trips, before a hot key does without it.
-    pub const PATIENCE: Duration = millis(900);
-    /// At this age a write asks the first fallback as well, if that is prompt, although its owners are in reach.
-    pub const OWNERS_PATIENCE: Duration = millis(1200);
-    /// When an overload ends, nodes recover within this of each other. So a hot key that is late already waits this much
-    /// longer for its usual issuer or witness, once another is prompt.
-    pub const RECOVERY: Duration = millis(600);
-    /// How long a coordinator remembers that an issuer called a key hot.
-    pub const HOT_MEMORY: Duration = millis(30_000);
-    /// Between the repeats of a cancellation, and for how long they go on with no answer.
-    pub const CANCELS: Backoff = Backoff {
-        first: millis(100),
-        doublings: 4,
-    };
-    pub const CANCEL_FOR: Duration = millis(3_600_000);
-    /// How long a write waits for fallbacks in its own data center to answer a ping, and how long an answer is good for.
-    pub const PONG_WAIT: Duration = millis(40);
-    pub const LATELY: Duration = millis(1000);
 }
 
 /// Background work's. None of them makes anything start over.

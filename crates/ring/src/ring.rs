@@ -270,6 +270,46 @@ impl Ring {
         })
     }
 
+    /// Every member but `holders`, in the order in which they stand in beside `anchor`, which is in data center `dc`.
+    ///
+    /// That data center comes first, by number from the anchor on. The first two are moved up for sharing least with the anchor,
+    /// the holders and each other, and leavers come last. The order does not depend on the partition, so all that one node cannot
+    /// place goes to the same two neighbours.
+    pub fn neighbours<'a>(
+        &'a self,
+        dc: usize,
+        anchor: NodeId,
+        holders: &'a [NodeId],
+    ) -> impl Iterator<Item = NodeId> + use<'a> {
+        let near = &self.datacenters[dc];
+        let start = near.index_of(anchor).unwrap_or_default();
+        let in_turn = move |dc: &'a Datacenter, is_active: bool| {
+            let (before, after) = dc.members.split_at(start.min(dc.members.len()));
+            let suits =
+                move |it: &&Placed| it.number.is_some() == is_active && !holders.contains(&it.id);
+            after.iter().chain(before).filter(suits)
+        };
+        let places = holders.iter().filter_map(|id| near.index_of(*id));
+        let mut taken: SmallVec<[Location; 6]> =
+            places.map(|it| near.members[it].location).collect();
+        let mut first = SmallVec::<[NodeId; 2]>::new();
+        for _ in 0..2 {
+            let left = || in_turn(near, true).filter(|it| !first.contains(&it.id));
+            let least = near.locations.least_sharing_with(&taken);
+            let best = (left().find(|it| it.location.sharing_with(&taken) <= least))
+                .or_else(|| left().min_by_key(|it| it.location.sharing_with(&taken)));
+            taken.extend(best.map(|it| it.location));
+            first.extend(best.map(|it| it.id));
+        }
+        let datacenters = move || self.datacenters[dc..].iter().chain(&self.datacenters[..dc]);
+        let all = move |is_active| datacenters().flat_map(move |dc| in_turn(dc, is_active));
+        let rest = all(true).chain(all(false)).map(|it| it.id);
+        first
+            .clone()
+            .into_iter()
+            .chain(rest.filter(move |it| !first.contains(it)))
+    }
+
     /// The active members that keep a partition's rows beside its owners, so that there are `copies` of each. There are
     /// none unless so many data centers are short of members that the owners are fewer than that.
     pub fn stand_ins(&self, partition: Partition, copies: usize) -> SmallVec<[NodeId; 2]> {

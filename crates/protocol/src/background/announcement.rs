@@ -43,8 +43,9 @@ impl Announcement {
             }
         }
         self.untold.retain(|node, sent| {
-            sent.take_if(|sent| local.channel.fate(*sent) == Fate::Void);
-            let has_heard = sent.is_some_and(|sent| local.channel.fate(sent) == Fate::Acknowledged);
+            sent.take_if(|sent| local.peers.channel.fate(*sent) == Fate::Void);
+            let has_heard =
+                sent.is_some_and(|sent| local.peers.channel.fate(sent) == Fate::Acknowledged);
             self.told.extend(has_heard.then_some(*node));
             !has_heard
         });
@@ -57,6 +58,7 @@ impl Announcement {
         let due = in_turn.filter(|(node, sent)| sent.is_none() && !local.is_down(**node));
         for node in Vec::from_iter(due.map(|(node, _)| *node).take(TOLD_PER_BEAT)) {
             let sent = local
+                .peers
                 .channel
                 .send(node, Track::Quick, &Item::Started.encode());
             self.untold.insert(node, Some(sent));

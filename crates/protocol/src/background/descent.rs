@@ -380,7 +380,7 @@ impl Descent {
             if local.must_settle_before(&parcel.key, row) {
                 return true;
             }
-            let Ok(merged) = local.keep(parcel, row) else {
+            let Ok(merged) = local.turn().keep(parcel, row) else {
                 outcome = Err(StoreUnavailable);
                 return true;
             };

@@ -603,18 +603,14 @@ impl Handoff {
     fn release(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
         local.partitions.stop_answering(self.partition);
         (local.partitions).disown_copy(self.partition, &local.view, &mut local.store);
-        local.marks.note_release(self.partition, local.now);
+
         // A row that is cold stays in the chunk, for the next attempt.
         self.chunk.retain(|Held { key, digest, .. }| {
             let Ok(released) = local.store.release(key, *digest) else {
                 return true;
             };
-            if let Some(row) = released {
+            if released.is_some() {
                 local.counters.rows_released += 1;
-                for issuer in local.chains.issuers_mut() {
-                    local.counters.actors_retired +=
-                        u64::from(issuer.released(self.partition, key, &row));
-                }
             }
             false
         });

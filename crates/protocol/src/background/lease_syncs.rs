@@ -6,7 +6,7 @@ use crate::message::Id;
 use crate::readiness::Readiness;
 
 pub(super) fn begin(local: &mut Local, syncs: &mut Syncs) {
-    local.update_leases();
+    local.turn().update_leases();
     let is_free = |grantor| syncs.can_start(grantor, Purpose::Lease);
     for mut wanted in local
         .leases

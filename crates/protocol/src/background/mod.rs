@@ -122,7 +122,7 @@ impl Background {
                 ref steps,
                 lens,
                 ref groups,
-                wants_marks,
+
                 wants_records,
                 ref moving_in,
             } => serve::compare(
@@ -132,7 +132,6 @@ impl Background {
                 steps,
                 lens,
                 groups,
-                wants_marks,
                 wants_records,
                 moving_in,
                 &mut self.records,
@@ -194,11 +193,7 @@ impl Background {
             .links
             .pay(local.view.dc_of(from), links::bytes_of(&reply));
         self.repair.overhear(local, &reply);
-        if let RepairMessage::Compared { marks, .. } = &reply {
-            for mark in marks {
-                crate::marks::take(local, mark.clone());
-            }
-        }
+
         if self.is_ready(local) {
             match reply {
                 RepairMessage::Handed {

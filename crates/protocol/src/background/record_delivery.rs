@@ -306,7 +306,7 @@ impl Deliveries {
     fn ship_more(&mut self, local: &mut Local) -> Result<(), StoreUnavailable> {
         while let Some(entry) = self.receipts.first_entry() {
             let aliases = entry.get().aliases.iter();
-            read_all(aliases.map(|(key, aliases)| local.keep_bare(key, aliases)))?;
+            read_all(aliases.map(|(key, aliases)| local.turn().keep_bare(key, aliases)))?;
             local.store.mark_progress();
             let ((route, _), Receipt { shipment, .. }) = entry.remove_entry();
             match shipment.cargo {

@@ -16,7 +16,7 @@ use crate::local::Local;
 use crate::message::RepairMessage;
 use crate::store::{Digest, Lens};
 use crate::time::millis;
-use crate::{Time, Traffic, marks};
+use crate::{Time, Traffic};
 
 /// A walk that has sent nothing for this long is taken to be over.
 const LULL: Duration = millis(500);
@@ -46,7 +46,6 @@ impl Repair {
             local.settings.repair_interval,
         );
         for (&peer, pair) in &mut self.pairs {
-            marks::watch_fellow_owner(local, peer);
             // A busy node may never have a lull, so nothing waits longer than one interval.
             let (now, walked_until) = (local.now, self.walked_until);
             let is_time = |due: Time| due <= now && (walked_until <= now || now - due >= interval);

@@ -38,7 +38,7 @@ pub(super) fn compare(
     steps: &Steps,
     lens: Lens,
     groups: &[Print],
-    wants_marks: bool,
+
     wants_records: Option<Id>,
     moving_in: &[Partition],
     records: &mut RecordDelivery,
@@ -75,9 +75,6 @@ pub(super) fn compare(
         .filter(|(_, previous)| *previous != PreviousOwners::NONE)
         .collect();
 
-    let marks = partitions.iter().filter(|_| wants_marks);
-    let marks = marks.flat_map(|it| local.marks.table.in_partition(*it));
-    let marks = marks.cloned().collect();
     let remembered = wants_records.map(|run| {
         let mut owed = records.remind(local, from.node, run, &partitions);
         owed.extend(records.refill(local, from.node, run, moving_in));
@@ -113,7 +110,7 @@ pub(super) fn compare(
             states,
             previous_owners,
             roots,
-            marks,
+
             owes_records,
         },
     );
@@ -285,7 +282,7 @@ pub(super) fn take_over(
                 local.counters.loads_awaiting_records += 1;
                 Verdict::Busy
             } else {
-                read_all(given().map(|(parcel, row)| local.keep(parcel, row)))?;
+                read_all(given().map(|(parcel, row)| local.turn().keep(parcel, row)))?;
                 local.pacer.spend_on_load(cost::of_keeping(&parcels));
                 Verdict::Kept
             }
@@ -334,7 +331,10 @@ pub(super) fn take_records(
     } else if !is_large && !has_credit_for_peer(local) {
         Verdict::Busy
     } else {
-        for twins in local.keep_passed_on(Some(from.node), partition, records)? {
+        for twins in local
+            .turn()
+            .keep_passed_on(Some(from.node), partition, records)?
+        {
             let record = records.iter().find(|it| it.request == twins.request);
             let of_key = record.map(|record| aliases.entry(record.key.clone()).or_default());
             of_key

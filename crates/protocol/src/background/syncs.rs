@@ -153,11 +153,7 @@ impl Syncs {
     ) {
         let steps = Steps::to(partitions);
         let is_behind = |it: &Partition| local.partitions.of(*it).readiness < Readiness::Quorum;
-        let wants_marks = match purpose {
-            Purpose::CatchUp => partitions.iter().any(is_behind),
-            Purpose::Lease => true,
-            Purpose::Inquiry | Purpose::Repair | Purpose::Settling => false,
-        };
+
         let wants_records = matches!(purpose, Purpose::CatchUp | Purpose::Inquiry)
             && partitions.iter().any(is_behind);
         // Until then, a write may yet count on an earlier run's copy of a record that the peer has not got.
@@ -191,7 +187,7 @@ impl Syncs {
             steps,
             lens,
             groups,
-            wants_marks,
+
             wants_records,
             moving_in,
         });

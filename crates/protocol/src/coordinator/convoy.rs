@@ -203,9 +203,9 @@ impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
         self.leaving.pop_front()
     }
 
-    /// The requests that are gathering, and all but the first of each convoy under way.
+    /// The requests that have yet to leave, and all but the first of each convoy under way.
     pub fn passengers(&self) -> usize {
-        self.passengers
+        self.passengers + self.leaving.len()
     }
 
     fn release(&mut self, now: Time, route: &Route) {

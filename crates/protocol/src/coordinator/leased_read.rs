@@ -8,23 +8,26 @@ use cartwheel_ring::Space;
 use super::read::quorum::{self, Tally};
 use crate::local::Local;
 use crate::membership::Backing;
-use crate::{Evidence, Found, Moment, Read, expiry, marks};
+use crate::{Evidence, Found, Moment, Read, expiry};
 
 /// The answer, if the read is of a cart that is in memory and has no deadline, and the node's leases make up its quorum.
 pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
+    let partition = local.partition_of(&read.key);
     let tally = Tally {
         r: read.r.unwrap_or(local.settings.r),
         owners: local.settings.layout.replicas(),
         is_strict: read.strict,
         trusts_clocks: read.trusts_clocks,
         needs_evidence: read.evidence != Evidence::None,
-        leased_votes: local.leased_votes(local.partition_of(&read.key)),
+        leased_votes: local.turn().leased_votes(partition),
         ..Tally::default()
     };
     if !quorum::is_leased(&tally)
         || read.key.space() != Space::Cart
         || local.store.has_unsynced_expiry(&read.key)
         || local.store.has_unsettled(&read.key)
+        || !local.peers.has_heard_all()
+        || !local.peers.holders.of(partition).is_empty()
         || local.late_check.is_some()
         || local.backing(&[], local.now) != Backing::Enough
     {
@@ -37,8 +40,8 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
         .filter(|row| row.len() <= read.max_bytes)?;
     let decoded = local.store.decode(&read.key, &row).ok()?;
     let has_tokens = |row: &Row| read.after.is_empty() || row.covers(&read.after);
-    let is_behind = (marks::on_key(local, &read.key).iter()).any(|it| it.is_news_to(&decoded));
-    (has_tokens(&decoded) && !is_behind && !expiry::is_involved(&decoded)).then(|| Found {
+
+    (has_tokens(&decoded) && !expiry::is_involved(&decoded)).then(|| Found {
         row,
         decoded,
         values: Vec::new(),

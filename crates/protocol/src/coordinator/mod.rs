@@ -1,8 +1,8 @@
-//! The node that a client reached takes its request to the replicas and answers it.
+//! What the node that a client reached makes of its request: the reads and writes that it takes, and the answer.
+//! [`serve`](crate::serve) takes those to other nodes.
 
 mod convoy;
 mod expiring;
-mod hints;
 mod inspect;
 mod leased_read;
 mod list;
@@ -18,16 +18,16 @@ use cartwheel_ring::{Key, NodeId};
 
 use self::expiring::Expiries;
 use self::list::Listing;
+use self::looking::Looks;
 use self::readers::{Asker, ReadConvoys, Readers};
+use self::recount::Recounts;
 use self::size_check::SizeChecks;
-
-use self::write::Allocations;
 use self::writers::{WriteConvoys, Writer};
-use self::{inspect::Inspection, read::ReadRepairs, write::Replicas, write::Writing};
-use crate::local::{Local, ReplyTo};
-use crate::marks::RelayNews;
-use crate::message::{Grant, Id, ReplicaResponse};
-use crate::{Map, Read, Reply, Request, Ticket};
+use self::{inspect::Inspection, read::ReadRepairs, write::Writing};
+use crate::local::Local;
+use crate::message::Id;
+use crate::serve::{self, Tag, Wake};
+use crate::{List, Map, Read, Reply, Request, Ticket};
 
 /// Whether a request still needs its coordinator.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -54,21 +54,66 @@ impl Unwanted<'_> {
 
 #[derive(Default)]
 pub(crate) struct Coordinator {
-    reads: Map<Id, Box<Readers>>,
-    writes: Map<Id, Box<Writing>>,
-    inspections: Map<Id, Inspection>,
-    listings: Map<Id, Listing>,
+    under_way: Map<Id, UnderWay>,
+    /// Those that wait until the node has heard every member.
+    early_listings: Vec<(Ticket, List)>,
+    desk: Desk,
+}
+
+/// A request that waits for other nodes.
+enum UnderWay {
+    Read(Box<Readers>),
+    Write(Box<Writing>),
+    Inspection(Box<Inspection>),
+    Listing(Box<Listing>),
+}
+
+/// Where requests wait between their reads and writes.
+#[derive(Default)]
+struct Desk {
     read_convoys: ReadConvoys,
     write_convoys: WriteConvoys,
-    allocations: Allocations,
-    replicas: Replicas,
     repairs: ReadRepairs,
     size_checks: SizeChecks,
     expiries: Expiries,
+    recounts: Recounts,
+    looks: Looks,
+    wake: Wake,
+}
+
+impl UnderWay {
+    fn advance(&mut self, local: &mut Local, desk: &mut Desk) -> Progress {
+        match self {
+            Self::Read(readers) => readers.advance(local, desk),
+            Self::Write(writing) => writing.advance(local, desk),
+            Self::Inspection(inspection) => inspection.advance(local, &mut desk.wake),
+            Self::Listing(listing) => listing.advance(local, &mut desk.wake),
+        }
+    }
+
+    fn hear(
+        &mut self,
+        local: &mut Local,
+        desk: &mut Desk,
+        from: NodeId,
+        tag: Tag,
+        reply: serve::Reply,
+    ) -> Progress {
+        match self {
+            Self::Read(readers) => readers.reading.hear(local, from, tag.round, reply),
+            Self::Write(writing) => return writing.hear(local, desk, from, tag, reply),
+            Self::Inspection(inspection) => inspection.hear(from, reply),
+            Self::Listing(listing) => {
+                return listing.hear(local, &mut desk.wake, from, tag.round, reply);
+            }
+        }
+        self.advance(local, desk)
+    }
 }
 
 impl Coordinator {
     pub fn start(&mut self, local: &mut Local, ticket: Ticket, request: Request) {
+        let desk = &mut self.desk;
         match request {
             Request::Read(read) if let Some(found) = leased_read::answer(local, &read) => {
                 local.counters.reads += 1;
@@ -76,11 +121,11 @@ impl Coordinator {
                 return local.reply(ticket, Reply::Found(found));
             }
             Request::Read(read) => {
-                Readers::join(local, &mut self.read_convoys, Asker::Client(ticket), read)
+                Readers::join(local, &mut desk.read_convoys, Asker::Client(ticket), read)
             }
             Request::Write(write) => {
-                let waiting = Writer::start(local, &mut self.write_convoys, ticket, write);
-                self.replicas.looks.arriving.extend(waiting);
+                let waiting = Writer::start(local, &mut desk.write_convoys, ticket, write);
+                desk.looks.arriving.extend(waiting);
             }
             Request::Inspect {
                 key,
@@ -93,351 +138,158 @@ impl Coordinator {
                     max_bytes,
                     ..Read::of(key)
                 };
-                let id = local.new_id();
-                self.inspections
-                    .insert(id, Inspection::start(local, id, ticket, read, is_local));
+                self.begin(local, |local, id| {
+                    UnderWay::Inspection(Inspection::new(local, id, ticket, read, is_local).into())
+                });
             }
-            Request::List(list) => {
-                let id = local.new_id();
-                let mut listing = Listing::new(local, id, ticket, list);
-                if listing.advance(local) == Progress::UnderWay {
-                    self.listings.insert(id, listing);
-                }
-            }
+            Request::List(list) => self.early_listings.push((ticket, list)),
         }
         self.start_convoys(local);
+    }
+
+    fn begin(&mut self, local: &mut Local, new: impl FnOnce(&mut Local, Id) -> UnderWay) {
+        let id = local.new_id();
+        let mut request = new(local, id);
+        if request.advance(local, &mut self.desk) == Progress::UnderWay {
+            self.under_way.insert(id, request);
+        }
     }
 
     /// Reads carts that have fallen due, which expires them.
     pub fn sweep(&mut self, local: &mut Local, due: Vec<Key>) {
         for key in due {
-            self.expiries.sweep(local, &mut self.read_convoys, key);
+            (self.desk.expiries).sweep(local, &mut self.desk.read_convoys, key);
             self.start_convoys(local);
         }
     }
 
     pub fn room_for_sweeps(&self) -> usize {
-        self.expiries.room_for_sweeps()
+        self.desk.expiries.room_for_sweeps()
     }
 
     /// Whatever happens may send some on their way.
     fn start_convoys(&mut self, local: &mut Local) {
-        (self.replicas.recounts).begin_reads(local, &mut self.read_convoys);
-        (self.replicas.looks).begin_reads(local, &mut self.read_convoys);
+        let desk = &mut self.desk;
+        desk.recounts.begin_reads(local, &mut desk.read_convoys);
+        desk.looks.begin_reads(local, &mut desk.read_convoys);
         while let Some((ticket, reply)) = local.own_replies.pop() {
-            self.take_own_reply(local, ticket, reply);
+            desk.take_own_reply(local, ticket, reply);
         }
-        self.size_checks
-            .start(local, &mut self.read_convoys, &mut self.write_convoys);
-        while let Some(convoy) = self.read_convoys.next_to_leave() {
-            let id = local.new_id();
-            let mut readers = Box::new(Readers::new(local, id, convoy));
-            if readers.advance(
-                local,
-                &mut self.read_convoys,
-                &mut self.repairs,
-                &mut self.size_checks,
-                &mut self.expiries,
-            ) == Progress::UnderWay
-            {
-                self.reads.insert(id, readers);
+        (desk.size_checks).start(local, &mut desk.read_convoys, &mut desk.write_convoys);
+        if local.peers.has_heard_all() {
+            while let Some(convoy) = self.desk.read_convoys.next_to_leave() {
+                self.begin(local, |local, id| {
+                    UnderWay::Read(Readers::new(local, id, convoy).into())
+                });
+            }
+            while let Some((ticket, list)) = self.early_listings.pop() {
+                self.begin(local, |local, id| {
+                    UnderWay::Listing(Listing::new(local, id, ticket, list).into())
+                });
             }
         }
-        (self.size_checks).decide(local, &mut self.write_convoys, &mut self.replicas.looks);
-        self.expiries.start_writes(local, &mut self.write_convoys);
-        while let Some(convoy) = self.write_convoys.next_to_leave() {
-            let writing = Box::new(Writing::new(local, &self.allocations, convoy));
-            self.start_write(local, writing);
+        let desk = &mut self.desk;
+        (desk.size_checks).decide(local, &mut desk.write_convoys, &mut desk.looks);
+        desk.expiries.start_writes(local, &mut desk.write_convoys);
+        while let Some(convoy) = self.desk.write_convoys.next_to_leave() {
+            self.begin(local, |local, id| {
+                UnderWay::Write(Writing::new(local, id, convoy).into())
+            });
         }
+        let desk = &self.desk;
         if !local.own_replies.is_empty()
-            || !self.replicas.recounts.arriving.is_empty()
-            || self.replicas.looks.has_arrivals()
+            || !desk.recounts.arriving.is_empty()
+            || desk.looks.has_arrivals()
         {
             self.start_convoys(local);
         }
     }
 
-    /// Gives the reply to one of the node's own requests to whoever still waits for it. That may answer further ones.
-    fn take_own_reply(&mut self, local: &mut Local, ticket: Ticket, reply: Option<Reply>) {
-        let Replicas {
-            recounts, looks, ..
-        } = &mut self.replicas;
-        if recounts.awaits(ticket) {
-            recounts.take_reply(local, ticket, reply);
-        } else if looks.awaits(ticket) {
-            looks.take_reply(local, &mut self.write_convoys, ticket, reply);
-        } else {
-            let (convoys, checks) = (&mut self.read_convoys, &mut self.size_checks);
-            (self.expiries).take_reply(local, convoys, checks, ticket, reply);
-        }
+    pub fn receive(&mut self, local: &mut Local, from: NodeId, tag: Tag, reply: serve::Reply) {
+        self.with(local, tag.id, |request, local, desk| {
+            request.hear(local, desk, from, tag, reply)
+        });
     }
 
-    fn start_write(&mut self, local: &mut Local, mut writing: Box<Writing>) {
-        if writing.advance(
-            local,
-            &mut self.write_convoys,
-            &mut self.allocations,
-            &mut self.replicas,
-        ) == Progress::UnderWay
-        {
-            self.writes.insert(writing.id(), writing);
-        }
+    /// A peer has credit again for this request.
+    pub fn go_on(&mut self, local: &mut Local, id: Id) {
+        self.with(local, id, UnderWay::advance);
     }
 
-    pub fn receive(&mut self, local: &mut Local, replier: ReplyTo, answer: ReplicaResponse) {
-        let from = replier.node;
-        local.claim_refund(replier, &answer);
-        self.replicas.observe(local, from, &answer);
-        match answer {
-            ReplicaResponse::Probed { .. } | ReplicaResponse::Knocked => {}
-            ReplicaResponse::AlreadySent { id, copy } => {
-                if let Some(readers) = self.reads.get_mut(&id) {
-                    readers.reading.already_sent(local, from, copy);
-                } else if let Some(inspection) = self.inspections.get(&id) {
-                    inspection.already_sent(local, from, copy);
-                }
-            }
-            ReplicaResponse::Found {
-                id,
-                vote,
-                page,
-                witness,
-            } => {
-                if let Some(readers) = self.reads.get_mut(&id) {
-                    readers.reading.witnessed(local, from, witness);
-                    readers.reading.found(local, replier, vote, page);
-                    if readers.advance(
-                        local,
-                        &mut self.read_convoys,
-                        &mut self.repairs,
-                        &mut self.size_checks,
-                        &mut self.expiries,
-                    ) == Progress::Done
-                    {
-                        self.reads.remove(&id);
-                    }
-                } else if let Some(inspection) = self.inspections.get_mut(&id) {
-                    inspection.found(from, vote.readiness, page);
-                }
-            }
-            ReplicaResponse::Declined { id, .. } if let Some(readers) = self.reads.get_mut(&id) => {
-                readers.reading.declined(from);
-                if readers.advance(
-                    local,
-                    &mut self.read_convoys,
-                    &mut self.repairs,
-                    &mut self.size_checks,
-                    &mut self.expiries,
-                ) == Progress::Done
-                {
-                    self.reads.remove(&id);
-                }
-            }
-            ReplicaResponse::Reread { id, page } => self.tell_read(local, id, |reading, local| {
-                reading.reread(local, from, page)
-            }),
-            ReplicaResponse::Shared { id, shared } => {
-                self.tell_read(local, id, |reading, local| {
-                    reading.shared(local, from, shared)
-                })
-            }
-            ReplicaResponse::Listed(response) => {
-                let id = response.id;
-                let listing = self.listings.get_mut(&id);
-                if listing.is_some_and(|listing| {
-                    listing.answered(local, from, response) == Progress::Done
-                }) {
-                    self.listings.remove(&id);
-                }
-            }
-            ReplicaResponse::Cancelled { allocations } => {
-                self.allocations.acknowledged(from, &allocations, local.now)
-            }
-            ReplicaResponse::Allocated {
-                id,
-                ref grants,
-                ref hot_key,
-                ..
-            } => {
-                // Also if the answer is too late for its write, as all are under overload.
-                if let Some(key) = hot_key {
-                    self.allocations.note_hot(key, local.now);
-                }
-                let Some(write) = self.allocations.write_of(id) else {
-                    return;
-                };
-                if let Some(writing) = self.writes.get_mut(&write) {
-                    if self.allocations.is_chosen(id) {
-                        return;
-                    }
-                    if !writing.can_use(grants) {
-                        return self.allocations.cancel(local, from, id);
-                    }
-                    let has_dots = grants.iter().any(|grant| matches!(grant, Grant::Dots(_)));
-                    if !has_dots || self.allocations.chain_of(id).is_none() {
-                        return self.use_dots(local, from, answer);
-                    }
-                    self.allocations.choose(local, from, id, answer);
-                    writing.await_step(local, &mut self.allocations, id);
-                }
-            }
-            ReplicaResponse::Stored { id, .. }
-            | ReplicaResponse::Buffered { id, .. }
-            | ReplicaResponse::Confirmed { id, .. }
-            | ReplicaResponse::Declined { id, .. } => {
-                let id = self.allocations.write_of(id).unwrap_or(id);
-                if let Some(writing) = self.writes.get_mut(&id) {
-                    writing.answered(local, from, answer);
-                    self.advance_write(local, id);
-                }
-            }
+    fn with(
+        &mut self,
+        local: &mut Local,
+        id: Id,
+        step: impl FnOnce(&mut UnderWay, &mut Local, &mut Desk) -> Progress,
+    ) {
+        let Some(request) = self.under_way.get_mut(&id) else {
+            return;
+        };
+        if step(request, local, &mut self.desk) == Progress::Done {
+            self.under_way.remove(&id);
         }
         self.start_convoys(local);
     }
 
-    /// Gives a write the grants that it has chosen, unless it has gone on without them.
-    pub fn use_dots(&mut self, local: &mut Local, issuer: NodeId, response: ReplicaResponse) {
-        if let ReplicaResponse::Allocated {
-            id, grants, dead, ..
-        } = response
-            && let Some(write) = self.allocations.write_of(id)
-            && let Some(writing) = self.writes.get_mut(&write)
-        {
-            self.allocations.close(id);
-            writing.cancel_allocations(local, &mut self.allocations);
-            writing.take_grants(
-                local,
-                &mut self.size_checks,
-                &self.allocations,
-                issuer,
-                grants,
-                &dead,
-            );
-            self.advance_write(local, write);
+    /// Looks at every request, if some peer's standing has changed or some request's time has come.
+    pub fn review(&mut self, local: &mut Local, has_changed: bool) {
+        if self.desk.wake.is_due(local.now, has_changed) {
+            (self.under_way)
+                .retain(|_, it| it.advance(local, &mut self.desk) == Progress::UnderWay);
             self.start_convoys(local);
-        }
-    }
-
-    /// A node has taken the mark of a degraded write, or has `news` of the owners to which it relays that.
-    pub fn marked(&mut self, local: &mut Local, from: NodeId, write: Id, news: Option<RelayNews>) {
-        if let Some(writing) = self.writes.get_mut(&write) {
-            writing.marked(from, news);
-            self.advance_write(local, write);
-            self.start_convoys(local);
-        }
-    }
-
-    pub fn give_back(&mut self, local: &mut Local, issuer: NodeId, request: Id) {
-        self.allocations.give_back(local, issuer, request);
-    }
-
-    /// Gives a read some news, if it is still under way, and lets it go on.
-    fn tell_read(
-        &mut self,
-        local: &mut Local,
-        id: Id,
-        tell: impl FnOnce(&mut read::Reading, &Local),
-    ) {
-        let Some(readers) = self.reads.get_mut(&id) else {
-            return;
-        };
-        tell(&mut readers.reading, local);
-        if readers.advance(
-            local,
-            &mut self.read_convoys,
-            &mut self.repairs,
-            &mut self.size_checks,
-            &mut self.expiries,
-        ) == Progress::Done
-        {
-            self.reads.remove(&id);
-        }
-    }
-
-    fn advance_write(&mut self, local: &mut Local, id: Id) {
-        if self.writes.get_mut(&id).is_some_and(|writing| {
-            writing.advance(
-                local,
-                &mut self.write_convoys,
-                &mut self.allocations,
-                &mut self.replicas,
-            ) == Progress::Done
-        }) {
-            self.writes.remove(&id);
         }
     }
 
     pub fn tick(&mut self, local: &mut Local) {
-        let Self {
-            reads,
-            writes,
-            inspections,
-            listings,
-            read_convoys,
-            write_convoys,
-            allocations,
-            replicas,
-            repairs,
-            size_checks,
-            expiries,
-        } = self;
-        replicas.tick(local);
-        reads.retain(|_, read| {
-            local.now < read.reading.wake
-                || read.advance(local, read_convoys, repairs, size_checks, expiries)
-                    == Progress::UnderWay
-        });
-        writes.retain(|_, write| {
-            local.now < write.wake
-                || write.advance(local, write_convoys, allocations, replicas) == Progress::UnderWay
-        });
-        inspections.retain(|_, inspection| inspection.advance(local) == Progress::UnderWay);
-        listings.retain(|_, listing| {
-            local.now < listing.wake || listing.advance(local) == Progress::UnderWay
-        });
-        size_checks.tick(local, write_convoys);
-        replicas.looks.tick(local, write_convoys);
-        allocations.tick(local);
-        repairs.send_due(local);
-        read_convoys.tick(local.now);
-        write_convoys.tick(local.now);
+        let desk = &mut self.desk;
+        desk.recounts.tick(local);
+        desk.size_checks.tick(local, &mut desk.write_convoys);
+        desk.looks.tick(local, &mut desk.write_convoys);
+        desk.repairs.send_due(local);
+        desk.read_convoys.tick(local.now);
+        desk.write_convoys.tick(local.now);
         self.start_convoys(local);
     }
 
     /// Ends the stalled requests that nobody waits for any more.
     pub fn abandon(&mut self, local: &mut Local, unwanted: Unwanted) {
-        self.reads.retain(|_, read| {
-            read.abandon(local, &mut self.read_convoys, unwanted) == Progress::UnderWay
+        self.under_way.retain(|_, request| {
+            let progress = match request {
+                UnderWay::Read(read) => read.abandon(local, &mut self.desk.read_convoys, unwanted),
+                UnderWay::Write(write) => write.abandon(local, &mut self.desk, unwanted),
+                UnderWay::Listing(listing) if unwanted.includes(Some(listing.ticket)) => {
+                    listing.abandon(local)
+                }
+                UnderWay::Listing(_) | UnderWay::Inspection(_) => Progress::UnderWay,
+            };
+            progress == Progress::UnderWay
         });
-        self.writes.retain(|_, write| {
-            let (convoys, allocations) = (&mut self.write_convoys, &mut self.allocations);
-            write.abandon(local, convoys, allocations, &mut self.replicas, unwanted)
-                == Progress::UnderWay
-        });
-        for (_, listing) in self
-            .listings
-            .extract_if(|_, listing| unwanted.includes(Some(listing.ticket)))
-        {
-            local.abandon(listing.ticket);
-        }
         self.start_convoys(local);
     }
 
-    /// No request for dots from before now will be used or cancelled: a past that was lost may have used them.
-    pub fn forget_allocations(&mut self) {
-        self.allocations.forget_open();
-    }
-
     pub fn in_flight(&self) -> usize {
-        let passengers = self.read_convoys.passengers() + self.write_convoys.passengers();
-        self.reads.len()
-            + self.writes.len()
-            + self.inspections.len()
-            + self.listings.len()
-            + self.size_checks.waiting_writers()
-            + self.replicas.recounts.waiting_writers()
-            + self.replicas.looks.waiting_writers()
-            + self.expiries.waiting_readers()
-            + passengers
+        let desk = &self.desk;
+        self.under_way.len()
+            + self.early_listings.len()
+            + desk.size_checks.waiting_writers()
+            + desk.recounts.waiting_writers()
+            + desk.looks.waiting_writers()
+            + desk.expiries.waiting_readers()
+            + desk.read_convoys.passengers()
+            + desk.write_convoys.passengers()
+    }
+}
+
+impl Desk {
+    /// Gives the reply to one of the node's own requests to whoever still waits for it. That may answer further ones.
+    fn take_own_reply(&mut self, local: &mut Local, ticket: Ticket, reply: Option<Reply>) {
+        if self.recounts.awaits(ticket) {
+            self.recounts.take_reply(local, ticket, reply);
+        } else if self.looks.awaits(ticket) {
+            (self.looks).take_reply(local, &mut self.write_convoys, ticket, reply);
+        } else {
+            let (convoys, checks) = (&mut self.read_convoys, &mut self.size_checks);
+            (self.expiries).take_reply(local, convoys, checks, ticket, reply);
+        }
     }
 }

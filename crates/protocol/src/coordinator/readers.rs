@@ -8,9 +8,9 @@ use smallvec::SmallVec;
 
 use super::convoy::{Convoy, Convoys};
 use super::expiring::Expiries;
-use super::read::{ReadRepairs, Reading};
+use super::read::Reading;
 use super::size_check::SizeChecks;
-use super::{Progress, Unwanted};
+use super::{Desk, Progress, Unwanted};
 use crate::expiry::{self, Verdict};
 use crate::local::Local;
 use crate::message::Id;
@@ -186,14 +186,15 @@ impl Readers {
         }
     }
 
-    pub fn advance(
-        &mut self,
-        local: &mut Local,
-        convoys: &mut ReadConvoys,
-        repairs: &mut ReadRepairs,
-        checks: &mut SizeChecks,
-        expiries: &mut Expiries,
-    ) -> Progress {
+    pub fn advance(&mut self, local: &mut Local, desk: &mut Desk) -> Progress {
+        let Desk {
+            read_convoys: convoys,
+            repairs,
+            size_checks: checks,
+            expiries,
+            wake,
+            ..
+        } = desk;
         if let Some(bytes) = self.reading.too_large {
             self.arrive(local, convoys);
             for reader in self.convoy.riders.drain(..) {
@@ -209,7 +210,7 @@ impl Readers {
             self.ask_instead(local, convoys, self.convoy.route.clone());
             return Progress::Done;
         }
-        let Some(mut outcome) = self.reading.advance(local, repairs) else {
+        let Some(mut outcome) = self.reading.advance(local, repairs, wake) else {
             return Progress::UnderWay;
         };
         self.arrive(local, convoys);
@@ -259,7 +260,8 @@ impl Readers {
     }
 
     /// A lone reader gets its tokens back, in case it has to read again.
-    fn arrive(&mut self, local: &Local, convoys: &mut ReadConvoys) {
+    fn arrive(&mut self, local: &mut Local, convoys: &mut ReadConvoys) {
+        self.reading.end(&mut local.peers);
         convoys.arrived(local.now, &self.convoy);
         if let [only] = &mut *self.convoy.riders {
             only.after = take(&mut self.reading.read.after);
@@ -277,7 +279,7 @@ impl Readers {
         if !self.convoy.is_stalled(local.now) || self.convoy.riders.iter().any(is_wanted) {
             return Progress::UnderWay;
         }
-        convoys.arrived(local.now, &self.convoy);
+        self.arrive(local, convoys);
         self.convoy
             .riders
             .iter()

@@ -35,8 +35,9 @@ use super::looking::{Looks, Waiting};
 use super::readers::{Asker, ReadConvoys, Readers};
 use super::writers::{Destination, WriteConvoys, Writer};
 use crate::local::Local;
-use crate::message::{Fullness, Id};
+use crate::message::Id;
 use crate::report::why_no_number;
+use crate::serve::Fullness;
 use crate::timing::write::{
     AWAIT_RECORD_FOR, CHECK_SIZE_UNTIL_AGE, MICROS_PER_BYTE, RECHECK_SIZE_AFTER,
 };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cartwheel_causal::{Allocation, Change, Context, Dot, Field, Need, Plan, Row, Timestamp};
-use cartwheel_ring::{Domain, Key, NodeId, Space};
+use cartwheel_ring::{Domain, Key, Space};
 use smallvec::SmallVec;
 
 use super::convoy::Convoys;
@@ -13,9 +13,9 @@ use super::expiring::own_ticket;
 use super::looking::Waiting;
 use super::size_check::SizeCheck;
 use crate::expiry::{Escort, Look};
-use crate::idempotency::{self, IdempotencyId, IdempotencyRecord, KeyedRequest};
+use crate::idempotency::{self, IdempotencyId, IdempotencyRecord, KeyedRequest, Twins};
 use crate::local::Local;
-use crate::message::Wanted;
+use crate::serve::{Delta, Wanted};
 use crate::store::{Digest, Parcel};
 use crate::{DEADLINE, Edit, Laggards, Saved, Ticket, Write, expiry};
 
@@ -56,22 +56,11 @@ pub(super) struct Writer {
     issuers_dead: Option<Arc<Row>>,
     /// Whether an earlier round of storing it was degraded.
     was_degraded: bool,
-    /// The nodes that acknowledged that round.
-    pub stored_on: Option<Arc<[NodeId]>>,
+
     /// The records that a look has called for. They become a writer of the same batch when that leaves.
     pub escort: Option<Box<Writer>>,
     /// The writer whose escort this is.
     pub escorts: Option<Ticket>,
-}
-
-/// What a batch of writers sends to the replicas.
-pub(super) struct Packed {
-    pub parcel: Parcel,
-    /// The parcel's row.
-    pub delta: Row,
-    pub records: Vec<IdempotencyRecord>,
-    /// Beyond the delta's own.
-    pub issuers_dead: Row,
 }
 
 impl Writer {
@@ -170,7 +159,7 @@ impl Writer {
             delta: Row::default(),
             issuers_dead: None,
             was_degraded: false,
-            stored_on: None,
+
             stored_as: None,
             escort: None,
             escorts: None,
@@ -250,6 +239,16 @@ impl Writer {
         }
     }
 
+    /// About the size of that.
+    pub fn bytes_wanted(&self) -> usize {
+        WRITE_OVERHEAD_BYTES
+            + self
+                .needs
+                .iter()
+                .map(|it| it.field.len() + 4)
+                .sum::<usize>()
+    }
+
     pub fn can_use(&self, allocation: &Allocation) -> bool {
         allocation.meets(&self.needs)
     }
@@ -275,11 +274,18 @@ impl Writer {
 
     /// Gets ready to go round again with the aliases between it and its twins, so that they are saved before it is
     /// answered. Otherwise the next read might ask just the replicas that have both twins and no alias.
-    pub fn store_again(&mut self, aliases: &Row, stored_on: Arc<[NodeId]>, was_degraded: bool) {
-        self.delta = self.delta.merge(aliases);
-        self.stored_as = self.request.take();
-        self.stored_on = Some(stored_on);
-        self.was_degraded = was_degraded;
+    /// Says whether it has any.
+    pub fn meet_twins(&mut self, all: &[Twins], was_degraded: bool) -> bool {
+        let own = all
+            .iter()
+            .filter(|twins| Some(twins.request) == self.request);
+        let aliases = own.fold(Row::default(), |all, twins| all.merge(&twins.aliases));
+        if !aliases.is_empty() {
+            self.delta = self.delta.merge(&aliases);
+            self.stored_as = self.request.take();
+            self.was_degraded = was_degraded;
+        }
+        !aliases.is_empty()
     }
 
     pub fn saved(
@@ -334,7 +340,7 @@ pub(super) fn fields_to_report(writers: &[Writer]) -> SmallVec<[Field; 1]> {
 }
 
 /// Merges the deltas of writers who all have their dots.
-pub(super) fn pack(local: &Local, key: &Key, writers: &[Writer]) -> Packed {
+pub(super) fn pack(local: &Local, key: &Key, writers: &[Writer]) -> Delta {
     let delta = Row::merge_all(
         &mut writers
             .iter()
@@ -377,7 +383,7 @@ pub(super) fn pack(local: &Local, key: &Key, writers: &[Writer]) -> Packed {
     let mut issuers = Vec::from_iter(writers.iter().filter_map(|it| it.issuers_dead.as_ref()));
     issuers.dedup_by(|a, b| Arc::ptr_eq(a, b));
     let add_news = |all: Row, dead: &Arc<Row>| all.merge(&dead.without(&delta.dead()));
-    Packed {
+    Delta {
         issuers_dead: issuers.into_iter().fold(Row::default(), add_news),
         parcel: Parcel {
             key: key.clone(),
@@ -386,7 +392,6 @@ pub(super) fn pack(local: &Local, key: &Key, writers: &[Writer]) -> Packed {
             records: carried,
             recent: Vec::new(),
         },
-        delta,
         records,
     }
 }

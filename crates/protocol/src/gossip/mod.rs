@@ -41,7 +41,7 @@ use self::vetting::{Vetted, Vetting};
 use crate::expiry::Asked;
 use crate::local::{Local, ReplyTo};
 use crate::membership::reconciliation::{self, reconcile, redraw_interval};
-use crate::membership::{MAX_UNREACHABLE_NAMED, check_on, greeting, ping, probe, random_members};
+use crate::membership::{MAX_UNREACHABLE_NAMED, check_on, greeting, ping, random_members};
 use crate::message::{Body, GossipMessage, Greeting, WakeMessage};
 use crate::time::millis;
 use crate::timing::identity::CALL_ON_ABSENTEES;
@@ -236,7 +236,8 @@ impl Gossip {
             } else if local.detector.may_yet_answer(node, local.now) {
                 check_on(local, node);
             } else {
-                probe(local, node);
+                local.detector.take_ping(node, local.now);
+                local.peers.probe(node);
             }
         }
         ping_everybody_if_alone(local);

@@ -11,8 +11,6 @@
 //! then can a request be refused for want of it.
 
 mod datacenter;
-mod disk;
-mod grace;
 mod peer;
 mod round_trips;
 
@@ -21,8 +19,6 @@ use std::time::Duration;
 use cartwheel_ring::NodeId;
 
 use self::datacenter::Datacenter;
-pub(crate) use self::disk::{DiskHealth, WriteDelay};
-pub(crate) use self::grace::Grace;
 use self::peer::{Peer, Silence};
 use self::round_trips::Estimate;
 pub(crate) use self::round_trips::Wait;
@@ -48,7 +44,7 @@ pub(crate) enum Health {
 /// What one node knows of the health of the others.
 pub(crate) struct FailureDetector {
     me: NodeId,
-    /// Only those that this node has asked something. Of this node itself, only the disk is kept.
+    /// Only those that this node has asked something.
     peers: Map<NodeId, Peer>,
     datacenters: Vec<Datacenter>,
     /// Of the last ping that any peer answered. All of that time may have passed in this node's own queue, and
@@ -146,11 +142,6 @@ impl FailureDetector {
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.catching_up_until = now + CATCHING_UP_MEMORY;
         }
-    }
-
-    /// For noting how a write went. `node` may be this node itself.
-    pub fn disk_mut(&mut self, node: NodeId, dc: usize) -> &mut DiskHealth {
-        &mut self.peer(node, dc).disk
     }
 
     /// Every silence starts again, so that nobody is given up on without being asked.
@@ -329,17 +320,6 @@ impl FailureDetector {
             }
         }
         prompt >= count && 2 * prompt >= timed
-    }
-
-    pub fn disk(&self, node: NodeId) -> DiskHealth {
-        self.peers
-            .get(&node)
-            .map(|peer| peer.disk)
-            .unwrap_or_default()
-    }
-
-    pub fn disks(&self) -> impl Iterator<Item = (NodeId, &DiskHealth)> {
-        self.peers.iter().map(|(id, peer)| (*id, &peer.disk))
     }
 
     /// How long to wait for a reply before trying something else as well.

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::datacenter::Datacenter;
-use super::disk::DiskHealth;
 use super::round_trips::{Estimate, Wait};
 use crate::Time;
 use crate::timing::health::{
@@ -18,7 +17,6 @@ pub(super) struct Peer {
     pub dc: usize,
     /// Indexed by [`Wait`].
     pub estimates: [Estimate; 2],
-    pub disk: DiskHealth,
     pub silence: Option<Silence>,
     /// When a round trip to it was last timed that no disk was part of.
     pub last_timed: Time,
@@ -71,7 +69,6 @@ impl Peer {
         Self {
             dc,
             estimates,
-            disk: DiskHealth::default(),
             silence: None,
             last_timed: Time::default(),
             answered_in_time: Time::default(),
@@ -192,7 +189,6 @@ impl Peer {
     }
 
     pub fn beat(&mut self, now: Time) {
-        self.disk.forget_if_old(now);
         let is_troubled = self.is_lagging || self.silent_for(now) > SHORT_SILENCE;
         self.troubled_since = is_troubled.then(|| self.troubled_since.unwrap_or(now));
     }

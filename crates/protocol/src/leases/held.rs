@@ -57,7 +57,7 @@ impl Held {
         now < self.wanted_until
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.leases.is_empty()
     }
 

@@ -40,8 +40,9 @@ use self::shared::{Share, SharedPartitions};
 use self::timekeeper::{Reading, Timekeeper};
 use crate::health::Wait;
 use crate::local::Local;
-use crate::message::{Body, Id, ReplicaResponse};
+use crate::message::Id;
 use crate::readiness::Readiness;
+use crate::serve::Turn;
 use crate::store::{Digest, Parcel};
 use crate::{Reads, Time, Traffic};
 
@@ -100,7 +101,7 @@ pub(crate) struct Leases {
     pub timekeeper: Timekeeper,
 }
 
-impl Local {
+impl Turn<'_> {
     /// How many other owners' votes this node may cast beside its own, in a read of `partition` that has just arrived.
     pub fn leased_votes(&mut self, partition: Partition) -> usize {
         let has_use_for_leases = self.settings.reads == Reads::Local
@@ -148,13 +149,13 @@ impl Local {
             held,
             receipts,
             ..
-        } = &mut self.leases;
+        } = self.leases;
         if run.replace(self.run) != Some(self.run) {
             granted.end_epochs(|_, _| true);
             held.drop_leases(|_, _| true);
             *receipts = Receipts::default();
         }
-        if shared.follow(&self.view, &self.settings.layout, self.me) {
+        if shared.follow(self.view, &self.settings.layout, self.me) {
             granted.end_epochs(|holder, digest| !shared.is_same(holder, digest));
             held.drop_leases(|grantor, digest| !shared.is_same(grantor, digest));
         }
@@ -163,7 +164,7 @@ impl Local {
 
 /// Asks for the leases that this node wants, and forgets those that it granted and that have run out.
 pub(crate) fn beat(local: &mut Local) {
-    local.update_leases();
+    local.turn().update_leases();
     local.leases.granted.expire(local.now, local.steady_now);
     if !local.leases.held.is_wanted(local.now) || !local.store.is_open() {
         return local.leases.held.drop_leases(|_, _| true);
@@ -185,30 +186,8 @@ fn ask_for_leases(local: &mut Local, timed: Reading) {
     }
 }
 
-/// Tells coordinators of the writes that are waiting for a slow disk, if this node is at either end of a lease.
-pub(crate) fn report_buffered_writes(local: &mut Local) {
-    while let Some(late) = local.unsynced.next_late(local.now) {
-        if let Body::Response(ReplicaResponse::Stored {
-            id,
-            ref acknowledgement,
-            ..
-        }) = late.body
-            && !(acknowledgement.holders.is_empty() && local.leases.held.is_empty())
-        {
-            let (to, acknowledgement) = (late.to, acknowledgement.clone());
-            local.answer(
-                to,
-                ReplicaResponse::Buffered {
-                    id,
-                    acknowledgement,
-                },
-            );
-        }
-    }
-}
-
 pub(crate) fn receive(local: &mut Local, from: NodeId, message: LeaseMessage) {
-    local.update_leases();
+    local.turn().update_leases();
     match message {
         LeaseMessage::Ask(terms) => asked(local, from, terms),
         LeaseMessage::Grant { terms, epoch } if terms.run == local.run => {

@@ -20,14 +20,12 @@ use serde::{Deserialize, Serialize};
 use super::LeaseMessage;
 use crate::health::Health;
 use crate::local::Local;
-use crate::message::{Body, Id, ReplicaResponse};
+use crate::message::Id;
 use crate::timing::leases::{
     ASK_TIME_AGAIN, GRANTED_TERM, HELD_TERM, PROMPT_TIMEKEEPER, QUESTION_PACE,
 };
 use crate::{Time, Traffic};
 
-/// Further acknowledgements are dropped, and their coordinators ask again.
-const MAX_WITHHELD: usize = 1 << 17;
 /// A holder that has been idle may put so many questions before it is held to their pace.
 const QUESTIONS_AT_ONCE: u32 = 16;
 
@@ -50,14 +48,6 @@ struct Question {
     sent: Time,
 }
 
-/// An acknowledgement that waits for the answer to the question with that number.
-struct Withheld {
-    question: u64,
-    to: NodeId,
-    traffic: Traffic,
-    body: Body,
-}
-
 /// A holder's dealings with its timekeeper. Its own times are on the driver's clock.
 #[derive(Default)]
 pub(crate) struct Timekeeper {
@@ -74,7 +64,7 @@ pub(crate) struct Timekeeper {
     /// The number of the last question that was answered, and the answer.
     answer: Option<(u64, Reading)>,
     is_renewal_due: bool,
-    withheld: VecDeque<Withheld>,
+
     /// What the read that is being served may go by.
     pub vouching: Option<Reading>,
 }
@@ -96,35 +86,14 @@ impl Timekeeper {
         self.node.is_some() && (self.wanted > self.put || !self.questions.is_empty())
     }
 
-    pub fn withheld(&self) -> usize {
-        self.withheld.len()
+    /// Whether a lease may be running, so that the node may say that it has a write only after another answer.
+    pub fn is_bound(&self, now: Time) -> bool {
+        now < self.bound_until
     }
 
-    /// Gives the message back, unless it says that this node has a write and must wait.
-    pub fn withhold(
-        &mut self,
-        to: NodeId,
-        traffic: Traffic,
-        body: Body,
-        now: Time,
-    ) -> Option<Body> {
-        let says_it_has_a_write = matches!(
-            body,
-            Body::Response(ReplicaResponse::Stored { .. } | ReplicaResponse::Buffered { .. })
-        );
-        if !says_it_has_a_write || now >= self.bound_until {
-            return Some(body);
-        }
-        let question = self.want_answer();
-        if self.withheld.len() < MAX_WITHHELD {
-            self.withheld.push_back(Withheld {
-                question,
-                to,
-                traffic,
-                body,
-            });
-        }
-        None
+    /// Whether what has waited for that question need wait no longer.
+    pub fn has_settled(&self, question: u64, now: Time) -> bool {
+        self.answer_to(question).is_some() || !self.is_bound(now)
     }
 }
 
@@ -194,18 +163,4 @@ pub(super) fn told(
         keeper.bound_until = now + GRANTED_TERM;
         reading
     })
-}
-
-/// Sends the acknowledgements that need wait no longer.
-pub(crate) fn release_acknowledgements(local: &mut Local) {
-    loop {
-        let keeper = &mut local.leases.timekeeper;
-        let is_free = keeper.withheld.front().is_some_and(|it| {
-            keeper.answer_to(it.question).is_some() || local.real_now >= keeper.bound_until
-        });
-        let Some(free) = keeper.withheld.pop_front_if(|_| is_free) else {
-            return;
-        };
-        local.send_at_once(free.to, free.traffic, free.body);
-    }
 }

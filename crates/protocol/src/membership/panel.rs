@@ -171,7 +171,7 @@ impl Local {
         self.panel.agreed >= Some(since)
     }
 
-    fn is_most_of_panel_up(&self) -> bool {
+    pub fn is_most_of_panel_up(&self) -> bool {
         (self.panel).is_most(|seat| seat.node == self.me || !self.is_down(seat.node))
     }
 

@@ -1,45 +1,17 @@
-//! Asking after other members. Any role may, and the [budget](crate::budget) pays for it.
+//! Asking after other members.
 
 use cartwheel_ring::NodeId;
 
-use crate::budget::Purpose;
-use crate::health::Health;
 use crate::local::Local;
-use crate::message::{GossipMessage, Greeting, ReplicaRequest};
+use crate::message::{GossipMessage, Greeting};
 use crate::{Time, Traffic};
 
 /// A ping or a pong names at most this many members that its sender cannot reach.
 pub(crate) const MAX_UNREACHABLE_NAMED: usize = 16;
 
-/// Asks after a node that is late with a request. A pong needs no disk, so it tells a slow fsync from a dead node
-/// before a write is degraded for nothing.
-///
-/// A link that streams keep full may drop every datagram. So a peer that stays silent is also asked by stream.
-pub(crate) fn probe(local: &mut Local, node: NodeId) {
-    if local.detector.take_knock(node, local.now) {
-        local.ask(node, Traffic::Ordered, ReplicaRequest::Knock);
-    }
-    check_on(local, node);
-}
-
-/// A request has begun that these nodes are to serve. It adds to their budgets, and asks after any that are in trouble.
-pub(crate) fn watch(local: &mut Local, nodes: &[NodeId]) {
-    for &node in nodes {
-        if node != local.me {
-            local.budget.earn(node, local.now);
-            if local.health(node) != Health::Healthy && !local.is_cut_off(node) {
-                check_on(local, node);
-            }
-        }
-    }
-}
-
-/// Pings a node that is in trouble, if it is due a ping and the budget allows.
+/// Pings a node that is in trouble, if it is due a ping.
 pub(crate) fn check_on(local: &mut Local, node: NodeId) {
-    if node != local.me
-        && local.detector.take_ping(node, local.now)
-        && local.pay(node, Purpose::Ping)
-    {
+    if node != local.me && local.detector.take_ping(node, local.now) {
         ping(local, node);
     }
 }

@@ -1,19 +1,17 @@
 //! What a coordinator and a replica say to each other to list keys.
 
 use cartwheel_causal::KeyType;
-use cartwheel_ring::{Key, NodeId, Partition, Space};
+use cartwheel_ring::{Key, Partition, Space};
 use serde::{Deserialize, Serialize};
 
-use super::Id;
 use crate::Place;
-use crate::marks::Custody;
+
 use crate::readiness::Readiness;
 use crate::store::Digest;
 
 /// Asks for the keys of partitions that all have the same owners.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct ListRequest {
-    pub id: Id,
     /// The digest of those owners, as the coordinator believes in them.
     pub owners: u32,
     pub space: Space,
@@ -22,21 +20,15 @@ pub(crate) struct ListRequest {
     /// In order.
     pub partitions: Vec<Partition>,
     pub limit: u16,
-    /// The receiver is named by a [mark](crate::marks), and is to list its hints.
+    /// The receiver is a holder, and is to list what it has whether it is fit to answer or not.
     pub is_to_holder: bool,
-    pub round: u16,
 }
 
-/// The reply to a [`ListRequest`], whose `id`, `owners` and `round` it repeats.
+/// The reply to a [`ListRequest`], whose `owners` it repeats.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct ListResponse {
-    pub id: Id,
     pub owners: u32,
-    pub round: u16,
-    /// The holders that its marks name, in any of the partitions.
-    pub holders: Vec<NodeId>,
-    /// The least that a holder can say of any of them.
-    pub custody: Option<Custody>,
+
     /// `None` if the replica is not fit to answer for the first partition, or believes in other owners there.
     pub held: Option<KeysHeld>,
 }

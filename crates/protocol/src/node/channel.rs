@@ -1,42 +1,122 @@
 //! Between the channel and the roles: what a packet brings, and what leaves when a turn ends.
 
-use cartwheel_channel::{Event, Packet, Reverted, Way};
+use cartwheel_channel::{Packet, Reverted, Track, Way};
 use cartwheel_ring::NodeId;
 
 use super::Node;
 use crate::health::Wait;
 use crate::item::Item;
-use crate::{Destination, Message, Output, Traffic, chains};
+use crate::local::ReplyTo;
+use crate::message::Body;
+use crate::{Destination, Message, Output, Time, Traffic};
+
+/// Work that has come on the channel.
+#[derive(Debug, Clone)]
+pub struct Work {
+    pub from: NodeId,
+    pub traffic: Traffic,
+    pub message: Message,
+}
 
 impl Node {
+    /// The next piece of work that packets have brought. Give it to [`Node::work`] before taking any output, since the
+    /// sender is then told that it has been taken. Work that is left for a later turn makes the peers slow down.
+    pub fn take_work(&mut self, now: Time) -> Option<Work> {
+        if self.work.is_empty() && self.local.peers.channel.has_deliveries() {
+            self.begin(now);
+            while self.gate.is_open() && self.work.is_empty() && self.take_frame() {}
+            self.finish();
+        }
+        self.work.pop_front_if(|_| self.gate.is_open())
+    }
+
+    pub fn work(
+        &mut self,
+        now: Time,
+        Work {
+            from: node,
+            traffic,
+            message,
+        }: Work,
+    ) {
+        self.begin(now);
+        match self.gate.is_open() {
+            true => self.route(ReplyTo { node, traffic }, message.body),
+            false => self.hold_message(ReplyTo { node, traffic }, message.body),
+        }
+        self.finish();
+    }
+
+    /// Ends the session with a peer, which then says again whatever still matters. Call it if any of its work was dropped.
+    pub fn hang_up(&mut self, now: Time, peer: NodeId) {
+        self.begin(now);
+        self.local.peers.hang_up(peer);
+        self.finish();
+    }
+
+    /// Says whether there was one.
+    fn take_frame(&mut self) -> bool {
+        let Some(delivery) = self.local.peers.channel.take(self.local.now) else {
+            return false;
+        };
+        let from = delivery.from;
+        let traffic = match delivery.track {
+            Track::Quick => Traffic::Request,
+            Track::Bulk => Traffic::Bulk,
+            Track::Background => Traffic::Background,
+        };
+        for item in delivery.items().filter_map(Item::decode) {
+            match item {
+                Item::Started => self.background.hear_of_start(&mut self.local),
+                Item::State(state) => {
+                    // What it said under its last state must not be read under this one.
+                    if self
+                        .local
+                        .peers
+                        .run(from)
+                        .is_some_and(|run| run != state.run)
+                    {
+                        self.work.retain(|it| !it.message.body.is_reply());
+                    }
+                    self.local.peers.take_state(from, state)
+                }
+                Item::Serve(item) => {
+                    let message = Message::new(Body::Serve(item));
+                    self.work.push_back(Work {
+                        from,
+                        traffic,
+                        message,
+                    })
+                }
+            }
+        }
+        true
+    }
+
     pub(super) fn receive_packet(&mut self, from: NodeId, packet: Packet) {
         let (local, way) = (&mut self.local, packet.way());
-        let round_trip = match local.channel.receive(local.now, from, packet) {
+        let round_trip = match local.peers.channel.receive(local.now, from, packet) {
             Ok(round_trip) => round_trip,
             Err(Reverted) => return self.found_reverted(from),
         };
-        self.follow_channel();
+        local.peers.note_packet(from, round_trip.is_some());
+        local.peers.follow_channel();
         if let Some(took) = round_trip {
-            let local = &mut self.local;
             (local.detector).received(from, local.view.dc_of(from), true, local.now);
             if way == Way::Datagram {
-                local.detector.answered_by_datagram(from);
                 local.detector.timed(from, Wait::Network, took, local.now);
-            }
-            chains::answered(local, from, took);
-        }
-        while let Some(delivery) = self.local.channel.take(self.local.now) {
-            for item in delivery.items().filter_map(Item::decode) {
-                match item {
-                    Item::Started => self.background.hear_of_start(&mut self.local),
-                }
             }
         }
     }
 
     pub(super) fn flush_channel(&mut self) {
         let local = &mut self.local;
-        if local.channel.next_flush().is_some_and(|at| at <= local.now) {
+        if local
+            .peers
+            .channel
+            .next_flush()
+            .is_some_and(|at| at <= local.now)
+        {
             let emit = |to, packet: Packet| {
                 if packet.wants_answer() {
                     local.detector.asked(to, local.view.dc_of(to), local.now);
@@ -47,20 +127,11 @@ impl Node {
                     message: Message::new(packet),
                 });
             };
-            (local.channel).flush(local.now, || local.entropy.u64(..), emit);
-            self.follow_channel();
+            (local.peers.channel).flush(local.now, || local.entropy.u64(..), emit);
+            local.peers.follow_channel();
         }
-        if let Some(at) = self.local.channel.next_flush() {
-            self.next_tick = (self.next_tick).min(self.local.real_now + (at - self.local.now));
-        }
-    }
-
-    fn follow_channel(&mut self) {
-        while let Some((peer, event)) = self.local.channel.poll_event() {
-            match event {
-                Event::Acknowledged | Event::Ended => chains::follow(&mut self.local, peer),
-                Event::Judged(_) => {}
-            }
+        if let Some(at) = local.peers.channel.next_flush() {
+            self.next_tick = (self.next_tick).min(local.real_now + (at - local.now));
         }
     }
 }

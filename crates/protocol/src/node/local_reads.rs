@@ -1,10 +1,9 @@
-//! Keeping a read until the node's [timekeeper] has answered, so that it can use a lease.
+//! Keeping a read until the node's [timekeeper](crate::leases::timekeeper) has answered, so that it can use a lease.
 
 use cartwheel_ring::Key;
 
 use super::{Held, Node};
 use crate::Time;
-use crate::leases::timekeeper;
 use crate::timing::leases::AWAIT_TIME_FOR;
 
 /// Further reads go by quorum.
@@ -19,10 +18,10 @@ pub(super) struct TimedRead {
 }
 
 impl Node {
-    pub(super) fn must_ask_time_for(&self, key: &Key) -> bool {
+    pub(super) fn must_ask_time_for(&mut self, key: &Key) -> bool {
         !self.is_serving_timed_reads
             && self.timed_reads.len() < MAX_TIMED_READS
-            && self.local.must_ask_time_for(key)
+            && self.local.turn().must_ask_time_for(key)
     }
 
     pub(super) fn await_time(&mut self, event: Held) {
@@ -41,7 +40,6 @@ impl Node {
 
     /// Lets go of all that has had its answer, or has waited long enough.
     pub(super) fn serve_timed_events(&mut self) {
-        timekeeper::release_acknowledgements(&mut self.local);
         while let Some(next) = self.timed_reads.front().filter(|_| self.gate.is_open()) {
             let answer = self.local.leases.timekeeper.answer_to(next.question);
             let is_due = answer.is_some() || self.local.real_now - next.came >= AWAIT_TIME_FOR;

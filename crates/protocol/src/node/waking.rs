@@ -11,8 +11,9 @@ use crate::coordinator::Coordinator;
 use crate::identity::{Claim, Envelope, Finding, Gate, Judgement, Verdict, WakeCheck};
 use crate::local::ReplyTo;
 use crate::membership::random_members;
-use crate::message::{Body, GossipMessage, ReplicaRequest, WakeMessage};
+use crate::message::{Body, GossipMessage, WakeMessage};
 use crate::parked::Parked;
+use crate::serve::{self, ToReplica};
 use crate::timing::identity::LONG_PAUSE;
 use crate::{Destination, Message, Output, Refusal, Reply, Request, Ticket, Time, Traffic};
 
@@ -34,9 +35,10 @@ impl Node {
         };
         // Even if no member heard from it, a node that ran cut off may have shown its dots to a client.
         self.local.draw_new_identifiers(seed);
-        self.coordinator.forget_allocations();
+        self.serve.forget_actors();
         // As a witness, it may have forgotten steps that it acknowledged.
-        self.local.channel.reset();
+        (self.local.peers).reset(self.local.detector.unreachable(self.local.now));
+        self.work.clear();
         if finding == Finding::LongPause {
             self.local.contacts.note_long_pause(self.local.real_now);
         } else {
@@ -48,6 +50,7 @@ impl Node {
         if finding == Finding::Reverted {
             self.refuse_requests_under_way();
         }
+        self.ask_who_holds();
         self.open_gate();
         self.finish();
     }
@@ -74,10 +77,10 @@ impl Node {
             },
             _ => Refusal::Unavailable,
         };
+        let must_ask_time =
+            matches!(&request, Request::Read(read) if self.must_ask_time_for(&read.key));
         match self.gate {
-            Gate::Open if matches!(&request, Request::Read(read) if self.must_ask_time_for(&read.key)) => {
-                self.await_time(Held::Request(ticket, request))
-            }
+            Gate::Open if must_ask_time => self.await_time(Held::Request(ticket, request)),
             Gate::Open => {
                 self.local.unanswered.insert(ticket, refusal);
                 self.coordinator.start(&mut self.local, ticket, request);
@@ -150,6 +153,8 @@ impl Node {
     pub(super) fn hold_message(&mut self, from: ReplyTo, body: Body) {
         if self.held.len() < MAX_HELD_EVENTS {
             self.held.push(Held::Message(from, body));
+        } else if matches!(body, Body::Serve(_)) {
+            self.local.peers.hang_up(from.node);
         }
     }
 
@@ -157,7 +162,10 @@ impl Node {
         self.local.late_check.is_some()
             && matches!(
                 body,
-                Body::Request(ReplicaRequest::Read { .. } | ReplicaRequest::List(_))
+                Body::Serve(serve::Item::Request(
+                    _,
+                    serve::Request::Replica(ToReplica::Ask(_) | ToReplica::List(_))
+                ))
             )
     }
 
@@ -283,6 +291,8 @@ impl Node {
         let is_long = paused_for >= LONG_PAUSE;
         if is_long {
             self.gossip.reopen_inquest(&self.local);
+        } else if paused_for >= LONG_PAUSE / 2 {
+            self.ask_who_holds();
         }
         match &self.gate {
             Gate::Open | Gate::Contesting(_) if is_long => {
@@ -469,6 +479,7 @@ impl Node {
 
     fn refuse_requests_under_way(&mut self) {
         self.coordinator = Coordinator::default();
+        self.serve.forget_writes();
         self.local.drop_waiting_messages();
         self.parked = Parked::default();
         self.give_up_timed_reads();

@@ -28,6 +28,10 @@ pub(crate) struct PartitionStates {
 }
 
 impl PartitionStates {
+    pub fn everywhere_through(&self, _: Partition) -> Option<u64> {
+        None
+    }
+
     pub fn new(layout: &Layout) -> Self {
         let all = vec![PartitionState::default(); layout.partitions.into()];
         Self {

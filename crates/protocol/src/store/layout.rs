@@ -14,6 +14,7 @@
 //! 'o'                                          the incarnation that last used this disk
 //! 'q' generation:4 partition:2 node:8 sequence:8   dormant idempotency records, which that owner lacks
 //! 'r' partition:2 hash:12                      a row, behind its key if anything in it is live
+//! 's'                                          the partitions in which this node may hold short writes
 //! 't' partition:2                              this node's ownership of the partition
 //! 'u' partition:2 sequence:8                   idempotency records that are yet to be delivered
 //! 'v' partition:2 hash:12 dot:16               the value of one object version
@@ -48,6 +49,7 @@ pub const NEXT_SEQUENCE: &[u8] = b"n";
 pub const NAME: &[u8] = b"o";
 pub const DORMANT: u8 = b'q';
 pub const ROWS: u8 = b'r';
+pub const HELD_PARTITIONS: &[u8] = b"s";
 pub const TENURES: u8 = b't';
 pub const UNDELIVERED: u8 = b'u';
 pub const VALUES: u8 = b'v';

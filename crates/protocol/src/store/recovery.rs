@@ -130,6 +130,10 @@ impl Store {
             return Ok(stored);
         }
 
+        let held = self.staging.get(layout::HELD_PARTITIONS)?;
+        let held = held.and_then(|it| postcard::from_bytes::<crate::steps::Steps>(&it).ok());
+        let exists = |it: &Partition| it.0 < self.layout.partitions;
+        self.held_partitions = held.map(|it| it.partitions().filter(exists).collect());
         stored.founded = self.staging.get(layout::FOUNDED)?.is_some();
         let partitions = self.layout.partitions;
         self.staging.scan_all(layout::TENURES, |entry, value| {

@@ -307,6 +307,11 @@ impl WriteBuffer {
         }
     }
 
+    pub fn latest_batch(&self) -> u64 {
+        self.awaited_batch()
+            .unwrap_or(self.number.saturating_sub(1))
+    }
+
     pub fn is_durable(&self, batch: u64) -> bool {
         batch + u64::from(self.in_flight.is_some()) < self.number
     }

@@ -59,6 +59,7 @@ impl Cluster {
         let process = machine.process.as_mut().expect("it is running");
         match event {
             Event::Arrival(arrival) => self.receive(arrival.packet),
+            Event::Work(work) => self.drive(host, |node, now| node.work(now, *work)),
             Event::Request(ticket, request) => {
                 self.drive(host, |node, now| node.request(now, ticket, *request))
             }
@@ -89,7 +90,7 @@ impl Cluster {
         let mut has_left = false;
         let mut is_replaced = false;
         let mut is_readmitted = false;
-        while let Some(output) = self.node_mut(host).poll_output() {
+        while let Some(output) = self.next_output(host, now) {
             match output {
                 Output::Send {
                     to,
@@ -145,6 +146,24 @@ impl Cluster {
             self.agenda.schedule(wanted, (host, Event::Tick));
         }
         result
+    }
+
+    /// Has the node do the work that has come, unless a story holds it, and then takes an output.
+    fn next_output(&mut self, host: Host, now: Time) -> Option<Output> {
+        while let Some(work) = self.node_mut(host).take_work(now) {
+            if let Some(work) = self.intercept_work(host, work) {
+                let from = self.hosts.get(&work.from);
+                trace!(
+                    self,
+                    "{} => {} {:.600}",
+                    from.map_or("?", |it| self.name(*it)),
+                    self.name(host),
+                    format!("{:?}", work.message)
+                );
+                self.node_mut(host).work(now, work);
+            }
+        }
+        self.node_mut(host).poll_output()
     }
 
     fn node_mut(&mut self, host: Host) -> &mut Node {
@@ -258,6 +277,7 @@ impl Cluster {
             format!("{message:?}")
         );
         self.charge(to, 0, bytes.len());
+        self.script.note_sender(to, sender, from);
         if receiver.is_some() {
             self.note_heard(to, from, sent);
         }

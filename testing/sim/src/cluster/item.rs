@@ -20,6 +20,8 @@ pub struct Item {
     pub(super) layout: Rc<Layout>,
     /// What it travels in, once it has been held.
     pub(super) packet: Option<Rc<Packet>>,
+    /// The same for work that has come on the channel, with its number among all that has been held.
+    pub(super) work: Option<(usize, Rc<cartwheel_protocol::Work>)>,
     pub(super) expectations: Option<Expectations>,
 }
 
@@ -35,6 +37,8 @@ macro_rules! questions {
 
 impl Item {
     questions! {
+        saves_at_home => SavesAtHome,
+        reports_saved => ReportsSaved,
         carries_write => CarriesWrite,
         confirms_disk => ConfirmsDisk,
         declines => Declines,

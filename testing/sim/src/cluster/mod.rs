@@ -153,6 +153,8 @@ impl Default for Shape {
 enum Event {
     Arrival(Arrival),
     Request(Ticket, Box<Request>),
+    /// Work that a story had held.
+    Work(Box<cartwheel_protocol::Work>),
     Tick,
     Synced {
         mount: u32,

@@ -1,6 +1,9 @@
 //! What a story does to traffic: it holds it back, counts it, watches it or changes it.
 //!
 //! Stories see [`Item`]s, and the network carries [`Packet`]s. [`Cluster::intercept`] is the one place where the two meet.
+//!
+//! Reads and writes are [`Work`] on the channel, where a held packet would hold all that follows it. So a story sees work as its
+//! receiver takes it, in [`Cluster::intercept_work`]. To the sender, a node whose work is held answers and is slow.
 
 use std::cell::Cell;
 use std::panic::Location;
@@ -10,6 +13,8 @@ use cartwheel_protocol::{Kind, KindSent, Message};
 
 use super::expectations::{Expectations, Place, Sought};
 use super::{Arrival, Cluster, Event, Host, Item, Packet};
+use cartwheel_protocol::Work;
+use cartwheel_ring::NodeId;
 
 const RULE: Sought = Sought::Other("this rule");
 
@@ -27,9 +32,13 @@ pub(super) struct Script {
     /// With its entry in the history.
     holding: Option<(Rule, usize)>,
     held: Vec<Item>,
+    /// The receiver and the sender of all the work that has been held, until it is delivered.
+    undelivered: Vec<Option<(Host, NodeId)>>,
     watchers: Vec<Watcher>,
     tamper: Option<Tamper>,
     expectations: Expectations,
+    /// The machine that each receiver last heard under each name, while any story watches.
+    senders: std::collections::BTreeMap<(Host, NodeId), Host>,
 }
 
 /// The items that a rule has picked so far.
@@ -54,6 +63,12 @@ impl Rule {
 }
 
 impl Script {
+    pub fn note_sender(&mut self, to: Host, name: NodeId, from: Host) {
+        if self.holding.is_some() || !self.watchers.is_empty() {
+            self.senders.insert((to, name), from);
+        }
+    }
+
     pub fn is_tampering(&self) -> bool {
         self.tamper.is_some()
     }
@@ -97,6 +112,7 @@ impl Cluster {
         let fault = self.script.holding.take().map(|(_, fault)| fault);
         let fault = fault.unwrap_or_else(|| self.begin_trouble_everywhere());
         self.script.holding = Some((rule, fault));
+        self.lose_taken_work();
     }
 
     pub fn held(&self) -> &[Item] {
@@ -113,8 +129,35 @@ impl Cluster {
         let over = self.script.holding.take();
         self.end_fault(over.map(|(_, fault)| fault));
         let mut held = self.take_held();
-        held.dedup_by_key(|item| item.packet.as_ref().map(Rc::as_ptr));
+        held.dedup_by_key(|it| {
+            (
+                it.packet.as_ref().map(Rc::as_ptr),
+                it.work.as_ref().map(|(number, _)| *number),
+            )
+        });
         held.into_iter().for_each(|item| self.deliver(item));
+        self.lose_taken_work();
+    }
+
+    /// The channel loses nothing but with its session.
+    fn lose_taken_work(&mut self) {
+        let Script {
+            held, undelivered, ..
+        } = &mut self.script;
+        let held = std::collections::BTreeSet::from_iter(
+            held.iter().filter_map(|it| Some(it.work.as_ref()?.0)),
+        );
+        let taken = undelivered
+            .iter_mut()
+            .enumerate()
+            .filter(|(number, _)| !held.contains(number));
+        for (host, peer) in
+            std::collections::BTreeSet::from_iter(taken.filter_map(|(_, it)| it.take()))
+        {
+            if self.machines[host].process.is_some() {
+                self.drive(host, |node, now| node.hang_up(now, peer));
+            }
+        }
     }
 
     /// Delivers an item that was held, with the rest of its packet: at once, through any cut.
@@ -124,6 +167,12 @@ impl Cluster {
 
     /// The same, to a machine that it may not have been sent to.
     pub fn deliver_to(&mut self, to: Host, item: Item) {
+        if let Some((number, work)) = item.work {
+            if let Some(it) = self.script.undelivered.get_mut(number) {
+                *it = None;
+            }
+            return self.handle(to, Event::Work(Rc::unwrap_or_clone(work).into()));
+        }
         let packet = Rc::unwrap_or_clone(item.packet.expect("the item was held"));
         self.deliver_packet(Packet { to, ..packet });
     }
@@ -168,6 +217,40 @@ impl Cluster {
         self.script.tamper = Some(Box::new(tamper));
     }
 
+    /// Shows the story work that a node is about to do. Returns it, unless the story holds it.
+    pub(super) fn intercept_work(&mut self, to: Host, work: Work) -> Option<Work> {
+        let script = &mut self.script;
+        let is_watched = script.holding.is_some() || !script.watchers.is_empty();
+        let Some(&from) = script.senders.get(&(to, work.from)).filter(|_| is_watched) else {
+            return Some(work);
+        };
+        let mut item = Item {
+            from,
+            to,
+            traffic: work.traffic,
+            message: Rc::new(work.message.clone()),
+            layout: self.layout.clone(),
+            packet: None,
+            work: None,
+            expectations: Some(script.expectations.clone()),
+        };
+        script.watchers.iter_mut().for_each(|watch| watch(&item));
+        if !(script.holding.as_ref()).is_some_and(|(rule, _)| rule.picks(&item)) {
+            return Some(work);
+        }
+        script.undelivered.push(Some((to, work.from)));
+        item.work = Some((script.undelivered.len() - 1, Rc::new(work)));
+        trace!(
+            self,
+            "{} => {} held: {}",
+            self.name(from),
+            self.name(to),
+            item.kind()
+        );
+        self.script.held.push(item);
+        None
+    }
+
     /// Shows the story the `messages` of a packet that is being sent. Returns the packet, unless the story holds it.
     pub(super) fn intercept<'m>(
         &mut self,
@@ -187,6 +270,7 @@ impl Cluster {
                 message: Rc::new(message.clone()),
                 layout: self.layout.clone(),
                 packet: None,
+                work: None,
                 expectations: Some(script.expectations.clone()),
             };
             script.watchers.iter_mut().for_each(|watch| watch(&item));

@@ -45,7 +45,7 @@ impl Cast {
 pub const STORIES: [Story; 3] = [
     Story {
         name: "dots come too late, are returned, and are allocated again",
-        watches: &[Kind::Allocate, Kind::Allocated, Kind::Cancel, Kind::Store],
+        watches: &[Kind::Number, Kind::Dots, Kind::Decline, Kind::Store],
         watches_if_any: &[],
         scene: |cluster, cast| {
             cluster.pause(cast.owner);

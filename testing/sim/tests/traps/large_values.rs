@@ -202,7 +202,7 @@ fn copies_of_a_middling_page_do_not_pile_up_on_a_slow_stream() {
         ..Read::default()
     });
     let pages = cluster.count(|item| item.answers_read());
-    let notes = cluster.count(|item| item.is(Kind::AlreadySent));
+    let notes = cluster.count(|item| item.is(Kind::Answer));
     let reads: Vec<_> = (0..4)
         .map(|_| cluster.submit(reader, &key, read.clone()))
         .collect();

@@ -69,7 +69,9 @@ fn slow() -> SlowLink {
 
 fn marks(cluster: &Cluster) -> usize {
     let nodes = cluster.hosts().filter_map(|host| cluster.node(host));
-    nodes.map(|node| node.status().marks).sum()
+    nodes
+        .map(|node| node.status().partitions_with_holders)
+        .sum()
 }
 
 #[test]
@@ -315,7 +317,7 @@ fn more_keys_than_a_partition_has_marks_for_are_all_found() {
     }
     cluster.hold(|item| item.may_bring_rows());
     heal(&mut cluster);
-    assert!(cluster.node(b).unwrap().status().marks <= 257);
+    assert!(cluster.node(b).unwrap().status().partitions_with_holders <= 257);
     for key in &keys {
         assert_eq!(cluster.shows(b, key), "1 mug");
     }
@@ -548,7 +550,7 @@ fn marks_are_sent_to_an_owner_that_catches_up_and_not_back_to_the_voters() {
         }
     });
     cluster.run_for(seconds(20));
-    assert!(cluster.node(new).unwrap().status().marks >= 100);
+    assert!(cluster.node(new).unwrap().status().partitions_with_holders >= 100);
     let is_needless = cluster
         .held()
         .iter()
@@ -784,7 +786,7 @@ fn founders() -> Cluster {
 
 #[test]
 fn marks_do_not_go_round_for_as_long_as_rings_differ() {
-    let sent = |cluster: &Cluster| cluster.sent(Kind::Mark).messages;
+    let sent = |cluster: &Cluster| cluster.sent(Kind::Channel).messages;
     let mut cluster = founders();
     cluster.hold(|item| item.carries_news_of_members());
     for host in cluster.hosts() {

@@ -1,15 +1,14 @@
 //! The read quorum of Dynamo (section 4.5): when a read is answered, and whether the answer is degraded.
 //!
 //! These are the only rules for that. They are functions of counts and durations, and the parent module does what they say.
-//! Time alone refuses nothing: a read waits for every replica that may be only slow. Redis's own reads wait less long for one that is down.
+//! Time alone refuses nothing: a read waits for every replica that may be only slow. Redis's own reads wait for none that is silent.
 
 use std::time::Duration;
 
 use crate::Refusal;
 use crate::membership::Backing;
-use crate::timing::read::{
-    DEGRADE_AFTER, READINESS_PATIENCE, SLOW_REPLY_PATIENCE, STOCK_PATIENCE, TOKEN_PATIENCE,
-};
+use crate::serve::Outlook;
+use crate::timing::read::{DEGRADE_AFTER, READINESS_PATIENCE, SLOW_REPLY_PATIENCE, TOKEN_PATIENCE};
 
 /// Where a read stands.
 #[derive(Debug, Clone, Copy, Default)]
@@ -42,20 +41,12 @@ pub(crate) struct Tally {
     pub has_tokens: bool,
     /// A holder of degraded writes has yet to be heard, or an owner in its place.
     pub awaits_holders: bool,
-    /// A holder cannot be heard, and any owner may have the other copy of a write that it holds.
-    pub wants_every_owner: bool,
+
     /// The read has a use for one more node's clock or note, if that can be had soon.
     pub wants_witness: bool,
-    /// A replica that is not down has yet to reply to the latest question.
-    pub expects_reply: bool,
-    /// One of those has never replied, or not in a round that the read needs.
-    pub expects_first_reply: bool,
-    /// How old the read was when it first asked the last of them. Each is given the same time.
-    pub age_at_question: Duration,
-    /// A replica has never replied, and has not been given up on.
-    pub may_get_reply: bool,
-    /// If it is down, there are signs that it is only behind a queue.
-    pub may_be_only_slow: bool,
+    pub outlook: Outlook,
+    /// It has its votes, and the panel has been asked.
+    pub awaits_backing: bool,
 }
 
 /// What to tell the client.
@@ -116,7 +107,7 @@ fn has_quorum(tally: &Tally) -> bool {
 
 /// How many owners should have voted, or be about to. A token's write may be on any of them.
 pub(crate) fn owners_wanted(tally: &Tally) -> usize {
-    if tally.wants_every_owner || (has_votes(tally) && (!tally.has_tokens || tally.wants_witness)) {
+    if has_votes(tally) && (!tally.has_tokens || tally.wants_witness) {
         tally.owners
     } else {
         votes_needed(tally)
@@ -128,34 +119,25 @@ pub(crate) fn can_degrade(tally: &Tally) -> bool {
 }
 
 pub(crate) fn verdict(tally: &Tally) -> Verdict {
+    let expects_reply = tally.outlook.expects_reply || tally.awaits_backing;
+    let expects_news = tally.outlook.expects_first_reply || tally.awaits_backing;
     if has_quorum(tally) {
-        let awaits_witness =
-            tally.wants_witness && tally.expects_reply && tally.age < DEGRADE_AFTER;
+        let awaits_witness = tally.wants_witness && expects_reply && tally.age < DEGRADE_AFTER;
         return if awaits_witness {
             Verdict::Wait
         } else {
             Verdict::Answer
         };
     }
-    let awaits_the_silent = tally.may_be_only_slow && !tally.takes_any_copy;
-    let is_as_good_as_it_gets = !(tally.expects_reply || awaits_the_silent)
-        && (tally.has_tokens || tally.age >= TOKEN_PATIENCE);
-    let patience = if tally.expects_first_reply || awaits_the_silent {
-        tally.age_at_question + SLOW_REPLY_PATIENCE
-    } else {
-        DEGRADE_AFTER
-    };
-    if can_degrade(tally) && (is_as_good_as_it_gets || tally.age >= patience) {
+    let is_as_good_as_it_gets = !expects_news && (tally.has_tokens || tally.age >= TOKEN_PATIENCE);
+    if can_degrade(tally) && (is_as_good_as_it_gets || tally.age >= SLOW_REPLY_PATIENCE) {
         return Verdict::Degraded;
     }
-    // A read that takes any copy has a write waiting behind it, and that is promised in time.
-    let is_out_of_time = tally.takes_any_copy && tally.age >= DEGRADE_AFTER;
-    // A stock Redis client that times out may send its whole pipeline again, adds and all.
-    let is_out_of_time = is_out_of_time || (tally.trusts_clocks && tally.age >= STOCK_PATIENCE);
-    if tally.expects_reply
-        || (tally.may_get_reply && !is_out_of_time)
-        || tally.age < READINESS_PATIENCE
-    {
+    // A read that takes any copy has a write waiting behind it, and that is promised in time. And a stock Redis client that
+    // times out may send its whole pipeline again, adds and all.
+    let awaits_the_silent =
+        tally.outlook.may_get_reply && !(tally.takes_any_copy || tally.trusts_clocks);
+    if expects_news || awaits_the_silent || tally.age < READINESS_PATIENCE {
         Verdict::Wait
     } else if tally.takes_any_copy {
         Verdict::AnyCopy

@@ -13,33 +13,27 @@
 //! A read that cannot finish all this is degraded. A degraded read takes the same two steps among the replicas that
 //! have answered it, since one of those may have a twin's record. It cannot count on a majority, so it shares recent records too.
 
-use std::time::Duration;
-
 use cartwheel_causal::Row;
 use cartwheel_ring::{NodeId, Space};
 use smallvec::SmallVec;
 
-use super::{ReadRepairs, Reading};
-use crate::backoff::Backoff;
-use crate::budget::Purpose;
-use crate::health::Wait;
+use super::{ReadRepairs, Reading, unwanted};
 use crate::idempotency::{self, IdempotencyRecord};
 use crate::local::Local;
-use crate::membership::probe;
-use crate::message::{ReplicaRequest, Shared, Size};
 use crate::readiness::Readiness;
+use crate::serve::{
+    self, Duty, Life, Peers, Request, Shared, Standing, Tag, ToReplica, Waiter, Wake,
+};
 use crate::store::{MAX_RECENT_CARRIED, Page, Parcel};
 use crate::timing::read::{
-    ASK_AGAIN_AFTER, DEGRADE_AFTER, LONGEST_RESEND_PAUSE, READINESS_PATIENCE, RECHECK,
-    SHARING_PATIENCE, SLOW_REPLY_PATIENCE, STOCK_PATIENCE,
+    DEGRADE_AFTER, READINESS_PATIENCE, SHARING_PATIENCE, SLOW_REPLY_PATIENCE,
 };
-use crate::timing::write::MICROS_PER_BYTE;
-use crate::timing::{ACKNOWLEDGEMENT_LIFE, BUDGET_PAUSE};
-use crate::{Found, Refusal, Time, Traffic};
+use crate::timing::serve::ASK_AGAIN_AFTER;
+use crate::{Found, Refusal, Time};
 
 /// One request, to several nodes, of which some number must do as it asks.
 pub(super) struct Round {
-    request: ReplicaRequest,
+    request: ToReplica,
     /// Of the request or its reply, whichever is larger.
     bytes: usize,
     began: Time,
@@ -51,11 +45,11 @@ pub(super) struct Round {
 struct Awaited {
     node: NodeId,
     /// What it is sent in place of the round's request, and the size of that.
-    shorter: Option<(ReplicaRequest, usize)>,
-    tries: u32,
-    due: Time,
-    /// It has replied, and cannot do it just now.
-    is_unable: bool,
+    shorter: Option<(ToReplica, usize)>,
+    /// Its life when it was asked.
+    asked: Option<Life>,
+    /// It has replied that it cannot do it just now, and is left alone until then.
+    rests_until: Option<Time>,
 }
 
 /// What a read has learnt from its second round.
@@ -92,13 +86,14 @@ impl Reading {
         &mut self,
         local: &mut Local,
         repairs: &mut ReadRepairs,
+        wake: &mut Wake,
     ) -> Option<Result<Found, Refusal>> {
         if self.sharing.is_degraded {
-            return self.conclude_degraded(local, repairs);
+            return self.conclude_degraded(local, repairs, wake);
         }
         let round = match self.sharing.round.take() {
             Some(round) if round.needed > 0 => Some(round),
-            Some(ref round) if let ReplicaRequest::Share { parcel, .. } = &round.request => {
+            Some(ref round) if let ToReplica::Share(parcel) = &round.request => {
                 self.sharing.shared = Some(parcel.records.clone());
                 None
             }
@@ -112,12 +107,12 @@ impl Reading {
             local.counters.reads_not_shared += 1;
             return match self.read.strict {
                 true => Some(Err(Refusal::OnlyDegraded)),
-                false => self.conclude_degraded(local, repairs),
+                false => self.conclude_degraded(local, repairs, wake),
             };
         }
-        round.send_due(local, self);
+        round.send_due(&mut local.peers, self.poll.waiter(), local.now);
         self.sharing.round = Some(round);
-        self.wake = local.now + RECHECK;
+        wake.by(local.now + ASK_AGAIN_AFTER);
         None
     }
 
@@ -126,26 +121,27 @@ impl Reading {
         &mut self,
         local: &mut Local,
         repairs: &mut ReadRepairs,
+        wake: &mut Wake,
     ) -> Option<Result<Found, Refusal>> {
         self.sharing.is_degraded = true;
         let round = match self.sharing.round.take() {
             Some(round) if self.is_worth_waiting_for(local, &round) => Some(round),
-            Some(round) if matches!(round.request, ReplicaRequest::Share { .. }) => None,
+            Some(round) if matches!(round.request, ToReplica::Share(_)) => None,
             Some(_) => self.round_among_answerers(local),
             None => (self.reread_answerers(local)).or_else(|| self.round_among_answerers(local)),
         };
         let Some(mut round) = round.filter(|it| !it.awaited.is_empty()) else {
             return Some(Ok(self.finish(local, repairs, true)));
         };
-        round.send_due(local, self);
+        round.send_due(&mut local.peers, self.poll.waiter(), local.now);
         self.sharing.round = Some(round);
-        self.wake = local.now + RECHECK;
+        wake.by(local.now + ASK_AGAIN_AFTER);
         None
     }
 
     /// For a degraded read. One that takes any copy has a write waiting behind it.
     fn is_worth_waiting_for(&self, local: &Local, round: &Round) -> bool {
-        let is_hopeful = |it: &Awaited| !it.is_unable && !local.is_down(it.node);
+        let is_hopeful = |it: &Awaited| it.is_prompt(&local.peers);
         let patience = match !self.read.or_any_copy && round.awaited.iter().any(is_hopeful) {
             true => DEGRADE_AFTER,
             false => SHARING_PATIENCE,
@@ -181,11 +177,10 @@ impl Reading {
         // One that has hidden some twice has too many.
         let nodes = hiding.iter().map(|it| it.node);
         let nodes = nodes.filter(|node| !self.sharing.reread.contains(node));
-        let request = ReplicaRequest::Reread {
-            id: self.id,
+        let request = ToReplica::Reread {
             key: self.read.key.clone(),
             page: self.read.page.from,
-            unwanted: self.unwanted(),
+            unwanted: unwanted(&self.read, &self.known_dead),
             common: common.clone(),
         };
         Some(Round::new(local, request, bytes, nodes, hiding.len()))
@@ -207,8 +202,8 @@ impl Reading {
             records,
             ..Parcel::bare(self.read.key.clone(), Row::default().encode().into())
         };
-        let (id, bytes, needed) = (self.id, parcel.bytes(), nodes.len());
-        let request = ReplicaRequest::Share { id, parcel };
+        let (bytes, needed) = (parcel.bytes(), nodes.len());
+        let request = ToReplica::Share(parcel);
         Some(Box::new(Round::new(
             local,
             request,
@@ -220,13 +215,11 @@ impl Reading {
 
     /// As in the first round, a read waits for nodes that are only slow, and a strict one for any that may be.
     fn must_give_up(&self, local: &Local, round: &Round) -> bool {
-        let age = local.now - self.began;
-        let waits_for_the_silent =
-            self.read.strict && !(self.read.trusts_clocks && age >= STOCK_PATIENCE);
+        let waits_for_the_silent = self.read.strict && !self.read.trusts_clocks;
         let is_hopeful = |it: &&Awaited| {
-            local.may_yet_answer(it.node)
-                && (waits_for_the_silent || !local.is_down(it.node))
-                && (!it.is_unable || local.now - round.began < READINESS_PATIENCE)
+            local.peers.may_yet_serve(it.node)
+                && (waits_for_the_silent || local.peers.link(it.node) != Standing::Silent)
+                && (it.rests_until.is_none() || local.now - round.began < READINESS_PATIENCE)
         };
         round.awaited.iter().filter(is_hopeful).count() < round.needed
             || (!self.read.strict && local.now - round.began >= SLOW_REPLY_PATIENCE)
@@ -238,7 +231,7 @@ impl Reading {
             return None;
         }
         let (merged, shown) = (self.merged.clone()?, self.shown());
-        let majority = self.owners.len() / 2 + 1;
+        let majority = self.poll.owners.len() / 2 + 1;
         let voters = || shown.iter().filter(|it| it.votes);
         let common = seen_by(majority, voters().map(|it| it.row.seen()));
 
@@ -271,8 +264,8 @@ impl Reading {
         };
         let holders = SmallVec::<[_; 3]>::from_iter(voters().filter(has_it_all).map(|it| it.node));
         let wanted = match records.is_empty() {
-            true => w.min(self.owners.len()),
-            false => majority.max(w.min(self.owners.len())),
+            true => w.min(self.poll.owners.len()),
+            false => majority.max(w.min(self.poll.owners.len())),
         };
         let row = if is_in_part {
             &*merged
@@ -286,28 +279,29 @@ impl Reading {
             recent: each_once(recent),
             ..Parcel::bare(self.read.key.clone(), row.encode().into())
         };
-        let (id, bytes) = (self.id, parcel.bytes());
-        let others = self.owners.iter().filter(|it| !holders.contains(it));
+        let bytes = parcel.bytes();
+        let others = self.poll.owners.iter().filter(|it| !holders.contains(it));
         local.counters.reads_shared += 1;
         let mut round = Round::new(
             local,
-            ReplicaRequest::Share { id, parcel },
+            ToReplica::Share(parcel),
             bytes,
             others.copied(),
             wanted.saturating_sub(holders.len()).max(1),
         );
         if is_in_part {
-            round.shorten(local, &merged, voters());
+            round.shorten(&merged, voters());
         }
         Some(round)
     }
 
     fn shown(&self) -> SmallVec<[Shown<'_>; 3]> {
-        let shown = self.asked.iter().filter_map(|asked| {
+        let shown = self.answered.iter().filter_map(|asked| {
             let page = &self.copies[asked.copy.or(asked.hints)?];
             Some(Shown {
                 node: asked.node,
-                votes: asked.readiness == Readiness::Quorum && self.owners.contains(&asked.node),
+                votes: self.poll.readiness(asked.node) == Readiness::Quorum
+                    && self.poll.owners.contains(&asked.node),
                 is_hint: asked.copy.is_none(),
                 page,
                 row: Row::decode(&page.row).ok()?,
@@ -352,44 +346,61 @@ impl Reading {
         recent
     }
 
-    pub fn reread(&mut self, local: &Local, from: NodeId, page: Option<Page>) {
-        let is_reread = |it: &&mut Box<Round>| matches!(it.request, ReplicaRequest::Reread { .. });
-        let Some(round) = self.sharing.round.as_mut().filter(is_reread) else {
+    pub(super) fn hear_in_sharing(
+        &mut self,
+        local: &Local,
+        from: NodeId,
+        tag: u16,
+        reply: serve::Reply,
+    ) {
+        let Some(round) = self.sharing.round.as_mut().filter(|it| it.tag() == tag) else {
             return;
         };
-        let copy = page.and_then(|page| Some((Row::decode(&page.row).ok()?, page)));
-        if round.replied(local, from, copy.is_some())
-            && let Some((row, page)) = copy
-            && self.make_room_for(&page)
-        {
-            self.merged = Some(self.merged.take().unwrap_or_default().merge(&row).into());
-            let asked = self.asked.iter_mut().filter(|asked| asked.node == from);
-            for asked in asked {
-                match asked.copy {
-                    Some(_) => asked.copy = Some(self.copies.len()),
-                    None => asked.hints = Some(self.copies.len()),
+        match reply {
+            serve::Reply::Shared(Shared { owners, aliases }) => {
+                // An owner that does not vote may still lack the records of its predecessor.
+                let counts = self.sharing.is_degraded || owners == Some(self.poll.owners.digest());
+                round.replied(local.now, from, counts);
+                self.sharing.aliases = self.sharing.aliases.merge(&aliases);
+            }
+            serve::Reply::Reread(page) if let Ok(row) = Row::decode(&page.row) => {
+                if round.replied(local.now, from, true) && self.make_room_for(&page) {
+                    self.reread(from, &row, page);
                 }
             }
-            self.copies.push(page);
-            self.sharing.reread.push(from);
+            _ => _ = round.replied(local.now, from, false),
         }
     }
 
-    pub fn shared(&mut self, local: &Local, from: NodeId, Shared { owners, aliases }: Shared) {
-        let is_share = |it: &&mut Box<Round>| matches!(it.request, ReplicaRequest::Share { .. });
-        if let Some(round) = self.sharing.round.as_mut().filter(is_share) {
-            // An owner that does not vote may still lack the records of its predecessor.
-            let counts = self.sharing.is_degraded || owners == Some(self.owners.digest());
-            round.replied(local, from, counts);
-            self.sharing.aliases = self.sharing.aliases.merge(&aliases);
+    fn reread(&mut self, from: NodeId, row: &Row, page: Page) {
+        self.merged = Some(self.merged.take().unwrap_or_default().merge(row).into());
+        for answered in self.answered.iter_mut().filter(|it| it.node == from) {
+            match answered.copy {
+                Some(_) => answered.copy = Some(self.copies.len()),
+                None => answered.hints = Some(self.copies.len()),
+            }
         }
+        self.copies.push(page);
+        self.sharing.reread.push(from);
+    }
+
+    pub(super) fn end_sharing(&self, peers: &mut Peers) {
+        for awaited in self.sharing.round.iter().flat_map(|it| &it.awaited) {
+            peers.stop_waiting(awaited.node, self.poll.waiter());
+        }
+    }
+}
+
+impl Awaited {
+    fn is_prompt(&self, peers: &Peers) -> bool {
+        self.rests_until.is_none() && peers.standing(self.node, Duty::Reading) == Standing::Prompt
     }
 }
 
 impl Round {
     fn new(
         local: &Local,
-        request: ReplicaRequest,
+        request: ToReplica,
         bytes: usize,
         nodes: impl Iterator<Item = NodeId>,
         needed: usize,
@@ -397,9 +408,8 @@ impl Round {
         let awaited = nodes.map(|node| Awaited {
             node,
             shorter: None,
-            tries: 0,
-            due: local.now,
-            is_unable: false,
+            asked: None,
+            rests_until: None,
         });
         Self {
             request,
@@ -410,17 +420,16 @@ impl Round {
         }
     }
 
-    /// Leaves out of a `Share` what each of the `voters` has shown. If they are enough, the other owners are only a hedge.
-    fn shorten<'a>(
-        &mut self,
-        local: &Local,
-        merged: &Row,
-        voters: impl Iterator<Item = &'a Shown<'a>>,
-    ) {
-        let ReplicaRequest::Share { id, parcel } = &self.request else {
+    /// Tells its replies from those of the read's other rounds.
+    fn tag(&self) -> u16 {
+        u16::MAX - u16::from(matches!(self.request, ToReplica::Share(_)))
+    }
+
+    /// Leaves out of a `Share` what each of the `voters` has shown.
+    fn shorten<'a>(&mut self, merged: &Row, voters: impl Iterator<Item = &'a Shown<'a>>) {
+        let ToReplica::Share(parcel) = &self.request else {
             return;
         };
-        let (mut shortened, mut patience) = (0, Duration::ZERO);
         for shown in voters {
             let Some(it) = self.awaited.iter_mut().find(|it| it.node == shown.node) else {
                 continue;
@@ -433,20 +442,13 @@ impl Round {
                     merged.beyond(&shown.row).encode().into(),
                 )
             };
-            let (id, bytes) = (*id, parcel.bytes());
-            it.shorter = Some((ReplicaRequest::Share { id, parcel }, bytes));
-            shortened += 1;
-            patience = patience.max(local.detector.timeout(it.node, Wait::Network));
-        }
-        if shortened >= self.needed {
-            for it in self.awaited.iter_mut().filter(|it| it.shorter.is_none()) {
-                (it.tries, it.due) = (1, local.now + patience);
-            }
+            let bytes = parcel.bytes();
+            it.shorter = Some((ToReplica::Share(parcel), bytes));
         }
     }
 
     /// Says whether the reply counts.
-    fn replied(&mut self, local: &Local, from: NodeId, is_able: bool) -> bool {
+    fn replied(&mut self, now: Time, from: NodeId, is_able: bool) -> bool {
         let Some(place) = self.awaited.iter().position(|it| it.node == from) else {
             return false;
         };
@@ -454,46 +456,48 @@ impl Round {
             self.awaited.remove(place);
             self.needed = self.needed.saturating_sub(1);
         } else {
-            self.awaited[place].is_unable = true;
-            self.awaited[place].due = local.now + ASK_AGAIN_AFTER;
+            let it = &mut self.awaited[place];
+            (it.asked, it.shorter, it.rests_until) = (None, None, Some(now + ASK_AGAIN_AFTER));
         }
         is_able
     }
 
-    fn send_due(&mut self, local: &mut Local, reading: &Reading) {
-        let now = local.now;
-        for it in self.awaited.iter_mut().filter(|it| now >= it.due) {
-            // By then an owner could have restarted, lost what it showed from memory, and come to vote again.
+    /// While enough of those that need only a part are prompt, the others are not sent the whole.
+    fn send_due(&mut self, peers: &mut Peers, waiter: Waiter, now: Time) {
+        let tag = Tag {
+            id: waiter.id,
+            round: self.tag(),
+        };
+        for it in &mut self.awaited {
+            // It may have lost what it showed.
+            if it
+                .asked
+                .take_if(|life| *life != peers.life(it.node))
+                .is_some()
+            {
+                it.shorter = None;
+            }
+        }
+        let parts = self
+            .awaited
+            .iter()
+            .filter(|it| it.shorter.is_some() && it.is_prompt(peers));
+        let do_parts_suffice = parts.count() >= self.needed;
+        for it in &mut self.awaited {
+            let is_due = it.asked.is_none()
+                && it.rests_until.is_none_or(|until| now >= until)
+                && (it.shorter.is_some() || !do_parts_suffice)
+                && peers.link(it.node) != Standing::Silent;
             let (request, bytes) = match &it.shorter {
-                Some((request, bytes))
-                    if local.real_now - reading.really_began < ACKNOWLEDGEMENT_LIFE =>
-                {
-                    (request, *bytes)
-                }
-                _ => (&self.request, self.bytes),
+                Some((request, bytes)) => (request, *bytes),
+                None => (&self.request, self.bytes),
             };
-            let size = Size::of(bytes);
-            it.due = now + BUDGET_PAUSE;
-            if local.is_down(it.node) {
-                probe(local, it.node);
-            } else if it.tries == 0 || local.pay_for_resend(it.node, reading.id, Purpose::Retry) {
-                let to_send = Duration::from_micros((bytes * MICROS_PER_BYTE) as u64);
-                let pauses = Backoff {
-                    first: 2 * local.detector.timeout(it.node, Wait::Network) + to_send,
-                    doublings: if size == Size::Large { 16 } else { 6 },
-                };
-                // Copies that piled up in a slow stream would come so late that they were all refused. So a further try is
-                // a hedge, which a stream that is behind drops. What is too large for that waits ever longer.
-                it.due = match size {
-                    Size::Small => now + pauses.pause(it.tries).min(LONGEST_RESEND_PAUSE),
-                    _ => now + pauses.pause(it.tries + 2),
-                };
-                let traffic = match size {
-                    Size::Small | Size::Medium if it.tries > 0 => Traffic::Hedge,
-                    _ => size.traffic(),
-                };
-                it.tries += 1;
-                local.ask(it.node, traffic, request.clone());
+            if is_due
+                && peers.request(it.node, tag, waiter, bytes, || {
+                    Request::Replica(request.clone())
+                })
+            {
+                it.asked = Some(peers.life(it.node));
             }
         }
     }

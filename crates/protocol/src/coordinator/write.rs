@@ -1,0 +1,316 @@
+//! A write at its entry: it gets an offer of dots from the key's home, makes the delta, and has a home save that.
+//!
+//! The writers of a batch share the offer and the delta. One that turns out to have a twin goes round
+//! again, before it is answered. One whose cart may be full leaves the batch for [`size_check`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cartwheel_ring::NodeId;
+use smallvec::SmallVec;
+
+use super::convoy::Convoy;
+use super::recount::Recount;
+use super::size_check::{self, Doubted, SizeCheck};
+use super::writers::{self, Destination, Writer};
+use super::{Desk, Progress, Unwanted};
+use crate::local::Local;
+use crate::message::Id;
+use crate::serve::{self, Done, Errand, Grant, Number, Offer, Save, Tag, Voter};
+use crate::timing::serve::{OWNERS_PATIENCE, PROBE_PAUSE};
+use crate::timing::write::REFUSE_AFTER;
+use crate::{Laggards, Refusal, Reply, expiry};
+
+pub(super) struct Writing {
+    convoy: Convoy<Destination, Writer>,
+    errand: Errand,
+    /// Once every writer has its dots, with the size of the delta.
+    save: Option<(Save, usize)>,
+    /// The most copies that a home has told of.
+    confirmed: usize,
+}
+
+impl Writing {
+    pub fn new(local: &Local, id: Id, mut convoy: Convoy<Destination, Writer>) -> Self {
+        let escorts = Vec::from_iter(convoy.riders.iter_mut().filter_map(|it| it.escort.take()));
+        convoy.riders.extend(escorts.into_iter().map(|it| *it));
+        let errand = Errand::new(
+            id,
+            convoy.since,
+            local.partition_of(&convoy.route.key),
+            convoy.route.w,
+        );
+        Self {
+            convoy,
+            errand,
+            save: None,
+            confirmed: 0,
+        }
+    }
+
+    pub fn hear(
+        &mut self,
+        local: &mut Local,
+        desk: &mut Desk,
+        home: NodeId,
+        tag: Tag,
+        reply: serve::Reply,
+    ) -> Progress {
+        match reply {
+            serve::Reply::Offer(offer) if self.can_use(&offer.grants) => {
+                if self.errand.take_offer(home, tag) {
+                    self.take(local, desk, home, offer);
+                }
+            }
+            serve::Reply::Offer(_) if self.save.is_some() => {}
+            serve::Reply::Done(done) if self.save.is_some() => {
+                (self.errand).end(&mut local.peers, Some((home, tag)), done.twins.is_empty());
+                desk.write_convoys.arrived(local.now, &self.convoy);
+                self.answer(local, desk, *done);
+                return Progress::Done;
+            }
+            serve::Reply::Stranded { copies } => {
+                self.confirmed = self.confirmed.max(copies);
+                self.errand.turned_down(home, tag);
+            }
+            _ => self.errand.turned_down(home, tag),
+        }
+        self.advance(local, desk)
+    }
+
+    pub fn advance(&mut self, local: &mut Local, desk: &mut Desk) -> Progress {
+        let only = self.required_owner(local, desk);
+        let Convoy {
+            route,
+            riders,
+            since,
+            ..
+        } = &self.convoy;
+        if riders.is_empty() {
+            return self.end(local, desk);
+        }
+        let waiting = || riders.iter().filter(|writer| writer.needs_dots());
+        if waiting().next().is_some() {
+            let ask = || Number {
+                key: route.key.clone(),
+                writes: waiting().map(Writer::wanted).collect(),
+                with_dead: waiting().any(Writer::has_context),
+            };
+            let bytes = waiting().map(Writer::bytes_wanted).sum();
+            (self.errand).number(&mut local.turn(), &mut desk.wake, only, bytes, ask);
+        } else {
+            let (save, bytes) = self.save.get_or_insert_with(|| {
+                let delta = writers::pack(local, &route.key, riders);
+                let (bytes, reported) = (delta.bytes(), writers::fields_to_report(riders));
+                (
+                    Save {
+                        delta,
+                        w: route.w,
+                        reported,
+                        waited: Duration::ZERO,
+                    },
+                    bytes,
+                )
+            });
+            (self.errand).save(&mut local.turn(), &mut desk.wake, *bytes, save);
+        }
+
+        let age = local.now - *since;
+        desk.wake
+            .by(local.now + OWNERS_PATIENCE.saturating_sub(age).max(PROBE_PAUSE));
+        let in_reach = local
+            .view
+            .present()
+            .iter()
+            .filter(|it| local.peers.may_yet_serve(**it));
+        if age < REFUSE_AFTER || in_reach.take(route.w).count() == route.w {
+            return Progress::UnderWay;
+        }
+        let refusal = Refusal::Unconfirmed {
+            confirmed: self.confirmed,
+            w: route.w,
+        };
+        for writer in riders {
+            local.counters.refused_writes += 1;
+            local.reply(writer.ticket, Reply::Refused(refusal));
+        }
+        self.end(local, desk)
+    }
+
+    /// The owner that a size check must hear from. One that cannot answer in time is passed over.
+    fn required_owner(&mut self, local: &mut Local, desk: &mut Desk) -> Option<NodeId> {
+        while self.save.is_none()
+            && let Some(first) = self.convoy.riders.first().filter(|it| it.needs_dots())
+            && let SizeCheck::AskingOwners {
+                ref owners,
+                deadline,
+                ..
+            } = first.size_check
+        {
+            if local.now < deadline
+                && local.peers.may_yet_serve(owners[0])
+                && !self.errand.is_turned_down()
+            {
+                desk.wake.by(deadline);
+                return Some(owners[0]);
+            }
+            self.errand.end(&mut local.peers, None, false);
+            size_check::go_on_without_owner(local, &mut self.convoy.riders);
+        }
+        None
+    }
+
+    /// Whether an offer has what each writer that is waiting for dots asked for.
+    fn can_use(&self, grants: &[Grant]) -> bool {
+        let waiting = || {
+            self.convoy
+                .riders
+                .iter()
+                .filter(|writer| writer.needs_dots())
+        };
+        let fits = |(writer, grant): (&Writer, &Grant)| match grant {
+            Grant::Dots(allocation) => writer.can_use(allocation),
+            Grant::KeyReused => true,
+            Grant::MayBeFull(fullness) => Some(fullness.total()) > writer.checked_up_to(),
+        };
+        !grants.is_empty() && grants.len() == waiting().count() && waiting().zip(grants).all(fits)
+    }
+
+    /// Gives each writer its dots, out of an offer that it [can use](Self::can_use).
+    fn take(
+        &mut self,
+        local: &mut Local,
+        desk: &mut Desk,
+        issuer: NodeId,
+        Offer { grants, dead }: Offer,
+    ) {
+        let issuers_dead = (!dead.is_empty()).then(|| Arc::new(dead.dead()));
+        let mut grants = grants.into_iter();
+        let mut doubted = None;
+        for mut writer in std::mem::take(&mut self.convoy.riders) {
+            match writer.needs_dots().then(|| grants.next()).flatten() {
+                Some(Grant::Dots(allocation)) => {
+                    let riders = &self.convoy.riders;
+                    let with = |ticket| riders.iter().find(|it| it.ticket == ticket);
+                    if let Some(escorted) = writer.escorts.and_then(with) {
+                        expiry::cover(&mut writer.plan, &escorted.made());
+                    }
+                    writer.take_dots(allocation, issuers_dead.clone());
+                    self.convoy.riders.push(writer);
+                }
+                Some(Grant::KeyReused) => {
+                    local.counters.refused_writes += 1;
+                    local.reply(writer.ticket, Reply::Refused(Refusal::IdempotencyKeyReused));
+                }
+                Some(Grant::MayBeFull(fullness)) => {
+                    let batch = doubted.get_or_insert_with(|| Doubted {
+                        destination: self.convoy.route.clone(),
+                        writers: SmallVec::new(),
+                        since: self.convoy.since,
+                        issuer,
+                        fullness,
+                    });
+                    batch.writers.push(writer);
+                }
+                None => self.convoy.riders.push(writer),
+            }
+        }
+        if let Some(batch) = doubted {
+            desk.size_checks.add(batch);
+        }
+    }
+
+    /// Ends the write if all of its clients have gone, and it has yet to leave or has stalled. One that has left may still
+    /// appear, like a refused one.
+    pub fn abandon(&mut self, local: &mut Local, desk: &mut Desk, unwanted: Unwanted) -> Progress {
+        // An escort is wanted for as long as its writer is.
+        let is_wanted = |it: &Writer| !unwanted.includes(it.escorts.or(Some(it.ticket)));
+        // Dots that it has asked for would be a gap for good.
+        let may_leave_a_gap = self.save.is_none() && !unwanted.is_full;
+        let must_go_on =
+            self.errand.has_left() && (may_leave_a_gap || !self.convoy.is_stalled(local.now));
+        if must_go_on || self.convoy.riders.iter().any(is_wanted) {
+            return Progress::UnderWay;
+        }
+        self.convoy
+            .riders
+            .iter()
+            .for_each(|writer| local.abandon(writer.ticket));
+        self.end(local, desk)
+    }
+
+    fn end(&mut self, local: &mut Local, desk: &mut Desk) -> Progress {
+        self.errand.end(&mut local.peers, None, false);
+        desk.write_convoys.arrived(local.now, &self.convoy);
+        Progress::Done
+    }
+
+    /// Tells each writer that it is saved, unless it has a twin.
+    fn answer(&mut self, local: &mut Local, desk: &mut Desk, done: Done) {
+        let Done {
+            is_short,
+            voters,
+            has_passed_an_owner,
+            findings,
+            twins,
+        } = done;
+        let convoy = &mut self.convoy;
+        let owners = local.owners_of(&convoy.route.key);
+        let degraded = is_short || (convoy.route.w > 1 && local.has_lost_most(&owners));
+        let has_usual_w = convoy.route.w >= local.settings.w;
+        local.counters.shared_writes += convoy.riders.len() as u64 - 1;
+        desk.looks.date(local, convoy, degraded || !has_usual_w);
+
+        let has_reported = |node| voters.iter().any(|it: &Voter| it.node == node);
+        let mut holders = local
+            .peers
+            .holders
+            .of(local.partition_of(&convoy.route.key))
+            .iter();
+        let may_miss_a_holder = !local.peers.has_heard_all()
+            || holders.any(|it| {
+                !has_reported(it.node) && it.backer.is_none_or(|it| !voters.contains(&it))
+            });
+        let known = findings.known.map(Arc::new);
+        let may_lack_units = (has_usual_w && degraded) || known.is_none();
+        let is_disputed = known
+            .as_ref()
+            .is_some_and(|it| !it.covers(&findings.objections));
+        let is_in_doubt =
+            may_miss_a_holder || (may_lack_units && (is_disputed || has_passed_an_owner));
+        let laggards = Laggards::new(owners.iter().copied().filter(|it| !has_reported(*it)));
+
+        let (mut again, mut adds) = (SmallVec::new(), Vec::new());
+        for mut writer in convoy.riders.drain(..) {
+            writer.doubt_dead(&findings.not_dead);
+            if writer.meet_twins(&twins, degraded) {
+                local.counters.twins_stored_again += 1;
+                again.push(writer);
+                continue;
+            }
+            let (ticket, wants_report) = (writer.ticket, writer.report);
+            let saved = writer.saved(known.as_ref(), degraded, has_usual_w, laggards.clone());
+            local.counters.writes += 1;
+            local.counters.degraded_writes += u64::from(saved.degraded);
+            if is_in_doubt && wants_report {
+                adds.push((ticket, saved));
+            } else {
+                local.reply(ticket, Reply::Saved(saved));
+            }
+        }
+        if !adds.is_empty() {
+            desk.recounts.arriving.push(Recount {
+                objections: findings.objections,
+                key: convoy.route.key.clone(),
+                known: adds
+                    .iter()
+                    .fold(known.unwrap_or_default(), |known, (_, add)| {
+                        known.merge(&add.delta).into()
+                    }),
+                adds,
+                since: convoy.since,
+            });
+        }
+        (desk.write_convoys).send_again(local.now, &convoy.route, convoy.since, again);
+    }
+}

@@ -1,0 +1,263 @@
+//! Which home a write is with.
+//!
+//! A write goes to its home twice: for an offer of dots, and with its delta. Every node that numbers a key's writes adds
+//! an actor to its row for good, so all entries turn to the same few, in the same [order](super::route):
+//!
+//! 1. The first prompt owner. A write leaves one that is late only for one that has answered since.
+//! 2. A stand-in, once the owners are all silent or have had [`OWNERS_PATIENCE`].
+//! 3. Any other member, once those are all silent.
+//!
+//! Only the offer that was last asked for is taken, so two runs from one memory snapshot take the same. The delta is then
+//! the same at every home, and whichever saves it first will do.
+
+use cartwheel_ring::{NodeId, Partition};
+use smallvec::SmallVec;
+
+use super::peers::Life;
+use super::route::Route;
+use super::{Duty, Item, Number, Outcome, Peers, Request, Save, Standing, Tag, Turn, Waiter, Wake};
+use crate::Time;
+use crate::message::Id;
+use crate::timing::serve::{LATE_ANSWER, OWNERS_PATIENCE, PROBE_PAUSE};
+
+pub(crate) struct Errand {
+    waiter: Waiter,
+    partition: Partition,
+    w: usize,
+    visits: SmallVec<[Visit; 2]>,
+    /// The home whose offer was taken, and its tag.
+    taken: Option<(NodeId, Tag)>,
+    /// When a home was first sent anything. Waiting for credit before that is the entry's own delay.
+    began: Option<Time>,
+    rounds: u16,
+    blocked_at: Option<NodeId>,
+}
+
+/// One request to one home.
+#[derive(Clone, Copy)]
+struct Visit {
+    home: NodeId,
+    life: Life,
+    tag: Tag,
+    is_save: bool,
+    sent: Time,
+    is_turned_down: bool,
+}
+
+impl Errand {
+    pub fn new(id: Id, since: Time, partition: Partition, w: usize) -> Self {
+        Self {
+            waiter: Waiter {
+                since,
+                id,
+                is_at_home: false,
+            },
+            partition,
+            w,
+            visits: SmallVec::new(),
+            taken: None,
+            began: None,
+            rounds: 0,
+            blocked_at: None,
+        }
+    }
+
+    pub fn has_left(&self) -> bool {
+        self.began.is_some()
+    }
+
+    /// Asks a home for dots, unless the write is to wait for the last. With `only`, no other home will do.
+    pub fn number(
+        &mut self,
+        turn: &mut Turn,
+        wake: &mut Wake,
+        only: Option<NodeId>,
+        bytes: usize,
+        ask: impl FnOnce() -> Number,
+    ) {
+        let home = match only {
+            Some(only) => self.visit_to(turn.peers, only).is_none().then_some(only),
+            None => self.next_home(turn, wake, Duty::Numbering),
+        };
+        if let Some(home) = home {
+            self.visit(turn, home, bytes, || Request::Number(ask()));
+        }
+    }
+
+    /// Whether this is the offer that the write waits for. If so, it is taken.
+    pub fn take_offer(&mut self, home: NodeId, tag: Tag) -> bool {
+        let last = self.visits.last().filter(|_| self.taken.is_none());
+        let is_awaited = last.is_some_and(|it| (it.home, it.tag) == (home, tag));
+        if is_awaited {
+            self.taken = Some((home, tag));
+        }
+        is_awaited
+    }
+
+    /// Sends the delta to a home, unless the write is to wait for those that have it.
+    pub fn save(&mut self, turn: &mut Turn, wake: &mut Wake, bytes: usize, save: &Save) {
+        let is_first = self.visits.iter().all(|it| !it.is_save);
+        let issuer = self.taken.map(|(home, _)| home);
+        let issuer = issuer.filter(|it| is_first && turn.peers.link(*it) != Standing::Silent);
+        if let Some(home) = issuer.or_else(|| self.next_home(turn, wake, Duty::Untimed)) {
+            let waited = self.began.map(|began| turn.now - began).unwrap_or_default();
+            let request = || {
+                Request::Save(Box::new(Save {
+                    waited,
+                    ..save.clone()
+                }))
+            };
+            self.visit(turn, home, bytes, request);
+            if turn.peers.link(home) != Standing::Prompt {
+                wake.by(turn.now);
+            }
+        }
+    }
+
+    pub fn turned_down(&mut self, home: NodeId, tag: Tag) {
+        let visits = self.visits.iter_mut().rev();
+        for visit in visits.filter(|it| (it.home, it.tag) == (home, tag)).take(1) {
+            visit.is_turned_down = true;
+        }
+    }
+
+    pub fn is_turned_down(&self) -> bool {
+        self.visits.last().is_some_and(|it| it.is_turned_down)
+    }
+
+    /// Lets go of every home but the one that has saved the write, if one has. `has_own_dots` says that no twin shares any.
+    pub fn end(&mut self, peers: &mut Peers, saver: Option<(NodeId, Tag)>, has_own_dots: bool) {
+        if let Some(home) = self.blocked_at.take() {
+            peers.stop_waiting(home, self.waiter);
+        }
+        self.visits.dedup_by_key(|it| it.tag);
+        for Visit {
+            home, tag, life, ..
+        } in self.visits.drain(..)
+        {
+            if saver == Some((home, tag)) || life != peers.life(home) {
+                continue;
+            }
+            let outcome = match saver.filter(|_| has_own_dots) {
+                None => Outcome::Unknown,
+                Some(_) if self.taken == Some((home, tag)) => Outcome::SavedWithOffer,
+                Some(_) => Outcome::SavedWithOtherDots,
+            };
+            peers.cancel(home, tag, &[Duty::Numbering, Duty::Untimed]);
+            peers.send(home, Item::Decline(tag, outcome));
+        }
+    }
+
+    fn visit(
+        &mut self,
+        turn: &mut Turn,
+        home: NodeId,
+        bytes: usize,
+        request: impl FnOnce() -> Request,
+    ) {
+        if let Some(home) = self.blocked_at.take() {
+            turn.peers.stop_waiting(home, self.waiter);
+        }
+        let offered = self.taken.filter(|(issuer, _)| *issuer == home);
+        let tag = offered.map_or(
+            Tag {
+                id: self.waiter.id,
+                round: self.rounds,
+            },
+            |(_, tag)| tag,
+        );
+        let mut is_save = false;
+        let request = || {
+            let request = request();
+            is_save = matches!(request, Request::Save(_));
+            request
+        };
+        // Dots that wait at an entry are a gap in the row.
+        if offered.is_some() && Peers::is_small(bytes) {
+            turn.peers.follow_up(home, tag, request());
+        } else if !turn.peers.request(home, tag, self.waiter, bytes, request) {
+            self.blocked_at = Some(home);
+            return;
+        }
+        turn.counters.homes_left += u64::from(self.visits.last().is_some_and(|it| it.home != home));
+        self.rounds = self.rounds.wrapping_add(1);
+        self.began.get_or_insert(turn.now);
+        self.visits.retain(|it| it.life == turn.peers.life(it.home));
+        let (life, sent) = (turn.peers.life(home), turn.now);
+        self.visits.push(Visit {
+            home,
+            life,
+            tag,
+            is_save,
+            sent,
+            is_turned_down: false,
+        });
+    }
+
+    /// The last one that this home still remembers.
+    fn visit_to(&self, peers: &Peers, home: NodeId) -> Option<&Visit> {
+        (self.visits.iter()).rfind(|it| it.home == home && it.life == peers.life(home))
+    }
+
+    /// `None` if the write is to stay where it is.
+    fn next_home(&self, turn: &mut Turn, wake: &mut Wake, duty: Duty) -> Option<NodeId> {
+        let (is_save, me) = (duty != Duty::Numbering, turn.me);
+        let visit = |peers: &Peers, home| {
+            self.visit_to(peers, home)
+                .filter(|it| it.is_save == is_save)
+        };
+        let standing = |peers: &Peers, home| match visit(peers, home) {
+            Some(visit) if visit.is_turned_down => Standing::Silent,
+            _ => peers.standing(home, duty),
+        };
+        let last = self.visits.last().and_then(|it| visit(turn.peers, it.home));
+        let present =
+            last.filter(|it| it.home == me || standing(turn.peers, it.home) != Standing::Silent);
+        if present.is_some_and(|it| standing(turn.peers, it.home) == Standing::Prompt) {
+            return None;
+        }
+        let route = Route::of(turn, self.partition);
+        let is_better = |peers: &Peers, home| {
+            standing(peers, home) == Standing::Prompt
+                && visit(peers, home).is_none()
+                && present.is_none_or(|it| peers.has_answered_since(home, it.sent + LATE_ANSWER))
+        };
+        if let Some(&owner) = route.owners.iter().find(|it| is_better(turn.peers, **it)) {
+            return Some(owner);
+        }
+
+        route.look_ahead(turn, self.w);
+        wake.by(turn.now + PROBE_PAUSE);
+        let (peers, few) = (&*turn.peers, route.few());
+        let is_hopeful = |home: &NodeId| standing(peers, *home) != Standing::Silent;
+        let is_patient = self
+            .began
+            .is_none_or(|began| turn.now - began < OWNERS_PATIENCE);
+        let homes = match is_patient && route.owners.iter().any(is_hopeful) {
+            true => &route.owners,
+            false => &few,
+        };
+        let mut better = homes.iter().copied().find(|it| is_better(peers, *it));
+        let mut hopeful = homes
+            .iter()
+            .copied()
+            .filter(is_hopeful)
+            .min_by_key(|it| standing(peers, *it));
+        if hopeful.is_none() {
+            better = route.others().find(|it| is_better(peers, *it));
+            hopeful = Some(me);
+        } else if !is_patient && !is_save && visit(peers, me).is_none() {
+            // They all answer and none offers, so their disks are to blame. This node can number without its own.
+            let has_stalled = |it: &NodeId| {
+                !is_hopeful(it)
+                    || (peers.link(*it) == Standing::Prompt
+                        && standing(peers, *it) != Standing::Prompt)
+            };
+            better = better.or(few.iter().all(has_stalled).then_some(me));
+        }
+        // An earlier request for dots counts no longer, but a home that has the delta need not be sent it again.
+        let must_go =
+            |home: &NodeId| present.is_none() && !(is_save && visit(peers, *home).is_some());
+        better.or(hopeful.filter(must_go))
+    }
+}

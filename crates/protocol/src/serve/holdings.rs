@@ -1,0 +1,271 @@
+//! The partitions in which this node is a holder, and telling every member so.
+//!
+//! A node holds all the partitions of one set of owners together, since one fault makes short writes in them all. So an
+//! outage costs each node about three announcements, however many partitions and writes there are. Such an **episode**
+//! ends when every owner has on disk each short write that came in it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cartwheel_channel::{Fate, Position};
+use cartwheel_ring::{NodeId, Partition};
+
+use super::{Holding, Standing, State, Turn, Voter};
+use crate::item::Item;
+use crate::message::Id;
+use crate::steps::Steps;
+use crate::store::Digest;
+use crate::{Map, Time};
+
+/// Beyond this many they become one, with no backer.
+const MAX_EPISODES: usize = 64;
+
+/// Counts the changes to this node's state.
+pub(super) type Version = u64;
+
+#[derive(Default)]
+pub(super) struct Holdings {
+    /// The life of the disk, when it began, and whether the node has the use of it.
+    run: Option<(Id, bool)>,
+    run_began: Time,
+    episodes: Vec<Episode>,
+    /// When the node last let go of rows.
+    released: Map<Partition, Time>,
+    version: Version,
+    /// The version that peers are being sent, and the member list that says who they are.
+    published: (Version, Digest),
+    /// Every member has acknowledged this one, or is silent.
+    announced: Version,
+    /// The members that lack the published version.
+    untold: BTreeMap<NodeId, Telling>,
+}
+
+struct Episode {
+    /// The digest of the owners. Episodes from an earlier run, or of too many, have none.
+    owners: Option<u32>,
+    /// Sorted.
+    partitions: Vec<Partition>,
+    backer: Option<Voter>,
+    /// Those that may have short writes, each with the batch that has the last.
+    short: Map<Partition, u64>,
+    /// The first that tells of it, with its present backer.
+    version: Version,
+}
+
+struct Telling {
+    acknowledged: Version,
+    /// There is one at a time, so a silent member costs no more for each change.
+    under_way: Option<(Position, Version)>,
+}
+
+impl Holdings {
+    /// Says whether the disk has begun another life. The node then holds whatever that says.
+    pub fn follow_run(&mut self, turn: &mut Turn) -> bool {
+        if self.run.is_some_and(|(run, _)| run == turn.run) {
+            return false;
+        }
+        (self.run, self.run_began) = (Some((turn.run, turn.has_disk())), turn.now);
+        self.episodes.clear();
+        self.version += 1;
+        let noted = turn.store.held_partitions().map(<[_]>::to_vec);
+        // A disk with no note is an older release's, or has been salvaged.
+        let partitions =
+            noted.unwrap_or_else(|| turn.partitions.strays().iter().copied().collect());
+        self.hold_all(turn, partitions);
+        self.note_on_disk(turn);
+        self.publish(turn);
+        true
+    }
+
+    fn hold_all(&mut self, turn: &Turn, partitions: Vec<Partition>) {
+        let batch = turn.store.latest_batch();
+        self.episodes
+            .extend((!partitions.is_empty()).then(|| Episode {
+                owners: None,
+                short: partitions.iter().map(|it| (*it, batch)).collect(),
+                partitions,
+                backer: None,
+                version: self.version,
+            }));
+    }
+
+    /// The node has just merged a short write. That counts once the version that this gives [is announced](Self::is_announced).
+    pub fn hold(
+        &mut self,
+        turn: &mut Turn,
+        partition: Partition,
+        backer: Option<Voter>,
+    ) -> Version {
+        let ring = turn.view.ring();
+        let owners = ring.owners(partition).digest();
+        let suits = |it: &Episode| {
+            (it.owners == Some(owners) || it.backer.is_none())
+                && it.partitions.binary_search(&partition).is_ok()
+        };
+        let place = self.episodes.iter().position(suits).unwrap_or_else(|| {
+            self.version += 1;
+            turn.counters.episodes += 1;
+            let all = turn.settings.layout.all_partitions();
+            self.episodes.push(Episode {
+                owners: Some(owners),
+                partitions: all
+                    .filter(|it| ring.owners(*it).digest() == owners)
+                    .collect(),
+                backer,
+                short: Map::default(),
+                version: self.version,
+            });
+            if self.episodes.len() > MAX_EPISODES {
+                let all = self.all_partitions();
+                self.episodes.clear();
+                self.hold_all(turn, all);
+            }
+            self.note_on_disk(turn);
+            self.episodes.len() - 1
+        });
+        let episode = &mut self.episodes[place];
+        if episode.backer.take_if(|it| Some(*it) != backer).is_some() {
+            self.version += 1;
+            episode.version = self.version;
+        }
+        episode.short.insert(partition, turn.store.latest_batch());
+        episode.version
+    }
+
+    pub fn is_announced(&self, version: Version) -> bool {
+        version <= self.announced
+    }
+
+    pub fn note_release(&mut self, partition: Partition, now: Time) {
+        self.released.insert(partition, now);
+    }
+
+    /// How long ago the node may last have let go of rows in the partition.
+    pub fn undisturbed_for(&self, partition: Partition, now: Time) -> Duration {
+        now - self
+            .released
+            .get(&partition)
+            .map_or(self.run_began, |it| self.run_began.max(*it))
+    }
+
+    pub fn partitions(&self) -> usize {
+        self.all_partitions().len()
+    }
+
+    /// Ends the episodes that are over.
+    pub fn beat(&mut self, turn: &mut Turn) {
+        let before = self.episodes.len();
+        self.episodes.retain_mut(|episode| {
+            episode.short.retain(|partition, batch| {
+                match turn.partitions.of(*partition).is_owner {
+                    true => turn.partitions.everywhere_through(*partition) < Some(*batch),
+                    false => turn.partitions.strays().contains(partition),
+                }
+            });
+            !episode.short.is_empty()
+        });
+        if self.episodes.len() < before {
+            self.version += 1;
+            self.note_on_disk(turn);
+        }
+        let run = Some((turn.run, turn.has_disk()));
+        self.version += u64::from(std::mem::replace(&mut self.run, run) != run);
+    }
+
+    /// Sends the state to the members that lack it. Call it as a turn ends, so that all its changes go together.
+    pub fn announce(&mut self, turn: &mut Turn) {
+        if self.published != (self.version, turn.view.digest()) {
+            self.publish(turn);
+        }
+    }
+
+    fn publish(&mut self, turn: &mut Turn) {
+        let (earlier, _) =
+            std::mem::replace(&mut self.published, (self.version, turn.view.digest()));
+        let is_news = earlier != self.version;
+        if is_news {
+            let holding = |it: &Episode| Holding {
+                partitions: Steps::to(&it.partitions),
+                backer: it.backer,
+            };
+            let holdings = self.episodes.iter().map(holding).collect();
+            let state = State {
+                run: turn.run,
+                has_disk: turn.has_disk(),
+                holdings,
+            };
+            turn.peers
+                .channel
+                .set_state(Item::State(state.clone()).encode());
+            turn.peers.take_state(turn.me, state);
+        }
+        self.untold.retain(|node, _| turn.view.is_present(*node));
+        // Only the member list has changed otherwise, and a newcomer may lack the state.
+        if is_news || !self.episodes.is_empty() {
+            for &node in turn.view.present().iter().filter(|it| **it != turn.me) {
+                if is_news || !turn.peers.channel.has_sent_state(node) {
+                    let telling = Telling {
+                        acknowledged: earlier,
+                        under_way: None,
+                    };
+                    self.untold.entry(node).or_insert(telling);
+                }
+            }
+        }
+        self.follow_peers(turn, true);
+    }
+
+    /// Takes note of who has acknowledged the state, or has fallen silent.
+    pub fn follow_peers(&mut self, turn: &mut Turn, is_reviewing: bool) {
+        let (peers, version) = (&mut *turn.peers, self.published.0);
+        let mut due = peers.take_acknowledgers();
+        if is_reviewing {
+            due = self.untold.keys().copied().collect();
+        }
+        let mut has_changed = is_reviewing;
+        for node in due {
+            let Some(telling) = self.untold.get_mut(&node) else {
+                continue;
+            };
+            match telling
+                .under_way
+                .map(|(step, told)| (peers.channel.fate(step), told))
+            {
+                Some((Fate::Waiting, _)) => continue,
+                Some((Fate::Acknowledged, told)) => telling.acknowledged = told,
+                Some((Fate::Void, _)) | None => {}
+            }
+            has_changed = true;
+            if telling.acknowledged == version && telling.under_way.is_some() {
+                self.untold.remove(&node);
+            } else {
+                telling.under_way = Some((peers.channel.step(node), version));
+            }
+        }
+        if has_changed && self.announced < version {
+            let awaited = self
+                .untold
+                .iter()
+                .filter(|(node, _)| peers.link(**node) != Standing::Silent);
+            let mut lowest = version;
+            for (_, telling) in awaited {
+                lowest = lowest.min(telling.acknowledged);
+                if lowest <= self.announced {
+                    return;
+                }
+            }
+            self.announced = lowest;
+        }
+    }
+
+    fn all_partitions(&self) -> Vec<Partition> {
+        let mut all = Vec::from_iter(self.episodes.iter().flat_map(|it| &it.partitions).copied());
+        all.sort_unstable();
+        all.dedup();
+        all
+    }
+
+    fn note_on_disk(&self, turn: &mut Turn) {
+        turn.store.put_held_partitions(self.all_partitions());
+    }
+}

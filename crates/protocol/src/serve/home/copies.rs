@@ -1,0 +1,342 @@
+//! The nodes that one write is stored on, and when it is saved.
+//!
+//! A write is **full** when W voters of one ring have it on disk. Any other is **short**, and needs W copies whose nodes have
+//! told every member that they hold it. A write waits for voters that are only late. It becomes short when they cannot
+//! make it full, or have had [`PATIENCE`] while others are prompt.
+//!
+//! Lateness adds no copy. A stand-in gets one only in the place of a node that is silent or stuck, or for a write that is short.
+
+use cartwheel_ring::{NodeId, Owners};
+use smallvec::SmallVec;
+
+use crate::Time;
+use crate::serve::peers::Life;
+use crate::serve::route::Route;
+use crate::serve::{Acknowledgement, Duty, Keeping, Peers, Standing, Turn, Voter, Wake};
+use crate::timing::ACKNOWLEDGEMENT_LIFE;
+use crate::timing::leases::UNCONFIRMED_TERM;
+use crate::timing::serve::ASK_AGAIN_AFTER;
+
+pub(super) struct Copies {
+    pub w: usize,
+    pub owners: Owners,
+    /// The owners come first.
+    pub targets: SmallVec<[Target; 3]>,
+    /// When the first was sent, on the clock that counts pauses.
+    began: Time,
+    /// The home merged it as a voter, within [`ACKNOWLEDGEMENT_LIFE`]. A voter that confirms it and then loses its disk
+    /// gets it back from there before it votes again. Otherwise only confirmations that came as soon make it full.
+    is_kept: bool,
+    is_short: bool,
+}
+
+/// A node that has the write, or is to.
+pub(super) struct Target {
+    pub node: NodeId,
+    life: Life,
+    /// What it was last sent, and in which round.
+    pub sent: Option<(Keeping, u16)>,
+    /// It was unable, and is left alone until then.
+    pub rests_until: Option<Time>,
+    /// Its word that it has the write at least in memory, and when that came by the steady clock.
+    word: Option<(Acknowledgement, Time)>,
+    /// It is on its disk, and whether that was heard within [`ACKNOWLEDGEMENT_LIFE`].
+    stored: Option<bool>,
+    is_announced: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Saved {
+    Full,
+    Short,
+}
+
+impl Target {
+    fn new(peers: &Peers, node: NodeId) -> Self {
+        Self {
+            node,
+            life: peers.life(node),
+            sent: None,
+            rests_until: None,
+            word: None,
+            stored: None,
+            is_announced: false,
+        }
+    }
+
+    pub fn has_stored(&self) -> bool {
+        self.stored.is_some()
+    }
+
+    pub fn standing(&self, peers: &Peers) -> Standing {
+        let at_best = if self.rests_until.is_some() {
+            Standing::Stuck
+        } else {
+            Standing::Prompt
+        };
+        peers.standing(self.node, Duty::Storing).max(at_best)
+    }
+
+    fn is_in_prospect(&self, peers: &Peers) -> bool {
+        self.has_stored() || self.standing(peers) <= Standing::Late
+    }
+}
+
+impl Copies {
+    pub fn new(turn: &Turn, owners: Owners, w: usize) -> Self {
+        let targets = owners
+            .iter()
+            .map(|it| Target::new(turn.peers, *it))
+            .collect();
+        Self {
+            w,
+            owners,
+            targets,
+            began: turn.real_now,
+            is_kept: false,
+            is_short: false,
+        }
+    }
+
+    pub fn merged(&mut self, turn: &Turn, from: NodeId, word: Acknowledgement, is_on_disk: bool) {
+        let is_early = turn.real_now - self.began < ACKNOWLEDGEMENT_LIFE;
+        self.is_kept |= from == turn.me && is_early && self.is_from_voter(from, &word);
+        if let Some(target) = self.target_mut(from) {
+            target.stored = target.stored.or(is_on_disk.then_some(is_early));
+            target.word = Some((word, turn.steady_now));
+            target.rests_until = None;
+        }
+    }
+
+    pub fn announced(&mut self, from: NodeId, round: u16) {
+        if let Some(target) = self.target_mut(from) {
+            target.is_announced |= target.sent.is_some_and(|(_, sent)| sent == round);
+        }
+    }
+
+    pub fn unable(&mut self, from: NodeId, now: Time) {
+        if let Some(target) = self.target_mut(from) {
+            (target.sent, target.rests_until) = (None, Some(now + 4 * ASK_AGAIN_AFTER));
+        }
+    }
+
+    pub fn note_sent(&mut self, place: usize, keeping: Keeping, round: u16) {
+        let target = &mut self.targets[place];
+        (target.sent, target.is_announced) = (Some((keeping, round)), false);
+    }
+
+    pub fn is_from_voter(&self, from: NodeId, word: &Acknowledgement) -> bool {
+        word.owners == Some(self.owners.digest()) && self.owners.contains(&from)
+    }
+
+    /// Those that have it on disk.
+    pub fn voters(&self) -> impl Iterator<Item = Voter> {
+        self.voting().map(|(it, word)| Voter {
+            node: it.node,
+            run: word.run,
+        })
+    }
+
+    fn voting(&self) -> impl Iterator<Item = (&Target, &Acknowledgement)> {
+        let stored = self.targets.iter().filter(|it| it.has_stored());
+        let words = stored.filter_map(|it| Some((it, &it.word.as_ref()?.0)));
+        words.filter(|(it, word)| self.is_from_voter(it.node, word))
+    }
+
+    fn target_mut(&mut self, node: NodeId) -> Option<&mut Target> {
+        self.targets.iter_mut().find(|it| it.node == node)
+    }
+
+    fn target(&self, node: NodeId) -> Option<&Target> {
+        self.targets.iter().find(|it| it.node == node)
+    }
+
+    /// A node that has begun another life may have lost what it confirmed.
+    pub fn forget_past_lives(&mut self, peers: &Peers) {
+        for target in self
+            .targets
+            .iter_mut()
+            .filter(|it| it.life != peers.life(it.node))
+        {
+            *target = Target::new(peers, target.node);
+        }
+    }
+
+    /// An owner that is cut off cannot know that it has been removed or replaced. So one alone needs another's word.
+    fn votes_needed(&self) -> usize {
+        let is_in_doubt =
+            self.voting().next().is_some() && !self.voting().any(|(_, word)| word.is_vouched_for);
+        self.w.max(if is_in_doubt {
+            self.owners.len().min(2)
+        } else {
+            1
+        })
+    }
+
+    fn counts(&self, target: &Target) -> bool {
+        self.is_kept || target.stored == Some(true)
+    }
+
+    pub fn verdict(&self, turn: &Turn, wake: &mut Wake) -> Option<Saved> {
+        if self.voting().filter(|(it, _)| self.counts(it)).count() >= self.votes_needed() {
+            match self
+                .leases_that_lack_it()
+                .map(|(_, ends)| ends)
+                .max()
+                .filter(|ends| *ends > turn.steady_now)
+            {
+                Some(ends) => wake.by(turn.now + (ends - turn.steady_now)),
+                None => return Some(Saved::Full),
+            }
+        }
+        let keeping = self.keeping(turn);
+        let is_held = |it: &&Target| {
+            it.has_stored() && it.is_announced && it.sent.is_some_and(|(sent, _)| sent == keeping)
+        };
+        let is_backed = match keeping {
+            Keeping::Holding { backer: Some(_) } => {
+                self.target(turn.me).is_some_and(|it| it.word.is_some())
+            }
+            _ => true,
+        };
+        (self.is_short && is_backed && self.targets.iter().filter(is_held).count() >= self.w)
+            .then_some(Saved::Short)
+    }
+
+    /// Those who may answer a read without the write, on a voter's word, and by when their leases will have ended. A
+    /// lease serves no read of every owner, and a write to one node is promised to no other read.
+    fn leases_that_lack_it(&self) -> impl Iterator<Item = (NodeId, Time)> {
+        let words = self
+            .targets
+            .iter()
+            .filter_map(|it| it.word.as_ref().filter(|_| self.w > 1));
+        words.flat_map(move |(word, heard)| {
+            let run_of = |node| Some(self.target(node)?.word.as_ref()?.0.run);
+            let lacking = word
+                .lessees
+                .iter()
+                .filter(move |it| run_of(it.node) != Some(it.run));
+            lacking.map(|it| (it.node, *heard + it.ends_in.unwrap_or(UNCONFIRMED_TERM)))
+        })
+    }
+
+    /// What the nodes are to take on. The home backs them if it votes, unless its own copy is late.
+    pub fn keeping(&self, turn: &Turn) -> Keeping {
+        if !self.is_short {
+            return Keeping::Plain;
+        }
+        let backs = self.target(turn.me).is_some_and(|own| match &own.word {
+            Some((word, _)) => self.is_from_voter(turn.me, word),
+            None => own.standing(turn.peers) == Standing::Prompt,
+        });
+        Keeping::Holding {
+            backer: backs.then_some(Voter {
+                node: turn.me,
+                run: turn.run,
+            }),
+        }
+    }
+
+    /// Whether so many of the owners that may vote stand at least this well that they can make it full.
+    pub fn can_be_full(&self, turn: &Turn, at_worst: Standing) -> bool {
+        let is_early = turn.real_now - self.began < ACKNOWLEDGEMENT_LIFE;
+        let may_count = |it: &&Target| match &it.word {
+            Some((word, _)) if !self.is_from_voter(it.node, word) => false,
+            _ if it.has_stored() => self.counts(it),
+            _ => it.standing(turn.peers) <= at_worst && (self.is_kept || is_early),
+        };
+        self.targets[..self.owners.len()]
+            .iter()
+            .filter(may_count)
+            .count()
+            >= self.votes_needed()
+    }
+
+    /// Decides whether a write that is not saved yet is short, and adds the nodes that it then needs.
+    pub fn press(&mut self, turn: &Turn, is_overdue: bool) {
+        let peers = &*turn.peers;
+        for lessee in Vec::from_iter(self.leases_that_lack_it().map(|(node, _)| node)) {
+            self.add(
+                peers,
+                [lessee].into_iter().filter(|it| turn.view.is_present(*it)),
+                1,
+            );
+        }
+        if !is_overdue && !self.is_short && self.can_be_full(turn, Standing::Late) {
+            return;
+        }
+        let route = Route::through(turn, &self.owners);
+        let is_prompt = |node: &NodeId| match self.target(*node) {
+            Some(target) if target.has_stored() => {
+                target.is_announced || peers.link(*node) == Standing::Prompt
+            }
+            Some(target) => target.standing(peers) == Standing::Prompt,
+            None => peers.standing(*node, Duty::Storing) == Standing::Prompt,
+        };
+        let has_prompt_nodes = || route.all().filter(is_prompt).nth(self.w - 1).is_some();
+        let is_short =
+            self.is_short || !self.can_be_full(turn, Standing::Stuck) || has_prompt_nodes();
+        let missing = self
+            .w
+            .saturating_sub(self.targets.iter().filter(|it| is_prompt(&it.node)).count());
+        let is_new = |node: &NodeId| self.target(*node).is_none();
+        let needed = if is_short && is_overdue { missing } else { 0 };
+        let more = SmallVec::<[_; 3]>::from_iter(
+            route.others().filter(is_new).filter(is_prompt).take(needed),
+        );
+        self.is_short = is_short;
+        self.add(peers, more.into_iter(), needed);
+    }
+
+    pub fn needs_the_stuck(&self, peers: &Peers) -> bool {
+        !self.is_short
+            || self
+                .targets
+                .iter()
+                .filter(|it| it.is_in_prospect(peers))
+                .count()
+                < self.w
+    }
+
+    /// Adds a stand-in for each node that is silent or stuck. Says whether W nodes may yet have the write.
+    pub fn make_up_numbers(&mut self, turn: &Turn) -> bool {
+        let peers = &*turn.peers;
+        let in_prospect = self
+            .targets
+            .iter()
+            .filter(|it| it.is_in_prospect(peers))
+            .count();
+        let missing = self.owners.len().max(self.w).saturating_sub(in_prospect);
+        if missing == 0 {
+            return true;
+        }
+        let route = Route::through(turn, &self.owners);
+        let at_worst = |worst| {
+            route
+                .others()
+                .filter(move |it| peers.standing(*it, Duty::Storing) <= worst)
+        };
+        self.add(peers, at_worst(Standing::Late), missing);
+        let lacking = |copies: &Self| {
+            let may_store =
+                |it: &&Target| it.has_stored() || it.standing(peers) != Standing::Silent;
+            copies
+                .w
+                .saturating_sub(copies.targets.iter().filter(may_store).count())
+        };
+        self.add(peers, at_worst(Standing::Stuck), lacking(self));
+        lacking(self) == 0
+    }
+
+    fn add(&mut self, peers: &Peers, candidates: impl Iterator<Item = NodeId>, count: usize) {
+        let wanted = self.targets.len() + count;
+        for node in candidates.take_while(|_| count > 0) {
+            if self.target(node).is_none() {
+                self.targets.push(Target::new(peers, node));
+            }
+            if self.targets.len() == wanted {
+                break;
+            }
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Issuing dots, and never the same one twice.
+//!
+//! An owner's own row is its record of what it has issued. Dots that the row does not show, because their
+//! write is still on its way or never came, are **outstanding**, and the issuer remembers them here. So are
+//! all that a stand-in issues, since it is going to let go of its row. Whenever an issuer would have to
+//! forget a dot (it restarts, it gives up a partition, this table is full) it takes a new actor instead.
+//! Actors are per partition, so that giving one up costs only that partition's rows a new lane.
+//!
+//! An issuer cannot know that its machine was put back to a snapshot. [`witnesses`](super::witnesses) guards against that.
+
+use std::borrow::Cow;
+
+use cartwheel_causal::{Actor, Need, Row, Span};
+use cartwheel_ring::{Key, Partition};
+use smallvec::SmallVec;
+
+use crate::Map;
+
+/// When this many keys have outstanding dots, their actors are given up.
+const MAX_OUTSTANDING_KEYS: usize = 16_384;
+/// Beyond this many runs, only the last outstanding run of each lane is remembered. The rest serve only to
+/// tell which lines are busy.
+const MAX_OUTSTANDING_RUNS: usize = 256;
+
+/// A node's source of new dots.
+#[derive(Default)]
+pub(super) struct Issuer {
+    actors: Map<Partition, InUse>,
+    outstanding: Map<Key, (Partition, Row)>,
+}
+
+struct InUse {
+    actor: Actor,
+    /// Some of its dots are recorded only in rows.
+    relies_on_rows: bool,
+}
+
+impl Issuer {
+    /// One span for each need.
+    pub fn issue(
+        &mut self,
+        partition: Partition,
+        key: &Key,
+        row: &Row,
+        needs: &[&Need],
+        rng: &mut fastrand::Rng,
+    ) -> SmallVec<[Span; 1]> {
+        if needs.is_empty() {
+            return SmallVec::new();
+        }
+        let (_, outstanding) = self
+            .outstanding
+            .entry(key.clone())
+            .or_insert((partition, Row::default()));
+        // In order, so that a batch's adds to one line share a run.
+        let mut places = SmallVec::<[usize; 1]>::from_iter(0..needs.len());
+        places.sort_by_key(|place| needs[*place]);
+        let sorted = SmallVec::<[_; 1]>::from_iter(places.iter().map(|place| needs[*place]));
+        let known = match outstanding.is_empty() {
+            true => Cow::Borrowed(row),
+            false => Cow::Owned(row.merge(outstanding)),
+        };
+        let mut fresh = || InUse {
+            actor: Actor::from_random(rng.u64(..)),
+            relies_on_rows: false,
+        };
+        let in_use = self.actors.entry(partition).or_insert_with(&mut fresh);
+        let new_spans = loop {
+            match known.next_dots(in_use.actor, &sorted) {
+                Some(new_spans) => break new_spans,
+                None => *in_use = fresh(),
+            }
+        };
+        let mut spans =
+            SmallVec::<[(usize, Span); 1]>::from_iter(places.into_iter().zip(new_spans));
+        spans.sort_unstable_by_key(|(place, _)| *place);
+        let mut issued = SmallVec::<[Row; 2]>::from_iter([std::mem::take(outstanding)]);
+        issued.extend(
+            spans
+                .iter()
+                .map(|(place, span)| Row::issued_for(needs[*place], *span)),
+        );
+        let issued = Row::merge_all(&mut issued);
+        *outstanding = if issued.run_count() > MAX_OUTSTANDING_RUNS {
+            issued.tips()
+        } else {
+            issued
+        };
+        spans.into_iter().map(|(_, span)| span).collect()
+    }
+
+    pub fn has_outstanding(&self, key: &Key) -> bool {
+        self.outstanding.contains_key(key)
+    }
+
+    /// This node's copy of a key that it owns is `row`.
+    pub fn forget_shown(&mut self, key: &Key, row: &Row) {
+        if let Some((partition, outstanding)) = self.outstanding.get_mut(key) {
+            if let Some(in_use) = self.actors.get_mut(partition) {
+                in_use.relies_on_rows = true;
+            }
+            *outstanding = outstanding.past_tips_of(row);
+            if outstanding.is_empty() {
+                self.outstanding.remove(key);
+            }
+        }
+    }
+
+    /// This node has let go of rows in the partition. Says whether that cost an actor.
+    pub fn note_release(&mut self, partition: Partition) -> bool {
+        self.actors
+            .get(&partition)
+            .is_some_and(|it| it.relies_on_rows)
+            && self.actors.remove(&partition).is_some()
+    }
+
+    /// Empties the table if it is full, and returns how many actors that cost.
+    pub fn make_room(&mut self) -> u64 {
+        if self.outstanding.len() < MAX_OUTSTANDING_KEYS {
+            return 0;
+        }
+        let forgotten = self.outstanding.drain();
+        forgotten
+            .filter_map(|(_, (partition, _))| self.actors.remove(&partition))
+            .count() as u64
+    }
+
+    pub fn actors(&self) -> usize {
+        self.actors.len()
+    }
+
+    pub fn outstanding_keys(&self) -> usize {
+        self.outstanding.len()
+    }
+}

@@ -1,0 +1,13 @@
+//! What a node does as the home of a write: it offers dots, and saves the delta that the entry makes with them.
+
+mod copies;
+mod grants;
+mod issuer;
+mod numbering;
+mod offers;
+mod records;
+mod saving;
+mod witnesses;
+
+pub(super) use self::numbering::Numbering;
+pub(super) use self::saving::Saving;

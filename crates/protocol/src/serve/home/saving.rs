@@ -1,0 +1,412 @@
+//! Saving deltas for entries: sending each to its [copies](super::copies), and saying when it is saved.
+
+use std::time::Duration;
+
+use cartwheel_causal::Row;
+use cartwheel_ring::{NodeId, Partition};
+
+use super::copies::{Copies, Saved};
+use super::records::RecordTally;
+use crate::message::Id;
+use crate::report::{ReportWanted, report};
+use crate::serve::route::Route;
+use crate::serve::{
+    CopyNews, Delta, Done, Duty, Findings, Item, Outcome, RecordsVerdict, Reply, Request, Save,
+    Standing, Store, Stored, Tag, ToReplica, Turn, Waiter, Wake,
+};
+use crate::timing::serve::{OWNERS_PATIENCE, PATIENCE, SLOWNESS_MEMORY};
+use crate::timing::write::MICROS_PER_BYTE;
+use crate::{Map, Reads, Time};
+
+/// Further entries are told to go elsewhere.
+const MAX_WRITES: usize = 1 << 17;
+const MAX_BYTES: usize = 256 << 20;
+/// No time is promised for a larger delta, so the voters get as long as it takes to send.
+const ORDINARY_BYTES: usize = 64 << 10;
+
+#[derive(Default)]
+pub(in crate::serve) struct Saving {
+    writes: Map<Id, Box<Write>>,
+    bytes: usize,
+    shared: Shared,
+}
+
+/// What all the writes have in common.
+#[derive(Default)]
+struct Shared {
+    wake: Wake,
+    next_search: Time,
+    /// The requests that have just been answered, for their offers to be closed.
+    finished: Vec<(NodeId, Tag, Outcome)>,
+}
+
+struct Write {
+    /// Who waits for it to be saved. It is kept after that until each copy has been made, or given up.
+    entry: Option<(NodeId, Tag)>,
+    waiter: Waiter,
+    partition: Partition,
+    delta: Delta,
+    bytes: usize,
+    /// When the voters will have had their time.
+    overdue_at: Time,
+    /// When it first reached a home, on the clock that counts pauses.
+    really_began: Time,
+    copies: Copies,
+    rounds: u16,
+    is_stranded: bool,
+    /// With what the home knew by itself, which a replica that has no more to report agrees with.
+    report: Option<(ReportWanted, Row)>,
+    findings: Findings,
+    records: RecordTally,
+}
+
+impl Saving {
+    pub fn begin(&mut self, turn: &mut Turn, entry: NodeId, tag: Tag, save: Box<Save>) {
+        let Save {
+            delta,
+            w,
+            reported,
+            waited,
+        } = *save;
+        if let Some(write) = self.writes.get_mut(&tag.id) {
+            (write.entry, write.is_stranded) = (Some((entry, tag)), false);
+            return self.go_on(turn, tag.id);
+        }
+        let has_room =
+            entry == turn.me || (self.writes.len() < MAX_WRITES && self.bytes < MAX_BYTES);
+        let Some(row) = delta.parcel.open().filter(|_| has_room && w > 0) else {
+            turn.counters.requests_turned_down += 1;
+            return turn.peers.reply(entry, tag, Reply::Unable);
+        };
+        let (key, bytes) = (&delta.parcel.key, delta.bytes());
+        let (partition, mut findings) = (turn.partition_of(key), Findings::default());
+        let report = (!reported.is_empty()).then(|| {
+            // If its own copy cannot be read just now, the replicas' reports will do.
+            findings.known = report(turn, key, &reported, &row).ok().flatten();
+            let known = (findings.known.clone())
+                .unwrap_or_else(|| row.only_fields(reported.iter().map(|it| &it[..])));
+            let wanted = ReportWanted {
+                fields: reported,
+                known: turn.store.digest_of(key, &known.encode()),
+            };
+            (wanted, known)
+        });
+        let to_send =
+            Duration::from_micros((bytes.saturating_sub(ORDINARY_BYTES) * MICROS_PER_BYTE) as u64);
+        let write = Write {
+            entry: Some((entry, tag)),
+            waiter: Waiter {
+                since: turn.now.saturating_sub(waited),
+                id: tag.id,
+                is_at_home: true,
+            },
+            partition,
+            bytes,
+            overdue_at: turn.now + (PATIENCE + to_send).saturating_sub(waited),
+            really_began: turn.real_now.saturating_sub(waited),
+            copies: Copies::new(turn, turn.view.ring().owners(partition), w),
+            rounds: 0,
+            is_stranded: false,
+            report,
+            findings,
+            records: RecordTally::default(),
+            delta,
+        };
+        self.bytes += bytes;
+        self.writes.insert(tag.id, Box::new(write));
+        self.go_on(turn, tag.id);
+    }
+
+    pub fn hear(&mut self, turn: &mut Turn, from: NodeId, tag: Tag, news: CopyNews) {
+        let Some(write) = self.writes.get_mut(&tag.id) else {
+            return;
+        };
+        match news {
+            CopyNews::Merged(word) => write.copies.merged(turn, from, word, false),
+            CopyNews::Stored(stored) => write.stored(turn, from, tag.round, *stored),
+            CopyNews::Announced => write.copies.announced(from, tag.round),
+            CopyNews::Unable => write.copies.unable(from, turn.now),
+        }
+        self.go_on(turn, tag.id);
+    }
+
+    /// The entry no longer waits for this write.
+    pub fn call_off(&mut self, turn: &mut Turn, entry: NodeId, tag: Tag) {
+        if self
+            .writes
+            .get(&tag.id)
+            .is_some_and(|it| it.entry == Some((entry, tag)))
+        {
+            self.end(turn, tag.id);
+        }
+    }
+
+    pub fn advance(&mut self, turn: &mut Turn, is_reviewing: bool) {
+        if self.shared.wake.is_due(turn.now, is_reviewing) {
+            let mut all = Vec::from_iter(self.writes.values().map(|it| it.waiter));
+            all.sort_unstable();
+            all.into_iter().for_each(|it| self.go_on(turn, it.id));
+        }
+    }
+
+    pub fn go_on(&mut self, turn: &mut Turn, id: Id) {
+        if self
+            .writes
+            .get_mut(&id)
+            .is_some_and(|it| !it.advance(turn, &mut self.shared))
+        {
+            self.end(turn, id);
+        }
+    }
+
+    fn end(&mut self, turn: &mut Turn, id: Id) {
+        let write = self.writes.remove(&id).expect("the caller has found it");
+        self.bytes -= write.bytes;
+        for target in &write.copies.targets {
+            turn.peers.stop_waiting(target.node, write.waiter);
+        }
+        write.judge_records(turn);
+    }
+
+    pub fn take_finished(&mut self) -> Option<(NodeId, Tag, Outcome)> {
+        self.shared.finished.pop()
+    }
+
+    pub fn len(&self) -> usize {
+        self.writes.len()
+    }
+}
+
+impl Shared {
+    /// Has every member write to its disk, so that a write which must soon take any W knows which are prompt.
+    fn search(&mut self, turn: &mut Turn) {
+        if turn.now < self.next_search {
+            return;
+        }
+        self.next_search = turn.now + SLOWNESS_MEMORY / 2;
+        turn.counters.searches += 1;
+        let tag = Tag {
+            id: Id(turn.entropy.u64(..)),
+            round: 0,
+        };
+        let waiter = Waiter {
+            since: turn.now,
+            id: tag.id,
+            is_at_home: true,
+        };
+        for &node in turn.view.present() {
+            if !turn.peers.owes(node, Duty::Storing)
+                && turn.peers.standing(node, Duty::Storing) != Standing::Silent
+            {
+                turn.peers
+                    .request(node, tag, waiter, 0, || Request::Replica(ToReplica::Sync));
+                turn.peers.stop_waiting(node, waiter);
+            }
+        }
+    }
+}
+
+impl Write {
+    fn stored(&mut self, turn: &Turn, from: NodeId, round: u16, stored: Stored) {
+        let Stored {
+            acknowledgement,
+            is_announced,
+            report,
+            objection,
+            records,
+            not_dead,
+        } = stored;
+        if let Some(report) = records {
+            let is_voter = self.copies.is_from_voter(from, &acknowledgement);
+            self.records
+                .add(from, is_voter, turn.real_now - self.really_began, report);
+        }
+        self.copies.merged(turn, from, acknowledgement, true);
+        if is_announced {
+            self.copies.announced(from, round);
+        }
+        let findings = &mut self.findings;
+        if let Some(((_, own), report)) = self.report.as_ref().zip(report) {
+            let known = findings.known.get_or_insert_with(|| own.clone());
+            if !report.is_empty()
+                && let Ok(row) = Row::decode(&report)
+            {
+                *known = known.merge(&row);
+            }
+        }
+        if !not_dead.is_empty() {
+            findings.not_dead = findings.not_dead.merge(&not_dead.dead());
+        }
+        if let Some(objection) = objection {
+            findings.objections = findings.objections.merge(&objection);
+        }
+    }
+
+    /// Says whether there is more to do.
+    fn advance(&mut self, turn: &mut Turn, shared: &mut Shared) -> bool {
+        if self.entry.is_some() {
+            let owners = turn.view.ring().owners(self.partition);
+            if owners != self.copies.owners {
+                self.copies = Copies::new(turn, owners, self.copies.w);
+            }
+        }
+        self.copies.forget_past_lives(turn.peers);
+        if self.entry.is_some() {
+            match self.copies.verdict(turn, &mut shared.wake) {
+                Some(saved) => self.answer(turn, shared, saved),
+                None => self.press(turn, shared),
+            }
+        }
+        let is_stranded = !self.copies.make_up_numbers(turn);
+        if let Some((entry, tag)) = self.entry.filter(|_| is_stranded && !self.is_stranded) {
+            self.is_stranded = true;
+            let copies = self
+                .copies
+                .targets
+                .iter()
+                .filter(|it| it.has_stored())
+                .count();
+            turn.peers.reply(entry, tag, Reply::Stranded { copies });
+        }
+        self.send(turn, &mut shared.wake);
+        match self.entry {
+            // An entry that is silent has gone elsewhere.
+            Some((entry, _)) => {
+                turn.peers.link(entry) != Standing::Silent
+                    || turn.peers.may_yet_serve(entry)
+                    || self.give_back(turn)
+            }
+            None => (self.copies.targets.iter()).any(|it| {
+                it.sent.is_some() && !it.has_stored() && it.standing(turn.peers) <= Standing::Late
+            }),
+        }
+    }
+
+    fn give_back(&self, turn: &mut Turn) -> bool {
+        if let Some((entry, tag)) = self.entry {
+            turn.peers.reply(entry, tag, Reply::Unable);
+        }
+        false
+    }
+
+    fn press(&mut self, turn: &mut Turn, shared: &mut Shared) {
+        let search_at = self.overdue_at.saturating_sub(PATIENCE - OWNERS_PATIENCE);
+        if let Some(next) = [search_at, self.overdue_at]
+            .into_iter()
+            .find(|at| *at > turn.now)
+        {
+            shared.wake.by(next);
+        }
+        if !self.copies.can_be_full(turn, Standing::Prompt) {
+            Route::through(turn, &self.copies.owners).look_ahead(turn, self.copies.w);
+        }
+        if turn.now >= search_at {
+            Route::through(turn, &self.copies.owners).raise_alarm(turn, self.copies.w);
+            shared.search(turn);
+        }
+        self.copies.press(turn, turn.now >= self.overdue_at);
+    }
+
+    fn send(&mut self, turn: &mut Turn, wake: &mut Wake) {
+        let (keeping, is_saved) = (self.copies.keeping(turn), self.entry.is_none());
+        for place in 0..self.copies.targets.len() {
+            let target = &self.copies.targets[place];
+            if target
+                .sent
+                .is_some_and(|(sent, _)| sent == keeping || is_saved)
+            {
+                continue;
+            }
+            let is_worth_it = match target.standing(turn.peers) {
+                Standing::Silent => false,
+                // One at a time shows when it has recovered.
+                Standing::Stuck => {
+                    !is_saved
+                        && (!turn.peers.owes(target.node, Duty::Storing)
+                            || self.copies.needs_the_stuck(turn.peers))
+                }
+                _ => true,
+            };
+            if let Some(until) = target.rests_until.filter(|until| turn.now < *until) {
+                wake.by(until);
+                continue;
+            }
+            if !is_worth_it {
+                continue;
+            }
+            let may_lease = turn.settings.reads == Reads::Local && self.copies.w > 1;
+            let owners = self.copies.owners.iter().copied();
+            let revoke = owners
+                .filter(|it| may_lease && turn.peers.link(*it) == Standing::Silent)
+                .collect();
+            let store = || {
+                let report = self.report.as_ref().map(|(wanted, _)| wanted.clone());
+                Request::Replica(ToReplica::Store(Box::new(Store {
+                    delta: self.delta.clone(),
+                    keeping,
+                    report,
+                    revoke,
+                })))
+            };
+            let tag = Tag {
+                id: self.waiter.id,
+                round: self.rounds,
+            };
+            if turn
+                .peers
+                .request(target.node, tag, self.waiter, self.bytes, store)
+            {
+                self.copies.note_sent(place, keeping, self.rounds);
+                self.rounds = self.rounds.wrapping_add(1);
+            }
+        }
+    }
+
+    fn answer(&mut self, turn: &mut Turn, shared: &mut Shared, saved: Saved) {
+        let (entry, tag) = self.entry.take().expect("it is answered once");
+        let owners = &self.copies.targets[..self.copies.owners.len()];
+        let done = Done {
+            is_short: saved == Saved::Short,
+            voters: self.copies.voters().collect(),
+            has_passed_an_owner: owners
+                .iter()
+                .any(|it| !it.has_stored() && it.standing(turn.peers) != Standing::Silent),
+            findings: self.findings.clone(),
+            twins: self.records.twins().to_vec(),
+        };
+        let outcome = if done.twins.is_empty() {
+            Outcome::SavedWithOffer
+        } else {
+            Outcome::Unknown
+        };
+        shared.finished.push((entry, tag, outcome));
+        turn.counters.short_writes += u64::from(done.is_short);
+        turn.peers.reply(entry, tag, Reply::Done(Box::new(done)));
+    }
+
+    /// Tells the nodes that have the write's idempotency records whether they must deliver them.
+    fn judge_records(&self, turn: &mut Turn) {
+        let reporters = self.records.reporters();
+        if reporters.is_empty() {
+            return;
+        }
+        let replicas = turn.settings.layout.replicas();
+        let are_safe = !turn.is_cut_off
+            && (self.records).are_safe(replicas, self.copies.w, self.really_began, turn.real_now);
+        let aliases = Some(self.records.aliases()).filter(|it| are_safe && !it.is_empty());
+        let verdict = RecordsVerdict {
+            write: self.waiter.id,
+            are_safe,
+            absentee: self
+                .copies
+                .owners
+                .iter()
+                .copied()
+                .find(|it| !reporters.contains(it)),
+            aliases: aliases.map(|it| Box::new((self.delta.parcel.key.clone(), it))),
+        };
+        for &node in reporters {
+            turn.peers.send(node, Item::RecordsVerdict(verdict.clone()));
+        }
+    }
+}

@@ -1,0 +1,332 @@
+//! What entries, homes and replicas say to each other.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cartwheel_causal::{Allocation, Dot, Field, Need, Row, Timestamp};
+use cartwheel_ring::{Key, NodeId};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::expiry::{Evidence, Witness};
+use crate::idempotency::{IdempotencyRecord, KeyedRequest, RecordReport, Twins};
+use crate::leases::Holders;
+use crate::message::{Id, ListRequest, ListResponse};
+use crate::readiness::Readiness;
+use crate::report::ReportWanted;
+use crate::steps::Steps;
+use crate::store::{Digest, Page, Parcel};
+
+/// What a peer must know of a node before anything else that it says.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct State {
+    /// The life of its disk. It will answer nothing that it was asked in an earlier one.
+    pub run: Id,
+    pub has_disk: bool,
+    pub holdings: Vec<Holding>,
+}
+
+/// Partitions in which a node may have writes that the voters lack.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Holding {
+    pub partitions: Steps,
+    pub backer: Option<Voter>,
+}
+
+/// One life of a voter's disk. As a **backer** it has all that a holder holds, and can answer in its place.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Voter {
+    pub node: NodeId,
+    pub run: Id,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Item {
+    Request(Tag, Request),
+    Reply(Tag, Reply),
+    /// From an entry to a home: "I need nothing more of you for this write."
+    Decline(Tag, Outcome),
+    /// "We may be cut off. Find out who is silent, before a write has to."
+    Alarm,
+    RecordsVerdict(RecordsVerdict),
+}
+
+/// Pairs a reply with its request: a read or a write, and which time of asking this is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Tag {
+    pub id: Id,
+    pub round: u16,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Answered by an [`Offer`].
+    Number(Number),
+    /// Answered by [`Done`]. With an offer's tag, it takes that offer.
+    Save(Box<Save>),
+    Replica(ToReplica),
+    /// Answered by [`Reply::Present`], which the receiver's [`State`] precedes.
+    Roll,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum ToReplica {
+    Store(Box<Store>),
+    Ask(Ask),
+    List(ListRequest),
+    /// A page again, with all the unsettled records whose dots `common` has not seen.
+    Reread {
+        key: Key,
+        page: Dot,
+        unwanted: Row,
+        common: Row,
+    },
+    /// Records that a read has found on too few owners, and perhaps the row.
+    Share(Parcel),
+    /// "Reply when you have written something to your disk."
+    Sync,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Offer(Offer),
+    Done(Box<Done>),
+    /// The home has fewer than W nodes in reach, and so many have the write. It goes on trying.
+    Stranded {
+        copies: usize,
+    },
+    Copy(CopyNews),
+    /// No page if the asker has it already, or if the replica is unfit.
+    Answer {
+        vote: Vote,
+        page: Option<Page>,
+        witness: Option<Box<Witness>>,
+    },
+    Listed(Vote, ListResponse),
+    Reread(Page),
+    Shared(Shared),
+    Synced,
+    Present,
+    /// The receiver has no disk, or no room for the request to wait in.
+    Unable,
+}
+
+/// How a write ended, as a home that offered it dots is told.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    SavedWithOffer,
+    SavedWithOtherDots,
+    /// It was given up, or it has a twin, which may have any of its dots.
+    Unknown,
+}
+
+/// Asks for the dots of some writes to one key.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Number {
+    pub key: Key,
+    pub writes: Vec<Wanted>,
+    pub with_dead: bool,
+}
+
+/// The dots that one write needs.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Wanted {
+    pub needs: SmallVec<[Need; 1]>,
+    pub timestamp: Timestamp,
+    pub request: Option<KeyedRequest>,
+    /// Present once the entry has checked the cart's size and accepted the write. That holds unless the home's
+    /// copy, with its open offers, has outgrown this.
+    pub checked_up_to: Option<u64>,
+    /// Until it has been checked, it is to get no dots for a field that holds no number.
+    pub needs_numbers: bool,
+}
+
+/// A grant for each write, and the home's dead dots if they were asked for.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub grants: Vec<Grant>,
+    pub dead: Row,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Grant {
+    /// New ones, or those of an earlier attempt.
+    Dots(Allocation),
+    /// Its idempotency key has been used for a different request.
+    KeyReused,
+    /// It could take the home's copy past the limit, or adds to text there, or would end its deadline, and the home has no record of it.
+    MayBeFull(Fullness),
+}
+
+/// How large a cart is, as far as a home knows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Fullness {
+    /// The size of its own copy.
+    pub stored: u32,
+    /// What its open offers may add.
+    pub promised: u32,
+}
+
+impl Fullness {
+    pub fn total(self) -> u64 {
+        u64::from(self.stored) + u64::from(self.promised)
+    }
+}
+
+/// Some writes to one key, with their dots. It is the same for every node, so storing it twice changes nothing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Delta {
+    pub parcel: Parcel,
+    /// One for each write that may be retried.
+    pub records: Vec<IdempotencyRecord>,
+    /// The dots that the writers' contexts are to take from their home as dead, beyond the delta's own.
+    pub issuers_dead: Row,
+}
+
+impl Delta {
+    pub fn bytes(&self) -> usize {
+        let records: usize = self.records.iter().map(IdempotencyRecord::bytes).sum();
+        self.parcel.bytes() + records + self.issuers_dead.encode().len()
+    }
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Save {
+    pub delta: Delta,
+    pub w: usize,
+    /// The fields whose quantities a client is to be told.
+    pub reported: SmallVec<[Field; 1]>,
+    /// How long homes have had the write already.
+    pub waited: Duration,
+}
+
+/// The write is on W disks, and every read that is not degraded will find it.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Done {
+    pub is_short: bool,
+    /// The voters that have it.
+    pub voters: SmallVec<[Voter; 3]>,
+    /// An owner that is not silent has yet to confirm it.
+    pub has_passed_an_owner: bool,
+    pub findings: Findings,
+    pub twins: Vec<Twins>,
+}
+
+/// What the replicas that stored a delta have said of its key.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Findings {
+    /// The reported fields, if any replica was fit to show them.
+    pub known: Option<Row>,
+    /// What the owners that were not fit have of those fields.
+    pub objections: Row,
+    /// Those of [`Delta::issuers_dead`] that are not dead on all of them.
+    pub not_dead: Row,
+}
+
+/// A delta to merge, and to confirm once it is on disk.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Store {
+    pub delta: Delta,
+    pub keeping: Keeping,
+    pub report: Option<ReportWanted>,
+    /// The owners that the home cannot reach. Their leases are to be revoked.
+    pub revoke: SmallVec<[NodeId; 1]>,
+}
+
+/// What a replica takes on with a delta.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Keeping {
+    Plain,
+    /// The write is short, so the replica becomes a holder.
+    Holding {
+        backer: Option<Voter>,
+    },
+}
+
+/// How far a replica has got with a [`Store`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum CopyNews {
+    /// It is in memory. Only the home itself says so, and either end of a lease whose disk is slow.
+    Merged(Acknowledgement),
+    Stored(Box<Stored>),
+    /// Every member that is not silent now knows that the replica is a holder.
+    Announced,
+    /// It has no disk, or no room for the delta to wait in.
+    Unable,
+}
+
+/// The delta is on disk.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Stored {
+    pub acknowledgement: Acknowledgement,
+    /// As [`CopyNews::Announced`], which then does not follow.
+    pub is_announced: bool,
+    /// As [`ReportWanted::news`] and [`ReportWanted::objection`].
+    pub report: Option<Bytes>,
+    pub objection: Option<Box<Row>>,
+    pub records: Option<RecordReport>,
+    pub not_dead: Row,
+}
+
+/// Who it is that has a delta.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Acknowledgement {
+    pub run: Id,
+    /// The digest of the owners that the node believes in, if it votes.
+    pub owners: Option<u32>,
+    /// Another owner has lately taken the node for a member, so it may be a quorum by itself.
+    pub is_vouched_for: bool,
+    /// Those who answer reads of the partition on the node's word, and so must have the write too.
+    pub lessees: Holders,
+}
+
+/// Whether the idempotency records of a write are safe, or the replica must deliver them.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct RecordsVerdict {
+    pub write: Id,
+    pub are_safe: bool,
+    /// An owner that has not confirmed them.
+    pub absentee: Option<NodeId>,
+    /// Those of safe records that have twins. A record is settled only where its aliases are.
+    pub aliases: Option<Box<(Key, Row)>>,
+}
+
+/// Asks what a replica has of a key.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Ask {
+    pub key: Key,
+    /// Where an object's page begins, and the versions that it passes over.
+    pub page: Dot,
+    pub unwanted: Row,
+    /// The hash of a row that the asker has, and need not be sent.
+    pub have: Option<Digest>,
+    /// Even a node that is not fit to answer is to show its copy.
+    pub even_unfit: bool,
+    pub evidence: Evidence,
+}
+
+/// How far a replica's answer counts.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Vote {
+    pub run: Id,
+    /// The digest of the owners that the replica believes in.
+    pub owners: u32,
+    pub readiness: Readiness,
+    /// Another owner has lately taken the replica for a member, so its vote may stand alone.
+    pub is_vouched_for: bool,
+    /// How many other owners it speaks for, under leases.
+    pub leased_votes: u8,
+    /// Its disk has voted for the partition, in this run or an earlier one. So its copy may be old, but is not a fragment.
+    pub has_moved_in: bool,
+    /// How long ago it may last have let go of rows there. Only a node that does not vote says.
+    pub undisturbed_for: Option<Duration>,
+}
+
+/// The answer to a [`ToReplica::Share`].
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Shared {
+    /// The digest of the owners that the replica believes in, if it votes and has kept it all.
+    pub owners: Option<u32>,
+    /// Between the records and their twins.
+    pub aliases: Row,
+}

@@ -1,0 +1,164 @@
+//! The data path: what nodes do for each other so that a client's read or write is served.
+//!
+//! The client's node is the **entry**. It sends a write to the key's **home**, which numbers it and then saves it on the
+//! replicas. A write that too few voters have is **short**, and the nodes that keep it tell every member that they are
+//! **holders**. A read hears R voters and every holder.
+//!
+//! Everything here travels on the channel, so nothing is sent twice in a session. What is known of a fault is kept for
+//! each peer, in [`peers`], and it changes only where work goes.
+//!
+//! - At the entry: [`errand`] chooses a write's home, and [`poll`] the nodes that a read asks.
+//! - [`home`] numbers and saves.
+//! - [`replica`] stores and shows rows, and [`holdings`] knows and announces what it holds.
+
+mod errand;
+mod holdings;
+mod home;
+mod items;
+mod keeping;
+mod peers;
+mod poll;
+mod replica;
+mod route;
+mod turn;
+mod wake;
+
+use cartwheel_ring::{Key, NodeId};
+
+pub(crate) use self::errand::Errand;
+use self::holdings::Holdings;
+use self::home::{Numbering, Saving};
+pub(crate) use self::items::*;
+pub(crate) use self::peers::{Duty, Life, Peers, Standing, Waiter};
+pub(crate) use self::poll::{Outlook, Poll};
+use self::replica::Replica;
+pub(crate) use self::turn::Turn;
+pub(crate) use self::wake::Wake;
+use crate::message::Id;
+
+/// The node as a home and as a replica.
+#[derive(Default)]
+pub(crate) struct Serve {
+    numbering: Numbering,
+    saving: Saving,
+    replica: Replica,
+    holdings: Holdings,
+}
+
+/// How much a [`Serve`] has in hand.
+pub(crate) struct Load {
+    pub parked: usize,
+    pub awaiting_witness: usize,
+    pub outstanding_keys: usize,
+    pub open_offers: usize,
+    pub being_saved: usize,
+    pub held_partitions: usize,
+}
+
+impl Serve {
+    /// Gives the item back if it is for the entry.
+    pub fn receive(&mut self, turn: &mut Turn, from: NodeId, item: Item) -> Option<(Tag, Reply)> {
+        self.follow_disk(turn);
+        match item {
+            Item::Request(tag, Request::Number(ask)) => self.numbering.ask(turn, from, tag, ask),
+            Item::Request(tag, Request::Save(save)) => self.saving.begin(turn, from, tag, save),
+            Item::Request(tag, Request::Roll) => turn.peers.reply(from, tag, Reply::Present),
+            Item::Request(tag, Request::Replica(request)) => {
+                (self.replica).receive(turn, &mut self.holdings, from, tag, request)
+            }
+            Item::Reply(tag, reply) => {
+                turn.peers.settle(from, tag, &reply);
+                match reply {
+                    Reply::Copy(news) => self.saving.hear(turn, from, tag, news),
+                    Reply::Present | Reply::Synced => {}
+                    reply => return Some((tag, reply)),
+                }
+            }
+            Item::Decline(tag, outcome) => {
+                self.numbering.close(turn, from, tag, outcome);
+                self.saving.call_off(turn, from, tag);
+            }
+            Item::Alarm => turn.peers.probe_members(),
+            Item::RecordsVerdict(verdict) => replica::take_verdict(turn, from, verdict),
+        }
+        None
+    }
+
+    /// Acts on whatever has changed during an event. `is_reviewing` says that some peer's standing has.
+    pub fn advance(&mut self, turn: &mut Turn, is_reviewing: bool) {
+        self.follow_disk(turn);
+        self.holdings.follow_peers(turn, is_reviewing);
+        self.replica.confirm(turn, &self.holdings);
+        self.numbering.advance(turn, is_reviewing);
+        self.saving.advance(turn, is_reviewing);
+        while let Some((entry, tag, outcome)) = self.saving.take_finished() {
+            self.numbering.close(turn, entry, tag, outcome);
+        }
+    }
+
+    /// Does once what all the events of a turn can share.
+    pub fn end_turn(&mut self, turn: &mut Turn) {
+        self.follow_disk(turn);
+        self.numbering.number(turn);
+        self.holdings.announce(turn);
+        turn.peers.sweep(turn.view.present());
+    }
+
+    /// A peer has credit again for this write.
+    pub fn go_on_saving(&mut self, turn: &mut Turn, write: Id) {
+        self.saving.go_on(turn, write);
+    }
+
+    /// Runs again whatever no longer has to wait for the device.
+    pub fn resume(&mut self, turn: &mut Turn) {
+        self.follow_disk(turn);
+        self.replica.resume(turn, &mut self.holdings);
+        self.numbering.resume(turn);
+    }
+
+    pub fn beat(&mut self, turn: &mut Turn) {
+        self.follow_disk(turn);
+        self.holdings.beat(turn);
+    }
+
+    /// Gives up every actor, since a lost past may have used its next dots.
+    pub fn forget_actors(&mut self) {
+        self.numbering = Numbering::default();
+    }
+
+    /// Stops saving. The entries must be able to tell, by the end of their sessions.
+    pub fn forget_writes(&mut self) {
+        self.saving = Saving::default();
+    }
+
+    /// The keys whose copies here have been found full of gaps.
+    pub fn take_ragged_keys(&mut self) -> Vec<Key> {
+        std::mem::take(&mut self.replica.ragged_keys)
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.saving.len() > 0 || self.numbering.waiting() > 0 || self.replica.is_busy()
+    }
+
+    pub fn load(&self) -> Load {
+        Load {
+            parked: self.replica.parked(),
+            awaiting_witness: self.numbering.waiting() + self.replica.awaiting_time(),
+            outstanding_keys: self.numbering.outstanding_keys(),
+            open_offers: self.numbering.open_offers(),
+            being_saved: self.saving.len(),
+            held_partitions: self.holdings.partitions(),
+        }
+    }
+
+    /// Takes note of another life of the disk, and of rows that it has let go.
+    fn follow_disk(&mut self, turn: &mut Turn) {
+        if self.holdings.follow_run(turn) {
+            (self.numbering, self.replica) = Default::default();
+        }
+        for partition in turn.store.take_thinned_partitions() {
+            self.holdings.note_release(partition, turn.now);
+            turn.counters.actors_retired += self.numbering.note_release(partition);
+        }
+    }
+}

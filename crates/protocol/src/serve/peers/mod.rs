@@ -1,0 +1,519 @@
+//! All that the data path knows of other nodes: one record for each, and no more for any request.
+//!
+//! The channel says whether a peer answers. This adds whether it does its work, and what its last [`State`] said. A node
+//! is its own peer too, and what it sends to itself stays in memory.
+
+mod debts;
+mod holders;
+mod probes;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use cartwheel_channel::{Channel, Event, SMALL_ITEM_BYTES, Track, Verdict};
+use cartwheel_ring::NodeId;
+
+use self::debts::Debts;
+pub(crate) use self::debts::{Duty, Standing};
+pub(super) use self::holders::Holder;
+use self::holders::KnownHolders;
+use super::{CopyNews, Item, Reply, Request, State, Tag, ToReplica};
+use crate::message::Id;
+use crate::timing::serve::{CATCHING_UP_MEMORY, GIVE_UP, GIVE_UP_IF_HEARD};
+use crate::{Map, Time, item};
+
+/// What a request has beside its rows, at most.
+const REQUEST_OVERHEAD: usize = 100;
+/// Round trips that differ by less are mostly taken for equal, so that jitter does not change who is nearest.
+const DISTANCE_STEP_MICROS: u128 = 4000;
+
+pub(crate) struct Peers {
+    pub channel: Channel,
+    pub holders: KnownHolders,
+    me: NodeId,
+    now: Time,
+    has_slow_disk: bool,
+    records: Map<NodeId, Peer>,
+    /// Those that owe a reply, or are not prompt at some duty.
+    debtors: BTreeSet<NodeId>,
+    silent: BTreeSet<NodeId>,
+    /// The members that have yet to answer the roll, and are not silent.
+    unheard: BTreeSet<NodeId>,
+    roll: Tag,
+    /// Counts the lives of all peers. Those with no record are in the first of these.
+    lives: (Life, Life),
+    loopback: VecDeque<Item>,
+    /// The peers that have acknowledged something while work waits for their credit.
+    unblocked: Vec<NodeId>,
+    acknowledgers: Vec<NodeId>,
+    has_changed: bool,
+    is_alarmed: bool,
+    next_sweep: Time,
+    next_recall: Time,
+}
+
+/// A time in which a peer remembers what it has been asked: one session, with one life of its disk.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct Life(u64);
+
+/// A request that waits for credit. The oldest goes first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Waiter {
+    pub since: Time,
+    pub id: Id,
+    /// This node is its home, and not its entry.
+    pub is_at_home: bool,
+}
+
+#[derive(Default)]
+struct Peer {
+    life: Life,
+    /// As its last state had it.
+    run: Option<Id>,
+    lacks_disk: bool,
+    link: Standing,
+    silent_since: Time,
+    /// When a packet last came from it, and when one last answered this node's.
+    heard: Time,
+    answered: Time,
+    debts: Debts,
+    /// For the quick track and the bulk track.
+    blocked: [BTreeSet<Waiter>; 2],
+    /// Whether any request waits to see that it answers.
+    is_probed: bool,
+    next_probe: Time,
+    next_alarm: Time,
+    /// It has lately answered a read without a vote.
+    catching_up_until: Time,
+}
+
+/// How peers stand.
+impl Peers {
+    pub fn new(me: NodeId, now: Time) -> Self {
+        Self {
+            channel: Channel::default(),
+            holders: KnownHolders::default(),
+            me,
+            now,
+            has_slow_disk: false,
+            records: Map::default(),
+            debtors: BTreeSet::new(),
+            silent: BTreeSet::new(),
+            unheard: BTreeSet::new(),
+            roll: Tag {
+                id: Id(0),
+                round: 0,
+            },
+            lives: Default::default(),
+            loopback: VecDeque::new(),
+            unblocked: Vec::new(),
+            acknowledgers: Vec::new(),
+            has_changed: false,
+            is_alarmed: false,
+            next_sweep: now,
+            next_recall: now,
+        }
+    }
+
+    /// Whether it answers, whatever it does with its work.
+    pub fn link(&self, node: NodeId) -> Standing {
+        self.records
+            .get(&node)
+            .map_or(Standing::Prompt, |peer| peer.link)
+    }
+
+    /// A node with no disk is as good as silent.
+    pub fn standing(&self, node: NodeId, duty: Duty) -> Standing {
+        let cannot_read = node == self.me && self.has_slow_disk && duty != Duty::Untimed;
+        let at_best = if cannot_read {
+            Standing::Late
+        } else {
+            Standing::Prompt
+        };
+        match self.records.get(&node) {
+            Some(peer) if peer.lacks_disk => Standing::Silent,
+            Some(peer) => at_best.max(peer.link).max(peer.debts.standing(duty)),
+            None => at_best,
+        }
+    }
+
+    pub fn owes(&self, node: NodeId, duty: Duty) -> bool {
+        self.records
+            .get(&node)
+            .is_some_and(|peer| peer.debts.owes(duty))
+    }
+
+    pub fn life(&self, node: NodeId) -> Life {
+        self.records
+            .get(&node)
+            .map_or(self.lives.0, |peer| peer.life)
+    }
+
+    pub fn run(&self, node: NodeId) -> Option<Id> {
+        self.records.get(&node)?.run
+    }
+
+    /// A peer that has been asked nothing is prompt, but has shown nothing.
+    pub fn has_answered_since(&self, node: NodeId, since: Time) -> bool {
+        node == self.me
+            || self
+                .records
+                .get(&node)
+                .is_some_and(|peer| peer.answered >= since)
+    }
+
+    /// Whether a node with a disk may be only slow. No request is refused for want of one that may.
+    pub fn may_yet_serve(&self, node: NodeId) -> bool {
+        self.records.get(&node).is_none_or(|peer| {
+            let patience = if peer.heard > peer.silent_since {
+                GIVE_UP_IF_HEARD
+            } else {
+                GIVE_UP
+            };
+            match peer.link {
+                Standing::Silent => self.now - peer.silent_since < patience,
+                _ => !peer.lacks_disk,
+            }
+        })
+    }
+
+    pub fn found_catching_up(&mut self, node: NodeId) {
+        self.record(node).catching_up_until = self.now + CATCHING_UP_MEMORY;
+    }
+
+    pub fn is_catching_up(&self, node: NodeId) -> bool {
+        self.records
+            .get(&node)
+            .is_some_and(|peer| self.now < peer.catching_up_until)
+    }
+
+    /// For sorting, nearest first.
+    pub fn distance(&self, node: NodeId) -> u128 {
+        let round_trip = self.channel.round_trip(node);
+        round_trip.map_or(u128::MAX, |it| it.as_micros() / DISTANCE_STEP_MICROS)
+    }
+
+    pub fn round_trip(&self, node: NodeId) -> Duration {
+        self.channel.round_trip(node).unwrap_or_default()
+    }
+
+    fn record(&mut self, node: NodeId) -> &mut Peer {
+        let life = self.lives.0;
+        self.records.entry(node).or_insert_with(|| Peer {
+            life,
+            ..Peer::default()
+        })
+    }
+}
+
+/// Sending.
+impl Peers {
+    /// Sends a request with about so many bytes of rows, if the peer has credit. If not, `waiter` is
+    /// [given back](Self::next_unblocked) once it has.
+    pub fn request(
+        &mut self,
+        to: NodeId,
+        tag: Tag,
+        waiter: Waiter,
+        bytes: usize,
+        request: impl FnOnce() -> Request,
+    ) -> bool {
+        let track = track_for(bytes + REQUEST_OVERHEAD);
+        let has_credit = to == self.me || self.channel.credit(to, track) > 0;
+        if !has_credit {
+            self.record(to).blocked[track as usize].insert(waiter);
+            return false;
+        }
+        let request = request();
+        let duty = match (&request, track) {
+            (Request::Number(_), Track::Quick) => Duty::Numbering,
+            (Request::Replica(ToReplica::Store(_) | ToReplica::Sync), Track::Quick) => {
+                Duty::Storing
+            }
+            (Request::Replica(_), Track::Quick) => Duty::Reading,
+            _ => Duty::Untimed,
+        };
+        self.owe(to, duty, tag);
+        match to == self.me {
+            true => self.loopback.push_back(Item::Request(tag, request)),
+            false => {
+                _ = self
+                    .channel
+                    .request(to, track, &encode(Item::Request(tag, request)))
+            }
+        }
+        true
+    }
+
+    /// Sends a request whatever the credit. There must be only one for each that did need credit.
+    pub fn follow_up(&mut self, to: NodeId, tag: Tag, request: Request) {
+        self.owe(to, Duty::Untimed, tag);
+        self.send(to, Item::Request(tag, request));
+    }
+
+    pub fn is_small(bytes: usize) -> bool {
+        track_for(bytes + REQUEST_OVERHEAD) == Track::Quick
+    }
+
+    pub fn reply(&mut self, to: NodeId, tag: Tag, reply: Reply) {
+        self.send(to, Item::Reply(tag, reply));
+    }
+
+    pub fn send(&mut self, to: NodeId, item: Item) {
+        if to == self.me {
+            return self.loopback.push_back(item);
+        }
+        let bytes = encode(item);
+        self.channel.send(to, track_for(bytes.len()), &bytes);
+    }
+
+    fn owe(&mut self, node: NodeId, duty: Duty, tag: Tag) {
+        let now = self.now;
+        self.record(node).debts.add(duty, tag, now);
+        self.debtors.insert(node);
+        if node != self.me {
+            self.channel.watch(node, true);
+        }
+    }
+
+    /// To be shown every reply, whether or not its request is still under way.
+    pub fn settle(&mut self, from: NodeId, tag: Tag, reply: &Reply) {
+        let duties: &[Duty] = match reply {
+            Reply::Stranded { .. } | Reply::Copy(CopyNews::Merged(_) | CopyNews::Announced) => &[],
+            Reply::Copy(_) | Reply::Synced => &[Duty::Storing, Duty::Untimed],
+            Reply::Offer(_) => &[Duty::Numbering, Duty::Untimed],
+            Reply::Done(_) => &[Duty::Untimed],
+            Reply::Present => {
+                self.has_changed |=
+                    tag == self.roll && self.unheard.remove(&from) && self.unheard.is_empty();
+                &[Duty::Untimed]
+            }
+            _ => &[Duty::Reading, Duty::Numbering, Duty::Storing, Duty::Untimed],
+        };
+        self.cancel(from, tag, duties);
+    }
+
+    /// The peer need not reply after all.
+    pub fn cancel(&mut self, node: NodeId, tag: Tag, duties: &[Duty]) {
+        if let Some(peer) = self.records.get_mut(&node) {
+            _ = duties
+                .iter()
+                .any(|duty| peer.debts.settle(*duty, tag, self.now));
+        }
+    }
+
+    /// For a request that has ended.
+    pub fn stop_waiting(&mut self, node: NodeId, waiter: Waiter) {
+        for blocked in self
+            .records
+            .get_mut(&node)
+            .into_iter()
+            .flat_map(|it| &mut it.blocked)
+        {
+            blocked.remove(&waiter);
+        }
+    }
+
+    pub fn next_unblocked(&mut self) -> Option<Waiter> {
+        while let Some(&node) = self.unblocked.last() {
+            for track in [Track::Quick, Track::Bulk] {
+                if self.channel.credit(node, track) > 0
+                    && let Some(waiter) = self.record(node).blocked[track as usize].pop_first()
+                {
+                    return Some(waiter);
+                }
+            }
+            self.unblocked.pop();
+        }
+        None
+    }
+
+    pub fn next_own_item(&mut self) -> Option<Item> {
+        self.loopback.pop_front()
+    }
+}
+
+/// What the node tells it.
+impl Peers {
+    /// Call as each event begins.
+    pub fn begin(&mut self, now: Time, has_slow_disk: bool) {
+        self.now = now;
+        self.has_changed |=
+            std::mem::replace(&mut self.has_slow_disk, has_slow_disk) != has_slow_disk;
+    }
+
+    /// Whether any peer's standing or life has changed since this was last asked. Every request is then to be looked at.
+    pub fn take_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_changed)
+    }
+
+    /// Whether nothing waits for the node to act on it.
+    pub fn is_quiet(&self) -> bool {
+        !self.has_changed && self.loopback.is_empty()
+    }
+
+    pub fn note_packet(&mut self, from: NodeId, is_answer: bool) {
+        let now = self.now;
+        let peer = self.record(from);
+        peer.heard = now;
+        if is_answer {
+            peer.answered = now;
+            let (was_probed, was_silent) = (
+                std::mem::take(&mut peer.is_probed),
+                peer.link == Standing::Silent,
+            );
+            self.has_changed |= was_probed;
+            // It was only presumed to be, so the channel will not say that it is back.
+            if was_silent && self.channel.verdict(from) == Verdict::Prompt {
+                self.judge(from, Standing::Prompt);
+            }
+        }
+    }
+
+    /// Call after each packet and each flush.
+    pub fn follow_channel(&mut self) {
+        while let Some((node, event)) = self.channel.poll_event() {
+            self.follow(node, event);
+        }
+    }
+
+    /// The peers that have acknowledged something since this was last asked.
+    pub fn take_acknowledgers(&mut self) -> Vec<NodeId> {
+        std::mem::take(&mut self.acknowledgers)
+    }
+
+    fn follow(&mut self, node: NodeId, event: Event) {
+        match event {
+            Event::Acknowledged => {
+                self.acknowledgers.push(node);
+                if !self.record(node).blocked.iter().all(BTreeSet::is_empty) {
+                    self.unblocked.push(node);
+                }
+            }
+            Event::Ended => self.begin_life(node),
+            Event::Judged(Verdict::Prompt) => self.judge(node, Standing::Prompt),
+            Event::Judged(Verdict::Silent) => self.judge(node, Standing::Silent),
+            Event::Judged(Verdict::Late) => {
+                let peer = self.record(node);
+                if peer.link != Standing::Silent || peer.answered > peer.silent_since {
+                    self.judge(node, Standing::Late);
+                }
+            }
+        }
+    }
+
+    fn judge(&mut self, node: NodeId, link: Standing) {
+        let now = self.now;
+        let peer = self.record(node);
+        let before = std::mem::replace(&mut peer.link, link);
+        if before != Standing::Silent && link == Standing::Silent {
+            peer.silent_since = now;
+            self.silent.insert(node);
+            self.unheard.remove(&node);
+        } else if before == Standing::Silent && link != Standing::Silent {
+            peer.debts.excuse(now);
+            self.silent.remove(&node);
+            self.recall_the_silent();
+        }
+        self.has_changed |= before != link;
+    }
+
+    pub fn take_state(
+        &mut self,
+        from: NodeId,
+        State {
+            run,
+            has_disk,
+            holdings,
+        }: State,
+    ) {
+        let peer = self.record(from);
+        let is_new_run = peer.run.replace(run).is_some_and(|earlier| earlier != run);
+        self.has_changed |= std::mem::replace(&mut peer.lacks_disk, !has_disk) == has_disk;
+        if is_new_run {
+            self.begin_life(from);
+            let peer = self.record(from);
+            (peer.run, peer.lacks_disk) = (Some(run), !has_disk);
+        }
+        self.holders.replace(from, holdings);
+    }
+
+    /// The peer has forgotten all that it was asked.
+    fn begin_life(&mut self, node: NodeId) {
+        self.lives.1.0 += 1;
+        let life = self.lives.1;
+        let peer = self.record(node);
+        (peer.life, peer.debts, peer.run, peer.lacks_disk) = (life, Debts::default(), None, false);
+        self.has_changed = true;
+        if self.unheard.contains(&node) {
+            self.follow_up(node, self.roll, Request::Roll);
+        }
+    }
+
+    /// Ends every session, as a restart would. Those that were silent, and the `absent`, are taken to be until they answer.
+    pub fn reset(&mut self, absent: impl Iterator<Item = NodeId>) {
+        self.channel.reset();
+        self.lives.1.0 += 1;
+        self.lives.0 = self.lives.1;
+        for peer in self.records.values_mut() {
+            (peer.life, peer.debts) = (self.lives.0, Debts::default());
+            if peer.link != Standing::Silent {
+                peer.link = Standing::Prompt;
+            }
+        }
+        self.loopback.clear();
+        absent.for_each(|node| self.judge(node, Standing::Silent));
+        self.has_changed = true;
+    }
+
+    /// Ends one session.
+    pub fn hang_up(&mut self, node: NodeId) {
+        self.channel.forget(node);
+        self.judge(node, Standing::Prompt);
+        self.begin_life(node);
+        if node != self.me {
+            self.channel.step(node);
+        }
+    }
+
+    /// The member has gone for good.
+    pub fn forget(&mut self, node: NodeId) {
+        if node != self.me {
+            self.unheard.remove(&node);
+            self.hang_up(node);
+            self.channel.forget(node);
+            self.holders.replace(node, Vec::new());
+            // A request that began under the ring before may still turn to it.
+            self.record(node).lacks_disk = true;
+        }
+    }
+
+    /// Judges the peers that owe replies. It takes no time for the others.
+    pub fn tick(&mut self) {
+        self.debtors.retain(|node| {
+            let debts = &mut self
+                .records
+                .get_mut(node)
+                .expect("a debtor has a record")
+                .debts;
+            let round_trip = self.channel.round_trip(*node).unwrap_or_default();
+            self.has_changed |= debts.judge(round_trip, self.now);
+            if debts.is_empty() {
+                self.channel.watch(*node, false);
+            }
+            !(debts.is_empty() && debts.is_prompt())
+        });
+    }
+}
+
+fn track_for(bytes: usize) -> Track {
+    if bytes <= SMALL_ITEM_BYTES {
+        Track::Quick
+    } else {
+        Track::Bulk
+    }
+}
+
+fn encode(item: Item) -> Vec<u8> {
+    item::Item::Serve(item).encode()
+}

@@ -1,0 +1,337 @@
+//! Whom a read or a listing asks, and when it has heard enough.
+//!
+//! It must hear R voters, and every holder that was known as it began, or that holder's backer. It asks the fewest prompt
+//! nodes that can give it that, and everybody if those are too few. If a holder is silent it asks every owner, since
+//! one may have fetched what that holds.
+//!
+//! A holder may let go of a row between the voters' answers and its own. Every owner has the row by then. So if a holder
+//! has let go of any since the poll began, a voter is asked again, in a new **round**.
+
+use std::time::Duration;
+
+use cartwheel_ring::{NodeId, Owners, Partition};
+use smallvec::SmallVec;
+
+use super::peers::{Holder, Life};
+use super::route::{Few, Route};
+use super::{Duty, Peers, Request, Standing, Tag, ToReplica, Turn, Vote, Voter, Waiter};
+use crate::Time;
+use crate::message::Id;
+use crate::readiness::Readiness;
+
+pub(crate) struct Poll {
+    waiter: Waiter,
+    /// On the clock that counts pauses.
+    really_began: Time,
+    pub owners: Owners,
+    holders: Vec<Holder>,
+    voices: SmallVec<[Voice; 3]>,
+    round: u16,
+    /// A voter must answer this round or a later one.
+    needed_round: u16,
+    is_idle: bool,
+}
+
+/// A node that the poll has turned to.
+struct Voice {
+    node: NodeId,
+    /// Its life when it was last asked, until it replies.
+    awaited: Option<Life>,
+    /// It is to be asked, whether or not the poll has a need of its own for that.
+    is_due: bool,
+    has_replied: bool,
+    /// The best that it has claimed. Under another ring it is no voter.
+    readiness: Readiness,
+    /// The run and the round of its last answer.
+    answered: Option<(Id, u16)>,
+}
+
+/// What a poll may yet come to.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Outlook {
+    /// A node that is not silent owes it a reply.
+    pub expects_reply: bool,
+    /// That is a first reply, or one that a holder has made necessary.
+    pub expects_first_reply: bool,
+    /// An owner has not replied, and may be only slow.
+    pub may_get_reply: bool,
+}
+
+impl Poll {
+    /// For partitions that all have these owners. The node must have [heard all](Peers::has_heard_all) members.
+    pub fn new(turn: &Turn, id: Id, owners: Owners, partitions: &[Partition]) -> Self {
+        let mut holders = Vec::new();
+        for holder in partitions.iter().flat_map(|it| turn.peers.holders.of(*it)) {
+            if !holders.contains(holder) && turn.view.is_present(holder.node) {
+                holders.push(*holder);
+            }
+        }
+        Self {
+            waiter: Waiter {
+                since: turn.now,
+                id,
+                is_at_home: false,
+            },
+            really_began: turn.real_now,
+            owners,
+            holders,
+            voices: SmallVec::new(),
+            round: 0,
+            needed_round: 0,
+            is_idle: false,
+        }
+    }
+
+    pub fn waiter(&self) -> Waiter {
+        self.waiter
+    }
+
+    pub fn has_holders(&self) -> bool {
+        !self.holders.is_empty()
+    }
+
+    pub fn is_holder(&self, node: NodeId) -> bool {
+        self.holders.iter().any(|it| it.node == node)
+    }
+
+    pub fn has_turned_to(&self, node: NodeId) -> bool {
+        self.voice(node).is_some()
+    }
+
+    pub fn has_replied(&self, node: NodeId) -> bool {
+        self.voice(node).is_some_and(|it| it.has_replied)
+    }
+
+    pub fn readiness(&self, node: NodeId) -> Readiness {
+        self.voice(node)
+            .map_or(Readiness::WriteOnly, |it| it.readiness)
+    }
+
+    pub fn voters(&self) -> impl Iterator<Item = NodeId> {
+        let voices = self
+            .voices
+            .iter()
+            .filter(|it| it.readiness == Readiness::Quorum);
+        voices.map(|it| it.node)
+    }
+
+    /// Takes a reply, which has no vote if the node was unable. Says how far it counts.
+    pub fn hear(
+        &mut self,
+        from: NodeId,
+        round: u16,
+        vote: Option<&Vote>,
+        real_now: Time,
+    ) -> Readiness {
+        let is_first = self.voice(from).is_none_or(|it| it.answered.is_none());
+        let digest = self.owners.digest();
+        let voice = self.voice_mut(from);
+        (voice.awaited, voice.has_replied) = (None, true);
+        let Some(vote) = vote else {
+            return Readiness::WriteOnly;
+        };
+        let at_most = if vote.owners == digest {
+            Readiness::Quorum
+        } else {
+            Readiness::DegradedOnly
+        };
+        let readiness = vote.readiness.min(at_most);
+        if readiness >= voice.readiness {
+            (voice.readiness, voice.answered) = (readiness, Some((vote.run, round)));
+        }
+        let may_have_let_go = |undisturbed_for: Duration| {
+            // Clocks may run at different rates.
+            let age = real_now - self.really_began;
+            undisturbed_for <= age + age / 8
+        };
+        if is_first && self.is_holder(from) && vote.undisturbed_for.is_some_and(may_have_let_go) {
+            self.round = self.round.saturating_add(1);
+            self.needed_round = self.round;
+        }
+        readiness
+    }
+
+    /// Has a further node asked.
+    pub fn add(&mut self, node: NodeId) {
+        self.voice_mut(node).is_due = true;
+    }
+
+    /// Whether it expected no reply when it last asked.
+    pub fn is_idle(&self) -> bool {
+        self.is_idle
+    }
+
+    /// Has those asked again that may do better now: owners that did not vote, holders that were unable, and perhaps the voters too.
+    pub fn repeat(&mut self, even_voters: bool) {
+        self.round = self.round.saturating_add(1);
+        for voice in self.voices.iter_mut().filter(|it| it.awaited.is_none()) {
+            voice.is_due |= match self.owners.contains(&voice.node) {
+                true => even_voters || voice.readiness < Readiness::Quorum,
+                false => voice.answered.is_none(),
+            };
+        }
+    }
+
+    /// Whether it lacks the word of some holder that is not silent, or of an owner in the place of one.
+    pub fn awaits_holders(&self, peers: &Peers) -> bool {
+        self.has_holders() && (self.awaits_round() || !self.wanted_for_holders(peers).is_empty())
+    }
+
+    /// Asks whoever it must, to hear so many voters and the holders. `question` is told whether it is for a holder.
+    pub fn ask(
+        &mut self,
+        turn: &mut Turn,
+        votes: usize,
+        question: impl Fn(bool) -> ToReplica,
+    ) -> Outlook {
+        let route = Route::through(turn, &self.owners);
+        let mut wanted = self.wanted_for_holders(turn.peers);
+        wanted.retain(|node| !self.has_replied(*node));
+        let is_short_of_voters = self.add_voters(turn.peers, &route, votes, &mut wanted);
+        let first_replies = wanted.len();
+        let further = self
+            .voices
+            .iter()
+            .filter(|it| it.is_due || it.awaited.is_some());
+        wanted.extend(further.map(|it| it.node));
+
+        let mut outlook = Outlook::default();
+        for (place, node) in wanted.into_iter().enumerate() {
+            if turn.peers.standing(node, Duty::Reading) != Standing::Silent {
+                outlook.expects_reply = true;
+                outlook.expects_first_reply |= place < first_replies || !self.has_replied(node);
+                self.put(turn, node, &question);
+            }
+        }
+        if is_short_of_voters {
+            route.look_ahead(turn, votes.min(turn.settings.w));
+            let is_in_doubt = |it: &NodeId| !self.has_replied(*it) && turn.peers.may_yet_serve(*it);
+            outlook.may_get_reply = self.owners.iter().any(is_in_doubt);
+        }
+        self.is_idle = !outlook.expects_reply;
+        outlook
+    }
+
+    /// To be called when the read ends.
+    pub fn end(&self, peers: &mut Peers) {
+        for voice in self.voices.iter().filter(|it| it.is_due) {
+            peers.stop_waiting(voice.node, self.waiter);
+        }
+    }
+
+    fn put(&mut self, turn: &mut Turn, node: NodeId, question: impl Fn(bool) -> ToReplica) {
+        let (life, waiter, is_holder) = (turn.peers.life(node), self.waiter, self.is_holder(node));
+        let tag = Tag {
+            id: waiter.id,
+            round: self.round,
+        };
+        let is_owner = self.owners.contains(&node);
+        let voice = self.voice_mut(node);
+        if voice.awaited != Some(life) {
+            let is_sent = (turn.peers).request(node, tag, waiter, 0, || {
+                Request::Replica(question(is_holder))
+            });
+            (voice.awaited, voice.is_due) = (is_sent.then_some(life), !is_sent);
+            turn.counters.holders_asked += u64::from(is_sent && is_holder && !is_owner);
+        }
+    }
+
+    /// Says whether too few of them are prompt.
+    fn add_voters(&self, peers: &Peers, route: &Route, votes: usize, wanted: &mut Few) -> bool {
+        let standing = |node: &NodeId| peers.standing(*node, Duty::Reading);
+        if self.awaits_round() {
+            let voters = route
+                .owners
+                .iter()
+                .filter(|it| self.readiness(**it) == Readiness::Quorum);
+            wanted.extend(voters.copied().min_by_key(standing));
+        }
+        let missing = votes.saturating_sub(self.voters().count());
+        let mut left = route.owners.clone();
+        left.retain(|it| !self.has_replied(*it));
+        let is_short = left
+            .iter()
+            .filter(|it| standing(it) == Standing::Prompt)
+            .count()
+            < missing;
+        if !is_short {
+            // Those that are asked anyway come first, so that a read in a rejoin still asks only one node far away.
+            left.sort_by_key(|it| {
+                (
+                    standing(it),
+                    !self.has_turned_to(*it) && !wanted.contains(it),
+                    peers.is_catching_up(*it),
+                )
+            });
+            left.truncate(missing);
+        }
+        wanted.extend(left);
+        is_short
+    }
+
+    /// For each holder that has yet to be heard: its backer if that will do, or else itself.
+    fn wanted_for_holders(&self, peers: &Peers) -> Few {
+        let has_answered = |node| self.voice(node).is_some_and(|it| it.answered.is_some());
+        let is_in_reach = |node: &NodeId| peers.standing(*node, Duty::Reading) != Standing::Silent;
+        let has_backed = |Voter { node, run }| {
+            let voter = self
+                .voice(node)
+                .filter(|it| it.readiness == Readiness::Quorum);
+            voter
+                .and_then(|it| it.answered)
+                .is_some_and(|(answered_in, _)| answered_in == run)
+        };
+        let may_back = |Voter { node, run }| {
+            self.owners.contains(&node)
+                && !self.has_replied(node)
+                && peers.standing(node, Duty::Reading) == Standing::Prompt
+                && peers.run(node).is_none_or(|it| it == run)
+        };
+        let mut wanted = Few::new();
+        for holder in self.holders.iter().filter(|it| !has_answered(it.node)) {
+            match holder.backer {
+                Some(backer) if has_backed(backer) => {}
+                Some(backer) if may_back(backer) => wanted.push(backer.node),
+                _ if is_in_reach(&holder.node) => wanted.push(holder.node),
+                _ => wanted.extend(
+                    self.owners
+                        .iter()
+                        .copied()
+                        .filter(|it| is_in_reach(it) && !self.has_replied(*it)),
+                ),
+            }
+        }
+        wanted
+    }
+
+    fn awaits_round(&self) -> bool {
+        let is_recent = |it: &Voice| {
+            it.readiness == Readiness::Quorum
+                && it
+                    .answered
+                    .is_some_and(|(_, round)| round >= self.needed_round)
+        };
+        self.needed_round > 0 && !self.voices.iter().any(is_recent)
+    }
+
+    fn voice(&self, node: NodeId) -> Option<&Voice> {
+        self.voices.iter().find(|it| it.node == node)
+    }
+
+    fn voice_mut(&mut self, node: NodeId) -> &mut Voice {
+        let place = self.voices.iter().position(|it| it.node == node);
+        let place = place.unwrap_or_else(|| {
+            let (readiness, awaited, answered) = (Readiness::WriteOnly, None, None);
+            self.voices.push(Voice {
+                node,
+                awaited,
+                is_due: false,
+                has_replied: false,
+                readiness,
+                answered,
+            });
+            self.voices.len() - 1
+        });
+        &mut self.voices[place]
+    }
+}

@@ -1,0 +1,160 @@
+//! Replies that wait: for the disk, then for the [timekeeper](crate::leases::timekeeper) if the node holds leases, and then
+//! for the members to hear that it is a holder.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use cartwheel_ring::NodeId;
+
+use crate::Time;
+use crate::serve::holdings::{Holdings, Version};
+use crate::serve::{CopyNews, Reply, Tag, Turn};
+use crate::store::StoreUnavailable;
+use crate::timing::leases::SLOW_SYNC;
+
+/// With this many waiting for the disk, further requests wait before they are begun.
+const MAX_UNSYNCED: usize = 1 << 17;
+
+#[derive(Default)]
+pub(super) struct Confirming {
+    /// With the batch that each waits for, and since when.
+    unsynced: VecDeque<(u64, Time, Waiting)>,
+    /// How many of the oldest have been found slow.
+    slow: usize,
+    /// With the timekeeper's question.
+    untimed: VecDeque<(u64, Waiting)>,
+    unannounced: BTreeMap<Version, Vec<(NodeId, Tag)>>,
+}
+
+struct Waiting {
+    to: (NodeId, Tag),
+    reply: Reply,
+    /// For a short write: the version of the node's state that tells of it.
+    holding: Option<Version>,
+}
+
+impl Confirming {
+    pub fn has_room(&self) -> bool {
+        self.unsynced.len() + self.untimed.len() < MAX_UNSYNCED
+    }
+
+    pub fn awaiting_time(&self) -> usize {
+        self.untimed.len()
+    }
+
+    /// Replies once everything changed so far is on disk, and never if that fails. This holds for a
+    /// request that changed nothing too: what made it redundant may not be synced yet.
+    pub fn defer(
+        &mut self,
+        turn: &Turn,
+        to: (NodeId, Tag),
+        reply: Reply,
+        holding: Option<Version>,
+    ) -> Result<(), StoreUnavailable> {
+        if !self.has_room() {
+            return Err(StoreUnavailable);
+        }
+        let waiting = Waiting { to, reply, holding };
+        self.unsynced
+            .push_back((turn.store.latest_batch(), turn.now, waiting));
+        Ok(())
+    }
+
+    pub fn advance(&mut self, turn: &mut Turn, holdings: &Holdings) {
+        while let Some((.., waiting)) = self
+            .unsynced
+            .pop_front_if(|(batch, ..)| turn.store.is_durable(*batch))
+        {
+            self.slow = self.slow.saturating_sub(1);
+            self.time(turn, holdings, waiting);
+        }
+        self.report_slow_syncs(turn, holdings);
+        while let Some((_, waiting)) = self.untimed.pop_front_if(|(question, _)| {
+            turn.leases.timekeeper.has_settled(*question, turn.real_now)
+        }) {
+            self.send(turn, holdings, waiting);
+        }
+        while let Some(first) = self
+            .unannounced
+            .first_entry()
+            .filter(|it| holdings.is_announced(*it.key()))
+        {
+            for (to, tag) in first.remove() {
+                turn.peers.reply(to, tag, Reply::Copy(CopyNews::Announced));
+            }
+        }
+    }
+
+    /// For a lease it is enough that a write is in memory. So a slow disk neither keeps a write waiting for a lessee nor
+    /// hides whom a voter has leased to.
+    fn report_slow_syncs(&mut self, turn: &mut Turn, holdings: &Holdings) {
+        while let Some((_, since, waiting)) = self.unsynced.get(self.slow)
+            && turn.now - *since >= SLOW_SYNC
+        {
+            self.slow += 1;
+            if let Reply::Copy(CopyNews::Stored(stored)) = &waiting.reply
+                && !(stored.acknowledgement.lessees.is_empty() && turn.leases.held.is_empty())
+            {
+                let (to, reply) = (
+                    waiting.to,
+                    Reply::Copy(CopyNews::Merged(stored.acknowledgement.clone())),
+                );
+                self.time(
+                    turn,
+                    holdings,
+                    Waiting {
+                        to,
+                        reply,
+                        holding: None,
+                    },
+                );
+            }
+        }
+    }
+
+    /// Says at once that a write is in memory.
+    pub fn report(
+        &mut self,
+        turn: &mut Turn,
+        holdings: &Holdings,
+        to: (NodeId, Tag),
+        news: CopyNews,
+    ) {
+        self.time(
+            turn,
+            holdings,
+            Waiting {
+                to,
+                reply: Reply::Copy(news),
+                holding: None,
+            },
+        );
+    }
+
+    fn time(&mut self, turn: &mut Turn, holdings: &Holdings, waiting: Waiting) {
+        let timekeeper = &mut turn.leases.timekeeper;
+        if matches!(waiting.reply, Reply::Copy(_)) && timekeeper.is_bound(turn.real_now) {
+            self.untimed.push_back((timekeeper.want_answer(), waiting));
+        } else {
+            self.send(turn, holdings, waiting);
+        }
+    }
+
+    fn send(
+        &mut self,
+        turn: &mut Turn,
+        holdings: &Holdings,
+        Waiting {
+            to,
+            mut reply,
+            holding,
+        }: Waiting,
+    ) {
+        if let (Reply::Copy(CopyNews::Stored(stored)), Some(version)) = (&mut reply, holding) {
+            stored.is_announced = holdings.is_announced(version);
+            if !stored.is_announced {
+                self.unannounced.entry(version).or_default().push(to);
+            }
+        }
+        turn.peers.reply(to.0, to.1, reply);
+    }
+}

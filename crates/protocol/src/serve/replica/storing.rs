@@ -1,0 +1,148 @@
+//! Merging a home's delta, and what the home is told of that.
+
+use cartwheel_causal::Row;
+use cartwheel_ring::NodeId;
+
+use super::Replica;
+use crate::idempotency::{RecordReport, Twins};
+use crate::serve::holdings::Holdings;
+use crate::serve::{
+    Acknowledgement, CopyNews, Delta, Keeping, RecordsVerdict, Reply, Store, Stored, Tag, Turn,
+};
+use crate::store::{Origin, StoreUnavailable};
+
+/// A copy with more gaps than writes in flight explain is missing a share of a hot key's writes, as a stand-in's
+/// does, and each gap costs it a run. Burials likewise wait for dots that an owner has.
+const MAX_GAPS: usize = 24;
+/// A larger delta leaves the last of the write buffer to smaller ones.
+const BULK_BYTES: usize = 64 << 10;
+
+impl Replica {
+    /// Fails if it has to wait for the device: to read, to make room, or to sync the delta's records.
+    pub(super) fn store(
+        &mut self,
+        turn: &mut Turn,
+        holdings: &mut Holdings,
+        home @ (from, tag): (NodeId, Tag),
+        Store {
+            delta,
+            keeping,
+            report,
+            revoke,
+        }: &Store,
+        kept_records: &mut Option<(u64, Vec<Twins>)>,
+    ) -> Result<(), StoreUnavailable> {
+        let Delta {
+            parcel,
+            records,
+            issuers_dead,
+        } = delta;
+        let (key, partition) = (&parcel.key, turn.partition_of(&parcel.key));
+        for &lessee in revoke {
+            turn.counters.leases_revoked += u64::from(turn.leases.granted.revoke(lessee, turn.now));
+        }
+        let has_room = turn.store.has_room()
+            && (parcel.bytes() <= BULK_BYTES || turn.store.has_room_for_bulk());
+        if !(has_room && turn.has_disk() && self.confirming.has_room()) {
+            return Err(StoreUnavailable);
+        }
+        let Some(row) = parcel.open().filter(|_| turn.are_records_of(key, records)) else {
+            turn.counters.declined_malformed += 1;
+            turn.peers.reply(from, tag, Reply::Copy(CopyNews::Unable));
+            return Ok(());
+        };
+        // The delta follows once its records are on disk: `idempotency.rs` says why.
+        if !records.is_empty() && kept_records.is_none() {
+            let twins = turn.keep_records(partition, records)?;
+            let origin = Origin {
+                coordinator: from,
+                write: tag.id,
+            };
+            turn.store
+                .log_undelivered(partition, records, Some(origin), turn.now);
+            *kept_records = Some((turn.store.latest_batch(), twins));
+        }
+        if kept_records
+            .as_ref()
+            .is_some_and(|(batch, _)| !turn.store.is_durable(*batch))
+        {
+            return Err(StoreUnavailable);
+        }
+
+        let news = report.as_ref().map(|report| report.news(turn, key, &row));
+        let news = news.transpose()?.flatten();
+        let merged = turn.keep(parcel, &row)?.row;
+        turn.note_write_for_leases(partition, parcel);
+        turn.counters.hints_stored += u64::from(!turn.partitions.of(partition).is_owner);
+        let holding = match *keeping {
+            Keeping::Holding { backer } => Some(holdings.hold(turn, partition, backer)),
+            Keeping::Plain => None,
+        };
+        if (merged.run_count() > MAX_GAPS && merged.gaps() > MAX_GAPS)
+            || merged.burial_count() > MAX_GAPS
+        {
+            self.ragged_keys.push(key.clone());
+        }
+
+        // An owner that does not vote yet may be one that readers do not know to ask: it is new, or its
+        // disk is old and so is its ring.
+        let (votes, owners) = (turn.votes_in(partition), turn.view.ring().owners(partition));
+        let acknowledgement = Acknowledgement {
+            run: turn.run,
+            owners: votes.then(|| owners.digest()),
+            is_vouched_for: turn.is_vouched_for(&owners),
+            lessees: turn.leases.granted.holders(partition, turn.steady_now),
+        };
+        if from == turn.me {
+            self.confirming.report(
+                turn,
+                holdings,
+                home,
+                CopyNews::Merged(acknowledgement.clone()),
+            );
+        }
+        let has_long_memory = votes && turn.has_long_memory;
+        let stored = Stored {
+            acknowledgement,
+            is_announced: false,
+            report: news,
+            objection: report
+                .as_ref()
+                .and_then(|report| report.objection(turn, partition, &merged)),
+            records: kept_records.take().map(|(_, twins)| RecordReport {
+                has_long_memory,
+                twins,
+            }),
+            not_dead: match issuers_dead.is_empty() {
+                true => Row::default(),
+                false => issuers_dead.without(&merged.dead()),
+            },
+        };
+        self.confirming.defer(
+            turn,
+            home,
+            Reply::Copy(CopyNews::Stored(Box::new(stored))),
+            holding,
+        )
+    }
+}
+
+pub(in crate::serve) fn take_verdict(turn: &mut Turn, from: NodeId, verdict: RecordsVerdict) {
+    let RecordsVerdict {
+        write,
+        mut are_safe,
+        absentee,
+        aliases,
+    } = verdict;
+    if let Some((key, row)) = aliases.as_deref() {
+        are_safe = are_safe
+            && turn.has_disk()
+            && turn.store.has_room()
+            && turn.keep_bare(key, row).is_ok();
+    }
+    let origin = Origin {
+        coordinator: from,
+        write,
+    };
+    turn.counters.records_dormant += turn.store.take_verdict(origin, are_safe, absentee) as u64;
+}
