@@ -39,7 +39,8 @@ struct Voice {
     awaited: Option<Life>,
     /// It is to be asked, whether or not the poll has a need of its own for that.
     is_due: bool,
-    has_replied: bool,
+    /// The round of its last reply.
+    replied: Option<u16>,
     /// The best that it has claimed. Under another ring it is no voter.
     readiness: Readiness,
     /// The run and the round of its last answer.
@@ -99,7 +100,7 @@ impl Poll {
     }
 
     pub fn has_replied(&self, node: NodeId) -> bool {
-        self.voice(node).is_some_and(|it| it.has_replied)
+        self.voice(node).is_some_and(|it| it.replied.is_some())
     }
 
     pub fn readiness(&self, node: NodeId) -> Readiness {
@@ -126,7 +127,7 @@ impl Poll {
         let is_first = self.voice(from).is_none_or(|it| it.answered.is_none());
         let digest = self.owners.digest();
         let voice = self.voice_mut(from);
-        (voice.awaited, voice.has_replied) = (None, true);
+        (voice.awaited, voice.replied) = (None, Some(round));
         let Some(vote) = vote else {
             return Readiness::WriteOnly;
         };
@@ -240,10 +241,13 @@ impl Poll {
     fn add_voters(&self, peers: &Peers, route: &Route, votes: usize, wanted: &mut Few) -> bool {
         let standing = |node: &NodeId| peers.standing(*node, Duty::Reading);
         if self.awaits_round() {
+            let may_answer_it = |it: &Voice| {
+                it.readiness == Readiness::Quorum && it.replied < Some(self.needed_round)
+            };
             let voters = route
                 .owners
                 .iter()
-                .filter(|it| self.readiness(**it) == Readiness::Quorum);
+                .filter(|it| self.voice(**it).is_some_and(may_answer_it));
             wanted.extend(voters.copied().min_by_key(standing));
         }
         let missing = votes.saturating_sub(self.voters().count());
@@ -326,7 +330,7 @@ impl Poll {
                 node,
                 awaited,
                 is_due: false,
-                has_replied: false,
+                replied: None,
                 readiness,
                 answered,
             });
