@@ -10,7 +10,7 @@ as expired, and an `HSET` was saved to what seemed a new cart with no deadline. 
 ## Cause
 
 The reply comes from the command's read, which was degraded and showed no cart. The write is made all the same, [so that no renewal is lost](bug-renewals-were-lost.md)
-(`assigning`, in `crates/protocol/src/expiry/writing.rs`). So 0 means "I do not know", where Redis's means "nothing was set".
+(`assigning`, in `crates/expiry/src/writing.rs`). So 0 means "I do not know", where Redis's means "nothing was set".
 
 ## Fix
 

@@ -17,7 +17,7 @@ An expiry was a removal, made as soon as a majority of the owners had no later d
 
 Expiry now has two steps.
 
-**Hiding** is a function of the row ([`timeline.rs`](../crates/protocol/src/expiry/timeline.rs)). A deadline says since when its cart has lived, as well as until when, and a renewal keeps the
+**Hiding** is a function of the row ([`timeline.rs`](../crates/expiry/src/timeline.rs)). A deadline says since when its cart has lived, as well as until when, and a renewal keeps the
 "since" of what it replaces. Deadlines that touch form one *spell*, and the cart expires at the end of each. So a renewal that turns up late closes the gap and undoes the expiry just by being
 merged, and one that was made after the deadline does not. The first read after a deadline still saves a record before it answers, so that no slow clock shows the cart again, but that record ends nothing.
 
@@ -64,7 +64,7 @@ A later search of 12,000 seeds found two more:
 
 ## Independent attack
 
-[`properties.rs`](../crates/protocol/src/expiry/properties.rs) runs random commands against a plain model of Redis, with and without sweeps, and then on two sides of a cut. The reproductions on real processes pass, and damaged records cause no panic. Two bugs came with hiding, and are fixed:
+[`properties.rs`](../crates/expiry/src/properties.rs) runs random commands against a plain model of Redis, with and without sweeps, and then on two sides of a cut. The reproductions on real processes pass, and damaged records cause no panic. Two bugs came with hiding, and are fixed:
 
 - **Hidden lines had no bound.** The size check saw only what a read shows, so a key that was used again and again grew for as long as one owner was down. A write that grows a cart is now refused once its hidden lines pass the ceiling, unless it clears them. That costs availability for such a key. See `lines_that_cannot_be_destroyed_do_not_pile_up_without_end`.
 - **A merge could bring expired lines back.** A new value superseded the only line that the deadline had seen, and the merge then moved that value. An assignment to a cart with hidden lines now leaves a pin, as a removal does. See `moving_a_value_that_superseded_an_expired_line_brings_no_other_line_back`.

@@ -6,6 +6,7 @@ use cartwheel_causal::Timestamp;
 use cartwheel_ring::{Member, Members, NodeId};
 use smallvec::SmallVec;
 
+use super::Clocks;
 use crate::Time;
 use crate::membership::View;
 use crate::time::millis;
@@ -46,49 +47,6 @@ pub(crate) fn clocks_needed(view: &View, replicas: usize) -> usize {
         1
     } else {
         2
-    }
-}
-
-/// What the clocks of several machines said during one read. Of three, both times are the middle one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Clocks {
-    /// Two clocks had reached it, so it had truly come when the read ended. It is safe to judge a deadline by.
-    pub earliest: Timestamp,
-    /// Two clocks had not passed it, so it had not truly passed when the read began. It is safe to set a deadline by.
-    pub latest: Timestamp,
-    /// Neither time can be far from the true one.
-    pub agree: bool,
-}
-
-/// Two right clocks differ by no more than the read took, and this. If two differ by more, a third is asked for.
-const SKEW: Duration = millis(20);
-/// Where there is no third, two still agree if they differ by no more than the read took, and this.
-const TOLERANCE: Duration = millis(1000);
-
-impl Clocks {
-    /// From one reading of each machine's clock, all taken `within` so long.
-    pub(super) fn of(
-        readings: impl Iterator<Item = Timestamp>,
-        needed: usize,
-        within: Duration,
-    ) -> Option<Self> {
-        let mut readings: SmallVec<[_; 4]> = readings.collect();
-        readings.sort_unstable();
-        let (a, b) = (
-            readings[readings.len().checked_sub(needed)?],
-            readings[needed - 1],
-        );
-        let (earliest, latest) = (a.min(b), a.max(b));
-        Some(Self {
-            earliest,
-            latest,
-            agree: readings.len() > 2 || millis(latest.0 - earliest.0) <= within + TOLERANCE,
-        })
-    }
-
-    /// Whether no further clock could tell more, after a read that took so long.
-    pub(crate) fn are_close(self, within: Duration) -> bool {
-        millis(self.latest.0 - self.earliest.0) <= within + SKEW
     }
 }
 
@@ -143,36 +101,5 @@ impl Agreement {
         Clocks::of(readings, needed, READING_LIFE)
             .into_iter()
             .for_each(|clocks| self.update(clocks));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_true_time_lies_between_the_bounds_whatever_one_clock_says() {
-        for (right_clocks, wrong) in
-            (1..5).flat_map(|count| [0, 99, 100, 101, u64::MAX].map(|wrong| (count, wrong)))
-        {
-            let readings = std::iter::repeat_n(100, right_clocks)
-                .chain([wrong])
-                .map(Timestamp);
-            let Clocks {
-                earliest, latest, ..
-            } = Clocks::of(readings, 2, Duration::ZERO).unwrap();
-            assert!(
-                (earliest.0..=latest.0).contains(&100),
-                "{right_clocks} clocks and {wrong}"
-            );
-            assert!(
-                right_clocks == 1 || earliest == latest,
-                "two right clocks outvote {wrong}"
-            );
-        }
-        assert_eq!(
-            Clocks::of([Timestamp(100)].into_iter(), 2, Duration::ZERO),
-            None
-        );
     }
 }

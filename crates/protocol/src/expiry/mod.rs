@@ -7,11 +7,8 @@
 //! While at most one machine's clock is wrong, an expiry is never early and never takes a write made after the deadline.
 //! The rules here are pure functions:
 //!
-//! - `records`: deadlines, and all else that expiry writes down, are assignments to reserved fields. So they replicate
-//!   like any other write. `writing`: what a client's write adds to them.
-//! - `emptyings`: when a cart was emptied, which ends the deadlines that its writer could not see.
-//! - `look`: what a read adds to a write that made none of its own. `coordinator/looking.rs` makes that read.
-//! - `timeline`: which lines those records hide at a given time, and how a read then shows the cart.
+//! - [`cartwheel_expiry`]: the records that expiry keeps in a cart, what a write adds to them, and which lines they hide.
+//!   `coordinator/looking.rs` makes the read for a write that made none of its own.
 //! - `clocks`: no clock is believed alone. A read can collect the clocks of the nodes that answer it.
 //! - `note`: each owner keeps a note of what its copy held when the deadline passed.
 //! - `horizon`: the time up to which every saved renewal has reached its owners.
@@ -25,32 +22,25 @@
 //! merge if a write that it missed turns up, and destroys them once none can.
 
 mod clocks;
-mod emptyings;
 mod horizon;
-mod look;
 #[cfg(test)]
 mod model;
 mod note;
-#[cfg(test)]
-mod properties;
-mod records;
-#[cfg(test)]
-mod tests;
-mod timeline;
 mod verdict;
-mod writing;
 
-pub use self::clocks::Clocks;
+pub(crate) use cartwheel_expiry::records::{REPORTED_FIELDS, is_involved, shown_expiries};
+pub use cartwheel_expiry::{
+    Clocks, DEADLINE, Deadline, Evidence, Moment, falls_due, is_expiry_field, may_have_expired,
+    unexpired,
+};
+pub(crate) use cartwheel_expiry::{
+    Escort, Look, complete, cover, delta, has_records, is_overtaken, is_worth_a_look, made_by,
+    prepare,
+};
+use cartwheel_expiry::{records, timeline};
+
 pub(crate) use self::clocks::{Agreement, Machine, WallClock, clocks_needed};
 pub use self::horizon::RENEWAL_GRACE;
 pub(crate) use self::horizon::{Asked, Clearance, Handover, Horizon};
-pub(crate) use self::look::{Escort, Look, cover, has_records, is_worth_a_look};
-pub use self::note::Evidence;
 pub(crate) use self::note::{Note, StoredNote, Witness, Witnesses, note_after_merge};
-pub use self::records::{DEADLINE, Deadline, is_expiry_field, may_have_expired};
-pub(crate) use self::records::{REPORTED_FIELDS, is_involved, shown_expiries};
-pub(crate) use self::timeline::is_overtaken;
-pub use self::timeline::{falls_due, unexpired};
 pub(crate) use self::verdict::{Ending, Findings, Verdict, judge, wants_another_witness};
-pub use self::writing::Moment;
-pub(crate) use self::writing::{complete, delta, made_by, prepare};

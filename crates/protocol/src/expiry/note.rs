@@ -14,19 +14,6 @@ use serde::{Deserialize, Serialize};
 use super::{Clocks, Machine};
 use crate::message::Id;
 
-/// What a read asks the replicas for, beside their copies.
-#[derive(
-    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub enum Evidence {
-    #[default]
-    None,
-    /// Their clocks and notes: for an expiry, or a write that goes by the time.
-    Clocks,
-    /// The same, for a sweep, which alone may destroy a cart.
-    Sweep,
-}
-
 /// A note, as it lies beside a row.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) enum StoredNote {

@@ -82,12 +82,7 @@ pub(crate) fn judge(findings: &Findings) -> Verdict {
     if findings.is_degraded {
         // It saves nothing, so one note is enough to keep the write that follows it from renewing a line that has expired.
         let wary = Timeline::at(row, now, &|end| witnesses.noted_by_any(end));
-        let moment = wary.moment(clocks);
-        let moment = Moment {
-            hidden_in_doubt: Some(Box::new(moment.hidden)),
-            hidden: timeline.moment(clocks).hidden,
-            ..moment
-        };
+        let moment = wary.moment(clocks).sure_only_of(timeline.moment(clocks));
         return Verdict::Show(wary.shown(), moment);
     }
     let show = || Verdict::Show(timeline.shown(), timeline.moment(clocks));

@@ -30,19 +30,28 @@ pub struct Moment {
     /// `None` if the cart is not known to have been emptied.
     pub(super) emptyings: Option<Box<Emptyings>>,
     /// When it was emptied, if the deadline that the read showed was given before that.
-    pub(crate) overtaken_at: Option<Timestamp>,
+    pub overtaken_at: Option<Timestamp>,
     pub(super) revivable: Option<Box<Revivable>>,
     /// The room that expired lines take until they are destroyed.
-    pub(crate) hidden_bytes: usize,
+    pub hidden_bytes: usize,
     /// The row as it is stored, if the read hid lines that a merge has moved.
     pub(super) with_moves: Option<Box<Row>>,
 }
 
 impl Moment {
-    pub(crate) fn at(clocks: Option<Clocks>) -> Self {
+    pub fn at(clocks: Option<Clocks>) -> Self {
         Self {
             clocks,
             ..Self::default()
+        }
+    }
+
+    /// The moment of a degraded read, which hides more than is `certain` to have expired.
+    pub fn sure_only_of(self, certain: Self) -> Self {
+        Self {
+            hidden_in_doubt: Some(Box::new(self.hidden)),
+            hidden: certain.hidden,
+            ..self
         }
     }
 
@@ -150,7 +159,7 @@ impl Moment {
 }
 
 /// Adds the records that a write needs, before it asks for dots.
-pub(crate) fn prepare(plan: &mut Plan, context: &Context) {
+pub fn prepare(plan: &mut Plan, context: &Context) {
     // As [`Moment::emptying`]. One clock is enough here, since a time that is too late only keeps lines.
     if let Some(time) = context.read_at.filter(|_| empties(plan, context)) {
         // A context does not say when its deadlines were given. If it has any, the write's look fills the gaps.
@@ -197,7 +206,7 @@ pub(super) fn dots_in<'a>(context: &Context, fields: impl IntoIterator<Item = &'
 }
 
 /// The dots of the lines that a write makes, all as dead.
-pub(crate) fn made_by(delta: &Row) -> Row {
+pub fn made_by(delta: &Row) -> Row {
     let records = Row::killing(delta.only_fields(FIELDS.into_iter()).live_spans());
     Row::killing(delta.live_spans()).without(&records)
 }
@@ -224,7 +233,7 @@ fn leaves_a_line(plan: &Plan, context: &Context) -> bool {
 }
 
 /// Once a write has its dots, makes its deadline or sighting cover whatever the writer will know to be live.
-pub(crate) fn complete(plan: &mut Plan, context: Option<&Context>, allocation: &Allocation) {
+pub fn complete(plan: &mut Plan, context: Option<&Context>, allocation: &Allocation) {
     let lifetime = plan.assigned(DEADLINE).and_then(|it| Lifetime::decode(it));
     let sighting = plan.assigned(SIGHTING).and_then(|it| Sighting::decode(it));
     if lifetime.is_none() && sighting.is_none() {
@@ -257,7 +266,7 @@ pub(crate) fn complete(plan: &mut Plan, context: Option<&Context>, allocation: &
 }
 
 /// The write as a row. Even a clear spares the records of past expiries, since they also hide lines that it has not seen.
-pub(crate) fn delta(plan: &Plan, context: Option<&Context>, allocation: &Allocation) -> Row {
+pub fn delta(plan: &Plan, context: Option<&Context>, allocation: &Allocation) -> Row {
     match context {
         Some(context) if plan.clears() && context.has_field(PAST) => {
             plan.delta(Some(&context.without_fields([PAST])), allocation)

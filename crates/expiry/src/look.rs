@@ -16,7 +16,7 @@ use super::writing::{dots_in, empties, removes_a_line};
 use super::{Deadline, Moment};
 
 /// What a look has found.
-pub(crate) struct Look<'a> {
+pub struct Look<'a> {
     pub shown: &'a Row,
     pub moment: &'a Moment,
     pub is_degraded: bool,
@@ -24,18 +24,18 @@ pub(crate) struct Look<'a> {
 }
 
 /// A write of records alone. Its context has only the records that it replaces.
-pub(crate) struct Escort {
+pub struct Escort {
     pub changes: Vec<Change>,
     pub context: Context,
 }
 
 /// Whether a write could end a deadline, or undo an expiry, if its context is out of date.
-pub(crate) fn is_worth_a_look(plan: &Plan) -> bool {
+pub fn is_worth_a_look(plan: &Plan) -> bool {
     (plan.clears() || removes_a_line(plan)) && plan.assigned(DEADLINE).is_none()
 }
 
 /// Whether a context was read from a cart that has, or has had, a deadline.
-pub(crate) fn has_records(context: &Context) -> bool {
+pub fn has_records(context: &Context) -> bool {
     context.last_field().is_some_and(is_expiry_field)
 }
 
@@ -166,7 +166,7 @@ fn removed_by(plan: &Plan, context: &Context) -> Row {
 }
 
 /// Makes an escort's sighting, if it has one, cover the lines of the write that it goes with.
-pub(crate) fn cover(escort: &mut Plan, made: &Row) {
+pub fn cover(escort: &mut Plan, made: &Row) {
     if let Some(mut sighting) = escort
         .assigned(SIGHTING)
         .and_then(|it| Sighting::decode(it))

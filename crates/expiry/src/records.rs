@@ -15,7 +15,7 @@ pub(super) const DATING: &[u8] = b"\xffc";
 /// The field that holds a cart's deadlines.
 pub const DEADLINE: &[u8] = cartwheel_causal::DEADLINE_FIELD;
 /// Destroying a cart supersedes its deadlines in this field, so that a read can tell that from any other delete.
-pub(super) const DESTROYED: &[u8] = cartwheel_causal::DESTROYED_FIELD;
+pub const DESTROYED: &[u8] = cartwheel_causal::DESTROYED_FIELD;
 pub(super) const SIGHTING: &[u8] = b"\xfff";
 pub(super) const PIN: &[u8] = b"\xffg";
 pub(super) const LAPSE: &[u8] = b"\xffh";
@@ -24,11 +24,11 @@ pub(super) const IDLE: &[u8] = b"\xffi";
 /// The same for the records of expiries that have happened. No client's write ends those.
 pub(super) const PAST: &[u8] = b"\xffj";
 
-pub(super) const FIELDS: [&[u8]; 8] = [
+pub const FIELDS: [&[u8]; 8] = [
     DATING, DEADLINE, DESTROYED, SIGHTING, PIN, LAPSE, IDLE, PAST,
 ];
 /// The fields that [`may_have_expired`] looks at, and the one that hides moved lines.
-pub(crate) const REPORTED_FIELDS: [&[u8]; 4] = [DATING, DEADLINE, LAPSE, MOVES_FIELD];
+pub const REPORTED_FIELDS: [&[u8]; 4] = [DATING, DEADLINE, LAPSE, MOVES_FIELD];
 
 /// Whether a field is expiry's own, and holds nothing that a client wrote.
 #[inline]
@@ -38,7 +38,7 @@ pub fn is_expiry_field(field: &[u8]) -> bool {
 
 /// Whether a row has, or has had, a deadline, or has lines that a merge has moved. This is all that other rows pay for expiry.
 #[inline]
-pub(crate) fn is_involved(row: &Row) -> bool {
+pub fn is_involved(row: &Row) -> bool {
     row.last_field().is_some_and(is_expiry_field)
 }
 
@@ -90,13 +90,13 @@ pub fn may_have_expired(copy: &Row, clock: Timestamp) -> bool {
 }
 
 /// The part of a row that says that something has been hidden or destroyed. `None` if nothing has.
-pub(crate) fn shown_expiries(row: &Row) -> Option<Row> {
+pub fn shown_expiries(row: &Row) -> Option<Row> {
     let marks = is_involved(row).then(|| row.only_fields([DESTROYED, LAPSE].into_iter()));
     marks.filter(|marks| marks.last_field().is_some())
 }
 
 /// One kind of record.
-pub(super) trait Record: Serialize + DeserializeOwned {
+pub trait Record: Serialize + DeserializeOwned {
     const FIELD: &[u8];
     /// Stored in front of the value, which can then never pass for a quantity.
     const TAG: u8;
@@ -167,7 +167,7 @@ impl Lifetime {
 
 /// "These deadlines had been given by this time." It stands beside them, so that whoever ends them need not have seen it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Dating {
+pub struct Dating {
     pub deadlines: Row,
     pub time: Timestamp,
 }
@@ -255,7 +255,7 @@ impl Record for Pin {
 
 /// "This time has passed, and these dots came before it." A read saves it before it shows a cart as expired.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Lapse {
+pub struct Lapse {
     pub time: Timestamp,
     pub hidden: Row,
     /// When the cart had been emptied before that. Only earlier versions wrote this, since their rows forgot it.

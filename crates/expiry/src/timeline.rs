@@ -29,7 +29,7 @@ use super::{Clocks, Deadline, Moment};
 const MOST_PAST_SPELLS: usize = 8;
 
 /// A cart's records, as they stand at one time.
-pub(super) struct Timeline<'a> {
+pub struct Timeline<'a> {
     /// Lines that a merge has moved are hidden in it, and are no deadline's to take.
     row: Cow<'a, Row>,
     /// The row before that, if it has any.
@@ -96,8 +96,8 @@ pub fn falls_due(copy: &Row) -> Vec<Timestamp> {
     times
 }
 
-/// Whether an add to a stored copy would end its deadline unless a [look](super::look) put it under it, going by one clock.
-pub(crate) fn is_overtaken(copy: &Row, clock: impl FnOnce() -> Timestamp) -> bool {
+/// Whether an add to a stored copy would end its deadline unless a [look](super::Look) put it under it, going by one clock.
+pub fn is_overtaken(copy: &Row, clock: impl FnOnce() -> Timestamp) -> bool {
     is_involved(copy) && Emptyings::of(copy).last().is_some() && {
         let timeline = Timeline::at(copy, clock(), &|_| Row::default());
         timeline.running_overtaken_at().is_some()
@@ -230,7 +230,7 @@ impl<'a> Timeline<'a> {
         self.overtaken_at(self.running()?)
     }
 
-    pub fn revivable(&self) -> Option<Revivable> {
+    pub(super) fn revivable(&self) -> Option<Revivable> {
         let spell = self.spells.last().filter(|it| it.state == State::Idle)?;
         (!spell.covered().is_empty() && self.overtaken_at(spell).is_none()).then(|| Revivable {
             given: spell.given().max().filter(|_| !spell.is_old()),
