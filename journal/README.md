@@ -3,12 +3,12 @@
 Each entry records one design decision: the problem, the options that were tried and their numbers, why one was chosen, and what we guessed wrong. The
 decision is at the top. When a design was built and lost, the entry names the commit that has it. Superseded entries are kept, and link to their successors.
 
-Read [the contract and the starting design](../docs/design.md) first, since the entries argue with them, and keep [the glossary](../docs/glossary.md) at hand.
+Read [the contract and the starting design](starting-design.md) first, since the entries argue with them, and keep [the glossary](words.md) at hand.
 The entries are in reading order. If you have time for only five, read [rows and lanes](rows-and-lanes.md), [catching up](catching-up.md),
 [fixed deadlines](deadlines.md), [the simulator](simulation.md) and [600 nodes](fleet.md).
 
 Figures are given as *median (least–greatest)*. Many were taken on a busy shared machine, and the entry then says so: trust their ratios, not their absolute values.
-[The results page](../docs/results/README.md) has the careful measurements. File paths in an entry are those of its time.
+[The past runs](results) are the careful measurements, and [the manual](../docs/results.md) has the latest. File paths in an entry are those of its time.
 
 ## Carts and causality
 

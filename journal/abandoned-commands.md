@@ -12,7 +12,7 @@ TCP to acknowledge it. A command that had waited through a pause, while its key 
 A `DEL` went to a paused node. Its client timed out, closed the connection, and deleted the cart through another node.
 Five seconds later the shopper added a television. Then the first node woke, read the cart, and removed what it found.
 
-This cannot happen over HTTP, where the client supplies the [context](../docs/glossary.md#causality) that says what to
+This cannot happen over HTTP, where the client supplies the [context](words.md#causality) that says what to
 remove. A Redis command has no context, so the node reads the cart to make one. The same can happen wherever a command
 waits: in the socket's backlog, behind a pipeline, in admission, in a slow read, or in the network.
 

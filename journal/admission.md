@@ -11,7 +11,7 @@ against it. Further requests wait to be admitted, and none is refused.
 
 A node took on up to 4,096 requests, however slowly the cluster was finishing them. At 2,000 a second, each request then
 spent two seconds inside the node. In that time it was resent, then sent to
-[fallbacks](../docs/glossary.md#replication), and finally started again because its acknowledgements had expired. All of
+[fallbacks](words.md#replication), and finally started again because its acknowledgements had expired. All of
 that was extra load. A hot cart on nodes that were short of CPU collapsed in this way.
 
 ## Options
@@ -61,5 +61,5 @@ prompt too. Now at least half of the peers that were lately timed must be prompt
 **Wrong guess: that a window in which nothing finished has a mean latency of zero.** It doubled the limit at the very worst moment. Such a window now changes nothing.
 
 With both changes the same test held 100,000 to 340,000 requests in flight, and the usual load was being answered again about 15 s after the excess ended. That is one run of each. It is
-still a miss: the clients' backlog took over a minute to clear, millions of hints remained, and the hot cart grew to 219 KB. [The results](../docs/results/fleet.md#overload-with-admission) have the figures.
+still a miss: the clients' backlog took over a minute to clear, millions of hints remained, and the hot cart grew to 219 KB. [The results](results/fleet.md#overload-with-admission) have the figures.
 Writes that are late still go to fallbacks, which is more work at the worst time, and we think that this is the next thing to change.

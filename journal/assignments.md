@@ -3,7 +3,7 @@
 *2027-01-04. Status: current. It replaces what [rows and lanes](rows-and-lanes.md) said about `set`. We also made a
 negative `HINCRBY` a `set` at this time, which was [a mistake](lowering.md).*
 
-**Decision.** A `set` writes one [dot](../docs/glossary.md#causality) that carries its value, which we call an
+**Decision.** A `set` writes one [dot](words.md#causality) that carries its value, which we call an
 *assignment*. It marks the dots that it saw in that field as *superseded*, a state between live and dead that remembers
 its field. Concurrent sets are all kept, and a read shows the largest.
 
@@ -17,7 +17,7 @@ was enough to cause it.
 There was a second symptom. Whether "set to 2" removed a unit or added two depended on how many units the context held.
 An updated context also knows about other people's removals, so it could turn a lowering into an add.
 
-[The contract](../docs/design.md#3-what-is-stored) now says that concurrent sets never add up, that each is kept until a
+[The contract](starting-design.md#3-what-is-stored) now says that concurrent sets never add up, that each is kept until a
 write that saw it replaces it, and that a field can hold any bytes.
 
 ## Where the value goes

@@ -11,11 +11,11 @@ their targets, and moves come close to theirs.
 Three kinds of background traffic each have a target, as a multiple of the data that really needed to travel. A cart is
 only about 150 bytes, so every hash, request id and packet header shows in the ratio.
 
-| Traffic | Target | First run of `bench/scenario` | [Full-size runs](../docs/results/scenarios.md) of version 0.1 |
+| Traffic | Target | First run of `bench/scenario` | [Full-size runs](results/scenarios.md) of version 0.1 |
 |---|---|---|---|
 | **Repair** finds and copies the carts that differ between replicas | 3× those carts | 4.3× | 2.81× |
 | A **move** copies partitions to their new owner after a join or leave | 1.2× what changed owner | 1.3–2.1× | 1.19–1.25×, and 1.33× in a burst |
-| **Replay** delivers [hints](../docs/glossary.md#replication) after an outage | 3× the rows that changed | 5.7× | 1.9–2.8× |
+| **Replay** delivers [hints](words.md#replication) after an outage | 3× the rows that changed | 5.7× | 1.9–2.8× |
 
 The work took two rounds. In both we logged every background message by kind. The machine was shared (load average 15 to
 110), so the byte counts deserve more trust than the times.

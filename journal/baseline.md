@@ -10,7 +10,7 @@ decoding cheaper, which we tried first, gained nothing on this workload.
 ## The baseline
 
 Commit `a3a9eff` was the first version that did the whole job. On the [holiday
-workload](../docs/design.md#1-the-job-the-measure-and-the-target) it kept eight to nine of its nine cores busy at either
+workload](starting-design.md#1-the-job-the-measure-and-the-target) it kept eight to nine of its nine cores busy at either
 rate below, because it batched work only when it fell behind.
 
 | Operations per server CPU-second | At 157,500 a second | At 105,000 a second |
@@ -19,7 +19,7 @@ rate below, because it batched work only when it fell behind.
 | `2ff4509`, with the same client | 25,400 | 23,700 |
 | `2ff4509`, with replies in any order | 29,000 | 23,900 |
 
-[The results](../docs/results/speed.md) list the runs of the final comparison.
+[The results](results/speed.md) list the runs of the final comparison.
 
 ## The steps
 

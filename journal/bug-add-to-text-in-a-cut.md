@@ -13,7 +13,7 @@ just like one whose text was removed across the cut.
 
 ## Fix
 
-None is possible while [B3](../docs/promise-list.md) holds: a write is refused only when fewer than W nodes are reachable. Take two runs in which a field holds "blue" on every owner, and a cut then leaves W nodes and one owner
+None is possible while [B3](../testing/recorder/promise-list.md) holds: a write is refused only when fewer than W nodes are reachable. Take two runs in which a field holds "blue" on every owner, and a cut then leaves W nodes and one owner
 on the small side. In the first, a client on the large side removes the field, and is answered. In the second nobody does. Then a client on the small side sends `HINCRBY`.
 
 The small side has received the same messages in both runs, so it gives the same answer. In the first the add is a good one, and B3 says that it is saved (`an_add_is_not_refused_for_text_that_has_been_removed_out_of_sight`).

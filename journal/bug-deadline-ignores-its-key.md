@@ -13,7 +13,7 @@ Those routes never read the header. Each attempt makes its own read, and writes 
 
 ## Fix
 
-A request that has the header is refused with a 400, and writes nothing. The error and [the guide](../docs/clients.md#expiry) say what to do.
+A request that has the header is refused with a 400, and writes nothing. The error and [the guide](../docs/concepts.md#expiry) say what to do.
 
 The key cannot be honoured. Attempts count once because they have one context, so only their new dots need to be paired. These have different contexts, and what the second has removed cannot be brought back.
 Nor can the second ask whether there was a first, since that may be out of reach. Redis's `EXPIRE` and `DEL` take no key either.

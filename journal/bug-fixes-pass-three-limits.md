@@ -4,7 +4,7 @@
 
 ## How it showed
 
-[The costs of the fixes](../docs/results/cost-of-the-fixes.md#each-fix) were compared with [the list of promises](../docs/promise-list.md). Rows D33, D38 and D62 no longer hold.
+[The costs of the fixes](results/cost-of-the-fixes.md#each-fix) were compared with [the list of promises](../testing/recorder/promise-list.md). Rows D33, D38 and D62 no longer hold.
 A read can wait 8.8 s after a pause, a lowered line can have seven runs where five were promised, and an emptied cart can leave 43 bytes where 40 were.
 
 ## Cause

@@ -5,7 +5,7 @@
 ## How it showed
 
 The recorder found it, in `undead` with seed 340101. Four retries were refused as too large, after an attempt had been saved through a node that was removed or replaced while it ran.
-[An earlier run](../docs/results/promise-checks.md) of that seed had six, of which three came within half a second of the heal. The records of those runs are gone, so the story below was told from their description.
+[An earlier run](results/promise-checks.md) of that seed had six, of which three came within half a second of the heal. The records of those runs are gone, so the story below was told from their description.
 
 ## Cause
 
@@ -16,7 +16,7 @@ Two fallbacks that are cut off do the same, with nobody ousted. In six such simu
 
 The large side sees exactly what it would if the nodes that are cut off had died, and the retry were a first attempt. To accept the one, it must accept the other, for as long as a client may retry.
 A node that has been removed may run on unheard for any time, so after the first removal no keyed write could ever be refused. And without removals, two dead machines of 600 would do the same.
-To accept such writes up to [the ceiling](../docs/known-defects.md#the-limit-on-a-cart) would only make that the limit, and the retry would be refused there.
+To accept such writes up to [the ceiling](../docs/concepts.md#large-carts) would only make that the limit, and the retry would be refused there.
 
 No write is lost, and the refusal says only that *this attempt* wrote nothing.
 

@@ -56,6 +56,6 @@ The first refusal came 8.8 s after the fault began, even if it lasted only 4 s. 
 **Other thresholds.** The tester tried two in place of 8.8 s. 10.2 s kept the tests of a lone node passing and cured the first and fifth rows, but not the second or third.
 11.5 s cured those too, but neither row with a round trip of 6 s, and it failed the test that the fix was for. To count a handshake's packets as having heard from a peer has not been tried.
 
-**Why it was undone.** The old bug makes a refusal a few seconds late. The new one refused writes that could be saved, which is worse. It had also needed a weaker definition of *unreachable* in [the evidence](../docs/evidence.md), which is as it was again.
+**Why it was undone.** The old bug makes a refusal a few seconds late. The new one refused writes that could be saved, which is worse. It had also needed a weaker definition of *unreachable* in [the evidence](../docs/guarantees.md), which is as it was again.
 
 With the fix undone, all six rows were run again, and no add was refused. `a_short_cut_of_slow_links_refuses_no_write` passes, and fails with that fix, which is now a planted bug. The simulator has no handshakes, so its cut is longer than the tester's, to make the same silence.

@@ -53,7 +53,7 @@ An independent tester tried 175 kill points, 330 random damages, and 44 faults w
 - **A sound copy of a table cleared nothing** if the damage had spared every data block, since only more data counted as a gain. A table that has become whole now counts too.
   The test is `a_sound_copy_clears_a_table_that_had_lost_only_its_end`.
 
-Two are [open](../docs/known-defects.md#a-lone-node-can-misjudge-whether-it-has-lost-a-table), and no fix was built for either:
+Two are [open](../docs/known-issues.md#a-lone-node-can-refuse-reads-with-nothing-lost), and no fix was built for either:
 
 - **After a downgrade, a stale inventory hides a lost table**: 39 of 220 carts read as empty. That is new with this fix, which stopped going by RocksDB's complaint. But a manifest that was cut short can name tables that were compacted
   away, so believing the complaint again would raise false alarms on supported paths. The better fix is to store the last commit in the inventory, and to distrust one that is behind.

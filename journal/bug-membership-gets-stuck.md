@@ -1,6 +1,6 @@
 # Membership got stuck
 
-*2027-01-05. Status: fixed, except that [the member list never shrinks](../docs/known-defects.md#the-member-list-never-shrinks).*
+*2027-01-05. Status: fixed, except that [the member list never shrinks](../docs/known-issues.md#no-node-can-join-once-1048576-names-have-been-used).*
 
 ## How it showed
 

@@ -24,12 +24,12 @@ A claim in the old format is never outbid. Nor is one that has taken the place o
 **The removal.** Reads now [find degraded writes](bug-reads-miss-degraded-writes.md) on fallbacks in reach, and so does a merge. In the test none is in reach, and no owner has been told of the write, so it fails as before.
 
 No merge can be exact there unless merges stop whenever two machines are down. Take two runs in which W members that own no copy are silent. In one they are dead. In the other they are cut off, and the guest removes
-the mug through them, which [B3](../docs/promise-list.md) says must be saved. The merge's side has received the same messages in both, so it either moves the mug in both, or refuses in both. To refuse, it would have to hear from all members but
-W - 1 at every login, and two dead machines of 600 would stop all merges. That is [the first thing that no store can do](../docs/known-defects.md#what-no-store-can-do).
+the mug through them, which [B3](../testing/recorder/promise-list.md) says must be saved. The merge's side has received the same messages in both, so it either moves the mug in both, or refuses in both. To refuse, it would have to hear from all members but
+W - 1 at every login, and two dead machines of 600 would stop all merges. That is [the first thing that no store can do](../docs/known-issues.md#what-no-store-can-do).
 
 Nor can the removal follow its graft after the heal. Take two more runs, in which the fallbacks are cut off and are sent the same removal, with the same context. In one it is sent just before the merge. In the other it is sent
 just after the merge was confirmed, by a shop that tidies the guest's cart away. Every node receives the same messages in the same order in both, and clocks that may differ by a moment cannot tell them apart. So the shopper's mug goes in both or stays in
-both. In the second run it is a saved line of hers, which nobody has removed from her cart, and [D46](../docs/promise-list.md) says that a merge loses no unit. A line that is kept is the lesser harm.
+both. In the second run it is a saved line of hers, which nobody has removed from her cart, and [D46](../testing/recorder/promise-list.md) says that a merge loses no unit. A line that is kept is the lesser harm.
 
 ## Tests
 

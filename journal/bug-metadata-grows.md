@@ -4,7 +4,7 @@
 
 ## How it showed
 
-A cart [gains bytes](../docs/known-defects.md#metadata-that-grows-with-time) with each restart of a writer, each retry that was stored twice, each merge, and each write that finds no witness.
+A cart [gains bytes](../docs/known-issues.md#a-carts-metadata-can-grow-without-bound) with each restart of a writer, each retry that was stored twice, each merge, and each write that finds no witness.
 A large cart whose lines are all busy gains so much with each restart that its context can become too long to send back.
 
 ## Cause

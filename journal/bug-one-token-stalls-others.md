@@ -5,7 +5,7 @@
 ## How it showed
 
 One `HSCAN` pattern can hold a node for a quarter of a second. A read token that keeps asking for `/v1/admin/settling` keeps an import or export
-from starting, if that has to wait for the cluster to settle. A node accepts a credential file that every user can read. [Security](../docs/known-defects.md#security) lists the floods that delay new
+from starting, if that has to wait for the cluster to settle. A node accepts a credential file that every user can read. [Security](../docs/known-issues.md#security) lists the floods that delay new
 connections.
 
 ## Cause

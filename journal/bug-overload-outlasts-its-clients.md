@@ -4,7 +4,7 @@
 
 ## How it showed
 
-After [an overload of 600 nodes](../docs/results/fleet.md#overload-with-admission), 105,000 requests were still in flight 40 s after their clients had gone. 2.4 million hints were delivered at 2,500 a second.
+After [an overload of 600 nodes](results/fleet.md#overload-with-admission), 105,000 requests were still in flight 40 s after their clients had gone. 2.4 million hints were delivered at 2,500 a second.
 
 ## Cause
 

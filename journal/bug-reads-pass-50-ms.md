@@ -4,7 +4,7 @@
 
 ## How it showed
 
-Read p99 was 61 and 77 ms [at 600 nodes](../docs/known-defects.md#storms-at-600-nodes) with local reads, and 82 to 221 ms in a data center that rejoins
+Read p99 was 61 and 77 ms [at 600 nodes](../docs/known-issues.md#load-and-size) with local reads, and 82 to 221 ms in a data center that rejoins
 at 20,000 operations a second a core. With quorum reads it is about 55 ms with no fault at all.
 
 ## Cause

@@ -1,6 +1,6 @@
 # A revoked machine stopped the cluster through a joiner
 
-*2027-01-05. Status: fixed for nodes that join, restart, wake or are cut off. [Open](../docs/known-defects.md#a-removed-machine-can-get-in-through-a-node-that-has-not-heard-of-its-removal) for rows, and for a made-up successor. Leaves and removals are now [signed](signed-orders.md).*
+*2027-01-05. Status: fixed for nodes that join, restart, wake or are cut off. [Open](../docs/known-issues.md#a-removed-machine-can-get-in-through-a-node-that-missed-its-removal) for rows, and for a made-up successor. Leaves and removals are now [signed](signed-orders.md).*
 
 ## How it showed
 
@@ -34,7 +34,7 @@ not revoked. Or it accepts it when a second peer says the same. Nobody repeats w
 The hearing has `a_thief_removes_nobody_through_a_member_that_ran_on_while_it_was_cut_off`, `a_thief_removes_nobody_through_members_that_were_cut_off_with_it`,
 `a_thief_who_is_the_only_seed_in_reach_is_not_believed`, `a_thief_adds_nobody_through_a_member_that_is_cut_off_with_it` and `survivors_that_are_a_minority_follow_an_order_that_is_given_to_two_of_them`.
 What must not be lost is in `a_node_that_restarts_while_its_seeds_are_down_saves_writes_at_once` and `a_cluster_starts_cold_with_most_of_its_seeds_or_most_of_its_members`.
-[The known defects](../docs/known-defects.md#a-removed-machine-can-get-in-through-a-node-that-has-not-heard-of-its-removal) name the tests that are expected to fail.
+[The known defects](../docs/known-issues.md#a-removed-machine-can-get-in-through-a-node-that-missed-its-removal) name the tests that are expected to fail.
 
 ## Cost
 

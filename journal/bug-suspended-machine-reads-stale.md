@@ -26,7 +26,7 @@ cover only leases. Each now runs with quorum reads, and again with leases.
 
 ## Cost
 
-Every read crosses to a second data center. In [earlier runs](../docs/results/cost.md) of the holiday workload that took read p99 from 4 ms to about 55,
+Every read crosses to a second data center. In [earlier runs](results/cost.md) of the holiday workload that took read p99 from 4 ms to about 55,
 which misses the target of 50. Writes are quicker, since they no longer wait for the farthest data center, or for a silent owner's lease to end.
 
 ## Independent attack

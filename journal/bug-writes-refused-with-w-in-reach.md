@@ -5,7 +5,7 @@
 ## How it showed
 
 A write is refused if its links suddenly take 10 s for a round trip, or 4 s just after a heal or its peers' start. A process that takes a name at a new address holds writes
-for up to 3 s. [Random search](../docs/known-defects.md#answers-and-refusals) finds more such refusals and late writes.
+for up to 3 s. [Random search](../docs/known-issues.md#refusals-and-delays) finds more such refusals and late writes.
 
 ## Cause
 

@@ -9,7 +9,7 @@ random simulations had missed. And one kind of bug, treating a slow node as a de
 
 Each row gives the fix as it was made at the time. Some of those mechanisms have since been replaced, and the linked
 entries say so. "Simulator, 2 seeds in 30,000" means that random search failed that often. A *story* is a hand-written
-simulator test. Other terms are in [the glossary](../docs/glossary.md).
+simulator test. Other terms are in [the glossary](words.md).
 
 ## Dots, rows and pages
 
@@ -112,7 +112,7 @@ successor](twins.md).
 | A replaced node woke after every machine that it knew had been replaced too. It never found out, and never handed over its writes. | Simulator, 5 seeds in 320,000 | Members go on pinging its last address. |
 | A replaced node took its name back, either because its disk had never recorded its term, or because an old member list had given its successor the same term. | Simulator, 4 seeds in 320,000 | An incarnation names the disks before it, and a disk that has caught up loses a tie. |
 | A replacement that every member listed, but that had not caught up, won a tie against its own successor. | Simulator, 1 seed | It loses ties once it has seen every member list it. |
-| Two replaced owners that could reach only each other gave a stale read. They had heard from nobody else, exactly as if the third owner had died, and in that case they must keep serving. | Simulator, 1 seed | No fix was found. This is [an open bug](../docs/known-defects.md#open-bugs), and the simulator allows only this case. |
+| Two replaced owners that could reach only each other gave a stale read. They had heard from nobody else, exactly as if the third owner had died, and in that case they must keep serving. | Simulator, 1 seed | No fix was found. This is [an open bug](../docs/known-issues.md), and the simulator allows only this case. |
 | A node that had left and joined again believed that it had been replaced, when its disk was rolled back to between the two events. | Simulator, 3 seeds in 320,000 | The node's address decides, as for any old disk. |
 | A node was reverted to before it knew any member. It asked nobody, took that for everyone's agreement, and later discarded a saved write as unsafe. | Simulator, 1 seed | Only members with the same member list can confirm that a long pause was harmless. |
 | A late message from four restarts earlier referred to something that its receiver had deliberately forgotten. The receiver took that as proof of a revert, and dropped rows. | Simulator, 3 seeds in 384,000 | Echoes from before the node last forgot such a record prove nothing. |

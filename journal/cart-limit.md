@@ -72,7 +72,7 @@ reads and writes, which bounds the queue, but other carts do wait in it.
 
 ## Where the limit leaks
 
-Doubt never refuses a write, so the limit is not exact. [Known defects](../docs/known-defects.md#the-limit-on-a-cart) lists the
+Doubt never refuses a write, so the limit is not exact. [Known defects](../docs/concepts.md#large-carts) lists the
 cases. We expected two of them to let a cart run away, and tried each once on six nodes:
 
 - 120 clients each set values of 900 KB in one empty cart, for 6 s. Every write is judged alone, so we expected dozens to get

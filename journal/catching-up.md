@@ -10,7 +10,7 @@ other owners that have moved in. When there are too few of those, it compares wi
 ## The problem
 
 A node cannot tell whether its disk is old, so it must catch up after every start. [The starting
-design](../docs/design.md#4-the-starting-design) had two rules, and neither had been modelled. A restarted node was to
+design](starting-design.md#4-the-starting-design) had two rules, and neither had been modelled. A restarted node was to
 compare with N−W+1 other owners. A new owner was to compare with N−W+1 *previous* owners, going back through their
 predecessors if necessary.
 

@@ -3,8 +3,8 @@
 *2027-01-04. Status: current.*
 
 **Decision.** The simulator's excuse for a stale read after a revert now ends with the first message from a witness, and random search
-has seeds in which carts are full. Where an excuse is still wider than [the contract](../docs/design.md), the difference is a
-[known defect](../docs/known-defects.md#answers-and-refusals).
+has seeds in which carts are full. Where an excuse is still wider than [the contract](starting-design.md), the difference is a
+[known defect](../docs/known-issues.md#refusals-and-delays).
 
 When the contract dropped some of its rules, the tests of those rules were replaced. Someone who had not written the changes then read every changed
 test and judge since `0442714`, and attacked the running program.

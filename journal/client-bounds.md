@@ -34,7 +34,7 @@ The usual guard against a web page sending requests is to insist on a JSON conte
 node checks the `Origin` header, on the data API as well as the admin API. A DNS rebinding attack passes that check, and
 shows only in the `Host` header. A list of allowed hosts would have broken every service name such as `carts:8080`. So
 names with no dot are allowed, on the grounds that nobody can register one. That allowance is now [a known
-defect](../docs/known-defects.md#security).
+defect](../docs/known-issues.md#security).
 
 ## Rotating credentials
 

@@ -1,7 +1,7 @@
 # Batching the requests for a hot cart
 
 *2027-01-04. Status: current. It was not enough at 600 nodes: see [known
-defects](../docs/known-defects.md#storms-at-600-nodes).*
+defects](../docs/known-issues.md#load-and-size).*
 
 **Decision.** When a coordinator has several requests waiting for one key, it sends them as one batch, which the code
 calls a *convoy*. The reads share one read, and the writes share one allocation of dots and one merged delta. The slower
@@ -10,7 +10,7 @@ the key's owners are, the longer a coordinator waits between convoys.
 ## The problem
 
 A cart that kept gaining and losing new items stopped answering altogether once it fell behind, and then refused writes.
-Every message about a key costs its owners a walk over the [row](../docs/glossary.md#causality). The row grows with the
+Every message about a key costs its owners a walk over the [row](words.md#causality). The row grows with the
 writes in flight, because each leaves a gap or a run, and shoppers cannot remove items that they have not yet read. Late
 requests were also resent. So a slow owner received more messages, and each cost more than the last. [Admission
 control](admission.md) did not help, since it allows at least 64 requests from each coordinator. This command showed the

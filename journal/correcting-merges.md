@@ -51,7 +51,7 @@ Now the coordinator names, in its second copy, the dots that its writers had see
 At first, too, a clear counted as earlier than the merge once W disks had it. With two owners out, two nearby fallbacks can have it before the last owner declines. With one node of nine down and one paused, that
 emptied the carts of 86 of 708 logins that cleared with an old context. Going by whether the client has been answered, it emptied 0 of 629.
 
-A clear that is answered before any node with the merge is heard from [still empties the shopper's cart](../docs/known-defects.md#clearing-a-guests-cart-after-its-merge-can-empty-the-shoppers): 12 of 12 across a cut, and 12 of 12 with no fault
+A clear that is answered before any node with the merge is heard from [still empties the shopper's cart](../docs/known-issues.md#clearing-a-guests-cart-after-its-merge-can-empty-the-shoppers): 12 of 12 across a cut, and 12 of 12 with no fault
 when both had `w=1` and went through data centers 28 ms apart. Its replicas see just what they see of a removal that the merge missed. Only wall clocks could tell the two apart, and we have not tried them.
 
 ## The model

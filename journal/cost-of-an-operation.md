@@ -4,7 +4,7 @@
 
 **Decision.** A very busy node now takes a turn every 2 ms where it took one every millisecond, and a busy node's heap uses huge pages. The
 write buffer and the row cache were rebuilt to fetch less from memory. With quorum reads these gave 14% more operations per CPU-second, for 4 ms
-more on the median read. A draft from before leases and expiry had gained 35%. [The results](../docs/results/cost.md) have every run, and the targets that are still missed.
+more on the median read. A draft from before leases and expiry had gained 35%. [The results](results/cost.md) have every run, and the targets that are still missed.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # What the fixes after version 0.1 cost
 
-*2027-01-04. Status: historical. It measures `093fe61`; [the results page](../docs/results/README.md) says where speed
+*2027-01-04. Status: historical. It measures `093fe61`; [the results page](results/README.md) says where speed
 stands now.*
 
 **Decision.** We accepted a loss of 22 to 24% of the operations per CPU-second, because right answers come before speed.

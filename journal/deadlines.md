@@ -15,7 +15,7 @@ deadlines add up.
 
 [The list of bugs](bugs.md#slowness-mistaken-for-failure) already had five cases of a write being refused because nodes
 were slow, and each had been patched with one more rule. Then we slowed one uplink in two steps, to 0.7 s and to 2.2 s.
-Of 450 adds, 382 had no answer after 30 s, although healthy [fallbacks](../docs/glossary.md#replication) were a
+Of 450 adds, 382 had no answer after 30 s, although healthy [fallbacks](words.md#replication) were a
 millisecond away.
 
 Two reasonable rules had collided. A write waited three times an owner's usual latency before it asked a fallback, so

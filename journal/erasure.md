@@ -72,4 +72,4 @@ so compression cannot hide them, and a key that was not deleted must still be fo
 
 ## What it does not do
 
-[The promises](../docs/evidence.md#erasure) list the limits. The one that matters most is that a hint is kept until all owners have it, so an owner that stays down delays erasure on the fallbacks too. Remove such a node.
+[The promises](../docs/guarantees.md#what-is-deleted-stays-deleted) list the limits. The one that matters most is that a hint is kept until all owners have it, so an owner that stays down delays erasure on the fallbacks too. Remove such a node.

@@ -9,7 +9,7 @@ what the deadline's writer knew of, and what two owners held when the deadline p
 ## The problem
 
 Ten of fourteen real cart and session programs send `EXPIRE` or `SET … EX`. But until now no wall clock decided anything, and that was why a wrong clock could lose no data.
-[The contract](../docs/design.md) asks that, while at most one node's clock is wrong:
+[The contract](starting-design.md) asks that, while at most one node's clock is wrong:
 
 1. an expiry is never early;
 2. it never takes a write made after the deadline;

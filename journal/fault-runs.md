@@ -53,7 +53,7 @@ which sends all clients to one key at the same instant, and `--redis`, which sen
 protocol.
 
 Each row is one run of all 23 faults at `bc8e6d5`, on a rented machine with eight cores. The first is [the published
-report](../docs/faults/report.md). The same six had no anomaly at `1b83ed2` either.
+report](results/faults.md). The same six had no anomaly at `1b83ed2` either.
 
 | Options | N | Operations | Anomalies | Writes saved | Writes excused by a lost disk | Reads / writes that shared a batch | Worst p99 in any fault, read / write |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -136,7 +136,7 @@ In all, 278,031 saved items had to stay and did, 127,491 had to go and did, and 
 The owners agreed at the end of every run. `scripts/faults` had no anomaly either, in 191,695 operations at `68c26d9`
 and 664,572 with `--rush --redis 0.33` at `32f1406`.
 
-The new checker found these defects. Only the first was fixed then, and [known defects](../docs/known-defects.md) says
+The new checker found these defects. Only the first was fixed then, and [known defects](../docs/known-issues.md) says
 which are still open.
 
 - **A stream kept the timeout that it was opened with** (run 14; fixed in `db5ce1c`). A stream opened over a slow link

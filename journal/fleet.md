@@ -1,13 +1,13 @@
 # What running 600 nodes taught us
 
 *2027-01-04. Status: mirrors are now [made by number](mirrors.md), and not by name; the rest describes runs made before version 0.1. Later runs found [storms that
-are still open](../docs/known-defects.md#storms-at-600-nodes).*
+are still open](../docs/known-issues.md#load-and-size).*
 
 **Decision.** Rehearse a large run at its full node count on a few machines first, because storms depend on the number
 of nodes. Limit how many messages one message can cause. And let operators name nodes so that they *mirror* each other
 across data centers, which gives each node far fewer peers.
 
-The figures are in [the results](../docs/results/fleet.md).
+The figures are in [the results](results/fleet.md).
 
 ## The rehearsal
 

@@ -77,7 +77,7 @@ and so every pong was dropped. The budget did not help, since its trickle of 50 
 | The same at a tenth of the load, where the trickle weighs ten times as much | | 5.4× |
 | A data center rejoins, 60 nodes at the real load | 14× (600 nodes) | 1.5×, but read p99 is 116 ms |
 
-[The runs on real machines](../docs/results/fleet.md) recover now, with no wrong answer and no refusal.
+[The runs on real machines](results/fleet.md) recover now, with no wrong answer and no refusal.
 
 ## What is left
 

@@ -9,8 +9,8 @@ proves that its attempts have met.
 
 ## The problem
 
-[The promises](../docs/design.md#2-the-promises) are about causality, which the store tracks with
-[dots](../docs/glossary.md#causality). A checker that decoded the store's contexts would inherit any mistake in them. So
+[The promises](starting-design.md#2-the-promises) are about causality, which the store tracks with
+[dots](words.md#causality). A checker that decoded the store's contexts would inherit any mistake in them. So
 it has to judge from quantities and values alone. It must raise no false alarm in a million simulated histories, and
 still notice one unit missing from a busy line.
 

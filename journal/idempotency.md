@@ -3,13 +3,13 @@
 *2027-01-04. Status: superseded by [merging the attempts afterwards](twins.md). The code was removed in `d5ffe36`.*
 
 **Decision.** In version 0.1, each attempt at a write with an idempotency key first recorded a *claim* to its
-[dots](../docs/glossary.md#causality) on a majority of the key's owners. If it found another attempt's claim, it adopted
+[dots](words.md#causality) on a majority of the key's owners. If it found another attempt's claim, it adopted
 those dots. This cost an extra round trip, and it failed whenever no majority was in reach, which is why we replaced it.
 
 ## The problem
 
 A retry must end up as the same delta as the first attempt, even if any one node crashes or pauses. [The starting
-design](../docs/design.md#4-the-starting-design) named two traps. The first attempt may exist only on the crashed
+design](starting-design.md#4-the-starting-design) named two traps. The first attempt may exist only on the crashed
 coordinator's disk. And it warned that two copies of a write cannot be reconciled once shoppers have seen them.
 
 ## Options

@@ -18,7 +18,7 @@ which we reproduced on real processes.
 
 | The fault | What happened |
 |---|---|
-| A *revert*: a machine was put back to a snapshot, memory included | It issued the same [dots](../docs/glossary.md#causality) again, and saved writes were lost with all three disks intact. It also reused AES-GCM nonces. |
+| A *revert*: a machine was put back to a snapshot, memory included | It issued the same [dots](words.md#causality) again, and saved writes were lost with all three disks intact. It also reused AES-GCM nonces. |
 | A node was started under the name of one that was only paused | Both voted, so cleared carts came back in strict reads. The member list flapped between the two for good. |
 | A node that had left was restarted by its supervisor | It joined again. |
 | A backup was restored at new addresses, as a drill | The copies joined production. [Restoring](restoring.md) has that fix. |
@@ -146,4 +146,4 @@ A simulated node cannot be copied, but a run can be repeated. So to revert a nod
 again up to the snapshot, and takes that run's node and disk. With these defences removed, random search found a reused
 dot at seed 8 (19 of 600 seeds failed), a replaced node still voting at seed 17, and a stale read at seed 210. Reverts
 that show no pause get runs of their own, on three nodes with no other fault, because [some of them cannot be
-detected](../docs/known-defects.md#what-no-store-can-do).
+detected](../docs/known-issues.md#what-no-store-can-do).

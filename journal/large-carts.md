@@ -11,7 +11,7 @@ the row, one disk entry each, with an index by field.
 
 The contract then said that no size could refuse a write. So a cart could reach any size, and anyone with an API token
 could make one. In version 0.1, each write decoded, merged, encoded, hashed and stored the whole
-[row](../docs/glossary.md#causality) on the node's only thread. Twelve clients adding to a cart of 50 MB got writes to
+[row](words.md#causality) on the node's only thread. Twelve clients adding to a cart of 50 MB got writes to
 *other* carts refused. At 7 MB a cart's context no longer fitted in a request, so the cart could not be cleared. Carts
 over 16 MiB were copied between replicas in pages, but past 64 MiB no reply to a read could hold one, which we had
 documented as an exception.

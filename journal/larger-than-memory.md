@@ -6,7 +6,7 @@
 node now opens its tables in the background while it starts, and rebuilds its Merkle leaves in many small batches after
 a [salvage](disk-damage.md).
 
-The final figures are in [the results](../docs/results/larger-than-memory.md). Those below were taken on an overloaded
+The final figures are in [the results](results/larger-than-memory.md). Those below were taken on an overloaded
 machine.
 
 ## Filling the disk

@@ -96,7 +96,7 @@ because a lease's sync compares whole hashes, where repair can risk short ones.
   the grantor stops answering just after it has acknowledged. After 1.7 s the write is answered, to keep the promise of 2 s. A Redis client cannot see the flag, and may
   read stale data at that holder until repair. It could get the same without leases if the grantor had been lost 20 ms earlier, since the write would
   then have gone to a fallback. `cartwheel_lease_waits_given_up_total` counts these.
-- **A machine that is put back to a snapshot together with its clock** believes its old lease for up to 400 ms, or until any peer's message arrives. [The contract](../docs/design.md) allows that. Strict reads use no lease.
+- **A machine that is put back to a snapshot together with its clock** believes its old lease for up to 400 ms, or until any peer's message arrives. [The contract](starting-design.md) allows that. Strict reads use no lease.
 - **Clocks must be a little better than the contract says.** A revert that takes under 325 ms is not noticed, and neither is a grantor's clock that steps by 125 ms several times
   in half a second. We know of no machine that does either, and no design with leases that would survive them.
 

@@ -103,7 +103,7 @@ We could have fixed every datagram at 1,232 bytes and had no rule. That costs a 
 sizes for ever.
 
 One thing got worse. Where a thin link was full of pings, the old rule took it for a narrow path and moved the pings to TCP, which hid the overload. The link does not, and
-[a node behind such a link may never settle](../docs/known-defects.md#the-link-between-nodes). The cure is to send fewer pings.
+[a node behind such a link may never settle](../docs/known-issues.md#refusals-and-delays). The cure is to send fewer pings.
 
 ## Keys
 

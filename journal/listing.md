@@ -6,7 +6,7 @@
 or the client gets an error. Only HTTP, which can say so, may give a degraded page.
 Replicas send only the names and hashes of their live keys, and a key on which they differ is settled by an ordinary read.
 
-[Redis commands](../docs/redis-commands.md#listing-keys) has the promises. The code is in `coordinator/list.rs`, `replica/list.rs` and `api/src/listing.rs`.
+[Redis commands](../docs/redis.md#listing-keys) has the promises. The code is in `coordinator/list.rs`, `replica/list.rs` and `api/src/listing.rs`.
 
 ## The problem
 

@@ -89,7 +89,7 @@ columns, because its sets do.
 
 ## Keeping carts the right size
 
-[The workload](../docs/design.md#1-the-job-the-measure-and-the-target) asks for five lines on average with a tail to
+[The workload](starting-design.md#1-the-job-the-measure-and-the-target) asks for five lines on average with a tail to
 200, and also for 70% adds and 5% clears. Those conflict. If every add opens a new line, a cart gains 0.6 lines with
 each write and is cleared every 20 writes, so all busy carts tend to 12 lines and the tail disappears.
 

@@ -29,7 +29,7 @@ Only the last was built.
 
 ## When no intact copy has the label
 
-In that case every disk that held the write has been lost or damaged, so [P1](../docs/design.md#2-the-promises) no
+In that case every disk that held the write has been lost or damaged, so [P1](starting-design.md#2-the-promises) no
 longer covers it. We chose to show the rest of the cart, including any half of a write. A shopper can see that a line is
 missing and add it again, but she cannot rebuild a whole cart. During the wait she saw the cart without whatever only
 the damaged copies had, which could be all of it. If several copies had been set aside, each came back and they merged,

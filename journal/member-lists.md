@@ -49,4 +49,4 @@ A join costs each of 30 nodes 1,064 bytes of records and buckets, and each of 30
 ## What is left
 
 We have not run the new gossip on real machines, nor founded 600 simulated nodes under load to the end. Each founder must still sync with other nodes before it votes, and reads that arrive meanwhile ask many nodes in vain.
-[Known defects](../docs/known-defects.md#storms-at-600-nodes) has the figures.
+[Known defects](../docs/known-issues.md#load-and-size) has the figures.

@@ -5,7 +5,7 @@
 **Decision.** A merge is three ordinary writes. It stores a copy of what it read in a reserved field of the guest's cart (the *plan*), adds the plan's lines to the
 shopper's cart with an idempotency key, and then clears the plan and what it saw from the guest's cart. A retry that finds the plan repeats the same add, which counts once.
 
-[The client guide](../docs/clients.md#merging-a-guests-cart) has the promises, and `api/src/merge.rs` the code.
+[The client guide](../docs/concepts.md#merging-a-guests-cart) has the promises, and `api/src/merge.rs` the code.
 
 ## The problem
 

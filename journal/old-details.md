@@ -6,7 +6,7 @@
 its client had never read. And a clock may choose which value is shown, but never which is kept: a node whose clock was slow could have its saved details dropped as the oldest. We had noticed the second
 point, under "What it bends" below, and wrongly took it for a small price. It was a loss of saved data.
 
-Every version is now kept until a write with a context replaces it, and only the cart's size limit bounds them. That is [a known defect](../docs/known-defects.md), but a full cart gives
+Every version is now kept until a write with a context replaces it, and only the cart's size limit bounds them. That is [a known defect](../docs/known-issues.md), but a full cart gives
 an error that the shop can see and cure. The rest of this entry is as it was written.
 
 **Decision.** When a write stores a line's details, the replicas that confirm it report the versions that they have. If there are more than eight, the node removes all but the latest four with

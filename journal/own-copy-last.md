@@ -7,7 +7,7 @@ A node that finds that it has been put back to a snapshot then has nothing to un
 
 ## The problem
 
-A machine that is put back to a memory snapshot, clocks and all, issues the same [dots](../docs/glossary.md#causality) a second time. Its peers
+A machine that is put back to a memory snapshot, clocks and all, issues the same [dots](words.md#causality) a second time. Its peers
 refuse those writes, and their first message tells it what has happened. But its own disk had already taken them. When two different writes have
 one dot, a merge ends both, so the saved write from before the revert would have been lost.
 
@@ -52,4 +52,4 @@ ledger had an excuse for the disk of a reverted node, and now judges that disk l
 ## What remains
 
 A reverted node that is cut off from every peer which had heard from it, and can still reach others, has its writes accepted by those. No node can
-know that the dots are not new. [The promises](../docs/evidence.md) list that under what cannot be detected.
+know that the dots are not new. [The promises](../docs/guarantees.md) list that under what cannot be detected.

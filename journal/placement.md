@@ -15,7 +15,7 @@ would need a leader.
 
 ## The first version, and our wrong guess
 
-[The starting design](../docs/design.md#4-the-starting-design) gave each member 256 virtual nodes, hashed each partition
+[The starting design](starting-design.md#4-the-starting-design) gave each member 256 virtual nodes, hashed each partition
 onto the ring, and capped a node's share at 1.2. Its model gave 1.21 for the fullest node and 1.12 for movement.
 
 We had thought only about large clusters. Hashing the partitions scatters neighbouring Redis slots over different nodes.

@@ -1,6 +1,6 @@
 # A voter tells a newcomer whom to catch up from
 
-*2027-01-04. Status: current. Founding 600 nodes under load is still [a known defect](../docs/known-defects.md).*
+*2027-01-04. Status: current. Founding 600 nodes under load is still [a known defect](../docs/known-issues.md).*
 
 **Decision.** An owner that votes remembers, in memory, which members have lost the partition since it began to vote. We call
 such an owner a *guide*. A node that is catching up compares its data with the other owners and with the previous owners that

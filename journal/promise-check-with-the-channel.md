@@ -37,7 +37,7 @@ We first suspected the channel, which has new ways to find a revert. Three scrip
 | Eight jumps of the clock | 6 | 0 | 0 |
 | Two peers restart, then eight jumps, with keyed adds to shared carts | 14 | 1 | 0 |
 
-In that one round eight writes were refused, and `cartwheel_reverts_total` rose by one after the heal. So this fault is older than the channel. **It is [open](../docs/known-defects.md#some-writes-are-refused-or-late-with-w-nodes-in-reach).**
+In that one round eight writes were refused, and `cartwheel_reverts_total` rose by one after the heal. So this fault is older than the channel. **It is [open](../docs/known-issues.md#refusals-and-delays).**
 Which message misleads the node is not known, and the recorder keeps no metrics that would prove the same cause in its run.
 
 The simulator shows a false revert too, but on the node that was cut off. It came in 11 of 16 runs with eight jumps, if what streams had queued for that node arrived 0.2 or 1 s after the heal. It came in none of 16 with one jump, or with a plain cut and heal.

@@ -22,7 +22,7 @@ Redis users expect an `HGET` to see an `HSET` that came before it in the same pi
 | One command at a time for each key | A hot cart would take only one add for each round trip from each connection. |
 | **Group the commands for each key** | Chosen, and the only one built. |
 
-The price is that two overlapping adds may report the same quantity, as [the clients' guide](../docs/clients.md) says. A
+The price is that two overlapping adds may report the same quantity, as [the clients' guide](../docs/redis.md) says. A
 test compares random pipelines against a real Redis for everything else.
 
 ## A future for each command, or a place in a queue

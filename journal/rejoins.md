@@ -35,7 +35,7 @@ The burst had been prepared during the outage.
 
 ## Results
 
-These are single runs of 600 nodes, at 90,000 operations a second. [The results](../docs/results/fleet.md#600-nodes-at-a-rejoin) have the details.
+These are single runs of 600 nodes, at 90,000 operations a second. [The results](results/fleet.md#600-nodes-at-a-rejoin) have the details.
 
 | At the rejoin | Before | Changes 1 to 3 | Also change 4, and the fix below |
 |---|--:|--:|--:|

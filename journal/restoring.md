@@ -28,7 +28,7 @@ others through its seeds. If a seed turns out to be a production node, the keys 
 
 Two keys stay the same. [The hash key](keyed-hashes.md) must, because it decides where rows lie on disk. The key that
 signs contexts could change, but then a real disaster would invalidate every shopper's context. An old context stays
-exact, since every start takes new [actors](../docs/glossary.md#causality), and so neither cluster can issue the other's
+exact, since every start takes new [actors](words.md#causality), and so neither cluster can issue the other's
 dots.
 
 ## What it costs

@@ -60,5 +60,5 @@ all of those to removed nodes. Its removed nodes are in effect readmitted at onc
 ## What is left
 
 Member records are not signed, so a revoked machine can still do harm through a member that has not heard of the removal.
-[The known defects](../docs/known-defects.md#security) say when that is so. A ping used to be able to name any sender. A node now drops one whose sender is not the name that
+[The known defects](../docs/known-issues.md#security) say when that is so. A ping used to be able to name any sender. A node now drops one whose sender is not the name that
 its link authenticated, but that only keeps a member from being mistaken for another: it can still gossip any record.

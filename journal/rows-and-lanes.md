@@ -7,11 +7,11 @@ many counters, called *lanes*, and a busy line of a cart gets a lane of its own,
 cart of 20 items then stays around a kilobyte however many writes it takes.
 
 Every unit added to a cart is named by a *dot*, which is an actor and a counter. [The
-glossary](../docs/glossary.md#causality) has the other terms.
+glossary](words.md#causality) has the other terms.
 
 ## One list instead of two sets
 
-[The starting design](../docs/design.md#4-the-starting-design) keeps a row as two sets of dot ranges, *live* and *seen*.
+[The starting design](starting-design.md#4-the-starting-design) keeps a row as two sets of dot ranges, *live* and *seen*.
 Its merge keeps what both rows hold live, and what one holds live and the other has not seen. For a single dot, that
 rule is just the maximum in the order unseen < live < dead.
 

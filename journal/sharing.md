@@ -57,7 +57,7 @@ So a credential may hold only seven times what it leaves free, and the next one 
 so an attacker cannot get another token's closed by causing a shortage.
 
 A connection's own buffers are counted twice a second, and never waited for. Reserving 60 KiB for each would allow only 4,000 connections in the default budget,
-and waiting for them would put ordinary requests behind stalled ones. So that bound is soft, and is in [the known defects](../docs/known-defects.md).
+and waiting for them would put ordinary requests behind stalled ones. So that bound is soft, and is in [the known defects](../docs/known-issues.md).
 
 ## The price
 

@@ -8,11 +8,11 @@ of the nodes that write to it.
 
 ## The problem
 
-A row keeps a run for every [lane](../docs/glossary.md#causality) of every actor that ever wrote to it. So it grows with
+A row keeps a run for every [lane](words.md#causality) of every actor that ever wrote to it. So it grows with
 restarts and membership changes, and a deleted key never shrinks to nothing. [The simulator's
-results](../docs/results/simulation.md) show the growth over a simulated year.
+results](results/simulation.md) show the growth over a simulated year.
 
-[The starting design](../docs/design.md#4-the-starting-design) sketched a cure, which it called *shedding*. Each actor
+[The starting design](starting-design.md#4-the-starting-design) sketched a cure, which it called *shedding*. Each actor
 carries an epoch number. Once every member vouches that nothing older than epoch H is undelivered, a row drops its older
 dead dots and keeps just the number H. From then on, a dot that is older than H and not live in the row counts as dead.
 
@@ -34,7 +34,7 @@ and disks that are swapped for old or empty ones. We added guards one at a time.
 
 No guard can close that last case. When the disk returns, its dot is older than H and unknown to every other node.
 Either the dot was deleted long ago, or it was never delivered, and the record that would tell us which is exactly what
-was shed. Treating it as dead may lose a saved write ([P1](../docs/design.md#2-the-promises)). Treating it as live may
+was shed. Treating it as dead may lose a saved write ([P1](starting-design.md#2-the-promises)). Treating it as live may
 revive a deleted one (P4). A removed node that returns with a write that only it holds is the same case. Without
 shedding, Cartwheel gets both right.
 

@@ -26,7 +26,7 @@ added for one failing seed.
 
 ## Pauses
 
-[The contract](../docs/design.md) now allows a stale read after a revert whose witnesses are all out of reach. So silence needs no rule.
+[The contract](starting-design.md) now allows a stale read after a revert whose witnesses are all out of reach. So silence needs no rule.
 
 | Whom a node asks after a long pause | For | Against |
 |---|---|---|

@@ -9,7 +9,7 @@ fault causes. The load is a tenth of the real one and the links are three tenths
 ## The problem
 
 On fifteen real machines with 600 nodes, a 12 s power cut started a storm of pings and probes that never ended, and a hot
-cart of 20 items grew to 287 KB ([the known defects](../docs/known-defects.md#storms-at-600-nodes)). A million simulated
+cart of 20 items grew to 287 KB ([the known defects](../docs/known-issues.md#load-and-size)). A million simulated
 runs had shown nothing of this. They had at most 24 nodes, and nothing that one node sent could delay another node's
 messages. A real run needs fifteen machines, and cannot be repeated exactly.
 
@@ -77,7 +77,7 @@ A profile showed that nearly all the time goes to the protocol's own code, so th
 
 ## How the protocol fails each scenario
 
-[The results](../docs/results/simulation.md#storms) have the figures.
+[The results](results/simulation.md#storms) have the figures.
 
 - **Power cut.** The survivors ping the 40 dead nodes 50,000 times a second. When the machine returns, those pings fill its link, so
   its nodes answer late and go on being pinged. This is the real run's cause.

@@ -6,12 +6,12 @@
 repeated from its seed. We drive it by random search, hand-written scenarios, exhaustive search and fuzzing, and judge
 every run with two checkers. Planted bugs prove that those checks can fail.
 
-The figures are in [the results](../docs/results/simulation.md).
+The figures are in [the results](results/simulation.md).
 
 ## The problem
 
 Real processes give us a few fault schedules a minute, and none can be repeated. A model is not enough either: [our
-first design](../docs/design.md#designs-rejected-before-any-code) passed 20,000 random schedules of its model, and was
+first design](starting-design.md#designs-rejected-before-any-code) passed 20,000 random schedules of its model, and was
 still wrong. So we wanted the production code itself under test, by more than one kind of search.
 
 ## One cluster, four ways to drive it

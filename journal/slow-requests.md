@@ -68,7 +68,7 @@ first table's last row got worse, although a backlog of 20,203 gave 130 ms after
 
 A node could serve the newest requests first. But it would have to read and hold the whole backlog to find them, and
 under a lasting overload it would starve the oldest. We left it, because a client that expects 50 ms should not wait
-2,000 ms. [The results](../docs/results/speed.md) show both a short and a long client timeout.
+2,000 ms. [The results](results/speed.md) show both a short and a long client timeout.
 
 ## Writes with a data center out
 

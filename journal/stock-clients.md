@@ -38,7 +38,7 @@ ms is left out of that map, and its keys then take an extra hop until the client
 
 A `MOVED` reply would tell clients about a node that has joined or come back. But it would break every client that is
 not cluster-aware, and a disagreement about the ring would become a redirect loop. So any node serves any key, and [the
-guide](../docs/clients.md) tells users to turn on periodic refresh of the map.
+guide](../docs/redis.md) tells users to turn on periodic refresh of the map.
 
 ## The size of the map
 

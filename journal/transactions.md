@@ -16,7 +16,7 @@ refused because the client has not authenticated, it still opens a transaction t
 may follow it in the pipeline.
 
 The changes of one write already appear together, so a transaction on one key needs nothing new from the protocol.
-Several keys would need a commit protocol, which could not [always accept writes](../docs/design.md#2-the-promises)
+Several keys would need a commit protocol, which could not [always accept writes](starting-design.md#2-the-promises)
 (P2).
 
 ## Computing each command's reply

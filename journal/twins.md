@@ -4,7 +4,7 @@
 dot](lowering.md#aliases-pair-dot-with-dot).*
 
 **Decision.** A write with an idempotency key is stored at once, together with a *record* of its key and
-[dots](../docs/glossary.md#causality). Every record is made to reach a majority of the key's owners, so the records of
+[dots](words.md#causality). Every record is made to reach a majority of the key's owners, so the records of
 any two attempts meet on some replica. If the attempts have different dots they are *twins*, and that replica makes
 their dots *aliases*, which count once and are removed together.
 

@@ -77,14 +77,14 @@ pub struct Load {
     pub seed: u64,
 
     // Gains reads that show the shopper's own add where quorums do not overlap: none missed it, against 0.35%, and read
-    // p99 was 42 ms against 14 (docs/results/speed.md). Off because the standard workload sends no tokens. Turn it on
+    // p99 was 42 ms against 14 (journal/results/speed.md). Off because the standard workload sends no tokens. Turn it on
     // to model a shop that does. See journal/load-generator.md.
     /// Send each read with the token of that shopper's latest add.
     #[arg(long)]
     pub after: bool,
 
     // Gains exact checks of writes that are sent again. Off because keys cost 36% of the throughput
-    // (docs/results/cost.md). Turn it on for runs with faults, or to model a shop that sends keys. See
+    // (journal/results/cost.md). Turn it on for runs with faults, or to model a shop that sends keys. See
     // journal/load-generator.md and journal/idempotency.md.
     /// Send each write with an idempotency key.
     #[arg(long)]

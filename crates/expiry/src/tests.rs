@@ -599,7 +599,7 @@ fn records_that_make_no_sense_cause_no_panic() {
     }
 }
 
-/// An open bug of `docs/known-defects.md`. The test is expected to fail.
+/// An open bug of `docs/known-issues.md`. The test is expected to fail.
 mod known_issues {
     use super::*;
 

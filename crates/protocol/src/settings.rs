@@ -110,7 +110,7 @@ pub enum Reads {
     Quorum,
     // Gains reads that stay in their data center. On the holiday workload, read p99 was 4.3 ms against 56.6, and a
     // CPU-second did 28,780 operations against 23,410, but write p99 was 71.7 ms against 44.5. Those two builds
-    // differed in other fixes too, and later ones have made leases dearer (docs/results/cost-of-the-fixes.md). Off
+    // differed in other fixes too, and later ones have made leases dearer (journal/results/cost-of-the-fixes.md). Off
     // because a read can then be stale without saying so. Turn it on if reads must meet 50 ms, each data center has two
     // machines or more, and no two are suspended or put back together. See journal/leases.md and
     // journal/bug-suspended-machine-reads-stale.md.

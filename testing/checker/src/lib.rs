@@ -1,4 +1,4 @@
-//! Checks what clients sent and got back against the promises in `docs/evidence.md`.
+//! Checks what clients sent and got back against the promises in `docs/guarantees.md`.
 //!
 //! The checker knows nothing of dots or rows, and shares no code with the store. It treats a cart
 //! and an object alike, as *lines* of units: an item is a line, and so is a value, which a put

@@ -15,7 +15,7 @@ const MOST_METADATA_BYTES: f64 = 4096.0;
 #[derive(clap::Args)]
 #[group(id = "hot-cart")]
 pub struct Args {
-    // Gains a test of what removed lines leave behind (docs/results/hot-cart-new-items.md). Off because the standard
+    // Gains a test of what removed lines leave behind (journal/results/hot-cart-new-items.md). Off because the standard
     // case has twenty items. Turn it on after a change to a cart's metadata. See journal/hot-carts.md.
     /// Add ever-new items and remove the old ones, instead of keeping to twenty
     #[arg(long)]

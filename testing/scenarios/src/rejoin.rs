@@ -21,7 +21,7 @@ const CAP_SECONDS: f64 = 5.0;
 #[derive(clap::Args)]
 #[group(id = "rejoin")]
 pub struct Args {
-    // `--cut` and `--new-keys` gain harder cases: writes on both sides, and the most hints. docs/results/scenarios.md
+    // `--cut` and `--new-keys` gain harder cases: writes on both sides, and the most hints. journal/results/scenarios.md
     // has a run of each. They are off because the standard case is a power cut. Turn them on after a change to replay.
     // See journal/background-bytes.md.
     /// Leave the data center running and serving its shoppers, instead of powering it off

@@ -1,4 +1,4 @@
-//! The smallest of the measurements in `docs/results/simulation.md`. Simulated time is exact, so these
+//! The smallest of the measurements in `journal/results/simulation.md`. Simulated time is exact, so these
 //! can be held to limits.
 
 use cartwheel_sim::measure::{YEARS, gossip, growth};

@@ -1,6 +1,6 @@
 //! Storms that run away. A storm is stopped when its process holds too much memory, so these must not share one with the others.
 
-/// An open bug of `docs/known-defects.md`. The test is expected to fail.
+/// An open bug of `docs/known-issues.md`. The test is expected to fail.
 mod known_issues {
     use cartwheel_sim::storm::{Scenario, Storm};
 

@@ -96,7 +96,7 @@ fn links_that_are_too_thin_for_the_load_break_the_limits_but_cause_no_wrong_answ
 }
 
 /// Storms at the full size, with the default reads, against the promised read p99. Each is an open bug of
-/// `docs/known-defects.md`, and is expected to fail.
+/// `docs/known-issues.md`, and is expected to fail.
 mod known_issues {
     use std::process::Command;
 

@@ -106,7 +106,7 @@ pub struct Memory {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Background work")]
 struct Background {
-    // Gains a faster catch-up: 23 s against 35 after an outage of 40 s, in one run of each (docs/results/scenarios.md).
+    // Gains a faster catch-up: 23 s against 35 after an outage of 40 s, in one run of each (journal/results/scenarios.md).
     // Off because the worst read p99 after the heal was then 69 ms against 48, where the limit is 50. Turn it on while
     // no shoppers are served, as after a restore. See journal/pacing.md.
     /// Let handoff, repair and moves go as fast as they can, whatever that does to requests

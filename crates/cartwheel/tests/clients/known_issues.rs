@@ -1,4 +1,4 @@
-//! The open bugs of `docs/known-defects.md` that only real nodes can show. Each test asks for the right answer, and is
+//! The open bugs of `docs/known-issues.md` that only real nodes can show. Each test asks for the right answer, and is
 //! expected to fail at its last assertion. None depends on a race, so a busy machine cannot make one pass.
 
 use anyhow::{Result, ensure};

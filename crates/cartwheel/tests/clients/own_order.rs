@@ -232,7 +232,7 @@ fn an_add_to_a_number_that_hides_text_is_not_answered_as_if_it_counted() -> Resu
     Ok(())
 }
 
-/// Open bugs of `docs/known-defects.md`. The tests are expected to fail.
+/// Open bugs of `docs/known-issues.md`. The tests are expected to fail.
 mod known_issues {
     use super::*;
     use crate::known_issues::run;

@@ -633,10 +633,10 @@ fn every_command_is_documented_and_compared() -> Result<()> {
         .collect();
     for command in redis(&crate::one_node(&[])?)?.call("COMMAND")?.parts() {
         let name = command.parts()[0].to_string().to_uppercase();
-        let page = include_str!("../../../../docs/redis-commands.md");
+        let page = include_str!("../../../../docs/redis.md");
         assert!(
             page.contains(&format!("`{name}`")),
-            "docs/redis-commands.md lacks {name}"
+            "docs/redis.md lacks {name}"
         );
         let on_no_key = [&SAME_REPLIES[..], &SAME_KINDS, &CLUSTER_REPLIES].concat();
         let mut sent = compared
@@ -652,7 +652,7 @@ fn every_command_is_documented_and_compared() -> Result<()> {
     Ok(())
 }
 
-/// Each row is a difference that `docs/redis-commands.md` lists.
+/// Each row is a difference that `docs/redis.md` lists.
 #[test]
 fn the_known_differences_are_as_documented() -> Result<()> {
     let cluster = three_nodes()?;

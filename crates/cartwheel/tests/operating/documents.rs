@@ -1,5 +1,6 @@
 //! The documents say what the program does.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
@@ -28,8 +29,8 @@ fn the_readme_examples_print_what_it_says_they_do() -> Result<()> {
 }
 
 #[test]
-fn the_examples_of_the_promises_print_what_the_page_says_they_do() -> Result<()> {
-    run_examples("docs/promises.md")
+fn the_examples_of_the_guarantees_print_what_the_page_says_they_do() -> Result<()> {
+    run_examples("docs/guarantees.md")
 }
 
 /// Runs the commands in a document's `console` blocks in order, against a new `cartwheel dev`, and checks what each prints.
@@ -183,13 +184,62 @@ fn the_journals_index_lists_every_entry() -> Result<()> {
 }
 
 #[test]
-fn the_readme_and_the_known_defects_list_the_same_open_bugs() -> Result<()> {
+fn the_readmes_known_issues_are_entries_of_the_full_list_in_its_order() -> Result<()> {
     let readme = fs::read_to_string(repository().join("README.md"))?;
-    let defects = fs::read_to_string(repository().join("docs/known-defects.md"))?;
-    let in_readme = readme
+    let page = fs::read_to_string(repository().join("docs/known-issues.md"))?;
+    let in_readme: Vec<_> = readme
         .lines()
-        .filter_map(|line| Some(line.strip_prefix("- **[")?.split_once(".](")?.0));
-    let in_defects = defects.lines().filter_map(|line| line.strip_prefix("### "));
-    assert_eq!(Vec::from_iter(in_readme), Vec::from_iter(in_defects));
+        .filter_map(|line| Some(line.strip_prefix("- **[")?.split_once(".](")?.0))
+        .collect();
+    let on_both = page
+        .lines()
+        .filter_map(|line| line.strip_prefix("### "))
+        .filter(|title| in_readme.contains(title));
+    assert!(!in_readme.is_empty());
+    assert_eq!(in_readme, Vec::from_iter(on_both));
+    Ok(())
+}
+
+/// The names of the tests in `source` that are expected to fail.
+fn failing_tests(source: &str) -> impl Iterator<Item = String> {
+    source
+        .split("#[should_panic")
+        .skip(1)
+        .filter_map(|test| Some(test.split_once("fn ")?.1.split_once('(')?.0.to_owned()))
+}
+
+/// So no entry is dropped while its bug is open, or kept once it is fixed.
+#[test]
+fn the_known_issues_name_the_tests_of_every_open_bug_and_none_that_passes() -> Result<()> {
+    let files = Command::new("git")
+        .args(["ls-files", "*.rs"])
+        .current_dir(repository())
+        .text()?;
+    let (mut failing, mut open) = (BTreeSet::new(), BTreeSet::new());
+    for file in files.lines().filter(|&file| file != file!()) {
+        let source = fs::read_to_string(repository().join(file))?;
+        failing.extend(failing_tests(&source));
+        if file.contains("known_issues") {
+            open.extend(failing_tests(&source));
+        } else if let Some((_, module)) = source.split_once("mod known_issues {") {
+            open.extend(failing_tests(module));
+        }
+    }
+    let page = fs::read_to_string(repository().join("docs/known-issues.md"))?;
+    let named: BTreeSet<_> = page
+        .lines()
+        .filter_map(|line| Some(line.trim().strip_prefix('`')?.strip_suffix('`')?.to_owned()))
+        .collect();
+    assert!(!open.is_empty());
+    ensure!(
+        open.is_subset(&named),
+        "docs/known-issues.md needs a line for each of {:?}",
+        &open - &named
+    );
+    ensure!(
+        named.is_subset(&failing),
+        "docs/known-issues.md names {:?}, which are not expected to fail",
+        &named - &failing
+    );
     Ok(())
 }

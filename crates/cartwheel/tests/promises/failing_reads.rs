@@ -481,7 +481,7 @@ fn a_bad_sector_does_not_wait_for_votes_in_other_partitions() -> Result<()> {
     wait_until_no_original_is_left(&mut cluster, spoiled)
 }
 
-/// The open bugs of `docs/known-defects.md` in devices that cannot be read. Each test is expected to fail.
+/// The open bugs of `docs/known-issues.md` in devices that cannot be read. Each test is expected to fail.
 mod known_issues {
     use super::*;
 

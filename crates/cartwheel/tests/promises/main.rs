@@ -1,4 +1,4 @@
-//! The promises of `docs/evidence.md`, tested from outside on real processes.
+//! The promises of `docs/guarantees.md`, tested from outside on real processes.
 
 mod carts;
 mod catching_up;
@@ -155,8 +155,8 @@ fn expect_promises_kept(cluster: &mut Cluster, recorder: Recorder) -> Result<Cov
 #[test]
 fn every_test_that_the_documents_name_exists() -> Result<()> {
     let document = concat!(
-        include_str!("../../../../docs/evidence.md"),
-        include_str!("../../../../docs/known-defects.md"),
+        include_str!("../../../../docs/guarantees.md"),
+        include_str!("../../../../docs/known-issues.md"),
         include_str!("../../../../SECURITY.md")
     );
     let cluster = Cluster::start(spec(1))?;

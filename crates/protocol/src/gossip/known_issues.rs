@@ -1,4 +1,4 @@
-//! The open bugs of `docs/known-defects.md` in gossip. Each test asks for the right answer, and is expected to fail.
+//! The open bugs of `docs/known-issues.md` in gossip. Each test asks for the right answer, and is expected to fail.
 
 use super::tests::{east_1, join_after_churn};
 use super::*;

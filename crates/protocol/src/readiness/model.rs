@@ -717,7 +717,7 @@ fn no_schedule_loses_sight_of_a_write() {
 }
 
 /// A disk is rolled back to when its node was the only member, and the model's nodes have no seeds. No store can get that
-/// right, as `docs/known-defects.md` says.
+/// right, as `docs/known-issues.md` says.
 #[test]
 #[should_panic = "a node votes alone"]
 fn known_issues_include_a_disk_that_lists_no_other_member() {

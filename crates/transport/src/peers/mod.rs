@@ -538,7 +538,7 @@ mod tests {
         run(&mut nodes, |messages, _| messages == 1).await;
     }
 
-    /// An open bug of `docs/known-defects.md`. The test asks for the right answer, and is expected to fail.
+    /// An open bug of `docs/known-issues.md`. The test asks for the right answer, and is expected to fail.
     mod known_issues {
         use std::net::UdpSocket;
 

@@ -8,7 +8,7 @@ use std::fmt;
 
 use super::Cluster;
 
-/// Each is an entry of `docs/known-defects.md`.
+/// Each is an entry of `docs/known-issues.md`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum KnownIssue {
     MissedBesideCut,

@@ -184,7 +184,7 @@ impl HotCart {
         hot
     }
 
-    /// Asserts the bound of `docs/evidence.md` all the while. It has neither the coordinators nor the writes in it.
+    /// Asserts the bound of `docs/guarantees.md` all the while. It has neither the coordinators nor the writes in it.
     fn write_for(&mut self, milliseconds: usize) {
         for _ in 0..milliseconds {
             self.writes += 1;

@@ -549,7 +549,7 @@ fn a_second_removal_revokes_what_followed_the_first_although_both_clocks_are_slo
     }
 }
 
-/// The open bugs of `docs/known-defects.md`. Each test asks for the right answer, and is expected to fail.
+/// The open bugs of `docs/known-issues.md`. Each test asks for the right answer, and is expected to fail.
 mod known_issues {
     use super::*;
 

@@ -139,7 +139,7 @@ fn two_thieves_cannot_pass_their_orders_off_as_old_ones() {
     assert!(are_listed, "a member was removed");
 }
 
-/// The open bugs of `docs/known-defects.md`. Each test asks for the right answer, and is expected to fail.
+/// The open bugs of `docs/known-issues.md`. Each test asks for the right answer, and is expected to fail.
 mod known_issues {
     use super::*;
 

@@ -228,7 +228,7 @@ fn paying_for_large_hints_stops_no_other_background_work() {
     cluster.finish();
 }
 
-/// The open bugs of `docs/known-defects.md` in large rows. Each story is expected to fail.
+/// The open bugs of `docs/known-issues.md` in large rows. Each story is expected to fail.
 mod known_issues {
     use cartwheel_sim::SlowLink;
 

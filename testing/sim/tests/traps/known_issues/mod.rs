@@ -1,4 +1,4 @@
-//! The open bugs of `docs/known-defects.md`. Each story asks for the right answer, and is expected to fail.
+//! The open bugs of `docs/known-issues.md`. Each story asks for the right answer, and is expected to fail.
 //!
 //! Each names the words of its last assertion, so a story that goes wrong sooner fails in earnest. So does one whose bug has
 //! been fixed: take off its `should_panic`, move it to the other stories, and delete its entry from the documents.

@@ -13,7 +13,7 @@ every cart that was written is read again at the end. Each part starts with an e
 counts the page cache.
 
 The machine ran nothing else. Its disk is virtual and its host may have cached it, so a real one may be slower. Three runs of 20 s for each
-part, at bc8e6d5, with one filled disk and one seed. [The journal](../../journal/larger-than-memory.md) has earlier ones, on an overloaded machine.
+part, at bc8e6d5, with one filled disk and one seed. [The journal](../larger-than-memory.md) has earlier ones, on an overloaded machine.
 
 ## One node (N=1)
 

@@ -1,6 +1,6 @@
 # Churn: 30 changes an hour, then ten at once
 
-    bench/scenario churn --unpinned --save docs/results/churn
+    bench/scenario churn --unpinned --save journal/results/churn
 
 | | Measured | Target | |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Rejoin: powered off for 40 s, every write to a new key, pacing off
 
-    bench/scenario rejoin --new-keys --rate 70000 --no-pacing --before 10 --outage 40 --after 40 --save docs/results/rejoin-new-keys-unpaced
+    bench/scenario rejoin --new-keys --rate 70000 --no-pacing --before 10 --outage 40 --after 40 --save journal/results/rejoin-new-keys-unpaced
 
 | | Measured | Target | |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Rejoin: cut off for 1200 s
 
-    bench/scenario rejoin --cut --after 120 --node-arg=--log-level=debug --save docs/results/rejoin-cut
+    bench/scenario rejoin --cut --after 120 --node-arg=--log-level=debug --save journal/results/rejoin-cut
 
 | | Measured | Target | |
 |---|---|---|---|

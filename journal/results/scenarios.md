@@ -34,9 +34,9 @@ slowest quorum: 28 ms.
 - **New keys at the full rate miss by far.** Two paced runs had reads of **453 and 1,507 ms**, and two unpaced ones **397 and 1,188**. The slowness begins in
   the outage, before there is anything to pace, so we take it that one core cannot do 17,500 a second of these. They refused nothing, sent 2.1 to 2.2×, and agreed within 60 s.
 - [With a cap of 0.3 MB/s](rejoin-cap.md) the busiest link carried 0.2, and a replay of 16 MB took 60 s. In the simulator, with 9 and 36 nodes
-  under 40 kB/s, it carried at most 35, where earlier code [carried 127](../../journal/pacing.md). That one is a test.
+  under 40 kB/s, it carried at most 35, where earlier code [carried 127](../pacing.md). That one is a test.
 - Earlier code did worse. In the cut, 9a7e623 refused 177,522 requests and sent 5.53×; 7ab1fd2 sent 4.16×, with reads of 272 ms.
-  What replay sends is in [the journal](../../journal/background-bytes.md).
+  What replay sends is in [the journal](../background-bytes.md).
 
 ## A hot cart
 
@@ -49,8 +49,8 @@ Nothing was refused.
 | [Ever-new items](hot-cart-new-items.md) | 2,219 and **2,699** | 2,316 | **113 / 124** | **92** / 90 | 37 / 44 | 2 of 60 |
 
 - The lines that were only added to ended between 2,107,319 and 2,107,321 units, as they had to: two adds were sent again when the issuer died.
-- The context steps up when an issuer is replaced, because [old actors are not shed](../../journal/shedding.md).
-- Ever-new items used to collapse once the cart was behind. [Convoys](../../journal/convoys.md) cured that. An earlier run, at 85a8340, had reads
+- The context steps up when an issuer is replaced, because [old actors are not shed](../shedding.md).
+- Ever-new items used to collapse once the cart was behind. [Convoys](../convoys.md) cured that. An earlier run, at 85a8340, had reads
   of 56 ms. Starved on four cores, 100 s held its rate and refused nothing, though its context reached **4,856 bytes**.
 
 **The limit for one cart** (aim: 50,000 writes a second) is at least 329,000 with 20 items: three runs took 340,000, 329,000 and
@@ -73,11 +73,11 @@ Twelve nodes. Three rounds of two overlapping changes, then ten changes at once.
 
 In the first, 62 of 81 windows met both limits; every miss came within 90 s of a change, and writes met theirs throughout. The ratio rises with the
 traffic, probably because rows that change during a move are sent again. In the burst, a read whose homes are all new takes a second round trip. The 40 s was one stall,
-which did not come back on quiet cores, with that code or this. [The journal](../../journal/background-bytes.md#moves) has the attempts.
+which did not come back on quiet cores, with that code or this. [The journal](../background-bytes.md#moves) has the attempts.
 
 Nodes that gained no partition fetched under 0.1% as many rows as moved. One join in each run is killed a third of the way through its
 move. Trees are never rebuilt because no code does so; nothing here measures that. At 200 nodes a data center the fullest holds 1.16× the
-mean, and 1.12× the least possible number of partitions move ([placement](../../journal/placement.md)).
+mean, and 1.12× the least possible number of partitions move ([placement](../placement.md)).
 
 ## Repair
 

@@ -1,12 +1,12 @@
 # The contract, and the starting design
 
-This page is what [the journal](../journal/README.md) argues with. Sections 1 to 3 are the **contract**: the job, the
+This page is what [the journal](README.md) argues with. Sections 1 to 3 are the **contract**: the job, the
 targets and the promises that Cartwheel is built to meet. Section 4 summarises the **starting design**, which was
-written before any code. Terms are in [the glossary](glossary.md).
+written before any code. Terms are in [the glossary](words.md).
 
 The contract is a goal, and the code does not yet meet all of it.
-[The evidence](evidence.md) says what the code does today and which test
-shows it, and [known defects](known-defects.md) say where it falls short.
+[The evidence](../docs/guarantees.md) says what the code does today and which test
+shows it, and [known defects](../docs/known-issues.md) say where it falls short.
 
 ## 1. The job, the measure and the target
 
@@ -56,9 +56,9 @@ that member may know of a revert. A disk that holds saved writes is never shut o
 removed node does so once an operator readmits it.
 
 **Where the contract departs from the original requirements.** It states four such limits. A checker excuses only a
-history that shows the stated condition. [The list of promises](promise-list.md#where-a-document-promises-less-than-the-requirements) finds nine more
-departures in its wording. Only [what no store can do](known-defects.md#what-no-store-can-do) is excused: the others are bugs, and so is the third limit here, unless those owners are cut off with most of their cluster.
-So is whatever else goes beyond a limit's words, such as a write that a snapshot loses, or a stale read with a witness in reach. [The known defects](known-defects.md#open-bugs) list those that are open.
+history that shows the stated condition. [The list of promises](../testing/recorder/promise-list.md#where-a-document-promises-less-than-the-requirements) finds nine more
+departures in its wording. Only [what no store can do](../docs/known-issues.md#what-no-store-can-do) is excused: the others are bugs, and so is the third limit here, unless those owners are cut off with most of their cluster.
+So is whatever else goes beyond a limit's words, such as a write that a snapshot loses, or a stale read with a witness in reach. [The known defects](../docs/known-issues.md) list those that are open.
 1. *Size.* The cluster file limits a cart, to 1 MiB unless the operator raises it. Live names and values count, and 24
    bytes for each line, so that is some 25,000 lines. A write that would grow a cart beyond it is invalid, like an
    overlong key: it gets a client error and writes nothing. That happens only if a read made then shows the cart full,
@@ -122,17 +122,17 @@ checked with small Python models, and other parts had not. The last column says 
 
 | Part | What the design said | What became of it |
 |---|---|---|
-| Causality | Every unit in a cart, and every version of an object, is a *dot*: an actor and a counter. A key's *row* holds two sets of dot ranges, *live* and *seen*. A write, a hint and a context are all rows, and there is one merge. A deleted key keeps its row. | Kept, with [one list in place of two sets](../journal/rows-and-lanes.md). `set` [was redefined](../journal/assignments.md). |
-| Issuing dots | The coordinator gets a write's dots from the key's nearest owner, and then sends the same delta to every replica. So a key has few actors, and failing over never applies a write twice. A node takes a new actor at every start, because its disk may be old. | Kept. Actors became [per partition](../journal/rows-and-lanes.md#actors-are-per-partition). |
-| Hot carts | A busy line gets a block of counters, so that its adds extend one range. In the model, 6 million writes to 20 items left 60 ranges with that rule and 4.8 million without. | Blocks became [lanes](../journal/rows-and-lanes.md#keeping-a-hot-cart-small), and requests are [batched by key](../journal/convoys.md). |
-| Client retries (not modelled) | Replicas remember recent idempotency keys, and a retry should end up as the same delta. The design warned of two traps: the first attempt may survive only on a crashed coordinator's disk, and deleting one of two copies is unsafe once shoppers have seen them. | First [agreement beforehand](../journal/idempotency.md), then [merging afterwards](../journal/twins.md). |
-| Old actors (not modelled) | Once every member vouches that nothing older than some epoch is undelivered, rows may forget their dead dots from before it. | [Shown to be unsafe, and left out](../journal/shedding.md). |
-| Reads | Ask the nearest R replicas, merge, answer, and repair what differed. Hedge early. Avoid TCP's stall behind one lost packet. | Kept, [over datagrams](../journal/transport.md). |
-| Hints and repair | A fallback stores hints as ordinary rows, merged by key. Each partition has a Merkle tree that is updated with every write. One mechanism paces all background traffic. | Kept. See [what they send](../journal/background-bytes.md) and [pacing](../journal/pacing.md). |
-| Placement | 16,384 fixed partitions, chosen by Redis Cluster slot. Each data center has its own ring of virtual nodes, with a cap on any node's share. Placement is a pure function of the gossiped member list, so joins need no leader. | Kept, with [evenly spaced partitions and a tighter cap](../journal/placement.md). |
-| Catching up (not modelled) | After every start, a node compares its data with N−W+1 other owners before it counts towards read quorums. A new owner does so with N−W+1 *previous* owners. | [Replaced](../journal/catching-up.md), because a node cannot know who the previous owners were. |
-| Storage | One embedded engine for each node, with one fsync for many writes. After damage, a node keeps what is readable and catches up. | [RocksDB behind our own log](../journal/storage-engine.md), with [our own salvage](../journal/disk-damage.md). |
-| Code | Protocols are state machines that take events and return effects, so the server and the simulator run the same code. | Kept. See [the simulator](../journal/simulation.md). |
+| Causality | Every unit in a cart, and every version of an object, is a *dot*: an actor and a counter. A key's *row* holds two sets of dot ranges, *live* and *seen*. A write, a hint and a context are all rows, and there is one merge. A deleted key keeps its row. | Kept, with [one list in place of two sets](rows-and-lanes.md). `set` [was redefined](assignments.md). |
+| Issuing dots | The coordinator gets a write's dots from the key's nearest owner, and then sends the same delta to every replica. So a key has few actors, and failing over never applies a write twice. A node takes a new actor at every start, because its disk may be old. | Kept. Actors became [per partition](rows-and-lanes.md#actors-are-per-partition). |
+| Hot carts | A busy line gets a block of counters, so that its adds extend one range. In the model, 6 million writes to 20 items left 60 ranges with that rule and 4.8 million without. | Blocks became [lanes](rows-and-lanes.md#keeping-a-hot-cart-small), and requests are [batched by key](convoys.md). |
+| Client retries (not modelled) | Replicas remember recent idempotency keys, and a retry should end up as the same delta. The design warned of two traps: the first attempt may survive only on a crashed coordinator's disk, and deleting one of two copies is unsafe once shoppers have seen them. | First [agreement beforehand](idempotency.md), then [merging afterwards](twins.md). |
+| Old actors (not modelled) | Once every member vouches that nothing older than some epoch is undelivered, rows may forget their dead dots from before it. | [Shown to be unsafe, and left out](shedding.md). |
+| Reads | Ask the nearest R replicas, merge, answer, and repair what differed. Hedge early. Avoid TCP's stall behind one lost packet. | Kept, [over datagrams](transport.md). |
+| Hints and repair | A fallback stores hints as ordinary rows, merged by key. Each partition has a Merkle tree that is updated with every write. One mechanism paces all background traffic. | Kept. See [what they send](background-bytes.md) and [pacing](pacing.md). |
+| Placement | 16,384 fixed partitions, chosen by Redis Cluster slot. Each data center has its own ring of virtual nodes, with a cap on any node's share. Placement is a pure function of the gossiped member list, so joins need no leader. | Kept, with [evenly spaced partitions and a tighter cap](placement.md). |
+| Catching up (not modelled) | After every start, a node compares its data with N−W+1 other owners before it counts towards read quorums. A new owner does so with N−W+1 *previous* owners. | [Replaced](catching-up.md), because a node cannot know who the previous owners were. |
+| Storage | One embedded engine for each node, with one fsync for many writes. After damage, a node keeps what is readable and catches up. | [RocksDB behind our own log](storage-engine.md), with [our own salvage](disk-damage.md). |
+| Code | Protocols are state machines that take events and return effects, so the server and the simulator run the same code. | Kept. See [the simulator](simulation.md). |
 
 ### Designs rejected before any code
 

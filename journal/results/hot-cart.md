@@ -1,6 +1,6 @@
 # A hot cart: 20 items, 30 coordinators, 600 s
 
-    bench/scenario hot-cart --save docs/results/hot-cart
+    bench/scenario hot-cart --save journal/results/hot-cart
 
 | | Measured | Target | |
 |---|---|---|---|

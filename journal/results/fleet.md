@@ -6,8 +6,8 @@
 three machines. **The latency limits were missed** at 600 nodes, and the long run refused requests. The target's rate
 per node was run on 42 nodes, not on 600.
 
-[bench/fleet](../../bench/fleet/README.md) has the commands, and [the journal](../../journal/fleet.md) what we learnt.
-Every figure is from one run. The runs of 600 came before [convoys](../../journal/convoys.md), which cured on one machine the stalls of
+[bench/fleet](../../bench/fleet/README.md) has the commands, and [the journal](../fleet.md) what we learnt.
+Every figure is from one run. The runs of 600 came before [convoys](../convoys.md), which cured on one machine the stalls of
 hot carts and the refusals that are reported here. They have not been repeated at this size.
 
 **The machines** were rented virtual machines with four cores, in three sites with the regional links (round trips of 12,
@@ -42,7 +42,7 @@ cache has not been tested.
 ## The number
 
 The holiday workload for 30 s on `502c916`, with no faults. *Twins* are nodes named so that they share their partitions
-([the runbook](../runbook.md#install)). *Machine* time includes the tunnels. No run had a wrong answer or a refusal.
+([the runbook](../../docs/runbook.md#install)). *Machine* time includes the tunnels. No run had a wrong answer or a refusal.
 
 | Nodes | Machines | Names | Ops/s | A node | Per node CPU-second | Per machine CPU-second | Peer packets an op | Worst p99, read / write | Reads over 50 ms at the coordinator |
 |---|---|---|---|---|---|---|---|---|---|
@@ -167,7 +167,7 @@ unreachable from dead ones, though 39 such findings came after the heal.
 
 ## 600 nodes at a rejoin
 
-These runs test [leaving a data center alone while it is cut off](../../journal/rejoins.md). The machines, the load and the faults were as in the section above, but these
+These runs test [leaving a data center alone while it is cut off](../rejoins.md). The machines, the load and the faults were as in the section above, but these
 machines were only 50 to 60% busy before any fault, so compare with the first column here. Each column is one run. The first two had only the data center's outage, and ran on the same machines.
 
 | | Before: `e889645` | The first attempt | With second copies fixed | Target |

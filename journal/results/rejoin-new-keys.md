@@ -1,6 +1,6 @@
 # Rejoin: powered off for 40 s, every write to a new key
 
-    bench/scenario rejoin --new-keys --rate 70000 --link-cap 10 --before 10 --outage 40 --after 40 --save docs/results/rejoin-new-keys
+    bench/scenario rejoin --new-keys --rate 70000 --link-cap 10 --before 10 --outage 40 --after 40 --save journal/results/rejoin-new-keys
 
 | | Measured | Target | |
 |---|---|---|---|

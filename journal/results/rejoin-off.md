@@ -1,6 +1,6 @@
 # Rejoin: powered off for 1200 s
 
-    bench/scenario rejoin --after 120 --node-arg=--log-level=debug --save docs/results/rejoin-off
+    bench/scenario rejoin --after 120 --node-arg=--log-level=debug --save journal/results/rejoin-off
 
 | | Measured | Target | |
 |---|---|---|---|

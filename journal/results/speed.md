@@ -22,7 +22,7 @@ Three nodes of four cores, no link delay, a million carts and 1,024 requests in 
 | Cartwheel | 38,192; 36,080; 40,880 | 130,314; 116,098; 139,701 | 19; 18; 17 | 19; 19; 17 |
 | Pipelined, in order, one connection | 35,006 | 110,200 | 20 | 20 |
 | Unpipelined | 22,259 | 71,852 | 50 | 50 |
-| HTTP, before [its shortcut](../../journal/http-shortcut.md) | 18,943 | 60,141 | 54 | 49 |
+| HTTP, before [its shortcut](../http-shortcut.md) | 18,943 | 60,141 | 54 | 49 |
 
 **The ratio is 11.5**, with a lower p99. The target was 5, and the goal 10. At `b87e14f` it was 12.16 (40,118 against 3,299). Cassandra did worse here
 than the 5,517 that it once reached with this tuning, and we do not know why; against that figure the ratio is 6.9. Per machine the gap is 3.7, because
@@ -45,7 +45,7 @@ Nine one-core nodes, regional links, 0.1% loss. The baseline, `a3a9eff`, and the
 | | Last, HTTP | 15,650; 20,149; 17,313 | **340**; 31; **227** | **123**; 35; 96 |
 
 The target of 17,500 a second for each provisioned core is met. With the same client the medians rose 1.50 times at that rate
-and 1.67 times at 105,000. It cost up to 2 ms of median read latency and 2 to 4 of write: see [the journal](../../journal/baseline.md).
+and 1.67 times at 105,000. It cost up to 2 ms of median read latency and 2 to 4 of write: see [the journal](../baseline.md).
 The second pipelined runs of both versions were slow, one after the other, while the host kept the machine waiting for CPU. We suspect the
 machine, but cannot show it.
 
@@ -74,7 +74,7 @@ coordinators, and the last column is for the requests that had gone to the lost 
 | | 1% | `2ff4509` | **198** | 291 | **207** | 1,196, 2,195 |
 
 **A pause misses the target if its clients are patient.** After two seconds they hand 23,000 to 37,000 requests to its two neighbours at once, and fresh
-ones queue behind those. [The journal](../../journal/slow-requests.md#a-pause) has what was tried.
+ones queue behind those. [The journal](../slow-requests.md#a-pause) has what was tried.
 
 ## Continental links, N=6
 
@@ -94,7 +94,7 @@ for carts of six lines. Hedges, repair and gossip added under 2.
 
 ## Overload
 
-These ran later, at `edb7bec` or just before, on twelve cores of a shared machine. [The journal](../../journal/convoys.md) has the detail.
+These ran later, at `edb7bec` or just before, on twelve cores of a shared machine. [The journal](../convoys.md) has the detail.
 
 `scripts/faults overload --seconds 20` kept 97%, 110%, 122%, 93% and 136% of its goodput at twice saturation; the target is 80%.
 The figure at saturation is itself noisy, from 49,000 to 66,000 a second.

@@ -1,8 +1,10 @@
-# Where the results stand
+# Past runs
+
+[The manual](../../docs/results.md) has the current figures.
 
 **Most figures in this folder were measured on version 0.1 (`71258fb`) or just before it, and have not been repeated.**
-The store has changed a great deal since: it [lost a quarter](../../journal/cost-of-correctness.md) of its speed, and has [won some back](cost.md). So
-read each figure as a fact about the commit beside it. The targets are in [the contract](../design.md), and misses are
+The store has changed a great deal since: it [lost a quarter](../cost-of-correctness.md) of its speed, and has [won some back](cost.md). So
+read each figure as a fact about the commit beside it. The targets are in [the contract](../starting-design.md), and misses are
 in bold. No benchmark below gave a wrong answer or lost a saved write, but for the overload of 600 nodes, whose audit found 316 carts wrong while hints drained.
 
 [The checks of the promises](promise-checks.md), which inject faults, did find wrong answers. They have a page of their own, and so has [what the fixes cost](cost-of-the-fixes.md).
@@ -14,12 +16,12 @@ in bold. No benchmark below gave a wrong answer or lost a saved write, but for t
 | The holiday workload with local reads, which were then the default | 31,075 operations per server CPU-second (23,875–31,635); read p99 4.2 to 4.7 ms, write p99 72 to 73 ms. In alternate runs `e889645` did 22,379 (21,226–22,753), with 49 to 52 ms and 35 to 36 ms | `ccc02c7` | Four runs each of the README's command, on an idle 32-core machine |
 | 600 nodes with local reads, through a power cut and a split | Nothing lost, wrong or refused; worst read p99 **77 and 61 ms** in two runs, and **229 and 126 ms** for the hot cart | `c52b871`, `c7ffe71` | [Fleet](fleet.md#600-nodes-with-local-reads) |
 | A million simulated clusters with faults, half of them with leases | No write lost or doubled, and no wrong answer; **28 runs failed** other checks | `c7ffe71` | [Simulation](simulation.md) |
-| Pauses, kills, cuts, slow and wiped disks, joins and replacements on 3 to 21 nodes with leases, judged by an independent checker | In 3.3 million operations, no saved write lost and no stale read that was not degraded. It found a fault in `PERSIST`, since fixed, and **a removed item that came back** after a disk was destroyed | `c52b871`, `c7ffe71` | [Known defects](../known-defects.md#answers-and-refusals) |
+| Pauses, kills, cuts, slow and wiped disks, joins and replacements on 3 to 21 nodes with leases, judged by an independent checker | In 3.3 million operations, no saved write lost and no stale read that was not degraded. It found a fault in `PERSIST`, since fixed, and **a removed item that came back** after a disk was destroyed | `c52b871`, `c7ffe71` | [Known defects](../../docs/known-issues.md#refusals-and-delays) |
 | The holiday workload with local reads, and the comparison with Redis | 28,621 operations per server CPU-second (27,342–33,341); read p99 4.3 ms; **0.24** of Redis's operations per CPU-second when pipelined | `484112e` | [Cost](cost.md) |
 | The holiday workload at 105,000 operations a second, with replies in order | 22,075 operations per server CPU-second (21,538–22,618); read p99 **50 to 52 ms**. In alternate runs `0442714` did 20,567 (20,033–20,871), with 54 to 55 ms | `3090d3c` | Four runs each of the README's command, on an idle 32-core machine |
 | 975,000 simulated clusters with faults | No write lost or doubled, and no wrong answer; **64 runs failed** other checks | `f545928` | [Simulation](simulation.md) |
-| Kills, pauses, splits, old and empty disks, joins and leaves on 9 and 24 nodes, judged by an independent checker | None of 209,000 writes lost or refused; **618 took over 2 s**, on an overloaded machine | `f545928` | [Known defects](../known-defects.md#answers-and-refusals) |
-| Faults on real processes, judged by an independent checker | No wrong answer in 748,000 operations; **some were late or refused** | `b1bd6d2` to `dd3156f` | [Journal](../../journal/fault-runs.md#an-independent-recorder) |
+| Kills, pauses, splits, old and empty disks, joins and leaves on 9 and 24 nodes, judged by an independent checker | None of 209,000 writes lost or refused; **618 took over 2 s**, on an overloaded machine | `f545928` | [Known defects](../../docs/known-issues.md#refusals-and-delays) |
+| Faults on real processes, judged by an independent checker | No wrong answer in 748,000 operations; **some were late or refused** | `b1bd6d2` to `dd3156f` | [Journal](../fault-runs.md#an-independent-recorder) |
 | 600 nodes through a power cut and a split | Nothing lost, wrong or refused; packets peaked at 1.19 times steady; read p99 up to **60 ms**, and 40 ms at the rejoin | `5fd340a` | [Fleet](fleet.md#600-nodes-at-a-rejoin) |
 | 600 nodes offered twice the writes that saturate them | **Not back within its limits** 60 s after the excess stopped | `c7ffe71` | [Fleet](fleet.md#overload-with-admission) |
 
@@ -45,7 +47,7 @@ order. No stock Redis client can do that, and it flattered latency under packet 
 | 20 GB of carts in 2 GiB of memory | Read p99 10 ms while compacting, and up to **78 ms** when cold; served **5.4 s** after a kill | `bc8e6d5` | [Larger than memory](larger-than-memory.md) |
 | Power cuts on nine machines | No anomaly in 416,000 saved writes; the control without fsync had 4,869 | `bc8e6d5`, `1b83ed2` | [Fleet](fleet.md#power-cuts) |
 | 600 nodes on 102 machines, through a 20-minute cut, with replies in order | Nothing lost; **0.06% refused**, read p99 **3.6 s**, and the two hottest carts **stalled** | `03270f7` | [Fleet](fleet.md#the-long-run) |
-| Every kind of fault on real processes, over HTTP | No anomaly in 385,000 operations | `bc8e6d5` | [Report](../faults/report.md) |
+| Every kind of fault on real processes, over HTTP | No anomaly in 385,000 operations | `bc8e6d5` | [Report](faults.md) |
 
 ## Not measured
 

@@ -1,6 +1,6 @@
 # A hot cart: ever-new items, 30 coordinators, 600 s
 
-    bench/scenario hot-cart --new-items --save docs/results/hot-cart-new-items
+    bench/scenario hot-cart --new-items --save journal/results/hot-cart-new-items
 
 | | Measured | Target | |
 |---|---|---|---|

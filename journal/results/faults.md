@@ -1,6 +1,6 @@
 # Fault run: every promise held
 
-385045 operations through 14 nodes, N=3. From `scripts/faults --rate 2000 --shoppers 90` on bc8e6d5, on a rented machine with eight cores. The excused writes are those saved at W=1 before a disk was lost. [Five more runs](../../journal/fault-runs.md#version-01).
+385045 operations through 14 nodes, N=3. From `scripts/faults --rate 2000 --shoppers 90` on bc8e6d5, on a rented machine with eight cores. The excused writes are those saved at W=1 before a disk was lost. [Five more runs](../fault-runs.md#version-01).
 
 ```
 anomalies: 0
@@ -10,7 +10,7 @@ reads: 170118 fresh, 10567 degraded, 2344 failed
 quantities checked: 4532841, of which 4011807 exactly; final copies: 2376, of 792 keys
 ```
 
-![Latency and faults over time](plot.svg)
+![Latency and faults over time](faults.svg)
 
 Each row counts the requests sent from its trouble's start until the next one's. Shoppers keep trying dead nodes, ask for up to N confirmations, and abandon some writes on purpose. A refusal is an anomaly only if W nodes were reachable. Times are those of successes.
 

@@ -2,7 +2,7 @@
 
 These runs were on an idle virtual machine with 32 AMD EPYC cores. Nine nodes had a core each, with regional links and 0.1% loss. The old and new
 code ran alternately, and every run is listed. No answer was wrong, refused or missing. Times are in ms, a p99 is that of the worst window in the
-worst data center, and misses are in bold. [The journal](../../journal/cost-of-an-operation.md) explains the changes.
+worst data center, and misses are in bold. [The journal](../cost-of-an-operation.md) explains the changes.
 
     bench/holiday --threads 6 --warm-up 3 --seconds 15                                   # plain
     bench/holiday --threads 6 --warm-up 3 --seconds 15 --idempotency-keys

@@ -1,6 +1,6 @@
 # Repair: one in a thousand of 1000000 carts differs
 
-    bench/scenario repair --idle 30 --save docs/results/repair
+    bench/scenario repair --idle 30 --save journal/results/repair
 
 | | Measured | Target | |
 |---|---|---|---|

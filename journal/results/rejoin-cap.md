@@ -1,6 +1,6 @@
 # Rejoin: powered off for 20 s, every write to a new key
 
-    bench/scenario rejoin --new-keys --link-cap 0.3 --rate 20000 --partitions 1024 --before 2 --outage 20 --after 20 --unpinned --save docs/results/rejoin-cap
+    bench/scenario rejoin --new-keys --link-cap 0.3 --rate 20000 --partitions 1024 --before 2 --outage 20 --after 20 --unpinned --save journal/results/rejoin-cap
 
 | | Measured | Target | |
 |---|---|---|---|

@@ -1,7 +1,7 @@
 # Results from the simulator
 
 The simulator runs the server's own protocol code, with its messages as bytes, on a virtual clock, network and disk. A run is
-a function of its seed and the commit. [The journal](../../journal/simulation.md) says how it is built and what it cannot see.
+a function of its seed and the commit. [The journal](../simulation.md) says how it is built and what it cannot see.
 
 | Command | What it does | In `scripts/test` |
 |---|---|---|
@@ -35,17 +35,17 @@ At `a316d8b`, 6 of 29,000 fresh seeds failed. Each family's seeds were taken fro
 
 | Seed | Failure | Cause |
 |---|---|---|
-| 41008352 | **Reads missed a saved write** | [Two joiners took it while they knew only each other](../../journal/bug-held-write-is-missed.md). Fixed |
-| 41009241, 41009301, 4500041000076 | Requests had no answer | [Only streams got through](../../journal/bug-requests-wait-on-a-full-link.md). Fixed, but the last now fails for its sweep |
-| 4000041003606 | A write took 2.1 s | [Its coordinator's clock stepped twice in a cut](../../journal/bug-writes-refused-with-w-in-reach.md). Open |
-| 2000041003792 | A needless refusal of a full cart | [A mistake of the check](../../journal/bugs.md#mistakes-in-the-simulator-and-its-checks) |
+| 41008352 | **Reads missed a saved write** | [Two joiners took it while they knew only each other](../bug-held-write-is-missed.md). Fixed |
+| 41009241, 41009301, 4500041000076 | Requests had no answer | [Only streams got through](../bug-requests-wait-on-a-full-link.md). Fixed, but the last now fails for its sweep |
+| 4000041003606 | A write took 2.1 s | [Its coordinator's clock stepped twice in a cut](../bug-writes-refused-with-w-in-reach.md). Open |
+| 2000041003792 | A needless refusal of a full cart | [A mistake of the check](../bugs.md#mistakes-in-the-simulator-and-its-checks) |
 
 With those fixes, at `0618477`, 1 of 11,000 failed: 6,000 ordinary seeds and 1,000 of each other family, from 43,000,000 past its first. In 43005673 a write took 2.7 s, just after a link had recovered from a delay of 4 s.
 Its path's MTU was small, so its stores went by stream, and they seem to have waited there behind messages that were still delayed. It has no story of its own.
 
 At `97ecbde`, all of 523 fresh seeds with over 100 nodes passed, from 1,000,000,001,000.
 
-Two older seeds in which member lists never agreed were traced to [an order that was given to an ousted process](../../journal/bug-order-to-a-replaced-process.md), which is fixed. With that fix on top of `97ecbde`, 4,000 ordinary seeds from 47,000,000 passed, and two of them used it.
+Two older seeds in which member lists never agreed were traced to [an order that was given to an ousted process](../bug-order-to-a-replaced-process.md), which is fixed. With that fix on top of `97ecbde`, 4,000 ordinary seeds from 47,000,000 passed, and two of them used it.
 
 ### Earlier searches
 
@@ -63,7 +63,7 @@ never answered, because it kept asking a grantor that had restarted to revoke a 
 
 Before that, **64 of 975,000 seeds failed at `f545928`**, in 5,800 simulated hours. The other 25,000 of the million were run apart, and all passed but 912213.
 There a node read an empty page of an object again and again within one event, and hung. The next change to the protocol fixed that.
-No run lost a write, counted one twice or gave a wrong answer. A search just before that commit found two that did lose one, and [that is fixed](../../journal/silent-peers.md#a-rival-is-not-a-revert).
+No run lost a write, counted one twice or gave a wrong answer. A search just before that commit found two that did lose one, and [that is fixed](../silent-peers.md#a-rival-is-not-a-revert).
 At `4979571`, 12 of a million failed. The search has gained faults since then, and its seeds now name other runs.
 
 | Failure | Runs | Some seeds |
@@ -76,20 +76,20 @@ At `4979571`, 12 of a million failed. The search has gained faults since then, a
 | The simulator counts fewer than W copies of a write | 4 | 73972, 303457, 789007, 988775 |
 
 Of the seeds named in that table, 234609 and 314633 still fail. The others pass, and most
-have since been traced and fixed. Five of them were [mistakes in the simulator](../../journal/bugs.md#mistakes-in-the-simulator-and-its-checks).
+have since been traced and fixed. Five of them were [mistakes in the simulator](../bugs.md#mistakes-in-the-simulator-and-its-checks).
 
 The rest of this section is version 0.1's, whose simulator had no rates, queues, reverts or replacements.
 
 **Seeds 0 to 999,999 all pass at bc8e6d5**: 3,968 simulated hours, in nine minutes on 32 rented cores (14 ms of processor time
 each). So do 200,000 seeds from 5,000,000, which no earlier commit had seen.
 
-It was the third try at the million. [`journal/bugs.md`](../../journal/bugs.md) has each bug that the first two found, and those of
+It was the third try at the million. [`journal/bugs.md`](../bugs.md) has each bug that the first two found, and those of
 smaller searches.
 
 | Commit | Seeds | Failed |
 |---|---|---|
 | 739f84a | 0 to 834,998, when time ran out | 310391 founded a second cluster. In 773929 two homes lost their disks together, and vouched for each other. Both gave a stale read |
-| 03c7ee1 to 1b83ed2 | 1,830,000, from 2,000,000 up | 2367734, by [a mistake in the ledger](../../journal/simulation.md#wrong-guesses), since corrected |
+| 03c7ee1 to 1b83ed2 | 1,830,000, from 2,000,000 up | 2367734, by [a mistake in the ledger](../simulation.md#wrong-guesses), since corrected |
 | 1b83ed2 | 0 to 999,999 | 115008 applied a retry twice: a node woke from a pause, and still took two homes for dead |
 | bc8e6d5 | 0 to 999,999 | None |
 
@@ -191,22 +191,22 @@ These ran just before `3539079`, apart from the last two rows, which ran at it. 
 | Seeds | Failures |
 |---|---|
 | 30,000 from 0 | One write took 3.0 s (17913). It was not traced |
-| 6,000 from 3,000,000,000,000 | One [lost add](../../journal/bug-renewals-were-lost.md#attempts-that-failed), since fixed, and one mistake of the ledger's |
-| 6,000 from 4,000,000,000,000 | One lost add and one line that came back, both since fixed. One write took 2.01 s. Three lost writes and two refusals, all five in runs with a cut and [a memory snapshot](../known-defects.md#a-node-that-is-reverted-together-with-its-witness-can-lose-a-saved-write) that took the clock back; these were not traced further |
+| 6,000 from 3,000,000,000,000 | One [lost add](../bug-renewals-were-lost.md#attempts-that-failed), since fixed, and one mistake of the ledger's |
+| 6,000 from 4,000,000,000,000 | One lost add and one line that came back, both since fixed. One write took 2.01 s. Three lost writes and two refusals, all five in runs with a cut and [a memory snapshot](../../docs/known-issues.md#restoring-memory-snapshots-can-lose-a-saved-write) that took the clock back; these were not traced further |
 | 5,000 from 3,000,000,010,000 | None |
 | 5,000 from 4,000,000,010,000 | One run lost writes, which were made at the moment of such a snapshot (4000000011532) |
 
 ## Storms
 
 `scripts/simulate storm SCENARIO` runs 600 nodes on fifteen machines with finite links, under a tenth of the real load. It prints a line
-for every 5 s, and a verdict. [The journal](../../journal/simulating-storms.md) says what is modelled, and how well it matches real runs.
+for every 5 s, and a verdict. [The journal](../simulating-storms.md) says what is modelled, and how well it matches real runs.
 
 A run passes if every answer is right, nothing is unanswered or refused, no healthy node is found unreachable, and read p99 stays under
 100 ms. Packets must never exceed twice their steady rate in any 5 s, bytes must be back within 1.25 times theirs a minute after the
 heal, and the hot cart's row must end under 4 KiB. A cold start must be ready within 30 s, and is held to the other limits from then on.
 Read p99 is not judged while the hot cart's owners are standing still.
 
-The table shows the storms before they were worked on. [The journal](../../journal/health-and-budget.md#results) has the figures since.
+The table shows the storms before they were worked on. [The journal](../health-and-budget.md#results) has the figures since.
 These are single runs with seed 0, at `7a05a29`, some with the change of `b69a6c1` on top. No run gave a wrong answer. A run that is "stopped" had cost
 twice as much as a calm run would, so its figures are only those up to then.
 
@@ -231,7 +231,7 @@ those caps and only owners issuing dots, `hot-cart` peaks at 2.5×, and its row 
 ## Large clusters in random search
 
 Seeds from 1,000,000,000,000 have 102 to 150 nodes. `scripts/simulate search 0 --large 100` runs a hundred of them. Several used never to settle, because
-[pings kept a thin link full](../../journal/health-and-budget.md#pings-on-a-thin-link).
+[pings kept a thin link full](../health-and-budget.md#pings-on-a-thin-link).
 
 ## Full carts in random search
 

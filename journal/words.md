@@ -1,0 +1,124 @@
+# The journal's words
+
+[Concepts](../docs/concepts.md) introduces the main ideas in order. This page has the words of the code and the journal, as of 2027-01-08. [The manual's glossary](../docs/glossary.md) has a user's.
+[The map to the Dynamo paper](../docs/dynamo.md) relates them to the paper's, and [a few words](#words-with-two-meanings) still have two meanings.
+
+## Replication
+
+| Term | Meaning |
+|---|---|
+| **N, R, W** | A key has N copies. A read waits for R of them, and a write for W. The defaults are 3, 2 and 2. |
+| **Node**, **member** | A node is one Cartwheel process with its disk. A member is a node's name in the *member list*, which gossip spreads. One *machine* may run several nodes. |
+| **Partition** | One of the fixed, equal slices of the key space. There are 16,384 by default. A break in the network is a *cut* or a *split*. |
+| **Ring** | The rule that assigns partitions to nodes, by consistent hashing. Every node computes it from the member list. |
+| **Owner** | One of the N nodes that the ring assigns to a partition: in Dynamo's words, the first N of the preference list. Old commits say *home*. |
+| **Fallback** | A node that stores a write in place of an owner that is not answering. Counting it towards W is a *sloppy quorum*. Old commits call any fallback a *stand-in*. |
+| **Stand-in** | A fallback that keeps a partition's rows for as long as the partition has fewer than N owners. |
+| **Graft** | The write that adds one cart's lines to another. Its dots are worked out from the source's, so two grafts of one unit count once. A **move** is the record of one in the source's row. |
+| **Lease** | One owner's permission for another to cast its vote in reads, for a fraction of a second. The first is the *grantor*, and the second the *holder*. Version 0.1 used the word for an allocation of dots. |
+| **Timekeeper** | A node on another machine in a holder's data center, whose clock times the holder's leases too. The holder asks it before each local read, and before it confirms a write. |
+| **Hint**, **handoff** | A hint is the data that a fallback holds for an owner. Handoff gives it to the owners, after which the fallback *releases* (deletes) its copy. A previous owner hands off its partitions in the same way. |
+| **Coordinator** | The node that a client's request reached. It talks to the replicas on the client's behalf. |
+| **Replica** | A node that holds a copy of a key, whether as an owner or not. |
+| **Saved** | Fsynced on W different nodes. |
+| **Degraded** | A write that needed a fallback, or a read that heard from fewer than R caught-up owners. A `strict` read fails instead of being degraded. |
+| **Slow**, **down**, **unreachable** | What a node concludes about a peer from its own requests. A peer that is *down* is only asked last. After seconds of silence it is *unreachable*, and operators are told. |
+| **Retry budget** | What a node may send to one peer beyond the first try of each request. |
+| **Hedge** | A second copy of a request, sent when the first is late. |
+| **Convoy** | Requests for one key that a coordinator sends as one batch. This is request coalescing. |
+| **Sync** | A node compares a partition's Merkle tree with a peer's, and fetches the rows that differ. Making a write durable on disk is an *fsync*. |
+| **Repair** | The syncs that every pair of replicas makes at an interval: in Dynamo's words, *anti-entropy*. *Read repair* updates the replicas that a read found behind. |
+| **Pacer** | What slows background work down when clients' requests run late. |
+| **Catching up** | The syncs that a node makes after every start, and for each partition that it gains, before its copy is trusted. |
+| **Vote** | A replica *votes* once it has caught up: its answers count towards R. There is no election. |
+| **Moved in** | An owner has moved in to a partition once it has first caught up on it. Unlike voting, that lasts through restarts. |
+| **Previous owner** | A member that has lost a partition in a change of the ring, and may still hold writes that the new owners lack. |
+| **Guide** | An owner that votes, or the last to have voted, which can tell a new owner which previous owners it must catch up from. |
+| **Panel** | The members, up to seven in each data center, that a node asks whether it has missed a removal when it may be cut off. |
+| **Census** | Syncs with every member, which an owner makes when there is no guide and too few owners have moved in. |
+| **Settled** | A node that has nothing to catch up on or hand off, and no row that repair has put off or has failed to fetch. |
+| **Founding** | The first start of a new cluster, when its empty nodes agree that there is no older data to wait for. |
+| **Seed** | An address that a starting node contacts to find its cluster. |
+| **Number** | A member's place within its data center, from which its partitions follow. It is *provisional* until the member has *claimed* it in its record. |
+| **Mirrors** | Nodes in different data centers that have the same number, and so own the same partitions. |
+| **Incarnation** | Which process a member's name stands for. A later incarnation *replaces* every earlier one. |
+| **Revert**, **witness** | A revert puts a running machine back to a memory snapshot. A witness is a peer that has heard from the node since the snapshot, and so can show it that it was reverted. |
+| **Chain**, **step** | A node makes sure of one witness by keeping a chain of steps in its session with a near member. It gives out, uses or returns dots only after that witness has acknowledged a step. |
+| **Channel**, **session**, **track** | The channel delivers items between two nodes in order and once, for as long as their session lasts. Large and background items have tracks of their own. |
+| **Deadline**, **sweep** | A cart's deadline is the time at which it expires. From then on its lines are *hidden*, until the sweep *destroys* them. |
+| **Horizon** | The time up to which every saved renewal has reached its owners. Only deadlines before it are swept. |
+| **Spell** | Deadlines of one cart that follow each other without a break. The cart expires at the end of each. |
+| **Cold read** | A read of something that is not in memory. Another thread makes it, and the step that needed it is then run again. |
+| **Holes**, **whole** | A copy of a partition has holes if a salvage may have missed some of its rows. It is whole if it has voted, and has lost nothing since. |
+| **Salvage**, **scrub** | Salvage rebuilds a damaged disk's store from whatever is still readable. The scrub reads all data in the background to find damage. |
+
+## Between nodes
+
+| Word | Meaning |
+|---|---|
+| **Link** | A node's encrypted connection with one peer. It carries *datagrams*, which may be lost, and *streams*, which deliver in order. |
+| **Reset** | The end of a link. Anything sent on it may be lost, and the next message makes a new link. |
+| **Mark**, **holder** | An owner's note that some fallbacks, its holders, have a degraded write of a key. A read that lacks the write asks them too. A **bridge** is a member that relays the marks of a holder that reaches no owner. (A lease has a holder as well.) |
+| **Marker** | A small message sent down a stream behind an overdue request. If its echo comes back before the reply, the request or the reply was lost. |
+| **Admission key**, **credential** | The operator's signing key, and its signature on one node's name, data center and public key. Removing a node *revokes* its credentials, and issuing it one that follows the removal *readmits* it. |
+| **Informed** | Said of a node that has caught up on revocations since it started, or was paused or cut off for long. It gets there by an *inquest* among its seeds and members. A *hearing* asks them again before one peer is believed about a join or a replacement. |
+| **Order** | An operator's word that a member is to leave or be removed, which the admission key signs. |
+
+## Causality
+
+| Term | Meaning |
+|---|---|
+| **Dot** | The unique name of one added unit, one assigned value, one ticket of a lowering, or one object version: an actor and a counter. A dot is unseen, *live*, *superseded* or *dead*, and only moves in that order. A dead dot is a tombstone. A superseded dot was replaced by a `set`: it no longer counts, but still names its field. |
+| **Actor** | The identity under which a node numbers dots. A node takes new actors whenever it might have forgotten a counter, as at every start. |
+| **Issuer** | The node that numbers a write's dots, normally the key's nearest owner. |
+| **Allocation** | The dots that an issuer gives to one write. |
+| **Row** | All that is stored about one key: which dots are live, what they stand for, and which are dead. Rows are a state-based CRDT, with a single merge. |
+| **Span**, **run** | A span is consecutive dots of one lane. A run is a span whose dots are in the same state, stored as one entry. A row's size depends on its runs, not its dots. |
+| **Lane** | One of an actor's counters. A busy line gets a lane of its own, so that its adds form one run. An actor that has opened all its lanes goes on in an *annex*, which is an actor derived from it. |
+| **Line**, **field** | One entry of a cart: an item's name, with its quantity or value. |
+| **Label** | What a live dot stands for: a field's name and, for a `set`, its value. |
+| **Delta** | A write, expressed as a small row. |
+| **Context** | The dots that a read saw, signed and given to the client. A write that carries it replaces exactly those. It does the job of Dynamo's vector clock. |
+| **Token** | A *session token* is returned by a write, and passed as `after` to read that write back. An *API token* is a client's password. |
+| **Outline** | A row's dots without their labels, which is enough to tell whether another replica lacks anything. |
+| **Parcel** | A row together with its values, as it is sent between nodes. |
+| **Siblings** | Versions of an object that were written concurrently, and are all kept. |
+| **Keyed write** | A write that carries an idempotency key, so that retrying it is safe. Replicas remember the key, and the dots that the write got, in an *idempotency record*. |
+| **Dormant** | Of an idempotency record: safe although one owner lacks it, and so kept aside, to be delivered if another owner may have lost it. |
+| **Bundle** | The sets of one request that has text or details. Of a field's concurrent sets, those in bundles *yield* to the latest of them. |
+| **Reprieve** | A note on details that a removal has left, which names the units for which it did. The details end when all of those are dead. |
+| **Burial** | A note in a row that some dots, which it has yet to see, are dead if they are in certain fields. |
+| **Unsettled** | Of an idempotency record on some node: not yet known there to be on a majority of the owners. It goes wherever its row goes. |
+| **Recent** | Of an idempotency record on some node: settled in the last two minutes, although an owner may lack it. It still goes with its row, if there is room. |
+| **Twins**, **aliases** | Twins are two attempts at one keyed write that were given different dots. Replicas make those dots aliases, which are paired dot with dot: each pair counts once and ends together. |
+| **Lowering** | Taking an amount off a line, as a negative `HINCRBY` does. It takes a *ticket* for each unit, each with a *view* of what its read saw. A reader gives each ticket one of those units. |
+
+## Testing and measuring
+
+| Term | Meaning |
+|---|---|
+| **P1 to P5** | [The five promises](starting-design.md#2-the-promises). In short: saved writes are not lost; writes are not refused; reads are causally exact; deletes stay deleted; replicas converge. |
+| **The target** | [11,667 operations a second on each one-core node](starting-design.md#1-the-job-the-measure-and-the-target), or 17,500 with a data center out, with read p99 of 50 ms and write p99 of 100 ms. |
+| **Holiday workload** | The standard benchmark load: five reads to two writes, on carts of skewed popularity, in three data centers. |
+| **Regional**, **continental** | Links between data centers with round trips of 12 to 28 ms, and of 40 to 80 ms. |
+| **Worst window** | The p99 of the worst 10 s in the worst data center. Latency targets are judged on it. |
+| **Open loop**, **closed loop** | An open loop sends at a fixed rate. A closed loop keeps a fixed number of requests in flight. |
+| **Turn** | One pass of a node's event loop. |
+| **Story** | A hand-written scenario that runs in the simulator as a regression test. Most are in `testing/sim/tests/traps`. |
+| **History checker** | Checks a record of clients' requests and answers against the promises, with no knowledge of the store's code. |
+| **Ledger** | The simulator's second checker, which reads every simulated disk after every fsync. |
+| **Planted bug** | A deliberate bug that `scripts/planted-bugs` switches on in a copy of the code, to prove that some test fails. |
+| **Version 0.1** | Commit `71258fb`. |
+
+## Words with two meanings
+
+| Word | Usually | But also |
+|---|---|---|
+| **Credential** | What admits a node to the cluster | In `api` and [the client guide](../docs/reference.md#limits), what a node's time and memory are shared by: one API token, or all the *strangers*, which are the connections that have yet to show one |
+| **Deadline** | When a cart expires | In `timing.rs` and the write path, how long a node may take before it is late |
+| **Grant** | An issuer's answer to a request for dots | In `leases/`, the giving of a lease |
+| **Link** | The encrypted connection with one peer | The network between two data centers, which has a delay and a cap on background traffic |
+| **Nameless** | A key that is known only by its hash | A row without its labels, that is, an outline |
+| **Run** | Consecutive dots | The life of one process, from a start to its end |
+| **Seed** | An address to contact at a start | In the simulator, the number that determines a whole simulation |
+| **Sync** | A comparison of Merkle trees | In `storage`, `runtime` and the metric `cartwheel_unsynced_bytes`, an fsync |
