@@ -1,0 +1,647 @@
+//! Strings with deadlines, which the simulator's shoppers do not write.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use cartwheel_causal::{
+    Allocation, Assignment, Change, Context, Lane, Need, Plan, Row, STRING_FIELD, Span, Timestamp,
+    Value,
+};
+
+use super::records::{DEADLINE, FIELDS, Lapse, Record, Sighting, Under};
+use super::timeline::Timeline;
+use super::{Clocks, Deadline, Moment, complete, delta, falls_due, prepare};
+
+/// The write that a client makes at `now`, after reading `copy`. Its dots are in a lane of their own.
+fn write(copy: &Row, now: u64, changes: impl FnOnce(&Moment) -> Vec<Change>) -> Row {
+    let timestamp = Timestamp(now);
+    let timeline = Timeline::at(copy, timestamp, &|_| Row::default());
+    let (earliest, latest, agree) = (timestamp, timestamp, true);
+    let moment = timeline.moment(Some(Clocks {
+        earliest,
+        latest,
+        agree,
+    }));
+    let (mut plan, context) = (Plan::of(changes(&moment)), Context::of(&timeline.shown()));
+    prepare(&mut plan, &context);
+    let mut end = 0;
+    let dots = |need: Need| {
+        let (lane, start) = (Lane(now), end);
+        end += u64::from(need.dots);
+        Span { lane, start, end }
+    };
+    let spans = plan.needs().map(dots).collect();
+    let allocation = Allocation { spans, timestamp };
+    complete(&mut plan, Some(&context), &allocation);
+    copy.merge(&delta(&plan, Some(&context), &allocation))
+}
+
+fn assign(field: &[u8], value: &'static str) -> Change {
+    Change::Set {
+        field: field.into(),
+        value: value.into(),
+    }
+}
+
+fn set(copy: &Row, now: u64, value: &'static str, deadline: Option<u64>) -> Row {
+    write(copy, now, |moment| {
+        let deadline = deadline.map(|time| moment.assigning(Deadline::At(Timestamp(time))));
+        [Change::Clear, assign(STRING_FIELD, value)]
+            .into_iter()
+            .chain(deadline)
+            .collect()
+    })
+}
+
+fn set_keeping_deadline(copy: &Row, now: u64, value: &'static str) -> Row {
+    write(copy, now, |moment| {
+        vec![assign(STRING_FIELD, value), moment.sighting()]
+    })
+}
+
+/// The same if the read shows no deadline.
+fn set_keeping_any_deadline(copy: &Row, now: u64, value: &'static str) -> Row {
+    let shown = Timeline::at(copy, Timestamp(now), &|_| Row::default()).shown();
+    write(copy, now, |moment| {
+        vec![
+            assign(STRING_FIELD, value),
+            moment.inheriting(&shown).unwrap(),
+        ]
+    })
+}
+
+/// What `GET` shows at `now`, if the owners' notes have `noted`.
+fn get(row: &Row, now: u64, noted: &Row) -> Option<String> {
+    let shown = Timeline::at(row, Timestamp(now), &|_| noted.seen()).shown();
+    let Value::Bytes(value) = shown.line(STRING_FIELD)?.value() else {
+        return None;
+    };
+    Some(String::from_utf8_lossy(value).into())
+}
+
+#[test]
+fn a_plain_set_takes_no_deadline_from_an_earlier_one_that_it_could_not_see() {
+    let nothing = Row::default();
+    let both = set(&nothing, 1, "brief", Some(10)).merge(&set(&nothing, 2, "kept", None));
+    assert_eq!(get(&both, 11, &both).as_deref(), Some("kept"));
+    let shown = Timeline::at(&both, Timestamp(3), &|_| Row::default()).shown();
+    assert_eq!(Deadline::of(&shown), None);
+}
+
+#[test]
+fn an_earlier_set_does_not_show_again_when_a_later_one_expires() {
+    let nothing = Row::default();
+    let both = set(&nothing, 1, "earlier", None).merge(&set(&nothing, 2, "later", Some(10)));
+    assert_eq!(get(&both, 9, &nothing).as_deref(), Some("later"));
+    assert_eq!(get(&both, 11, &nothing), None);
+}
+
+#[test]
+fn a_change_that_no_owner_saw_in_time_expires_only_if_it_was_made_in_time() {
+    let (nothing, session) = (Row::default(), set(&Row::default(), 1, "ada", Some(10)));
+    assert_eq!(
+        get(&set_keeping_deadline(&session, 9, "admin"), 12, &nothing),
+        None
+    );
+    let late = set_keeping_deadline(&session, 11, "admin");
+    assert_eq!(get(&late, 12, &nothing).as_deref(), Some("admin"));
+}
+
+#[test]
+fn a_change_keeps_the_deadline_of_a_renewal_beside_it() {
+    let session = set(&Row::default(), 1, "ada", Some(10));
+    let renewed = write(&session, 2, |moment| {
+        vec![moment.assigning(Deadline::At(Timestamp(20)))]
+    });
+    let both = renewed.merge(&set_keeping_deadline(&session, 3, "admin"));
+    assert_eq!(get(&both, 19, &both).as_deref(), Some("admin"));
+    assert_eq!(get(&both, 21, &Row::default()), None);
+}
+
+#[test]
+fn a_change_keeps_a_first_deadline_that_was_given_at_the_same_time() {
+    let session = set(&Row::default(), 1, "ada", None);
+    let once = set_keeping_any_deadline(&session, 3, "admin");
+    for changed in [set_keeping_any_deadline(&once, 4, "admin"), once] {
+        let both = expire(&session, 2, 10).merge(&changed);
+        assert_eq!(get(&both, 10, &both).as_deref(), Some("admin"));
+        let shown = get(&both, 11, &Row::default());
+        assert_eq!(shown, None, "the session has outlived its deadline");
+    }
+}
+
+#[test]
+fn a_change_takes_no_deadline_that_had_passed_or_that_a_plain_set_had_dropped() {
+    let session = set(&Row::default(), 1, "ada", None);
+    let (brief, plain) = (expire(&session, 2, 10), set(&session, 3, "kept", None));
+    for changed in [
+        set_keeping_any_deadline(&session, 11, "admin"),
+        set_keeping_any_deadline(&plain, 4, "admin"),
+        set_keeping_any_deadline(&session, 4, "admin").merge(&plain),
+    ] {
+        assert_eq!(
+            get(&brief.merge(&changed), 12, &brief).as_deref(),
+            Some("admin")
+        );
+    }
+    let both = set_keeping_any_deadline(&session, 4, "admin").merge(&plain);
+    write(&both, 5, |moment| {
+        assert_eq!(moment.inheriting(&both), None);
+        Vec::new()
+    });
+}
+
+#[test]
+fn a_change_waits_for_its_deadline_only_until_that_must_have_come() {
+    let row = set_keeping_any_deadline(&set(&Row::default(), 1, "ada", None), 3, "admin");
+    assert_eq!(falls_due(&row), [Timestamp(3)]);
+    let destruction = |time| Timeline::as_of(&row, time, &|_| Row::default()).destruction(time);
+    assert_eq!(destruction(Timestamp(3)), None);
+    let left = row.merge(&destruction(Timestamp(4)).unwrap());
+    assert_eq!((left.live_spans().count(), falls_due(&left)), (1, vec![]));
+}
+
+#[test]
+fn a_sighting_in_the_form_of_earlier_versions_still_holds() {
+    let old = postcard::to_extend(&(Some(Timestamp(5)), Row::default()), vec![b's']).unwrap();
+    let Sighting { by, under, .. } = Sighting::decode(&old).unwrap();
+    assert_eq!((by, under), (Some(Timestamp(5)), Under::Any));
+}
+
+#[test]
+fn a_lapse_in_the_form_of_earlier_versions_still_holds() {
+    let old = postcard::to_extend(&(Timestamp(5), Row::default()), vec![b'l']).unwrap();
+    assert_eq!(Lapse::decode(&old).unwrap().time, Timestamp(5));
+    let old = (Timestamp(5), Row::default(), Some(Timestamp(3)));
+    let lapse = Lapse::decode(&postcard::to_extend(&old, vec![b'L']).unwrap()).unwrap();
+    assert_eq!((lapse.time, lapse.overtaken_at), (old.0, old.2));
+}
+
+#[test]
+fn a_string_that_is_replaced_through_http_keeps_its_deadline() {
+    let session = set(&Row::default(), 1, "ada", Some(10));
+    let row = write(&session, 2, |_| vec![assign(STRING_FIELD, "admin")]);
+    assert_eq!(get(&row, 10, &row).as_deref(), Some("admin"));
+    assert_eq!(get(&row, 11, &row), None);
+}
+
+#[test]
+fn moving_a_value_that_superseded_an_expired_line_brings_no_other_line_back() {
+    let brief = write(&Row::default(), 1, |moment| {
+        let deadline = moment.assigning(Deadline::At(Timestamp(10)));
+        vec![assign(b"mug", "1"), deadline]
+    });
+    let in_time = write(&brief, 2, |_| vec![assign(b"pen", "1")]);
+    let next = write(&in_time, 11, |_| vec![assign(b"mug", "2")]);
+    let moved = Row::killing(next.only_fields([&b"mug"[..]].into_iter()).live_spans());
+    let row = next.merge(&moved);
+    let shown = Timeline::at(&row, Timestamp(12), &|_| in_time.seen()).shown();
+    assert!(!shown.has_line(b"pen"));
+}
+
+fn add_line(copy: &Row, now: u64, item: &str) -> Row {
+    write(copy, now, |_| vec![assign(item.as_bytes(), "1")])
+}
+
+fn delete(copy: &Row, now: u64) -> Row {
+    write(copy, now, |moment| {
+        vec![Change::Clear, moment.emptying().unwrap()]
+    })
+}
+
+fn expire(copy: &Row, now: u64, deadline: u64) -> Row {
+    write(copy, now, |moment| {
+        vec![moment.assigning(Deadline::At(Timestamp(deadline)))]
+    })
+}
+
+/// The items that are shown at `now`, if the owners' notes have them all.
+fn items(row: &Row, now: u64) -> Vec<String> {
+    let shown = Timeline::at(row, Timestamp(now), &|_| row.seen()).shown();
+    shown
+        .items()
+        .map(|(item, _)| String::from_utf8_lossy(item).into())
+        .collect()
+}
+
+fn add_mugs(copy: &Row, now: u64, quantity: u32) -> Row {
+    let field = b"mug"[..].into();
+    write(copy, now, |_| vec![Change::Add { field, quantity }])
+}
+
+/// Takes one mug off what was read at `read_at`.
+fn lower(copy: &Row, read_at: u64, now: u64) -> Row {
+    let read = Timeline::at(copy, Timestamp(read_at), &|_| Row::default());
+    let lowering = (read.moment(None)).lowering(&read.shown(), &Plan::default(), b"mug", 1);
+    write(copy, now, |_| vec![lowering.unwrap().change])
+}
+
+fn mugs(row: &Row, now: u64, noted: &Row) -> u64 {
+    let shown = Timeline::at(row, Timestamp(now), &|_| noted.seen()).shown();
+    shown.quantity(b"mug")
+}
+
+/// The first lowering is saved just after the deadline, and the second is of the next cart.
+#[test]
+fn a_late_renewal_brings_back_a_line_with_its_lowerings() {
+    let five = expire(&add_mugs(&Row::default(), 1, 5), 2, 10);
+    let next = lower(&add_mugs(&lower(&five, 9, 11), 12, 3), 13, 13);
+    assert_eq!(mugs(&next, 14, &five), 2);
+    assert_eq!(mugs(&next.merge(&expire(&five, 3, 20)), 14, &five), 6);
+}
+
+/// Three lowerings saw five mugs that expire and one that does not.
+#[test]
+fn a_late_renewal_brings_back_a_lowering_that_saw_expired_and_later_units() {
+    let five = expire(&add_mugs(&Row::default(), 1, 5), 2, 10);
+    let mut row = add_mugs(&five, 11, 1);
+    for now in [12, 13, 14] {
+        row = lower(&row, 9, now);
+    }
+    let next = lower(&add_mugs(&row, 15, 3), 16, 16);
+    let renewed = next.merge(&expire(&five, 3, 20));
+    assert_eq!(mugs(&renewed, 17, &five), 5, "a saved lowering is lost");
+}
+
+/// The lowerings are made on a side that has not seen the deadline.
+#[test]
+fn an_expiry_takes_no_later_add_from_a_line_that_keeps_rising() {
+    let ten = add_mugs(&Row::default(), 1, 10);
+    let (mut row, expiring) = (ten.clone(), expire(&ten, 2, 20));
+    for now in 3..12 {
+        row = lower(&row, now, now);
+    }
+    let rise = |row, now: u64| lower(&add_mugs(&row, 2 * now, 5), 2 * now + 1, 2 * now + 1);
+    let row = (20..50).fold(row, rise).merge(&expiring);
+    assert_eq!(mugs(&row, 100, &ten), 120);
+    let row = (50..80).fold(row, rise);
+    assert_eq!(mugs(&row, 200, &ten), 240);
+    assert_eq!(
+        mugs(&row.merge(&expire(&expiring, 12, 300)), 200, &ten),
+        241
+    );
+}
+
+#[test]
+fn a_lowering_does_not_expire_without_the_units_that_it_saw() {
+    let pen = expire(&add_line(&Row::default(), 1, "pen"), 2, 10);
+    let five = add_mugs(&Row::default(), 3, 5);
+    let four = lower(&five, 4, 4);
+    let noted = pen.merge(&four.without(&five));
+    assert_eq!(mugs(&pen.merge(&four), 11, &noted), 4);
+}
+
+#[test]
+fn a_deadline_that_a_delete_could_not_see_takes_no_line_from_after_that_delete() {
+    let nothing = Row::default();
+    let far = expire(&add_line(&nothing, 1, "old"), 2, 10);
+    let both = far.merge(&add_line(&delete(&nothing, 3), 4, "new"));
+    let shown = Timeline::at(&both, Timestamp(5), &|_| Row::default()).shown();
+    assert_eq!(Deadline::of(&shown), None);
+    assert_eq!(items(&both, 11), ["new"]);
+    // A deadline that is given afterwards is the new cart's own.
+    assert_eq!(
+        items(&add_line(&expire(&both, 5, 10), 6, "pen"), 11),
+        [""; 0]
+    );
+}
+
+#[test]
+fn a_write_that_is_shown_a_deadline_which_raced_with_a_delete_comes_under_it() {
+    let nothing = Row::default();
+    let (given, deleted) = (set(&nothing, 2, "ada", Some(10)), delete(&nothing, 3));
+    let kept = set_keeping_deadline(&given.merge(&deleted), 4, "admin");
+    assert_eq!(get(&kept, 5, &kept).as_deref(), Some("admin"));
+    assert_eq!(get(&kept, 11, &kept), None);
+    // One that knew nothing of the delete is spared.
+    let far = set_keeping_deadline(&given, 4, "admin").merge(&deleted);
+    assert_eq!(get(&far, 11, &far).as_deref(), Some("admin"));
+}
+
+#[test]
+fn a_write_under_a_deadline_which_raced_with_a_delete_is_not_taken_by_one_that_had_passed() {
+    let nothing = Row::default();
+    let given = set(&nothing, 2, "ada", Some(20));
+    let late = set_keeping_deadline(&given.merge(&delete(&nothing, 5)), 11, "admin");
+    let both = late.merge(&expire(&given, 4, 10));
+    assert_eq!(get(&both, 12, &nothing).as_deref(), Some("admin"));
+}
+
+#[test]
+fn a_delete_from_before_or_after_a_spell_spares_none_of_its_lines() {
+    let nothing = Row::default();
+    let far = add_line(&expire(&add_line(&nothing, 2, "mug"), 3, 10), 4, "pen");
+    for deleted in [1, 11] {
+        assert_eq!(items(&far.merge(&delete(&nothing, deleted)), 12), [""; 0]);
+    }
+}
+
+/// The second delete sees neither the deadline nor the pen, and turns up before any read has recorded the expiry.
+#[test]
+fn a_late_delete_that_sees_nothing_does_not_hide_one_that_was_in_time() {
+    let nothing = Row::default();
+    let far = expire(&add_line(&nothing, 1, "mug"), 2, 10);
+    let row = far.merge(&add_line(&delete(&nothing, 3), 4, "pen"));
+    assert_eq!(items(&row, 11), ["pen"]);
+    let row = row.merge(&delete(&nothing, 12));
+    assert_eq!(items(&row, 13), ["pen"], "a saved add is lost");
+}
+
+/// A side that never sees the deadline deletes the cart at any of these times, and never sees the pen either.
+#[test]
+fn no_series_of_deletes_hides_one_that_was_in_time() {
+    let (nothing, times) = (Row::default(), [5, 10, 30, 40, 60, 70, 80]);
+    let far = expire(&add_line(&nothing, 15, "mug"), 20, 50);
+    let far = far.merge(&add_line(&nothing, 45, "pen"));
+    for chosen in 0..1 << times.len() {
+        let times = (0..).zip(times).filter(|(bit, _)| chosen >> bit & 1 == 1);
+        let times = Vec::from_iter(times.map(|(_, time)| time));
+        let near = (times.iter()).fold(Row::default(), |row, time| delete(&row, *time));
+        assert!(near.run_count() <= 1);
+        let count = |range: Range<u64>| times.iter().filter(|it| range.contains(it)).count();
+        let shown = items(&far.merge(&near), 90);
+        if count(20..50) > 0 {
+            assert_eq!(shown, ["pen"], "a saved add is lost: {times:?}");
+        } else if count(0..20) == 0 || count(50..90) == 0 {
+            assert_eq!(shown, [""; 0], "{times:?}");
+        }
+    }
+}
+
+#[test]
+fn deletes_that_know_of_an_expiry_bring_none_of_its_lines_back() {
+    let first = delete(&delete(&Row::default(), 1), 3);
+    let mug = expire(&add_line(&first, 4, "mug"), 5, 10);
+    let pen = add_line(&Row::default(), 6, "pen");
+    let row = (6..50).fold(mug, |row, it| delete(&row, 2 * it));
+    assert_eq!(items(&row.merge(&pen), 100), [""; 0]);
+    assert_eq!(row.spans().filter(|it| it.lane == Lane(0)).count(), 2);
+}
+
+#[test]
+fn clears_with_contexts_keep_a_cart_small() {
+    let clear = |row: Row, now: u64| {
+        let (mut plan, mut context) = (Plan::of([Change::Clear]), Context::of(&row));
+        context.read_at = Some(Timestamp(10 * now));
+        prepare(&mut plan, &context);
+        row.merge(&delta(&plan, Some(&context), &Allocation::default()))
+    };
+    assert_eq!((1..100).fold(Row::default(), clear).run_count(), 1);
+}
+
+#[test]
+fn times_of_emptying_in_the_forms_of_earlier_versions_still_hold() {
+    let nothing = Row::default();
+    let far = add_line(&expire(&add_line(&nothing, 1, "mug"), 2, 10), 4, "pen");
+    let run = |start, length| {
+        let (lane, end) = (Lane(0), start + length);
+        Row::killing([Span { lane, start, end }])
+    };
+    for start in [0, Span::LIMIT / 2] {
+        assert_eq!(items(&far.merge(&run(start, 3)), 11), ["pen"]);
+        assert_eq!(items(&far.merge(&run(start, 1)), 11), [""; 0]);
+    }
+    assert_eq!(items(&far.merge(&run(Span::LIMIT / 2, 12)), 13), [""; 0]);
+}
+
+/// The side that has the deadline hears of the pen and not of the delete, and empties its next cart.
+#[test]
+fn emptying_the_next_cart_does_not_hide_that_the_last_was_emptied_in_time() {
+    let nothing = Row::default();
+    let pen = add_line(&nothing, 4, "pen");
+    let far = expire(&add_line(&nothing, 1, "mug"), 2, 10).merge(&pen);
+    let next = write(&add_line(&far, 11, "hat"), 12, |moment| {
+        let field = b"hat"[..].into();
+        vec![Change::Remove { field }, moment.emptying().unwrap()]
+    });
+    assert_eq!(items(&next.merge(&delete(&nothing, 3)), 13), ["pen"]);
+}
+
+/// Gives the cart 10 ms, from a moment that a sweep has yet to fix.
+fn expire_untimed(copy: &Row, now: u64) -> Row {
+    write(copy, now, |moment| {
+        let mut moment = moment.clone();
+        moment.clocks = None;
+        vec![moment.assigning(Deadline::After(Duration::from_millis(10)))]
+    })
+}
+
+/// A record as the store writes it, with no context.
+fn stored(record: &impl Record, now: u64) -> Row {
+    write(&Row::default(), now, |_| vec![record.assigning()])
+}
+
+/// The record that a sweep of `copy` writes at `now`.
+fn dating(copy: &Row, now: u64) -> Row {
+    let (earliest, latest, agree) = (Timestamp(now), Timestamp(now), true);
+    let dating = Timeline::as_of(copy, earliest, &|_| Row::default()).dating(Clocks {
+        earliest,
+        latest,
+        agree,
+    });
+    stored(&dating.unwrap(), now)
+}
+
+#[test]
+fn a_dating_that_turns_up_after_the_expiry_brings_no_line_back() {
+    let untimed = expire_untimed(&add_line(&Row::default(), 1, "mug"), 2);
+    // The first sweep's write reached only an owner that then went down.
+    let stranded = dating(&untimed, 3);
+    // Only the lapse hides the pen, as an earlier version could leave it.
+    let row = add_line(&untimed.merge(&dating(&untimed, 20)), 25, "pen");
+    let lapse = Lapse {
+        time: Timestamp(30),
+        hidden: row.only_fields([&b"pen"[..]].into_iter()).seen(),
+        overtaken_at: None,
+    };
+    let expired = row.merge(&stored(&lapse, 31));
+    for other in [Row::default(), stranded, dating(&untimed, 28)] {
+        let healed = expired.merge(&other);
+        assert!(
+            !super::unexpired(&healed).has_line(b"pen"),
+            "the pen is back"
+        );
+        assert_eq!(falls_due(&healed), [Timestamp(30)]);
+    }
+}
+
+/// Of its writer's two clocks one was right, so it was given at 100 at the earliest, and lasted until 110 at least.
+#[test]
+fn a_login_whose_lifetime_is_counted_late_expires_if_it_was_surely_changed_in_time() {
+    let login = write(&Row::default(), 102, |moment| {
+        let mut moment = moment.clone();
+        moment.clocks = Some(Clocks {
+            earliest: Timestamp(100),
+            latest: Timestamp(5000),
+            agree: false,
+        });
+        let lifetime = moment.assigning(Deadline::After(Duration::from_millis(10)));
+        vec![assign(STRING_FIELD, "ada"), lifetime]
+    });
+    let dated = login.merge(&dating(&login, 105));
+    for (changed_at, left) in [(110, None), (111, Some("admin"))] {
+        let row = set_keeping_deadline(&dated, changed_at, "admin");
+        assert_eq!(get(&row, 115, &row).as_deref(), Some("admin"));
+        assert_eq!(get(&row, 116, &row).as_deref(), left);
+    }
+}
+
+#[test]
+fn a_lifetime_that_is_counted_late_takes_only_what_its_writer_saw() {
+    let untimed = expire_untimed(&add_line(&Row::default(), 1, "mug"), 2);
+    let sighted = write(&untimed, 15, |moment| {
+        vec![assign(b"hat", "1"), moment.sighting()]
+    });
+    let row = add_line(&sighted.merge(&dating(&untimed, 20)), 25, "pen");
+    assert_eq!(items(&row, 30), ["hat", "mug", "pen"]);
+    assert_eq!(items(&row, 31), ["hat", "pen"]);
+    assert_eq!(
+        items(&row.merge(&delete(&Row::default(), 22)), 31),
+        ["hat", "pen"]
+    );
+}
+
+#[test]
+fn a_deadline_is_dated_once_though_an_untimed_one_joins_it() {
+    let mug = add_line(&Row::default(), 1, "mug");
+    let long = write(&mug, 2, |moment| {
+        let mut moment = moment.clone();
+        moment.clocks = None;
+        vec![moment.assigning(Deadline::After(Duration::from_millis(100)))]
+    });
+    let both = (long.merge(&dating(&long, 3))).merge(&expire_untimed(&mug, 4));
+    let row = both.merge(&dating(&both, 20));
+    assert_eq!(falls_due(&row), [Timestamp(103)]);
+}
+
+#[test]
+fn a_dating_is_swept_with_its_deadline_or_after_it() {
+    let untimed = expire_untimed(&add_line(&Row::default(), 1, "mug"), 2);
+    let dating = dating(&untimed, 3);
+    for row in [untimed.merge(&dating), delete(&untimed, 4).merge(&dating)] {
+        assert_eq!(falls_due(&row).len(), 1);
+        let end = Timestamp(14);
+        let destruction = Timeline::as_of(&row, end, &|_| Row::default()).destruction(end);
+        let left = row.merge(&destruction.unwrap());
+        assert_eq!((left.live_spans().count(), falls_due(&left)), (0, vec![]));
+    }
+}
+
+#[test]
+fn destroying_a_key_leaves_nothing_live() {
+    let session = set_keeping_deadline(&set(&Row::default(), 1, "ada", Some(10)), 2, "admin");
+    let deleted = write(&session, 11, |_| vec![Change::Clear]);
+    for row in [session, deleted] {
+        assert_eq!(falls_due(&row), [Timestamp(10)]);
+        let destruction = |time| Timeline::as_of(&row, time, &|_| Row::default()).destruction(time);
+        assert_eq!(destruction(Timestamp(10)), None);
+        let left = row.merge(&destruction(Timestamp(11)).unwrap());
+        assert_eq!((left.live_spans().count(), falls_due(&left)), (0, vec![]));
+    }
+}
+
+/// Adds a deadline at 10 that covers all of the row, as earlier versions stored it.
+fn with_old_deadline(row: &Row) -> Row {
+    let old = (Deadline::At(Timestamp(10)), row.seen());
+    let old = postcard::to_extend(&old, vec![b'd']).unwrap().into();
+    let dot = Span {
+        lane: Lane(3),
+        start: 0,
+        end: 1,
+    };
+    let allocation = Allocation {
+        spans: [dot].into(),
+        timestamp: Timestamp(3),
+    };
+    row.merge(
+        &Plan::of([Change::Set {
+            field: DEADLINE.into(),
+            value: old,
+        }])
+        .delta(None, &allocation),
+    )
+}
+
+#[test]
+fn a_deadline_in_the_form_of_earlier_versions_still_passes_at_its_time() {
+    let value = write(&Row::default(), 1, |_| vec![assign(STRING_FIELD, "ada")]);
+    let row = with_old_deadline(&value);
+    assert_eq!(falls_due(&row), [Timestamp(10)]);
+    assert_eq!(get(&row, 10, &row).as_deref(), Some("ada"));
+    assert_eq!(get(&row, 11, &row), None);
+}
+
+#[test]
+fn records_that_make_no_sense_cause_no_panic() {
+    let session = set_keeping_deadline(&set(&Row::default(), 1, "ada", Some(10)), 2, "admin");
+    let row = set(&session, 11, "bob", Some(20));
+    let mut random = fastrand::Rng::with_seed(0);
+    let values = Vec::from_iter(FIELDS.into_iter().flat_map(|it| row.assignments(it)));
+    for _ in 0..20_000 {
+        let mut value = values[random.usize(..values.len())].1.value.to_vec();
+        for _ in 0..random.usize(1..4) {
+            let place = random.usize(..value.len());
+            let bytes = [&[random.u8(..)][..], &[0], b"l", &[0xff; 9]].map(<[u8]>::to_vec);
+            value.splice(place..=place, random.choice(bytes).unwrap());
+        }
+        let field = FIELDS[random.usize(..FIELDS.len())];
+        let (timestamp, value) = (Timestamp(12), &value[..]);
+        let dot = Span {
+            lane: Lane(99),
+            start: 0,
+            end: 1,
+        };
+        let row = row.merge(&Row::assigning(field, Assignment { timestamp, value }, dot));
+        falls_due(&row);
+        let end = Timestamp(u64::MAX);
+        Timeline::as_of(&row, end, &|_| row.seen()).destruction(end);
+        set(&row, 30, "eve", Some(40));
+    }
+}
+
+/// An open bug of `docs/known-issues.md`. The test is expected to fail.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "the session has outlived its deadline"]
+    fn a_change_keeps_the_deadline_of_a_set_that_it_could_not_see() {
+        let session = set(&Row::default(), 1, "ada", None);
+        let changed = set_keeping_any_deadline(&session, 3, "admin");
+        let both = changed.merge(&set(&session, 2, "bob", Some(10)));
+        let shown = get(&both, 11, &both);
+        assert_eq!(shown, None, "the session has outlived its deadline");
+    }
+
+    /// The side that deletes never sees the deadline, and its row no longer says that it made no delete from 1 to 12.
+    #[test]
+    #[should_panic = "the pen has outlived its cart"]
+    fn deletes_from_before_and_after_an_unseen_deadline_spare_none_of_its_lines() {
+        let nothing = Row::default();
+        let far = add_line(&expire(&add_line(&nothing, 2, "mug"), 3, 10), 4, "pen");
+        let near = delete(&delete(&nothing, 1), 12);
+        let shown = items(&far.merge(&near), 15);
+        assert_eq!(shown, [""; 0], "the pen has outlived its cart");
+    }
+
+    #[test]
+    #[should_panic = "the pen has outlived its cart"]
+    fn a_deadline_of_an_earlier_version_holds_though_the_lines_that_it_saw_were_removed() {
+        let mug = write(&Row::default(), 1, |_| vec![assign(b"mug", "1")]);
+        let both = write(&with_old_deadline(&mug), 4, |_| vec![assign(b"pen", "1")]);
+        // Those versions wrote no sighting with a removal.
+        let row = both.merge(&mug.seen());
+        let shown = Timeline::at(&row, Timestamp(11), &|_| row.seen()).shown();
+        assert!(!shown.has_line(b"pen"), "the pen has outlived its cart");
+    }
+}
+
+/// Such a deadline does not say when it was given, and its end stands in for that.
+#[test]
+fn a_deadline_of_an_earlier_version_dates_no_emptying_in_the_future() {
+    let mug = add_line(&Row::default(), 1, "mug");
+    let emptied = with_old_deadline(&mug).merge(&mug.seen());
+    let timeline = Timeline::at(&emptied, Timestamp(5), &|_| Row::default());
+    let spell = timeline.revivable().unwrap();
+    assert_eq!(spell.overtaken_near(Timestamp(5)), Timestamp(5));
+}
