@@ -176,6 +176,17 @@ impl Message {
             }
     }
 
+    /// The key of a short write that this takes to a node, which must then announce that it holds it.
+    pub fn key_of_short_write(&self) -> Option<&Key> {
+        match &self.body {
+            Body::Serve(serve::Item::Request(
+                _,
+                serve::Request::Replica(serve::ToReplica::Store(store)),
+            )) if store.keeping != serve::Keeping::Plain => Some(&store.delta.parcel.key),
+            _ => None,
+        }
+    }
+
     /// The keys of the rows in a message that [carries rows](Meaning::CarriesRows). A deleted one may be nameless.
     pub fn keys_of_rows(&self) -> impl Iterator<Item = &Key> {
         let parcels = match &self.body {

@@ -121,7 +121,7 @@ message_kinds! {
         Body::Serve(Item::Reply(_, Reply::Present)) => Present: "present",
         Body::Serve(Item::Reply(_, Reply::Unable | Reply::Stranded { .. } | Reply::Copy(CopyNews::Unable))) => Unable: "unable",
         Body::Serve(Item::Decline(..)) => Decline: "decline",
-        Body::Serve(Item::Alarm) => Alarm: "alarm",
+        Body::Serve(Item::Alarm(_)) => Alarm: "alarm",
         Body::Serve(Item::RecordsVerdict(_)) => RecordsVerdict: "records verdict",
         Body::Request(ReplicaRequest::Mend(_)) => Mend: "mend",
         Body::Request(ReplicaRequest::Backfill(_)) => Backfill: "backfill",

@@ -523,6 +523,7 @@ impl Node {
             }
             return;
         }
+        local.peers.note_message(from.node, None);
         local.detector.received(
             from.node,
             local.view.dc_of(from.node),

@@ -62,10 +62,16 @@ pub(crate) mod serve {
     /// A peer is late with a read after the first of these beyond a round trip, and with dots or a write after the second.
     pub const LATE_ANSWER: Duration = millis(50);
     pub const LATE_WORK: Duration = millis(150);
-    /// After this a write no longer counts on the owners alone: a stand-in may be its home, and every disk is tried.
-    pub const OWNERS_PATIENCE: Duration = millis(800);
-    /// After this it may be short although its voters answer. One that takes so long is stuck.
-    pub const PATIENCE: Duration = millis(1400);
+    /// A peer whose round trip is longer is late with all its work, however steady that is.
+    pub const LONG_ROUND_TRIP: Duration = millis(400);
+    /// At this age a write may turn out short. The wait for silent members must begin now, to end within the bound.
+    pub const ALARM_AFTER: Duration = millis(100);
+    /// At this age it no longer counts on the owners alone: a stand-in may be its home, and every disk is tried.
+    pub const OWNERS_PATIENCE: Duration = millis(700);
+    /// At this age any member may be its home.
+    pub const STAND_INS_PATIENCE: Duration = millis(1000);
+    /// At this age it may be short although its voters answer. One that takes so long is stuck.
+    pub const PATIENCE: Duration = millis(1200);
     /// How long a node that was slow to store a write is held to be so, if it is sent no other.
     pub const SLOWNESS_MEMORY: Duration = millis(5000);
     /// How long other owners are preferred to one that has answered a read without a vote.
@@ -74,7 +80,7 @@ pub(crate) mod serve {
     /// second is for one whose own packets still arrive.
     pub const GIVE_UP: Duration = millis(3200);
     pub const GIVE_UP_IF_HEARD: Duration = millis(7200);
-    /// Between the probes of one peer, and between alarms to it or calls to all that are silent.
+    /// Between the probes of one peer, and between calls to all that are silent.
     pub const PROBE_PAUSE: Duration = millis(100);
     pub const RECALL_PAUSE: Duration = millis(500);
     /// An offer that is still open after this no longer counts toward the size of its cart.
@@ -85,6 +91,7 @@ pub(crate) mod serve {
     const _: () = assert!(is_rising(&[
         LATE_WORK,
         OWNERS_PATIENCE,
+        STAND_INS_PATIENCE,
         PATIENCE,
         write::ANSWER_WITHIN
     ]));

@@ -17,7 +17,6 @@ use super::{Desk, Progress, Unwanted};
 use crate::local::Local;
 use crate::message::Id;
 use crate::serve::{self, Done, Errand, Grant, Number, Offer, Save, Tag, Voter};
-use crate::timing::serve::{OWNERS_PATIENCE, PROBE_PAUSE};
 use crate::timing::write::REFUSE_AFTER;
 use crate::{Laggards, Refusal, Reply, expiry};
 
@@ -69,9 +68,9 @@ impl Writing {
                 self.answer(local, desk, *done);
                 return Progress::Done;
             }
-            serve::Reply::Stranded { copies } => {
+            serve::Reply::Stranded { copies, is_cut_off } => {
                 self.confirmed = self.confirmed.max(copies);
-                self.errand.turned_down(home, tag);
+                self.errand.stranded(home, tag, is_cut_off);
             }
             _ => self.errand.turned_down(home, tag),
         }
@@ -116,13 +115,11 @@ impl Writing {
         }
 
         let age = local.now - *since;
-        desk.wake
-            .by(local.now + OWNERS_PATIENCE.saturating_sub(age).max(PROBE_PAUSE));
         let in_reach = local
             .view
             .present()
             .iter()
-            .filter(|it| local.peers.may_yet_serve(**it));
+            .filter(|it| local.peers.may_yet_store(**it, *since));
         if age < REFUSE_AFTER || in_reach.take(route.w).count() == route.w {
             return Progress::UnderWay;
         }

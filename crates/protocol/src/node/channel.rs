@@ -99,7 +99,7 @@ impl Node {
             Ok(round_trip) => round_trip,
             Err(Reverted) => return self.found_reverted(from),
         };
-        local.peers.note_packet(from, round_trip.is_some());
+        local.peers.note_message(from, round_trip);
         local.peers.follow_channel();
         if let Some(took) = round_trip {
             (local.detector).received(from, local.view.dc_of(from), true, local.now);

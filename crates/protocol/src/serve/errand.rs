@@ -5,7 +5,11 @@
 //!
 //! 1. The first prompt owner. A write leaves one that is late only for one that has answered since.
 //! 2. A stand-in, once the owners are all silent or have had [`OWNERS_PATIENCE`].
-//! 3. Any other member, once those are all silent.
+//! 3. Any other member, once those are all silent or have had [`STAND_INS_PATIENCE`].
+//! 4. The entry itself, once no home has offered dots within [`PATIENCE`], or one says that it is stranded. The promises
+//!    are about the nodes in the entry's reach, and no other home is sure to reach those.
+//!
+//! Lateness takes a write to the last two only while W nodes are prompt. So an overload takes it to neither.
 //!
 //! Only the offer that was last asked for is taken, so two runs from one memory snapshot take the same. The delta is then
 //! the same at every home, and whichever saves it first will do.
@@ -14,11 +18,11 @@ use cartwheel_ring::{NodeId, Partition};
 use smallvec::SmallVec;
 
 use super::peers::Life;
-use super::route::Route;
+use super::route::{Route, is_delayed};
 use super::{Duty, Item, Number, Outcome, Peers, Request, Save, Standing, Tag, Turn, Waiter, Wake};
 use crate::Time;
 use crate::message::Id;
-use crate::timing::serve::{LATE_ANSWER, OWNERS_PATIENCE, PROBE_PAUSE};
+use crate::timing::serve::{LATE_ANSWER, OWNERS_PATIENCE, PATIENCE, STAND_INS_PATIENCE};
 
 pub(crate) struct Errand {
     waiter: Waiter,
@@ -27,10 +31,12 @@ pub(crate) struct Errand {
     visits: SmallVec<[Visit; 2]>,
     /// The home whose offer was taken, and its tag.
     taken: Option<(NodeId, Tag)>,
-    /// When a home was first sent anything. Waiting for credit before that is the entry's own delay.
-    began: Option<Time>,
+    /// Its age counts from here. That leaves out any wait for a prompt home's credit, which is only overload.
+    began: Time,
+    has_left: bool,
     rounds: u16,
-    blocked_at: Option<NodeId>,
+    /// Whose credit it waits for, and when that was last looked at.
+    blocked_at: Option<(NodeId, Time)>,
 }
 
 /// One request to one home.
@@ -41,7 +47,9 @@ struct Visit {
     tag: Tag,
     is_save: bool,
     sent: Time,
-    is_turned_down: bool,
+    /// At best, going by what the home has said of this write.
+    standing: Standing,
+    is_stranded: bool,
 }
 
 impl Errand {
@@ -56,14 +64,15 @@ impl Errand {
             w,
             visits: SmallVec::new(),
             taken: None,
-            began: None,
+            began: since,
+            has_left: false,
             rounds: 0,
             blocked_at: None,
         }
     }
 
     pub fn has_left(&self) -> bool {
-        self.began.is_some()
+        self.has_left
     }
 
     /// Asks a home for dots, unless the write is to wait for the last. With `only`, no other home will do.
@@ -75,9 +84,10 @@ impl Errand {
         bytes: usize,
         ask: impl FnOnce() -> Number,
     ) {
+        self.grow_older(turn, wake);
         let home = match only {
             Some(only) => self.visit_to(turn.peers, only).is_none().then_some(only),
-            None => self.next_home(turn, wake, Duty::Numbering),
+            None => self.next_home(turn, Duty::Numbering),
         };
         if let Some(home) = home {
             self.visit(turn, home, bytes, || Request::Number(ask()));
@@ -96,11 +106,16 @@ impl Errand {
 
     /// Sends the delta to a home, unless the write is to wait for those that have it.
     pub fn save(&mut self, turn: &mut Turn, wake: &mut Wake, bytes: usize, save: &Save) {
+        self.grow_older(turn, wake);
         let is_first = self.visits.iter().all(|it| !it.is_save);
         let issuer = self.taken.map(|(home, _)| home);
-        let issuer = issuer.filter(|it| is_first && turn.peers.link(*it) != Standing::Silent);
-        if let Some(home) = issuer.or_else(|| self.next_home(turn, wake, Duty::Untimed)) {
-            let waited = self.began.map(|began| turn.now - began).unwrap_or_default();
+        let issuer = issuer.filter(|it| {
+            is_first
+                && (turn.peers.link(*it) == Standing::Prompt
+                    || (Peers::is_small(bytes) && turn.peers.link(*it) == Standing::Late))
+        });
+        if let Some(home) = issuer.or_else(|| self.next_home(turn, Duty::Untimed)) {
+            let waited = turn.now - self.began;
             let request = || {
                 Request::Save(Box::new(Save {
                     waited,
@@ -108,26 +123,36 @@ impl Errand {
                 }))
             };
             self.visit(turn, home, bytes, request);
-            if turn.peers.link(home) != Standing::Prompt {
+            if turn.peers.link(home) != Standing::Prompt && self.blocked_at.is_none() {
                 wake.by(turn.now);
             }
         }
     }
 
     pub fn turned_down(&mut self, home: NodeId, tag: Tag) {
-        let visits = self.visits.iter_mut().rev();
-        for visit in visits.filter(|it| (it.home, it.tag) == (home, tag)).take(1) {
-            visit.is_turned_down = true;
+        if let Some(visit) = self.visit_mut(home, tag) {
+            visit.standing = Standing::Silent;
+        }
+    }
+
+    pub fn stranded(&mut self, home: NodeId, tag: Tag, is_cut_off: bool) {
+        if let Some(visit) = self.visit_mut(home, tag) {
+            visit.is_stranded = true;
+            visit.standing = if is_cut_off {
+                Standing::Silent
+            } else {
+                Standing::Late
+            };
         }
     }
 
     pub fn is_turned_down(&self) -> bool {
-        self.visits.last().is_some_and(|it| it.is_turned_down)
+        (self.visits.last()).is_some_and(|it| it.standing == Standing::Silent)
     }
 
     /// Lets go of every home but the one that has saved the write, if one has. `has_own_dots` says that no twin shares any.
     pub fn end(&mut self, peers: &mut Peers, saver: Option<(NodeId, Tag)>, has_own_dots: bool) {
-        if let Some(home) = self.blocked_at.take() {
+        if let Some((home, _)) = self.blocked_at.take() {
             peers.stop_waiting(home, self.waiter);
         }
         self.visits.dedup_by_key(|it| it.tag);
@@ -155,7 +180,7 @@ impl Errand {
         bytes: usize,
         request: impl FnOnce() -> Request,
     ) {
-        if let Some(home) = self.blocked_at.take() {
+        if let Some((home, _)) = self.blocked_at.take() {
             turn.peers.stop_waiting(home, self.waiter);
         }
         let offered = self.taken.filter(|(issuer, _)| *issuer == home);
@@ -176,12 +201,12 @@ impl Errand {
         if offered.is_some() && Peers::is_small(bytes) {
             turn.peers.follow_up(home, tag, request());
         } else if !turn.peers.request(home, tag, self.waiter, bytes, request) {
-            self.blocked_at = Some(home);
+            self.blocked_at = Some((home, turn.now));
             return;
         }
         turn.counters.homes_left += u64::from(self.visits.last().is_some_and(|it| it.home != home));
         self.rounds = self.rounds.wrapping_add(1);
-        self.began.get_or_insert(turn.now);
+        self.has_left = true;
         self.visits.retain(|it| it.life == turn.peers.life(it.home));
         let (life, sent) = (turn.peers.life(home), turn.now);
         self.visits.push(Visit {
@@ -190,7 +215,8 @@ impl Errand {
             tag,
             is_save,
             sent,
-            is_turned_down: false,
+            standing: Standing::Prompt,
+            is_stranded: false,
         });
     }
 
@@ -199,16 +225,33 @@ impl Errand {
         (self.visits.iter()).rfind(|it| it.home == home && it.life == peers.life(home))
     }
 
+    fn visit_mut(&mut self, home: NodeId, tag: Tag) -> Option<&mut Visit> {
+        (self.visits.iter_mut()).rfind(|it| (it.home, it.tag) == (home, tag))
+    }
+
+    fn grow_older(&mut self, turn: &mut Turn, wake: &mut Wake) {
+        if let Some((home, since)) = &mut self.blocked_at {
+            let waited = turn.now - std::mem::replace(since, turn.now);
+            if turn.peers.standing(*home, Duty::Untimed) == Standing::Prompt {
+                self.began += waited;
+            }
+        }
+        let age = turn.now - self.began;
+        if is_delayed(turn, wake, age) {
+            Route::of(turn, self.partition).prepare(turn, self.w, age);
+        }
+    }
+
     /// `None` if the write is to stay where it is.
-    fn next_home(&self, turn: &mut Turn, wake: &mut Wake, duty: Duty) -> Option<NodeId> {
-        let (is_save, me) = (duty != Duty::Numbering, turn.me);
+    fn next_home(&self, turn: &mut Turn, duty: Duty) -> Option<NodeId> {
+        let (is_save, me, age) = (duty != Duty::Numbering, turn.me, turn.now - self.began);
         let visit = |peers: &Peers, home| {
             self.visit_to(peers, home)
                 .filter(|it| it.is_save == is_save)
         };
-        let standing = |peers: &Peers, home| match visit(peers, home) {
-            Some(visit) if visit.is_turned_down => Standing::Silent,
-            _ => peers.standing(home, duty),
+        let standing = |peers: &Peers, home| {
+            let said = visit(peers, home).map(|it| it.standing);
+            peers.standing(home, duty).max(said.unwrap_or_default())
         };
         let last = self.visits.last().and_then(|it| visit(turn.peers, it.home));
         let present =
@@ -217,6 +260,15 @@ impl Errand {
             return None;
         }
         let route = Route::of(turn, self.partition);
+        let is_owed_time =
+            age >= STAND_INS_PATIENCE && turn.peers.has_prompt(self.w, turn.view.present());
+        let is_last_resort =
+            last.is_some_and(|it| it.is_stranded || (!is_save && age >= PATIENCE && is_owed_time));
+        if is_last_resort {
+            let is_here = last.is_some_and(|it| it.home == me)
+                || (is_save && visit(turn.peers, me).is_some());
+            return (!is_here && (is_owed_time || present.is_none())).then_some(me);
+        }
         let is_better = |peers: &Peers, home| {
             standing(peers, home) == Standing::Prompt
                 && visit(peers, home).is_none()
@@ -227,37 +279,25 @@ impl Errand {
         }
 
         route.look_ahead(turn, self.w);
-        wake.by(turn.now + PROBE_PAUSE);
         let (peers, few) = (&*turn.peers, route.few());
         let is_hopeful = |home: &NodeId| standing(peers, *home) != Standing::Silent;
-        let is_patient = self
-            .began
-            .is_none_or(|began| turn.now - began < OWNERS_PATIENCE);
-        let homes = match is_patient && route.owners.iter().any(is_hopeful) {
+        let homes = match age < OWNERS_PATIENCE && route.owners.iter().any(is_hopeful) {
             true => &route.owners,
             false => &few,
         };
         let mut better = homes.iter().copied().find(|it| is_better(peers, *it));
-        let mut hopeful = homes
-            .iter()
-            .copied()
-            .filter(is_hopeful)
-            .min_by_key(|it| standing(peers, *it));
-        if hopeful.is_none() {
-            better = route.others().find(|it| is_better(peers, *it));
-            hopeful = Some(me);
-        } else if !is_patient && !is_save && visit(peers, me).is_none() {
-            // They all answer and none offers, so their disks are to blame. This node can number without its own.
-            let has_stalled = |it: &NodeId| {
-                !is_hopeful(it)
-                    || (peers.link(*it) == Standing::Prompt
-                        && standing(peers, *it) != Standing::Prompt)
-            };
-            better = better.or(few.iter().all(has_stalled).then_some(me));
+        let hopeful = homes.iter().copied().filter(is_hopeful);
+        let hopeful = hopeful.min_by_key(|it| standing(peers, *it));
+        if hopeful.is_none() || is_owed_time {
+            // This node can be a home even without a disk.
+            let own = (is_owed_time && visit(peers, me).is_none()).then_some(me);
+            better = better
+                .or_else(|| route.others().find(|it| is_better(peers, *it)))
+                .or(own);
         }
         // An earlier request for dots counts no longer, but a home that has the delta need not be sent it again.
         let must_go =
             |home: &NodeId| present.is_none() && !(is_save && visit(peers, *home).is_some());
-        better.or(hopeful.filter(must_go))
+        better.or(Some(hopeful.unwrap_or(me)).filter(must_go))
     }
 }

@@ -47,8 +47,17 @@ pub(crate) enum Item {
     /// From an entry to a home: "I need nothing more of you for this write."
     Decline(Tag, Outcome),
     /// "We may be cut off. Find out who is silent, before a write has to."
-    Alarm,
+    Alarm(Concern),
     RecordsVerdict(RecordsVerdict),
+}
+
+/// Why a write may have to be short. The graver reason is worth more probes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Concern {
+    /// It takes long, as all do in an overload.
+    Delay,
+    /// Too few of its owners answer.
+    Cut,
 }
 
 /// Pairs a reply with its request: a read or a write, and which time of asking this is.
@@ -91,9 +100,11 @@ pub(crate) enum ToReplica {
 pub(crate) enum Reply {
     Offer(Offer),
     Done(Box<Done>),
-    /// The home has fewer than W nodes in reach, and so many have the write. It goes on trying.
+    /// The home has fewer than W nodes that are prompt, and so many have the write. It goes on trying.
     Stranded {
         copies: usize,
+        /// It has fewer than W in reach at all.
+        is_cut_off: bool,
     },
     Copy(CopyNews),
     /// No page if the asker has it already, or if the replica is unfit.

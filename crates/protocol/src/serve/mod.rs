@@ -78,7 +78,7 @@ impl Serve {
                 self.numbering.close(turn, from, tag, outcome);
                 self.saving.call_off(turn, from, tag);
             }
-            Item::Alarm => turn.peers.probe_members(),
+            Item::Alarm(concern) => turn.peers.probe_members(concern),
             Item::RecordsVerdict(verdict) => replica::take_verdict(turn, from, verdict),
         }
         None

@@ -1,15 +1,19 @@
 //! The order in which nodes are turned to for a partition. Every node of a data center has the same.
 
+use std::time::Duration;
+
 use cartwheel_ring::{NodeId, Owners, Partition};
 use smallvec::SmallVec;
 
-use super::{Item, Standing, Turn};
+use super::{Concern, Duty, Standing, Turn, Wake};
 use crate::membership::View;
+use crate::timing::serve::{ALARM_AFTER, OWNERS_PATIENCE, PROBE_PAUSE};
+use crate::timing::write::ANSWER_WITHIN;
 
 /// The neighbours of an owner that stand in for absent ones.
 const STAND_INS: usize = 2;
-/// If no stand-in answers, an alarm goes this far down the order.
-const FURTHEST_ALARMED: usize = 12;
+/// An alarm goes to no more nodes than this that have yet to show that they answer.
+const MOST_ALARMED_IN_DOUBT: usize = 12;
 
 pub(super) type Few = SmallVec<[NodeId; 5]>;
 
@@ -75,26 +79,48 @@ impl<'a> Route<'a> {
         };
         if count(&self.owners, Standing::Prompt) < needed && count(&self.owners, Standing::Late) > 0
         {
-            self.raise_alarm(turn, needed);
+            self.raise_alarm(turn, needed, Concern::Cut);
+        }
+    }
+
+    /// Finds out what a write of this age must know, if it is to be saved in time on any `w` nodes: first who is silent, and
+    /// then whose disks are prompt.
+    pub fn prepare(&self, turn: &mut Turn, w: usize, age: Duration) {
+        if age < ANSWER_WITHIN {
+            self.raise_alarm(turn, w, Concern::Delay);
+        }
+        if age >= OWNERS_PATIENCE {
+            turn.counters.searches += u64::from(turn.peers.search(self.view.present()));
         }
     }
 
     /// Probes every member, and has those do so that may soon be holders.
-    pub fn raise_alarm(&self, turn: &mut Turn, needed: usize) {
-        let few = self.few();
-        let prompt = few
-            .iter()
-            .filter(|it| turn.peers.link(**it) == Standing::Prompt);
-        let alarmed = if prompt.count() >= needed {
-            few.len()
-        } else {
-            FURTHEST_ALARMED
-        };
-        turn.peers.probe_members();
-        for node in self.all().take(alarmed) {
-            if turn.peers.take_alarm(node) {
-                turn.peers.send(node, Item::Alarm);
+    fn raise_alarm(&self, turn: &mut Turn, needed: usize, concern: Concern) {
+        turn.peers.probe_members(concern);
+        let lately = turn.now.saturating_sub(OWNERS_PATIENCE);
+        let (mut sure, mut in_doubt) = (0, 0);
+        let enough = self.owners.len().max(needed) + STAND_INS;
+        for node in self.all() {
+            if turn.peers.link(node) != Standing::Prompt {
+                continue;
+            }
+            (turn.peers).alarm(node, concern, self.view.present().len());
+            match turn.peers.has_answered_since(node, lately)
+                && turn.peers.standing(node, Duty::Storing) == Standing::Prompt
+            {
+                true => sure += 1,
+                false => in_doubt += 1,
+            }
+            if sure == enough || in_doubt == MOST_ALARMED_IN_DOUBT {
+                break;
             }
         }
     }
+}
+
+/// Whether a write of this age is to be [prepared for](Route::prepare). Every age that matters is a multiple of the pause.
+pub(super) fn is_delayed(turn: &Turn, wake: &mut Wake, age: Duration) -> bool {
+    let into_pause = Duration::from_micros((age.as_micros() % PROBE_PAUSE.as_micros()) as u64);
+    wake.by(turn.now + (PROBE_PAUSE - into_pause));
+    age >= ALARM_AFTER
 }

@@ -8,12 +8,14 @@
 //! are healthy. No time is allowed for getting over an earlier fault, and the coordinator's disk need not work.
 //! The two allowances are for news that cannot have arrived. A node counts only if the coordinator listed its address when
 //! the write came. And one that was really out of reach, and is back behind a slow link, counts after a round trip.
+//!
+//! A short write may have to wait longer, for a right answer: see [`announcing`](super::announcing).
 
 use std::time::Duration;
 
 use cartwheel_checker::{self as history, Fault, FaultKind, OperationId};
 use cartwheel_protocol::{Edit, Reply, Request, Time};
-use cartwheel_ring::Phase;
+use cartwheel_ring::{Key, Phase};
 
 use super::{Cluster, Host, Standing};
 use crate::seconds;
@@ -25,6 +27,7 @@ const LARGEST_ORDINARY_VALUE: usize = 64 << 10;
 pub(super) struct Obligation {
     id: OperationId,
     coordinator: Host,
+    key: Key,
     w: usize,
     is_ordinary: bool,
     began: Time,
@@ -67,6 +70,7 @@ impl Cluster {
         Some(Obligation {
             id,
             coordinator,
+            key: write.key.clone(),
             w: write.w.unwrap_or(self.shape.w),
             is_ordinary: !matches!(&write.edit, Edit::Put(value) if value.len() > LARGEST_ORDINARY_VALUE),
             began: self.now,
@@ -113,23 +117,33 @@ impl Cluster {
         }
         let took = self.now - write.began;
         if took > DEADLINE && write.is_ordinary {
-            let healthy = self.in_reach(
-                write.coordinator,
-                &write.listed,
-                began,
-                began + DEADLINE.as_nanos() as u64,
-                Condition::Healthy,
-            );
-            assert!(
-                healthy.len() < w,
-                "write #{id}, w={w}, took {took:?} though {:?} were healthy",
-                self.names(&healthy)
-            );
+            self.judge_lateness(write, took);
         }
         if took > DEADLINE && matches!(reply, Some(Reply::Saved(_))) {
             self.faults
                 .count("write saved after over 2 s, for want of healthy nodes");
         }
+    }
+
+    fn judge_lateness(&self, write: &Obligation, took: Duration) {
+        let (id, w, bound) = (write.id, write.w, DEADLINE.as_nanos() as u64);
+        let began = self.operation(id).start;
+        let mut announcers = self.announcers(&write.key, began);
+        // What a node sends to itself is not seen.
+        announcers.extend((w == 1 && announcers.is_empty()).then_some(write.coordinator));
+        let due = self.last_loss_of_reach(&announcers, began, bound) + bound;
+        let healthy = self.in_reach(
+            write.coordinator,
+            &write.listed,
+            began,
+            due,
+            Condition::Healthy,
+        );
+        assert!(
+            healthy.len() < w || took <= Duration::from_nanos(due - began),
+            "write #{id}, w={w}, took {took:?} though {:?} were healthy",
+            self.names(&healthy)
+        );
     }
 
     pub(super) fn names(&self, hosts: &[Host]) -> Vec<&str> {

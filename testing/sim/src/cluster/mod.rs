@@ -10,6 +10,7 @@ macro_rules! trace {
 }
 
 mod agenda;
+mod announcing;
 mod availability;
 mod clients;
 mod cold_reads;
@@ -206,6 +207,7 @@ pub struct Cluster {
     past_counters: Tally,
     unawarenesses: Vec<exceptions::Unawareness>,
     degraded_writes: reach::DegradedWrites,
+    announcers: announcing::Announcers,
     known_issues: KnownIssues,
     untimely_reverts: untimely_reverts::UntimelyReverts,
     gossip_bytes: u64,
@@ -280,6 +282,7 @@ impl Cluster {
             past_counters: Tally::default(),
             unawarenesses: Vec::new(),
             degraded_writes: Default::default(),
+            announcers: Default::default(),
             known_issues: KnownIssues::new(),
             untimely_reverts: Default::default(),
             gossip_bytes: 0,

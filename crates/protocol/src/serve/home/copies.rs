@@ -2,7 +2,7 @@
 //!
 //! A write is **full** when W voters of one ring have it on disk. Any other is **short**, and needs W copies whose nodes have
 //! told every member that they hold it. A write waits for voters that are only late. It becomes short when they cannot
-//! make it full, or have had [`PATIENCE`] while others are prompt.
+//! make it full, or have had [`PATIENCE`](crate::timing::serve::PATIENCE) while others are prompt.
 //!
 //! Lateness adds no copy. A stand-in gets one only in the place of a node that is silent or stuck, or for a write that is short.
 
@@ -267,10 +267,7 @@ impl Copies {
         }
         let route = Route::through(turn, &self.owners);
         let is_prompt = |node: &NodeId| match self.target(*node) {
-            Some(target) if target.has_stored() => {
-                target.is_announced || peers.link(*node) == Standing::Prompt
-            }
-            Some(target) => target.standing(peers) == Standing::Prompt,
+            Some(target) => target.is_announced || target.standing(peers) == Standing::Prompt,
             None => peers.standing(*node, Duty::Storing) == Standing::Prompt,
         };
         let has_prompt_nodes = || route.all().filter(is_prompt).nth(self.w - 1).is_some();

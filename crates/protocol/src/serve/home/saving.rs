@@ -9,12 +9,12 @@ use super::copies::{Copies, Saved};
 use super::records::RecordTally;
 use crate::message::Id;
 use crate::report::{ReportWanted, report};
-use crate::serve::route::Route;
+use crate::serve::route::{Route, is_delayed};
 use crate::serve::{
     CopyNews, Delta, Done, Duty, Findings, Item, Outcome, RecordsVerdict, Reply, Request, Save,
     Standing, Store, Stored, Tag, ToReplica, Turn, Waiter, Wake,
 };
-use crate::timing::serve::{OWNERS_PATIENCE, PATIENCE, SLOWNESS_MEMORY};
+use crate::timing::serve::{PATIENCE, STAND_INS_PATIENCE};
 use crate::timing::write::MICROS_PER_BYTE;
 use crate::{Map, Reads, Time};
 
@@ -35,7 +35,6 @@ pub(in crate::serve) struct Saving {
 #[derive(Default)]
 struct Shared {
     wake: Wake,
-    next_search: Time,
     /// The requests that have just been answered, for their offers to be closed.
     finished: Vec<(NodeId, Tag, Outcome)>,
 }
@@ -47,13 +46,14 @@ struct Write {
     partition: Partition,
     delta: Delta,
     bytes: usize,
-    /// When the voters will have had their time.
-    overdue_at: Time,
+    /// Its age counts from here, which for a large delta is when it can have been sent.
+    began: Time,
     /// When it first reached a home, on the clock that counts pauses.
     really_began: Time,
     copies: Copies,
     rounds: u16,
-    is_stranded: bool,
+    /// The entry has been told that the write is stranded, and whether that was for a cut.
+    stranded: Option<bool>,
     /// With what the home knew by itself, which a replica that has no more to report agrees with.
     report: Option<(ReportWanted, Row)>,
     findings: Findings,
@@ -69,7 +69,7 @@ impl Saving {
             waited,
         } = *save;
         if let Some(write) = self.writes.get_mut(&tag.id) {
-            (write.entry, write.is_stranded) = (Some((entry, tag)), false);
+            (write.entry, write.stranded) = (Some((entry, tag)), None);
             return self.go_on(turn, tag.id);
         }
         let has_room =
@@ -91,6 +91,7 @@ impl Saving {
             };
             (wanted, known)
         });
+        let waited = waited.saturating_add(turn.peers.round_trip(entry) / 2);
         let to_send =
             Duration::from_micros((bytes.saturating_sub(ORDINARY_BYTES) * MICROS_PER_BYTE) as u64);
         let write = Write {
@@ -102,11 +103,11 @@ impl Saving {
             },
             partition,
             bytes,
-            overdue_at: turn.now + (PATIENCE + to_send).saturating_sub(waited),
+            began: (turn.now + to_send).saturating_sub(waited),
             really_began: turn.real_now.saturating_sub(waited),
             copies: Copies::new(turn, turn.view.ring().owners(partition), w),
             rounds: 0,
-            is_stranded: false,
+            stranded: None,
             report,
             findings,
             records: RecordTally::default(),
@@ -177,35 +178,6 @@ impl Saving {
     }
 }
 
-impl Shared {
-    /// Has every member write to its disk, so that a write which must soon take any W knows which are prompt.
-    fn search(&mut self, turn: &mut Turn) {
-        if turn.now < self.next_search {
-            return;
-        }
-        self.next_search = turn.now + SLOWNESS_MEMORY / 2;
-        turn.counters.searches += 1;
-        let tag = Tag {
-            id: Id(turn.entropy.u64(..)),
-            round: 0,
-        };
-        let waiter = Waiter {
-            since: turn.now,
-            id: tag.id,
-            is_at_home: true,
-        };
-        for &node in turn.view.present() {
-            if !turn.peers.owes(node, Duty::Storing)
-                && turn.peers.standing(node, Duty::Storing) != Standing::Silent
-            {
-                turn.peers
-                    .request(node, tag, waiter, 0, || Request::Replica(ToReplica::Sync));
-                turn.peers.stop_waiting(node, waiter);
-            }
-        }
-    }
-}
-
 impl Write {
     fn stored(&mut self, turn: &Turn, from: NodeId, round: u16, stored: Stored) {
         let Stored {
@@ -257,16 +229,22 @@ impl Write {
                 None => self.press(turn, shared),
             }
         }
-        let is_stranded = !self.copies.make_up_numbers(turn);
-        if let Some((entry, tag)) = self.entry.filter(|_| is_stranded && !self.is_stranded) {
-            self.is_stranded = true;
+        let is_cut_off = !self.copies.make_up_numbers(turn);
+        if let Some((entry, tag)) = self.entry
+            && self.stranded < Some(is_cut_off)
+            && (is_cut_off
+                || (turn.now - self.began >= STAND_INS_PATIENCE
+                    && !turn.peers.has_prompt(self.copies.w, turn.view.present())))
+        {
+            self.stranded = Some(is_cut_off);
             let copies = self
                 .copies
                 .targets
                 .iter()
                 .filter(|it| it.has_stored())
                 .count();
-            turn.peers.reply(entry, tag, Reply::Stranded { copies });
+            turn.peers
+                .reply(entry, tag, Reply::Stranded { copies, is_cut_off });
         }
         self.send(turn, &mut shared.wake);
         match self.entry {
@@ -290,21 +268,14 @@ impl Write {
     }
 
     fn press(&mut self, turn: &mut Turn, shared: &mut Shared) {
-        let search_at = self.overdue_at.saturating_sub(PATIENCE - OWNERS_PATIENCE);
-        if let Some(next) = [search_at, self.overdue_at]
-            .into_iter()
-            .find(|at| *at > turn.now)
-        {
-            shared.wake.by(next);
-        }
+        let age = turn.now - self.began;
         if !self.copies.can_be_full(turn, Standing::Prompt) {
             Route::through(turn, &self.copies.owners).look_ahead(turn, self.copies.w);
         }
-        if turn.now >= search_at {
-            Route::through(turn, &self.copies.owners).raise_alarm(turn, self.copies.w);
-            shared.search(turn);
+        if is_delayed(turn, &mut shared.wake, age) {
+            Route::through(turn, &self.copies.owners).prepare(turn, self.copies.w, age);
         }
-        self.copies.press(turn, turn.now >= self.overdue_at);
+        self.copies.press(turn, age >= PATIENCE);
     }
 
     fn send(&mut self, turn: &mut Turn, wake: &mut Wake) {

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use super::issuer::Issuer;
 use crate::Time;
-use crate::serve::{Standing, Turn};
+use crate::serve::{Concern, Standing, Turn};
 use crate::store::Digest;
 use crate::timing::serve::{LATE_ANSWER, RECALL_PAUSE};
 
@@ -96,7 +96,7 @@ impl Witnesses {
             .iter()
             .all(|it| turn.peers.link(*it) != Standing::Prompt)
         {
-            turn.peers.probe_members();
+            turn.peers.probe_members(Concern::Cut);
         }
         match others().all(|it| is_silent(turn, it)) {
             true => Choice::Nobody,

@@ -17,9 +17,9 @@ use self::debts::Debts;
 pub(crate) use self::debts::{Duty, Standing};
 pub(super) use self::holders::Holder;
 use self::holders::KnownHolders;
-use super::{CopyNews, Item, Reply, Request, State, Tag, ToReplica};
+use super::{Concern, CopyNews, Item, Reply, Request, State, Tag, ToReplica};
 use crate::message::Id;
-use crate::timing::serve::{CATCHING_UP_MEMORY, GIVE_UP, GIVE_UP_IF_HEARD};
+use crate::timing::serve::{CATCHING_UP_MEMORY, GIVE_UP, GIVE_UP_IF_HEARD, LONG_ROUND_TRIP};
 use crate::{Map, Time, item};
 
 /// What a request has beside its rows, at most.
@@ -47,8 +47,12 @@ pub(crate) struct Peers {
     unblocked: Vec<NodeId>,
     acknowledgers: Vec<NodeId>,
     has_changed: bool,
-    is_alarmed: bool,
-    next_sweep: Time,
+    /// How many members are prompt at storing, if that has been counted since it changed.
+    prompt_members: Option<usize>,
+    /// Why every member is to be probed, and when they last were, and were last made to sync.
+    concern: Option<Concern>,
+    swept: Time,
+    searched: Time,
     next_recall: Time,
 }
 
@@ -72,17 +76,21 @@ struct Peer {
     run: Option<Id>,
     lacks_disk: bool,
     link: Standing,
+    /// Its last round trip was [long](LONG_ROUND_TRIP).
+    is_far: bool,
     silent_since: Time,
     /// When a packet last came from it, and when one last answered this node's.
     heard: Time,
     answered: Time,
+    /// When the packet that it last answered was sent.
+    reached: Time,
     debts: Debts,
     /// For the quick track and the bulk track.
     blocked: [BTreeSet<Waiter>; 2],
     /// Whether any request waits to see that it answers.
     is_probed: bool,
     next_probe: Time,
-    next_alarm: Time,
+    alarmed: Time,
     /// It has lately answered a read without a vote.
     catching_up_until: Time,
 }
@@ -109,8 +117,10 @@ impl Peers {
             unblocked: Vec::new(),
             acknowledgers: Vec::new(),
             has_changed: false,
-            is_alarmed: false,
-            next_sweep: now,
+            prompt_members: None,
+            concern: None,
+            swept: Time::default(),
+            searched: Time::default(),
             next_recall: now,
         }
     }
@@ -132,9 +142,20 @@ impl Peers {
         };
         match self.records.get(&node) {
             Some(peer) if peer.lacks_disk => Standing::Silent,
-            Some(peer) => at_best.max(peer.link).max(peer.debts.standing(duty)),
+            Some(peer) => {
+                let at_best = if peer.is_far { Standing::Late } else { at_best };
+                at_best.max(peer.link).max(peer.debts.standing(duty))
+            }
             None => at_best,
         }
+    }
+
+    /// Whether so many of the members are prompt at storing. Only then is a write to so many promised any time.
+    pub fn has_prompt(&mut self, count: usize, members: &[NodeId]) -> bool {
+        let is_prompt = |it: &&NodeId| self.standing(**it, Duty::Storing) == Standing::Prompt;
+        let prompt =
+            (self.prompt_members).unwrap_or_else(|| members.iter().filter(is_prompt).count());
+        *self.prompt_members.insert(prompt) >= count
     }
 
     pub fn owes(&self, node: NodeId, duty: Duty) -> bool {
@@ -175,6 +196,13 @@ impl Peers {
                 _ => !peer.lacks_disk,
             }
         })
+    }
+
+    /// The same for a write that began `since` then. Word that a node has no disk may be older than that.
+    pub fn may_yet_store(&self, node: NodeId, since: Time) -> bool {
+        let is_old_news = |peer: &Peer| peer.link != Standing::Silent && peer.reached < since;
+        self.may_yet_serve(node)
+            || (node != self.me && self.records.get(&node).is_some_and(is_old_news))
     }
 
     pub fn found_catching_up(&mut self, node: NodeId) {
@@ -344,6 +372,7 @@ impl Peers {
 
     /// Whether any peer's standing or life has changed since this was last asked. Every request is then to be looked at.
     pub fn take_change(&mut self) -> bool {
+        self.prompt_members.take_if(|_| self.has_changed);
         std::mem::take(&mut self.has_changed)
     }
 
@@ -352,17 +381,20 @@ impl Peers {
         !self.has_changed && self.loopback.is_empty()
     }
 
-    pub fn note_packet(&mut self, from: NodeId, is_answer: bool) {
+    /// To be told of every message, with its round trip if it is a packet that answers one of this node's.
+    pub fn note_message(&mut self, from: NodeId, round_trip: Option<Duration>) {
         let now = self.now;
         let peer = self.record(from);
         peer.heard = now;
-        if is_answer {
-            peer.answered = now;
+        if let Some(took) = round_trip {
+            (peer.answered, peer.reached) = (now, peer.reached.max(now.saturating_sub(took)));
+            let is_far = now - peer.reached > LONG_ROUND_TRIP;
+            let has_moved = std::mem::replace(&mut peer.is_far, is_far) != is_far;
             let (was_probed, was_silent) = (
                 std::mem::take(&mut peer.is_probed),
                 peer.link == Standing::Silent,
             );
-            self.has_changed |= was_probed;
+            self.has_changed |= was_probed || has_moved;
             // It was only presumed to be, so the channel will not say that it is back.
             if was_silent && self.channel.verdict(from) == Verdict::Prompt {
                 self.judge(from, Standing::Prompt);
@@ -490,6 +522,7 @@ impl Peers {
 
     /// Judges the peers that owe replies. It takes no time for the others.
     pub fn tick(&mut self) {
+        self.prompt_members = None;
         self.debtors.retain(|node| {
             let debts = &mut self
                 .records

@@ -4,13 +4,20 @@ use std::time::Duration;
 
 use cartwheel_ring::NodeId;
 
-use super::{Peers, Standing};
+use super::{Duty, Peers, Standing};
 use crate::message::Id;
-use crate::serve::{Request, Tag};
+use crate::serve::{Concern, Item, Request, Tag, ToReplica};
 use crate::timing::serve::{PROBE_PAUSE, RECALL_PAUSE};
 
-/// So a node probes 2,000 members a second at most, however often it is alarmed.
-const SWEEP_PAUSE_PER_MEMBER: Duration = Duration::from_micros(500);
+/// Between two rounds of so many members. So a node probes 250 a second at most for a delay, and 2,000 for a cut, however
+/// many writes wait and however often it is alarmed.
+fn pause_between_sweeps(concern: Concern, members: usize) -> Duration {
+    let micros_each = match concern {
+        Concern::Delay => 4000,
+        Concern::Cut => 500,
+    };
+    PROBE_PAUSE.max(Duration::from_micros(micros_each * members as u64))
+}
 
 impl Peers {
     /// Makes the peer show whether it answers. The channel goes on probing one that does not.
@@ -28,14 +35,15 @@ impl Peers {
     }
 
     /// Has every member probed, as the turn ends or soon after.
-    pub fn probe_members(&mut self) {
-        self.is_alarmed = true;
+    pub fn probe_members(&mut self, concern: Concern) {
+        self.concern = self.concern.max(Some(concern));
     }
 
     pub fn sweep(&mut self, members: &[NodeId]) {
-        if self.now >= self.next_sweep && std::mem::take(&mut self.is_alarmed) {
-            self.next_sweep =
-                self.now + (2 * PROBE_PAUSE).max(SWEEP_PAUSE_PER_MEMBER * members.len() as u32);
+        let is_due =
+            |it: &mut Concern| self.now - self.swept >= pause_between_sweeps(*it, members.len());
+        if self.concern.take_if(is_due).is_some() {
+            self.swept = self.now;
             for &node in members {
                 if node != self.me && self.link(node) == Standing::Prompt {
                     self.channel.step(node);
@@ -44,15 +52,35 @@ impl Peers {
         }
     }
 
-    /// Whether the peer is due an alarm, which then counts as sent.
-    pub(in crate::serve) fn take_alarm(&mut self, node: NodeId) -> bool {
+    /// Has a peer probe every member, unless it is too soon for that.
+    pub(in crate::serve) fn alarm(&mut self, node: NodeId, concern: Concern, members: usize) {
         let (now, me) = (self.now, self.me);
         let peer = self.record(node);
-        let is_due = node != me && peer.link == Standing::Prompt && now >= peer.next_alarm;
-        if is_due {
-            peer.next_alarm = now + RECALL_PAUSE;
+        if node != me && now - peer.alarmed >= pause_between_sweeps(concern, members) {
+            peer.alarmed = now;
+            self.send(node, Item::Alarm(concern));
         }
-        is_due
+    }
+
+    /// Has every member write to its disk, which shows who is prompt at that. Says whether it was time to.
+    pub fn search(&mut self, members: &[NodeId]) -> bool {
+        let pause = pause_between_sweeps(Concern::Delay, members.len()).max(2 * PROBE_PAUSE);
+        if self.now - self.searched < pause {
+            return false;
+        }
+        self.searched = self.now;
+        for &node in members {
+            if !self.owes(node, Duty::Storing)
+                && self.standing(node, Duty::Untimed) == Standing::Prompt
+            {
+                self.owe(node, Duty::Storing, self.roll);
+                self.send(
+                    node,
+                    Item::Request(self.roll, Request::Replica(ToReplica::Sync)),
+                );
+            }
+        }
+        true
     }
 
     /// One silent peer is back, so a cut may have healed.
