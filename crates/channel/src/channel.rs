@@ -42,6 +42,10 @@ pub struct Channel {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct SessionId(u64);
 
+/// Names a time in which a peer remembers every step that it has acknowledged: a session, or a part of one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Memory(SessionId, u64);
+
 /// Where an item or a step lies among all that has been sent to a peer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Position {
@@ -178,6 +182,21 @@ impl Channel {
     pub fn session(&self, peer: NodeId) -> Option<SessionId> {
         let peer = self.peers.get(&peer)?;
         peer.session.as_ref().map(|_| SessionId(peer.serial))
+    }
+
+    /// The peer's present one. It has changed by the time that any step is acknowledged under the next.
+    pub fn memory(&self, peer: NodeId) -> Option<Memory> {
+        let peer = self.peers.get(&peer)?;
+        Some(Memory(
+            SessionId(peer.serial),
+            peer.session.as_ref()?.doubts_heard,
+        ))
+    }
+
+    /// This process may have been put back to a snapshot, and have forgotten steps that it acknowledged. Its sessions go on, but
+    /// each peer sees another [`Memory`]. `fresh` is as for a [flush](Self::flush). This takes time for each peer.
+    pub fn doubt_memory(&mut self, fresh: u32) {
+        (self.peers.values_mut()).for_each(|peer| peer.doubt_memory(fresh));
     }
 
     /// `None` until the peer has answered.

@@ -35,8 +35,9 @@ mod queue;
 mod session;
 mod timing;
 
-pub use channel::{Channel, Event, Fate, Position, Reverted, SessionId};
+pub use channel::{Channel, Event, Fate, Memory, Position, Reverted, SessionId};
 pub use meters::{Counters, Gauges};
 pub use packet::{Packet, SMALL_ITEM_BYTES, Track, Way};
 pub use path::Verdict;
 pub use queue::Delivery;
+pub use timing::SILENT;

@@ -99,6 +99,8 @@ pub(crate) struct Data {
     pub acknowledgement: Acknowledgement,
     /// How many frames the receiver has said that it has.
     pub acknowledged: u64,
+    /// Zero, until the sender first [doubts its memory](crate::Channel::doubt_memory) of the session. Then it is random.
+    pub doubt: u32,
     pub frames: Vec<Frame>,
 }
 

@@ -12,6 +12,11 @@ use crate::timing::ACKNOWLEDGEMENT;
 pub(crate) struct Session {
     pub mine: Nonce,
     pub theirs: Nonce,
+    /// As [`Data::doubt`].
+    pub doubt: u32,
+    /// The peer's as it was last heard, and how often that has changed.
+    their_doubt: u32,
+    pub doubts_heard: u64,
     tracks: [Inbound; Track::ALL.len()],
     /// By way.
     heard: [Heard; Way::ALL.len()],
@@ -31,6 +36,9 @@ impl Session {
         Self {
             mine,
             theirs,
+            doubt: 0,
+            their_doubt: 0,
+            doubts_heard: 0,
             tracks: Default::default(),
             heard: Default::default(),
             came_by: [Way::Datagram, Way::Bulk, Way::Background],
@@ -46,6 +54,8 @@ impl Session {
         if data.acknowledged > self.tracks[way.track() as usize].received() {
             return Err(Reverted);
         }
+        self.doubts_heard += u64::from(self.their_doubt != data.doubt);
+        self.their_doubt = data.doubt;
         self.note(now, way, stamp, data.answer);
         Ok(())
     }
@@ -128,6 +138,7 @@ impl Session {
             }),
             acknowledgement: self.tracks[way.track() as usize].acknowledgement(queue),
             acknowledged,
+            doubt: self.doubt,
             frames: Vec::new(),
         }
     }

@@ -614,7 +614,7 @@ impl Node {
         let epoch = self.pauses.epoch();
         let previous = self.local.real_now;
         let running = self.pauses.observe(previous, now);
-        if self.gate.is_open() {
+        if self.gate.lets_channel_run() {
             self.local.now += running;
         }
         self.local.steady_now += running.min(LONGEST_STEP);
@@ -704,11 +704,19 @@ impl Node {
             }
             self.finish();
         }
+        if matches!(self.gate, Gate::Checking(_)) {
+            self.flush_channel();
+        }
     }
 
-    /// Asks every member what it holds.
+    /// Asks every member what it holds, as a run begins.
     fn ask_who_holds(&mut self) {
         self.serve.advance(&mut self.local.turn(), false);
+        self.call_roll_of_holders();
+    }
+
+    fn call_roll_of_holders(&mut self) {
+        (self.local.peers).presume_silent(self.local.detector.unreachable(self.local.now));
         let id = self.local.new_id();
         self.local.peers.call_roll(id, self.local.view.present());
     }

@@ -64,6 +64,11 @@ pub(crate) mod serve {
     pub const LATE_WORK: Duration = millis(150);
     /// A peer whose round trip is longer is late with all its work, however steady that is.
     pub const LONG_ROUND_TRIP: Duration = millis(400);
+    /// A witness that stalls for less than this is not left, unless the next is far. Another would add an actor to rows for good.
+    pub const WITNESS_PATIENCE: Duration = millis(125);
+    /// If all the usual ones are late for this long, any member will do. If none has answered by the second, a write to one node needs none.
+    pub const USUAL_WITNESSES_PATIENCE: Duration = millis(250);
+    pub const ANY_WITNESS_PATIENCE: Duration = millis(400);
     /// At this age a write may turn out short. The wait for silent members must begin now, to end within the bound.
     pub const ALARM_AFTER: Duration = millis(100);
     /// At this age it no longer counts on the owners alone: a stand-in may be its home, and every disk is tried.

@@ -91,6 +91,14 @@ impl Peer {
         self.session.as_ref().map_or(0, Session::early_weight)
     }
 
+    /// A session that this end has only welcomed is not begun, since a lost past may have begun it.
+    pub fn doubt_memory(&mut self, doubt: u32) {
+        self.next_name = None;
+        if let Some(session) = &mut self.session {
+            session.doubt = doubt;
+        }
+    }
+
     /// Drops the session, and everything that was to be sent in it.
     pub fn end_session(&mut self, next_serial: u64) {
         self.serial = next_serial;

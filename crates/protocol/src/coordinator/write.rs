@@ -94,6 +94,7 @@ impl Writing {
                 key: route.key.clone(),
                 writes: waiting().map(Writer::wanted).collect(),
                 with_dead: waiting().any(Writer::has_context),
+                w: route.w,
             };
             let bytes = waiting().map(Writer::bytes_wanted).sum();
             (self.errand).number(&mut local.turn(), &mut desk.wake, only, bytes, ask);
@@ -146,6 +147,7 @@ impl Writing {
         {
             if local.now < deadline
                 && local.peers.may_yet_serve(owners[0])
+                && local.may_yet_answer(owners[0])
                 && !self.errand.is_turned_down()
             {
                 desk.wake.by(deadline);

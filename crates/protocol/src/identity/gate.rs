@@ -55,6 +55,16 @@ impl Gate {
     pub fn is_open(&self) -> bool {
         matches!(self, Self::Open)
     }
+
+    /// The channel runs beside a check, so that the node finds out in the same round trip who is a holder, and who is late.
+    pub fn lets_channel_run(&self) -> bool {
+        matches!(self, Self::Open | Self::Checking(_))
+    }
+
+    /// Taking a frame acknowledges it. During a check that is safe only once the node has disowned the steps that it witnessed.
+    pub fn lets_frames_in(&self) -> bool {
+        self.is_open() || matches!(self, Self::Checking(check) if check.is_long)
+    }
 }
 
 /// What a node has found out about its own past.

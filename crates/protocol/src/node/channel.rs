@@ -8,7 +8,7 @@ use crate::health::Wait;
 use crate::item::Item;
 use crate::local::ReplyTo;
 use crate::message::Body;
-use crate::{Destination, Message, Output, Time, Traffic};
+use crate::{Destination, Message, Output, Time, Traffic, serve};
 
 /// Work that has come on the channel.
 #[derive(Debug, Clone)]
@@ -24,10 +24,23 @@ impl Node {
     pub fn take_work(&mut self, now: Time) -> Option<Work> {
         if self.work.is_empty() && self.local.peers.channel.has_deliveries() {
             self.begin(now);
-            while self.gate.is_open() && self.work.is_empty() && self.take_frame() {}
+            while self.gate.lets_frames_in() && self.work.is_empty() && self.take_frame() {}
             self.finish();
         }
-        self.work.pop_front_if(|_| self.gate.is_open())
+        let may_do = self.may_do(&self.work.front()?.message.body);
+        self.work.pop_front_if(|_| may_do)
+    }
+
+    /// A roll waits for no check, or nodes that wake together would each wait for the other's.
+    fn may_do(&self, work: &Body) -> bool {
+        let is_roll = matches!(
+            work,
+            Body::Serve(
+                serve::Item::Request(_, serve::Request::Roll)
+                    | serve::Item::Reply(_, serve::Reply::Present)
+            )
+        );
+        self.gate.is_open() || (is_roll && self.gate.lets_frames_in())
     }
 
     pub fn work(
@@ -40,7 +53,7 @@ impl Node {
         }: Work,
     ) {
         self.begin(now);
-        match self.gate.is_open() {
+        match self.may_do(&message.body) {
             true => self.route(ReplyTo { node, traffic }, message.body),
             false => self.hold_message(ReplyTo { node, traffic }, message.body),
         }

@@ -36,21 +36,21 @@ impl Node {
         // Even if no member heard from it, a node that ran cut off may have shown its dots to a client.
         self.local.draw_new_identifiers(seed);
         self.serve.forget_actors();
-        // As a witness, it may have forgotten steps that it acknowledged.
-        (self.local.peers).reset(self.local.detector.unreachable(self.local.now));
-        self.work.clear();
         if finding == Finding::LongPause {
             self.local.contacts.note_long_pause(self.local.real_now);
         } else {
+            self.serve.forget_offers();
+            self.local.peers.reset();
+            self.work.clear();
             if finding != Finding::MayBeOutlived {
                 self.local.contacts.begin_new_life(&mut self.local.rng);
             }
             self.local.catch_up_again();
+            if finding == Finding::Reverted {
+                self.refuse_requests_under_way();
+            }
+            self.ask_who_holds();
         }
-        if finding == Finding::Reverted {
-            self.refuse_requests_under_way();
-        }
-        self.ask_who_holds();
         self.open_gate();
         self.finish();
     }
@@ -143,7 +143,9 @@ impl Node {
                         | GossipMessage::Testimony(_)
                 )
         );
-        if self.gate.is_open() || is_harmless {
+        // What a packet brings stays in the channel until the gate opens.
+        let is_awaited = matches!(body, Body::Channel(_)) && self.gate.lets_channel_run();
+        if self.gate.is_open() || is_harmless || is_awaited {
             self.route(from, body);
         } else {
             self.hold_message(from, body);
@@ -291,8 +293,12 @@ impl Node {
         let is_long = paused_for >= LONG_PAUSE;
         if is_long {
             self.gossip.reopen_inquest(&self.local);
-        } else if paused_for >= LONG_PAUSE / 2 {
-            self.ask_who_holds();
+            // As a witness, it may have forgotten steps that it acknowledged.
+            (self.local.peers.channel).doubt_memory(self.local.entropy.u32(1..));
+        }
+        // Holders may have passed it over.
+        if paused_for > cartwheel_channel::SILENT {
+            self.call_roll_of_holders();
         }
         match &self.gate {
             Gate::Open | Gate::Contesting(_) if is_long => {

@@ -204,7 +204,13 @@ impl Errand {
             self.blocked_at = Some((home, turn.now));
             return;
         }
-        turn.counters.homes_left += u64::from(self.visits.last().is_some_and(|it| it.home != home));
+        if let Some(left) = self.visits.last().filter(|it| it.home != home) {
+            turn.counters.homes_left += 1;
+            // A home that is paused then numbers nothing when it wakes.
+            if !is_save && !left.is_turned_down && left.life == turn.peers.life(left.home) {
+                (turn.peers).send(left.home, Item::Decline(left.tag, Outcome::Withdrawn));
+            }
+        }
         self.rounds = self.rounds.wrapping_add(1);
         self.has_left = true;
         self.visits.retain(|it| it.life == turn.peers.life(it.home));
@@ -272,7 +278,10 @@ impl Errand {
         let is_better = |peers: &Peers, home| {
             standing(peers, home) == Standing::Prompt
                 && visit(peers, home).is_none()
-                && present.is_none_or(|it| peers.has_answered_since(home, it.sent + LATE_ANSWER))
+                && present.is_none_or(|it| match is_save {
+                    true => peers.has_answered_since(home, it.sent + LATE_ANSWER),
+                    false => peers.outdoes(home, it.sent),
+                })
         };
         if let Some(&owner) = route.owners.iter().find(|it| is_better(turn.peers, **it)) {
             return Some(owner);

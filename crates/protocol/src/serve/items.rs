@@ -129,6 +129,8 @@ pub(crate) enum Outcome {
     SavedWithOtherDots,
     /// It was given up, or it has a twin, which may have any of its dots.
     Unknown,
+    /// It has not ended, but has asked another home for dots. How it ends will follow.
+    Withdrawn,
 }
 
 /// Asks for the dots of some writes to one key.
@@ -137,6 +139,8 @@ pub(crate) struct Number {
     pub key: Key,
     pub writes: Vec<Wanted>,
     pub with_dead: bool,
+    /// How many nodes they are to be saved on.
+    pub w: usize,
 }
 
 /// The dots that one write needs.

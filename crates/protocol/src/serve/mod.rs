@@ -99,7 +99,7 @@ impl Serve {
     /// Does once what all the events of a turn can share.
     pub fn end_turn(&mut self, turn: &mut Turn) {
         self.follow_disk(turn);
-        self.numbering.number(turn);
+        self.numbering.end_turn(turn);
         self.holdings.announce(turn);
         turn.peers.sweep(turn.view.present());
     }
@@ -123,6 +123,11 @@ impl Serve {
 
     /// Gives up every actor, since a lost past may have used its next dots.
     pub fn forget_actors(&mut self) {
+        self.numbering.forget_actors();
+    }
+
+    /// Stops numbering. The entries must be able to tell, by the end of their sessions.
+    pub fn forget_offers(&mut self) {
         self.numbering = Numbering::default();
     }
 

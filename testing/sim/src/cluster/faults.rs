@@ -175,13 +175,15 @@ impl Cluster {
     /// Begins a write that reaches no disk but its coordinator's, and leaves the coordinator cut off.
     pub fn store_only_on_coordinator(&mut self, host: Host, key: &Key, write: Write) {
         let before = self.stored(host, key);
-        // The coordinator stores its own copy only after a peer has answered it.
+
         self.hold(move |item| {
             item.from == host && (item.carries_write() || item.perhaps().is_background())
         });
         self.begin(host, key, write);
         assert!(self.run_until(seconds(1), |cluster| cluster.stored(host, key) != before));
         self.isolate(&[host]);
+        // The other copies are held as they arrive.
+        self.run_for(crate::millis(100));
         self.take_held();
         self.release();
     }

@@ -3,11 +3,12 @@
 use std::cell::LazyCell;
 use std::sync::Arc;
 
-use cartwheel_causal::{Allocation, LINE_BYTES, Need, Row, Span};
-use cartwheel_ring::Space;
+use cartwheel_causal::{Allocation, LINE_BYTES, Need, Row};
+use cartwheel_ring::{Key, Space};
 use smallvec::SmallVec;
 
 use super::issuer::Issuer;
+use super::offers::{Asker, Numbered, Offers};
 use crate::Map;
 use crate::expiry::{self, is_expiry_field};
 use crate::idempotency::IdempotencyRecord;
@@ -23,7 +24,7 @@ enum Source {
     /// An attempt earlier in the same batch, by its place there.
     Beside(usize),
     KeyReused,
-    /// Nowhere, until the coordinator has checked the size of the cart.
+    /// Nowhere, until the entry has checked the size of the cart.
     MayBeFull(Fullness),
 }
 
@@ -32,16 +33,16 @@ type Records = Vec<Vec<IdempotencyRecord>>;
 
 /// What this node has of a key.
 pub(super) struct Known {
-    pub row: Arc<Row>,
+    /// `None` if it cannot be read.
+    row: Option<Arc<Row>>,
     records: Records,
 }
 
-pub(super) struct Granted {
-    pub offer: Offer,
-    /// The new ones.
-    pub dots: SmallVec<[Span; 1]>,
-    /// The most that they can add to a cart.
-    pub growth: usize,
+/// A request that is about to be numbered.
+pub(super) struct Applicant<'a> {
+    pub asker: Asker,
+    pub number: &'a Number,
+    pub known: Known,
 }
 
 impl Known {
@@ -56,72 +57,85 @@ impl Known {
             None => Ok(Vec::new()),
         }));
         Ok(Self {
-            row: row?,
+            row: Some(row?),
             records: records?,
         })
     }
 
-    /// Only an issuer with a new actor may go by this.
+    /// Only an issuer that has never been shown a row may go by this.
     pub fn nothing(number: &Number) -> Self {
         Self {
-            row: Arc::default(),
+            row: None,
             records: vec![Vec::new(); number.writes.len()],
         }
     }
+}
 
-    /// `promised` is what open offers may add to the cart.
-    pub fn grant(
-        self,
-        turn: &mut Turn,
-        issuer: &mut Issuer,
-        Number {
-            key,
-            writes,
-            with_dead,
-        }: &Number,
-        promised: usize,
-    ) -> Granted {
-        let (row, mut sources) = (self.row, sources(writes, self.records));
-        let mut growth = 0;
-        if key.space() == Space::Cart {
-            hold_back_adds_to_text(&row, writes, &mut sources);
-            if expiry::is_overtaken(&row, || turn.own_clock()) {
-                hold_back_unsighted(&row, writes, &mut sources);
-            }
-            hold_back_surplus(
-                &row,
-                writes,
-                &mut sources,
-                turn.settings.most_surplus_values(),
-            );
-            growth = hold_back_growth(
-                &row,
-                promised,
-                writes,
-                &mut sources,
-                turn.settings.max_cart_bytes,
-            );
-        }
-        let new_writes = writes
-            .iter()
-            .zip(&sources)
-            .filter(|(_, source)| matches!(source, Source::New));
-        let needs: SmallVec<[&Need; 1]> = new_writes.flat_map(|(write, _)| &write.needs).collect();
-        turn.counters.actors_retired += issuer.make_room();
-        let dots = issuer.issue(turn.partition_of(key), key, &row, &needs, turn.entropy);
+impl<'a> Applicant<'a> {
+    /// What those that are numbered together have in common: the key, and whether its row is unknown.
+    pub fn group(&self) -> (&'a Key, bool) {
+        (&self.number.key, self.known.row.is_none())
+    }
+}
 
-        let mut new_spans = dots.iter().copied();
+/// Numbers one [group](Applicant::group) of requests.
+pub(super) fn grant(
+    turn: &mut Turn,
+    issuer: &mut Issuer,
+    offers: &Offers,
+    group: &[Applicant],
+) -> SmallVec<[(Asker, Offer, Numbered); 1]> {
+    let (key, row) = (
+        &group[0].number.key,
+        group[0].known.row.clone().unwrap_or_default(),
+    );
+    let now = turn.now;
+    let mut promised = Promised {
+        at_most: offers.growth_at_most(key),
+        exactly: LazyCell::new(|| offers.growth(key, &row, now)),
+        in_this_group: 0,
+    };
+    let sifted = SmallVec::<[_; 1]>::from_iter(group.iter().map(|it| {
+        let mut sources = sources(&it.number.writes, &it.known.records);
+        let growth = match key.space() {
+            Space::Cart => hold_back(turn, &row, &promised, &it.number.writes, &mut sources),
+            _ => 0,
+        };
+        promised.in_this_group += growth;
+        (it, sources, growth)
+    }));
+
+    let writes = (sifted.iter()).flat_map(|(it, sources, _)| it.number.writes.iter().zip(sources));
+    let new_writes = writes.filter(|(_, source)| matches!(source, Source::New));
+    let needs: SmallVec<[&Need; 1]> = new_writes.flat_map(|(write, _)| &write.needs).collect();
+    turn.counters.actors_retired += issuer.make_room();
+    let dots = issuer.issue(turn.partition_of(key), key, &row, &needs, turn.entropy);
+
+    let (mut dots, dead) = (dots.into_iter(), LazyCell::new(|| row.dead()));
+    let offer = |(applicant, sources, growth): (&Applicant, SmallVec<[Source; 1]>, usize)| {
+        let Number {
+            writes, with_dead, ..
+        } = applicant.number;
+        let mut numbered = Numbered {
+            first: None,
+            unkeyed: SmallVec::new(),
+            growth,
+        };
         let mut grants = Vec::<Grant>::with_capacity(writes.len());
         for (write, source) in writes.iter().zip(sources) {
             turn.counters.retries_recognised +=
                 u64::from(matches!(source, Source::Recorded(_) | Source::Beside(_)));
             grants.push(match source {
                 Source::New => {
-                    let spans = new_spans.by_ref().take(write.needs.len()).collect();
-                    Grant::Dots(Allocation {
-                        spans,
+                    let allocation = Allocation {
+                        spans: dots.by_ref().take(write.needs.len()).collect(),
                         timestamp: write.timestamp,
-                    })
+                    };
+                    numbered.first = numbered.first.or(allocation.spans.first().copied());
+                    if write.request.is_none() {
+                        numbered.unkeyed.extend_from_slice(&allocation.spans);
+                    }
+                    Grant::Dots(allocation)
                 }
                 Source::Recorded(allocation) => Grant::Dots(allocation),
                 Source::Beside(earlier) => grants[earlier].clone(),
@@ -130,19 +144,45 @@ impl Known {
             });
         }
         let dead = if *with_dead {
-            row.dead()
+            Row::clone(&dead)
         } else {
             Row::default()
         };
-        Granted {
-            offer: Offer { grants, dead },
-            dots,
-            growth,
-        }
-    }
+        (applicant.asker, Offer { grants, dead }, numbered)
+    };
+    sifted.into_iter().map(offer).collect()
 }
 
-fn sources(writes: &[Wanted], all_recorded: Records) -> SmallVec<[Source; 1]> {
+/// What other writes, which have dots and have yet to come, may add to a cart.
+struct Promised<F> {
+    at_most: usize,
+    exactly: LazyCell<usize, F>,
+    in_this_group: usize,
+}
+
+/// Withholds new dots from the writes that their entry must check first. Returns the most that the others can add to `cart`.
+fn hold_back(
+    turn: &Turn,
+    cart: &Row,
+    promised: &Promised<impl FnOnce() -> usize>,
+    writes: &[Wanted],
+    sources: &mut [Source],
+) -> usize {
+    hold_back_adds_to_text(cart, writes, sources);
+    if expiry::is_overtaken(cart, || turn.own_clock()) {
+        hold_back_unsighted(cart, writes, sources);
+    }
+    hold_back_surplus(cart, writes, sources, turn.settings.most_surplus_values());
+    hold_back_growth(
+        cart,
+        promised,
+        writes,
+        sources,
+        turn.settings.max_cart_bytes,
+    )
+}
+
+fn sources(writes: &[Wanted], all_recorded: &Records) -> SmallVec<[Source; 1]> {
     let mut first_in_batch = Map::default();
     let mut sources = SmallVec::new();
     for (place, (write, recorded)) in writes.iter().zip(all_recorded).enumerate() {
@@ -223,7 +263,7 @@ fn saturate(bytes: usize) -> u32 {
 /// the other writes can add.
 fn hold_back_growth(
     cart: &Row,
-    promised: usize,
+    promised: &Promised<impl FnOnce() -> usize>,
     writes: &[Wanted],
     sources: &mut [Source],
     limit: usize,
@@ -235,7 +275,8 @@ fn hold_back_growth(
         .flat_map(|write| &write.needs)
         .map(as_new_line)
         .sum();
-    if cart.cart_bytes_at_most() + promised + most_growth <= limit {
+    if cart.cart_bytes_at_most() + promised.at_most + promised.in_this_group + most_growth <= limit
+    {
         return most_growth;
     }
     let cart_bytes = LazyCell::new(|| cart.cart_bytes());
@@ -251,7 +292,7 @@ fn hold_back_growth(
         }
         let fullness = Fullness {
             stored: saturate(*cart_bytes),
-            promised: saturate(promised + granted_growth),
+            promised: saturate(*promised.exactly + promised.in_this_group + granted_growth),
         };
         let may_be_full = match write.checked_up_to {
             None => fullness.total() + growth as u64 > limit as u64,

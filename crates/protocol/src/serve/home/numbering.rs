@@ -1,20 +1,22 @@
-//! Answering entries that want dots. The requests of a turn are numbered together, and share one step with the witness.
+//! Answering entries that want dots.
+//!
+//! One step is under way at a time. The requests that come meanwhile are numbered together, each key's in one walk over its row,
+//! and share the next. So a witness that stalls leaves few dots unused, and a busy home does less for each write.
 
-use std::collections::VecDeque;
-
-use cartwheel_channel::{Fate, Position};
+use cartwheel_causal::Row;
+use cartwheel_channel::Fate;
 use cartwheel_disk::Urgency;
-use cartwheel_ring::{NodeId, Partition};
+use cartwheel_ring::{Key, NodeId, Partition};
 
-use super::grants::{Granted, Known};
+use super::grants::{self, Applicant, Known};
 use super::issuer::Issuer;
-use super::offers::{Asker, Offers, Open};
-use super::witnesses::{Choice, Witnesses};
-use crate::Map;
+use super::offers::{Asker, Offers};
+use super::witnesses::{Choice, Step, Witnesses};
 use crate::serve::route::Route;
-use crate::serve::{Number, Offer, Outcome, Reply, Standing, Tag, Turn, Wake};
+use crate::serve::{Number, Offer, Outcome, Reply, Tag, Turn, Wake};
 use crate::store::Hold;
 use crate::timing::serve::PROBE_PAUSE;
+use crate::{Map, Time};
 
 /// Further entries are told to go elsewhere.
 const MAX_WAITING: usize = 1 << 15;
@@ -22,12 +24,17 @@ const MAX_WAITING: usize = 1 << 15;
 #[derive(Default)]
 pub(in crate::serve) struct Numbering {
     asks: Map<Asker, Ask>,
-    /// Those that are to be numbered as the turn ends, that wait for the device, and that wait for there to be a witness.
+    /// Those that are to be numbered next, and those that wait for the device.
     ready: Vec<Asker>,
     cold: Vec<Asker>,
-    unwitnessed: Vec<Asker>,
-    /// Those that have been numbered, by the step that followed.
-    steps: VecDeque<(Position, Vec<(Asker, Offer)>)>,
+    /// Those that have been numbered, with the step that followed.
+    stepping: Option<(Step, Vec<(Asker, Offer)>)>,
+    /// Since when they have been waiting for a witness, or for its acknowledgement.
+    waiting_since: Option<Time>,
+    /// No witness was to be had, and nothing has changed since.
+    is_blocked: bool,
+    /// The keys of the offers that have been closed in this turn.
+    closed: Vec<Key>,
     witnesses: Witnesses,
     offers: Offers,
     wake: Wake,
@@ -42,139 +49,165 @@ impl Numbering {
     pub fn ask(&mut self, turn: &mut Turn, entry: NodeId, tag: Tag, number: Number) {
         let is_sound = (number.writes.iter().flat_map(|it| &it.needs)).all(|need| need.dots > 0);
         if !is_sound || (entry != turn.me && (self.asks.len() >= MAX_WAITING || !turn.has_disk())) {
-            turn.counters.requests_turned_down += 1;
-            return turn.peers.reply(entry, tag, Reply::Unable);
+            return self.turn_down(turn, (entry, tag));
         }
-        let hold = Hold::new(Urgency::Client);
-        if self
-            .asks
-            .insert((entry, tag), Ask { number, hold })
-            .is_none()
-        {
+        self.is_blocked &= number.w > 1;
+        self.asks.entry((entry, tag)).or_insert_with(|| {
+            // Only an entry that has been put back asks twice, and its lost past may have taken the first offer.
+            self.offers
+                .close(turn.peers, (entry, tag), Outcome::Unknown);
             self.ready.push((entry, tag));
+            let hold = Hold::new(Urgency::Client);
+            Ask { number, hold }
+        });
+    }
+
+    /// The entry needs nothing more for this request.
+    pub fn close(&mut self, turn: &mut Turn, entry: NodeId, tag: Tag, outcome: Outcome) {
+        self.asks.remove(&(entry, tag));
+        match outcome {
+            Outcome::Withdrawn => self.offers.withdraw((entry, tag)),
+            _ => (self.closed).extend(self.offers.close(turn.peers, (entry, tag), outcome)),
         }
     }
 
-    pub fn number(&mut self, turn: &mut Turn) {
-        if self.ready.is_empty() {
-            return;
-        }
-        let witness = match self.witnesses.choose(turn) {
-            Choice::Witness(witness) => Some(witness),
-            Choice::Nobody => None,
-            Choice::Wait => {
-                self.look_ahead(turn, self.ready[0]);
-                return self.unwitnessed.append(&mut self.ready);
-            }
-        };
-        let mut offers = Vec::new();
-        for asker in std::mem::take(&mut self.ready) {
-            let Some(Ask { number, hold }) = self.asks.get_mut(&asker) else {
-                continue;
-            };
-            let (known, witness) = match turn.attempt(hold, |turn| Known::of(turn, number)) {
-                Ok(known) => (known, witness),
-                // An entry asks itself as the last resort, so it must answer even if it cannot read its disk.
-                Err(_)
-                    if asker.0 == turn.me
-                        && (!turn.store.is_open() || turn.store.is_slow(turn.now)) =>
-                {
-                    (Known::nothing(number), None)
-                }
-                Err(_) => {
-                    self.cold.push(asker);
-                    continue;
-                }
-            };
-            let promised = self.offers.growth(&number.key, &known.row, asker, turn.now);
-            let mut single_use = Issuer::default();
-            let issuer = witness.map_or(&mut single_use, |it| self.witnesses.issuer(turn, it));
-            let Granted {
-                offer,
-                dots,
-                growth,
-            } = known.grant(turn, issuer, number, promised);
-            turn.counters.single_use_actors += u64::from(witness.is_none() && !dots.is_empty());
-            let needs_step = !dots.is_empty() && witness.is_some_and(|it| it != turn.me);
-
-            let earlier = self.offers.remove(asker);
-            let earlier_dots = Vec::from_iter(
-                earlier
-                    .into_iter()
-                    .flat_map(|it| it.earlier_dots.into_iter().chain(it.dots)),
-            );
-            if !(dots.is_empty() && earlier_dots.is_empty()) {
-                let open = Open {
-                    key: number.key.clone(),
-                    made: turn.now,
-                    dots,
-                    earlier_dots,
-                    growth,
-                };
-                turn.counters.offers_forgotten += u64::from(self.offers.add(asker, open));
-            }
-            match needs_step {
-                true => offers.push((asker, offer)),
-                false => self.offer(turn, asker, offer),
-            }
-        }
-        if let Some(witness) = witness.filter(|_| !offers.is_empty()) {
-            turn.counters.witness_steps += 1;
-            self.steps
-                .push_back((turn.peers.channel.step(witness), offers));
-        }
-    }
-
-    /// Makes the offers that a witness has seen, and numbers again those whose witness is late, if another is not.
+    /// Makes the offers that a witness has seen, or numbers them again if it has been left for another.
     pub fn advance(&mut self, turn: &mut Turn, is_reviewing: bool) {
         let is_reviewing = self.wake.is_due(turn.now, is_reviewing);
-        let mut place = 0;
-        while let Some((step, offers)) = self.steps.get(place) {
-            let (step, first) = (*step, offers[0].0);
-            let fate = turn.peers.channel.fate(step);
-            let is_late = turn.peers.link(step.peer()) != Standing::Prompt;
-            if fate == Fate::Waiting
-                && !(is_reviewing && is_late && self.has_other_witness(turn, first))
-            {
-                place += 1;
-                continue;
-            }
-            for (asker, offer) in self
-                .steps
-                .remove(place)
-                .into_iter()
-                .flat_map(|(_, offers)| offers)
-            {
-                match fate {
-                    Fate::Acknowledged => self.offer(turn, asker, offer),
-                    Fate::Waiting | Fate::Void => {
-                        turn.counters.writes_numbered_again += 1;
-                        self.ready.push(asker);
-                    }
+        if is_reviewing {
+            self.is_blocked = false;
+            self.resume(turn);
+        }
+        let Some((step, offers)) = &self.stepping else {
+            return;
+        };
+        let (step, first) = (*step, offers[0].0);
+        let fate = step.fate(turn.peers);
+        if fate == Fate::Waiting && !(is_reviewing && self.must_leave(turn, step, first)) {
+            return;
+        }
+        self.waiting_since = None;
+        for (asker, offer) in self.stepping.take().into_iter().flat_map(|(_, it)| it) {
+            match fate {
+                Fate::Acknowledged => self.offer(turn, asker, offer),
+                Fate::Waiting | Fate::Void => {
+                    turn.counters.writes_numbered_again += 1;
+                    self.offers.withdraw(asker);
+                    self.ready.push(asker);
                 }
             }
         }
-        if is_reviewing {
-            self.ready.append(&mut self.unwitnessed);
-            self.ready.retain(|it| self.asks.contains_key(it));
-            self.resume(turn);
+    }
+
+    fn must_leave(&mut self, turn: &mut Turn, step: Step, first: Asker) -> bool {
+        match self.choose_witness(turn, first) {
+            Choice::Witness(witness) => witness != step.witness(),
+            Choice::Wait => false,
+            Choice::Nobody => (self.stepping.iter().flat_map(|(_, offers)| offers))
+                .any(|(asker, _)| needs_no_other_node(&self.asks, turn, *asker)),
         }
     }
 
-    fn has_other_witness(&mut self, turn: &mut Turn, asker: Asker) -> bool {
-        let must_wait = self.witnesses.choose(turn) == Choice::Wait;
-        if must_wait {
-            self.look_ahead(turn, asker);
+    pub fn end_turn(&mut self, turn: &mut Turn) {
+        self.tidy(turn);
+        if self.stepping.is_some() || self.is_blocked {
+            return;
         }
-        !must_wait
+        self.ready.retain(|it| self.asks.contains_key(it));
+        let Some(&first) = self.ready.first() else {
+            return self.waiting_since = None;
+        };
+        match self.choose_witness(turn, first) {
+            Choice::Witness(witness) => {
+                let askers = std::mem::take(&mut self.ready);
+                self.number(turn, askers, Some(witness));
+                self.waiting_since = self.stepping.is_some().then_some(turn.now);
+            }
+            Choice::Wait => self.is_blocked = true,
+
+            Choice::Nobody => {
+                let can_be_saved = |it: &mut Asker| needs_no_other_node(&self.asks, turn, *it);
+                let askers = self.ready.extract_if(.., can_be_saved).collect();
+                self.number(turn, askers, None);
+                self.is_blocked = true;
+            }
+        }
     }
 
-    /// If this is a cut, the write should not have to find that out about its owners afterwards.
-    fn look_ahead(&mut self, turn: &mut Turn, asker: Asker) {
-        self.wake.by(turn.now + PROBE_PAUSE);
-        if let Some(ask) = self.asks.get(&asker) {
-            Route::of(turn, turn.partition_of(&ask.number.key)).look_ahead(turn, turn.settings.w);
+    /// `asker` is one of those that wait.
+    fn choose_witness(&mut self, turn: &mut Turn, asker: Asker) -> Choice {
+        let since = *self.waiting_since.get_or_insert(turn.now);
+        let choice = (self.witnesses).choose(turn, since, self.stepping.is_some());
+        let pause = ((turn.now - since) / 8).clamp(PROBE_PAUSE / 10, PROBE_PAUSE);
+        self.wake.by(turn.now + pause);
+        // If this is a cut, the write should not have to find that out about its owners afterwards.
+        if choice == Choice::Wait
+            && let Some(Ask { number, .. }) = self.asks.get(&asker)
+        {
+            Route::of(turn, turn.partition_of(&number.key)).look_ahead(turn, turn.settings.w);
         }
+        choice
+    }
+
+    /// With no witness it draws actors that are used only now, and so need none.
+    fn number(&mut self, turn: &mut Turn, askers: Vec<Asker>, witness: Option<NodeId>) {
+        let known = Vec::from_iter(
+            askers
+                .into_iter()
+                .filter_map(|it| Some((it, self.look_up(turn, it)?))),
+        );
+        let mut applicants = Vec::from_iter(known.into_iter().map(|(asker, known)| Applicant {
+            asker,
+            number: &self.asks[&asker].number,
+            known,
+        }));
+        applicants.sort_by(|a, b| a.group().cmp(&b.group()));
+
+        let (mut step, mut stepping, mut at_once) = (None, Vec::new(), Vec::new());
+        for group in applicants.chunk_by(|a, b| a.group() == b.group()) {
+            let (key, is_blind) = group[0].group();
+            let mut single_use = Issuer::default();
+            let issuer = match witness.map(|it| self.witnesses.series(turn, it)) {
+                Some(series) if is_blind => &mut series.blind_issuer,
+                Some(series) => &mut series.issuer,
+                None => &mut single_use,
+            };
+            for (asker, offer, numbered) in grants::grant(turn, issuer, &self.offers, group) {
+                let has_dots = numbered.first.is_some();
+                turn.counters.single_use_actors += u64::from(has_dots && witness.is_none());
+                let step = (witness.filter(|it| has_dots && *it != turn.me))
+                    .map(|it| *step.get_or_insert_with(|| Step::take(turn.peers, it)));
+                let is_full = self.offers.add(asker, key, numbered, step, turn.now);
+                turn.counters.offers_forgotten += u64::from(is_full);
+                match step {
+                    Some(_) => stepping.push((asker, offer)),
+                    None => at_once.push((asker, offer)),
+                }
+            }
+        }
+        turn.counters.witness_steps += u64::from(step.is_some());
+        self.stepping = step.map(|it| (it, stepping));
+        for (asker, offer) in at_once {
+            self.offer(turn, asker, offer);
+        }
+    }
+
+    /// `None` if the request has to wait for the device, or has been turned down.
+    fn look_up(&mut self, turn: &mut Turn, asker: Asker) -> Option<Known> {
+        let Ask { number, hold } = self.asks.get_mut(&asker)?;
+        if let Ok(known) = turn.attempt(hold, |turn| Known::of(turn, number)) {
+            return Some(known);
+        }
+        if turn.store.is_open() && !turn.store.is_slow(turn.now) {
+            self.cold.push(asker);
+        } else if asker.0 != turn.me && turn.partitions.of(turn.partition_of(&number.key)).is_owner
+        {
+            self.turn_down(turn, asker);
+        } else {
+            // A stand-in, and the entry itself, are asked as the last resort.
+            return Some(Known::nothing(number));
+        }
+        None
     }
 
     fn offer(&mut self, turn: &mut Turn, asker @ (entry, tag): Asker, offer: Offer) {
@@ -184,37 +217,43 @@ impl Numbering {
         }
     }
 
+    fn turn_down(&mut self, turn: &mut Turn, asker @ (entry, tag): Asker) {
+        self.asks.remove(&asker);
+        turn.counters.requests_turned_down += 1;
+        turn.peers.reply(entry, tag, Reply::Unable);
+    }
+
+    /// Buries unused dots, and lets the issuers forget those that rows now show. Failing at either leaves a gap, or an entry
+    /// in a table, and nothing worse.
+    fn tidy(&mut self, turn: &mut Turn) {
+        for (key, dots) in self.offers.take_unused(turn.peers) {
+            let is_buried = turn.has_disk() && turn.keep_bare(&key, &Row::killing(dots)).is_ok();
+            turn.counters.allocations_voided += u64::from(is_buried);
+            self.closed.push(key);
+        }
+        self.closed.dedup();
+        for key in self.closed.drain(..) {
+            if turn.partitions.of(turn.partition_of(&key)).is_owner {
+                let issuers = self.witnesses.series.iter_mut().map(|it| &mut it.issuer);
+                for issuer in issuers.filter(|it| it.has_outstanding(&key)) {
+                    if let Ok(row) = turn.store.row(&key) {
+                        issuer.forget_shown(&key, &row);
+                    }
+                }
+            }
+        }
+    }
+
     pub fn resume(&mut self, turn: &Turn) {
         let is_slow = turn.store.is_slow(turn.now);
-        let may_go_on = |asker: &mut Asker| {
-            (is_slow && asker.0 == turn.me)
-                || self.asks.get(asker).is_none_or(|it| it.hold.is_ready())
-        };
+        let may_go_on =
+            |asker: &mut Asker| is_slow || self.asks.get(asker).is_none_or(|it| it.hold.is_ready());
         self.ready.extend(self.cold.extract_if(.., may_go_on));
     }
 
-    /// The write that a request was for has ended.
-    pub fn close(&mut self, turn: &mut Turn, entry: NodeId, tag: Tag, outcome: Outcome) {
-        self.asks.remove(&(entry, tag));
-        let Some(offer) = self.offers.remove((entry, tag)) else {
-            return;
-        };
-        // Failing at either leaves a gap, or an entry in a table, and nothing worse.
-        if let Some(unused) = offer.unused(outcome).filter(|_| turn.has_disk()) {
-            turn.counters.allocations_voided +=
-                u64::from(turn.keep_bare(&offer.key, &unused).is_ok());
-        }
-        let is_owner = turn.partitions.of(turn.partition_of(&offer.key)).is_owner;
-        for series in self
-            .witnesses
-            .series
-            .iter_mut()
-            .filter(|it| is_owner && it.issuer.has_outstanding(&offer.key))
-        {
-            if let Ok(row) = turn.store.row(&offer.key) {
-                series.issuer.forget_shown(&offer.key, &row);
-            }
-        }
+    /// Gives up every actor, since a lost past may have used its next dots.
+    pub fn forget_actors(&mut self) {
+        self.witnesses.series.clear();
     }
 
     /// Returns how many actors that cost.
@@ -234,10 +273,14 @@ impl Numbering {
     }
 
     pub fn outstanding_keys(&self) -> usize {
-        self.witnesses
-            .series
-            .iter()
-            .map(|it| it.issuer.outstanding_keys())
+        let series = self.witnesses.series.iter();
+        series
+            .map(|it| it.issuer.outstanding_keys() + it.blind_issuer.outstanding_keys())
             .sum()
     }
+}
+
+/// Only such a write is worth an actor of its own. Any other needs a second node to answer, which can be its witness too.
+fn needs_no_other_node(asks: &Map<Asker, Ask>, turn: &Turn, asker: Asker) -> bool {
+    asker.0 == turn.me && asks.get(&asker).is_some_and(|it| it.number.w <= 1)
 }

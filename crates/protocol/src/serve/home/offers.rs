@@ -1,52 +1,92 @@
 //! The offers that a home has made, until it hears how their writes have ended.
 //!
-//! Dots that are offered and never stored would be a gap in the row for good. They are declared dead, but only once their
-//! write is saved under other dots: a past that was lost may have saved it under these.
+//! Dots that are numbered and never stored would be a gap in the row for good, so they are declared dead. Either end may have been
+//! put back to a snapshot, so that takes three things:
+//!
+//! 1. A witness has acknowledged them. Otherwise a lost past may have given them to another write.
+//! 2. Their write is saved under other dots. A lost past may have saved it under these.
+//! 3. It has no idempotency key. The lost past's copy would be its twin, and twins die together.
 
 use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
 
 use cartwheel_causal::{Row, Span};
+use cartwheel_channel::Fate;
 use cartwheel_ring::{Key, NodeId};
 use smallvec::SmallVec;
 
-use crate::serve::{Outcome, Tag};
+use super::witnesses::Step;
+use crate::serve::{Outcome, Peers, Tag};
 use crate::timing::serve::OFFER_LIFE;
 use crate::{Map, Time};
 
 /// Beyond this the oldest is forgotten, and its dots stay a gap.
 const MAX_OPEN: usize = 1 << 16;
-/// Less growth than this is not counted toward a cart's size, so ordinary writes cost nothing for it.
-const LEAST_GROWTH: usize = 1 << 10;
+/// Unused dots wait for no more steps than this, and further ones stay a gap. A witness that is late is sent no other.
+const MAX_AWAITED_STEPS: usize = 16;
 
 /// An entry's request.
 pub(super) type Asker = (NodeId, Tag);
+pub(super) type Spans = SmallVec<[Span; 1]>;
 
-pub(super) struct Open {
-    pub key: Key,
-    pub made: Time,
-    /// The new dots in the offer, and those that it had under a witness that was late.
-    pub dots: SmallVec<[Span; 1]>,
-    pub earlier_dots: Vec<Span>,
+/// One numbering of a request.
+pub(super) struct Numbered {
+    /// Of all its new dots.
+    pub first: Option<Span>,
+    /// The new dots of its writes that have no idempotency key.
+    pub unkeyed: Spans,
     /// The most that it can add to its cart.
     pub growth: usize,
+}
+
+struct Open {
+    key: Key,
+    made: Time,
+    /// Each with the step that followed, if it needed one. Only the last can have been offered.
+    numberings: SmallVec<[(Numbered, Option<Step>); 1]>,
+}
+
+/// What the open offers of one cart may add to it.
+#[derive(Default)]
+struct Promised {
+    total: usize,
+    by_asker: SmallVec<[(Asker, usize); 1]>,
 }
 
 #[derive(Default)]
 pub(super) struct Offers {
     open: Map<Asker, Open>,
     by_age: BTreeSet<(Time, Asker)>,
-    /// Those whose growth counts.
-    large: Map<Key, Vec<Asker>>,
+    promised: Map<Key, Promised>,
+    /// The dots that are to be declared dead, by the step that they wait for.
+    unused: Vec<(Option<Step>, Map<Key, Spans>)>,
 }
 
 impl Offers {
     /// Says whether another had to be forgotten.
-    pub fn add(&mut self, asker: Asker, offer: Open) -> bool {
-        if offer.growth >= LEAST_GROWTH {
-            self.large.entry(offer.key.clone()).or_default().push(asker);
+    pub fn add(
+        &mut self,
+        asker: Asker,
+        key: &Key,
+        numbered: Numbered,
+        step: Option<Step>,
+        now: Time,
+    ) -> bool {
+        self.withdraw(asker);
+        if numbered.growth > 0 {
+            let promised = self.promised.entry(key.clone()).or_default();
+            promised.total += numbered.growth;
+            promised.by_asker.push((asker, numbered.growth));
         }
-        self.by_age.insert((offer.made, asker));
-        self.open.insert(asker, offer);
+        let open = self.open.entry(asker).or_insert_with(|| {
+            self.by_age.insert((now, asker));
+            Open {
+                key: key.clone(),
+                made: now,
+                numberings: SmallVec::new(),
+            }
+        });
+        open.numberings.push((numbered, step));
         let oldest = self.by_age.first().filter(|_| self.open.len() > MAX_OPEN);
         oldest
             .copied()
@@ -54,52 +94,94 @@ impl Offers {
             .is_some()
     }
 
-    pub fn remove(&mut self, asker: Asker) -> Option<Open> {
-        let offer = self.open.remove(&asker)?;
-        self.by_age.remove(&(offer.made, asker));
-        if offer.growth >= LEAST_GROWTH
-            && let Some(askers) = self.large.get_mut(&offer.key)
+    /// The offer will not be taken, so it adds nothing to its cart.
+    pub fn withdraw(&mut self, asker: Asker) {
+        if let Some(offer) = self.open.get(&asker)
+            && let Entry::Occupied(mut entry) = self.promised.entry(offer.key.clone())
+            && let Some(place) = entry.get().by_asker.iter().position(|(it, _)| *it == asker)
         {
-            askers.retain(|it| *it != asker);
-            if askers.is_empty() {
-                self.large.remove(&offer.key);
+            let promised = entry.get_mut();
+            promised.total -= promised.by_asker.remove(place).1;
+            if promised.by_asker.is_empty() {
+                entry.remove();
             }
         }
+    }
+
+    fn remove(&mut self, asker: Asker) -> Option<Open> {
+        self.withdraw(asker);
+        let offer = self.open.remove(&asker)?;
+        self.by_age.remove(&(offer.made, asker));
         Some(offer)
     }
 
-    /// What the offers to all but `asker` may add to `row`, which is this node's copy.
-    pub fn growth(&self, key: &Key, row: &Row, asker: Asker, now: Time) -> usize {
-        let others = self
-            .large
+    /// Gives the key, if there was such an offer.
+    pub fn close(&mut self, peers: &Peers, asker: Asker, outcome: Outcome) -> Option<Key> {
+        let Open {
+            key,
+            mut numberings,
+            ..
+        } = self.remove(asker)?;
+        match outcome {
+            Outcome::SavedWithOtherDots => {}
+            Outcome::SavedWithOffer => _ = numberings.pop(),
+            Outcome::Unknown | Outcome::Withdrawn => numberings.clear(),
+        }
+        for (numbered, step) in numberings
+            .into_iter()
+            .filter(|(it, _)| !it.unkeyed.is_empty())
+        {
+            let step = step.filter(|it| it.fate(peers) != Fate::Acknowledged);
+            if self.unused.iter().all(|(it, _)| *it != step)
+                && (step.is_none() || self.unused.len() < MAX_AWAITED_STEPS)
+            {
+                self.unused.push((step, Map::default()));
+            }
+            if let Some((_, dots)) = self.unused.iter_mut().find(|(it, _)| *it == step) {
+                dots.entry(key.clone())
+                    .or_default()
+                    .extend(numbered.unkeyed);
+            }
+        }
+        Some(key)
+    }
+
+    /// The dots that no write will ever have, and that may now be declared dead.
+    pub fn take_unused(&mut self, peers: &Peers) -> Vec<(Key, Spans)> {
+        let mut dead = Vec::new();
+        self.unused.retain_mut(|(step, dots)| {
+            let fate = step.map_or(Fate::Acknowledged, |it| it.fate(peers));
+            if fate == Fate::Acknowledged {
+                dead.extend(dots.drain());
+            }
+            fate == Fate::Waiting
+        });
+        dead
+    }
+
+    /// No less than [`Self::growth`], and it takes no time.
+    pub fn growth_at_most(&self, key: &Key) -> usize {
+        self.promised.get(key).map_or(0, |it| it.total)
+    }
+
+    /// What the open offers may add to `row`, which is this node's copy.
+    pub fn growth(&self, key: &Key, row: &Row, now: Time) -> usize {
+        let is_to_come = |offer: &Open| {
+            let first = offer.numberings.last().and_then(|(it, _)| it.first);
+            now - offer.made < OFFER_LIFE && first.is_some_and(|dots| !row.has_seen(dots))
+        };
+        let promises = self
+            .promised
             .get(key)
             .into_iter()
-            .flatten()
-            .filter(|it| **it != asker);
-        let is_to_come = |it: &&Open| {
-            now - it.made < OFFER_LIFE && it.dots.first().is_some_and(|dots| !row.has_seen(*dots))
-        };
-        others
-            .map(|it| &self.open[it])
-            .filter(is_to_come)
-            .map(|it| it.growth)
+            .flat_map(|it| &it.by_asker);
+        promises
+            .filter(|(asker, _)| is_to_come(&self.open[asker]))
+            .map(|(_, growth)| growth)
             .sum()
     }
 
     pub fn len(&self) -> usize {
         self.open.len()
-    }
-}
-
-impl Open {
-    /// The dots that no write will ever have, as dead.
-    pub fn unused(&self, outcome: Outcome) -> Option<Row> {
-        let offered = match outcome {
-            Outcome::Unknown => return None,
-            Outcome::SavedWithOffer => &[][..],
-            Outcome::SavedWithOtherDots => &self.dots,
-        };
-        let mut unused = self.earlier_dots.iter().chain(offered).copied().peekable();
-        unused.peek().is_some().then(|| Row::killing(unused))
     }
 }

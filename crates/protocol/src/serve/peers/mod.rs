@@ -19,7 +19,9 @@ pub(super) use self::holders::Holder;
 use self::holders::KnownHolders;
 use super::{Concern, CopyNews, Item, Reply, Request, State, Tag, ToReplica};
 use crate::message::Id;
-use crate::timing::serve::{CATCHING_UP_MEMORY, GIVE_UP, GIVE_UP_IF_HEARD, LONG_ROUND_TRIP};
+use crate::timing::serve::{
+    CATCHING_UP_MEMORY, GIVE_UP, GIVE_UP_IF_HEARD, LATE_ANSWER, LATE_WORK, LONG_ROUND_TRIP,
+};
 use crate::{Map, Time, item};
 
 /// What a request has beside its rows, at most.
@@ -79,6 +81,8 @@ struct Peer {
     /// Its last round trip was [long](LONG_ROUND_TRIP).
     is_far: bool,
     silent_since: Time,
+    /// Until then it has only just become prompt again.
+    recovering_until: Time,
     /// When a packet last came from it, and when one last answered this node's.
     heard: Time,
     answered: Time,
@@ -181,6 +185,14 @@ impl Peers {
                 .records
                 .get(&node)
                 .is_some_and(|peer| peer.answered >= since)
+    }
+
+    /// Whether it has shown that it would do better than another node, which has been awaited `since` then. Going to it leaves
+    /// dots unused. One that has only just recovered has not: the other may have had the same trouble, and be about to answer.
+    pub fn outdoes(&self, node: NodeId, since: Time) -> bool {
+        self.has_answered_since(node, since + LATE_ANSWER)
+            && self.now - since >= 3 * self.round_trip(node)
+            && (self.records.get(&node)).is_none_or(|it| self.now >= it.recovering_until)
     }
 
     /// Whether a node with a disk may be only slow. No request is refused for want of one that may.
@@ -438,6 +450,9 @@ impl Peers {
         let now = self.now;
         let peer = self.record(node);
         let before = std::mem::replace(&mut peer.link, link);
+        if before != link && link == Standing::Prompt {
+            peer.recovering_until = now + LATE_WORK;
+        }
         if before != Standing::Silent && link == Standing::Silent {
             peer.silent_since = now;
             self.silent.insert(node);
@@ -482,8 +497,13 @@ impl Peers {
         }
     }
 
-    /// Ends every session, as a restart would. Those that were silent, and the `absent`, are taken to be until they answer.
-    pub fn reset(&mut self, absent: impl Iterator<Item = NodeId>) {
+    /// Takes these for silent until they answer.
+    pub fn presume_silent(&mut self, absent: impl Iterator<Item = NodeId>) {
+        absent.for_each(|node| self.judge(node, Standing::Silent));
+    }
+
+    /// Ends every session, as a restart would. Those that were silent are taken to be until they answer.
+    pub fn reset(&mut self) {
         self.channel.reset();
         self.lives.1.0 += 1;
         self.lives.0 = self.lives.1;
@@ -494,7 +514,6 @@ impl Peers {
             }
         }
         self.loopback.clear();
-        absent.for_each(|node| self.judge(node, Standing::Silent));
         self.has_changed = true;
     }
 
