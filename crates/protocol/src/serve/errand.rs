@@ -207,7 +207,7 @@ impl Errand {
         if let Some(left) = self.visits.last().filter(|it| it.home != home) {
             turn.counters.homes_left += 1;
             // A home that is paused then numbers nothing when it wakes.
-            if !is_save && !left.is_turned_down && left.life == turn.peers.life(left.home) {
+            if !is_save && left.life == turn.peers.life(left.home) {
                 (turn.peers).send(left.home, Item::Decline(left.tag, Outcome::Withdrawn));
             }
         }

@@ -186,7 +186,7 @@ fn a_deleted_key_does_not_come_back_from_a_hint_or_an_old_disk() {
     let (mut cluster, [a, b, c]) = nine(&key);
     cluster.crash(c);
     cluster.save(a, &key, put(None, "v"));
-    cluster.run_for(seconds(1));
+    cluster.run_for(seconds(2));
     let fallback = *cluster
         .holders(&key)
         .iter()

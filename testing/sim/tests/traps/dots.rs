@@ -1,7 +1,7 @@
 //! No dot is issued twice: if one were, two adds would merge into one.
 
 use cartwheel_checker::Write;
-use cartwheel_sim::{Cluster, Kind, Shape, add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Shape, add, cart, millis, seconds};
 
 use crate::{cart_bound_for, neighbours, nine, three};
 
@@ -22,10 +22,12 @@ fn an_issuer_on_an_old_disk_does_not_repeat_its_dots() {
 fn an_issuer_remembers_dots_that_its_row_does_not_show() {
     let key = cart("k");
     let (mut cluster, [a, ..]) = nine(&key);
-    cluster.hold(move |item| item.to == a && item.may_bring_write());
-    for coordinator in neighbours(&cluster, a) {
-        cluster.save(coordinator, &key, add("mug", 1));
+    cluster.hold(move |item| item.to == a && item.saves_at_home());
+    for entry in neighbours(&cluster, a) {
+        cluster.begin(entry, &key, add("mug", 1));
+        cluster.run_for(millis(10));
     }
+    assert_eq!(cluster.held().len(), 2);
     assert!(cluster.stored(a, &key).is_empty());
     cluster.finish();
     assert_eq!(cluster.shows(a, &key), "2 mug");
@@ -72,26 +74,26 @@ fn nor_does_an_owner_that_has() {
     assert_eq!(cluster.shows(a, &key), "2 mug");
 }
 
-/// It keeps its chain, so it would use its usual actor.
+/// It keeps its series, so it would use its usual actor.
 #[test]
 fn nor_does_one_that_can_reach_only_its_witness() {
-    let key = cart_bound_for(&three().0, &["a2"]);
-    let (mut cluster, [a, ..]) = three();
-    // Otherwise the neighbour that joins would become its witness.
-    let joiner = cluster.hosts().count();
-    cluster.hold(move |item| item.from == a && item.to == joiner && item.is(Kind::Channel));
+    let key = cart_bound_for(&nine(&cart("k")).0, &["a4"]);
+    let (mut cluster, [a, ..]) = nine(&key);
+    let [second, third] = neighbours(&cluster, a);
     cluster.save(a, &key, add("mug", 1));
     cluster.join(0);
-    cluster.run_for(seconds(10));
+    cluster.settle();
     assert!(cluster.stored(a, &key).is_empty());
 
-    cluster.hold(move |item| item.from == a && !item.asks_witness());
+    cluster.isolate(&[a, second, third]);
+    cluster.hold_if_any(move |item| item.from == a && item.asks_for_dots());
     let write = Write {
         w: 1,
         ..add("mug", 1)
     };
     cluster.save(a, &key, write);
-    assert_eq!(cluster.counters().get("single_use_actors"), 0);
+    let counters = cluster.node(a).unwrap().counters();
+    assert_eq!((counters.series_begun, counters.witness_steps), (1, 2));
     cluster.finish();
     assert_eq!(cluster.shows(a, &key), "2 mug");
 }
@@ -107,48 +109,42 @@ fn flood_an_issuer(neighbour: usize) {
     let (mut cluster, [a, ..]) = nine(&key);
     let beside = neighbours(&cluster, a);
     let (coordinator, flooder) = (beside[neighbour], beside[1 - neighbour]);
-    cluster.hold(move |item| item.to == flooder || item.to == a && item.may_bring_write());
-    cluster.save(coordinator, &key, add("mug", 1));
+    cluster.hold(move |item| (item.to == flooder && item.grants_dots()) || item.saves_at_home());
+    cluster.begin(coordinator, &key, add("mug", 1));
+    cluster.run_for(millis(5));
 
     for number in 0..17_000 {
         cluster.begin(flooder, &cart(&format!("{{tag}}{number}")), add("pen", 1));
     }
+    cluster.run_for(millis(40));
     cluster.crash(flooder);
-    cluster.run_for(millis(5));
+    assert_eq!(cluster.node(a).unwrap().counters().allocations, 17_001);
     assert!(cluster.node(a).unwrap().status().outstanding_keys < 1000);
 
-    cluster.save(coordinator, &key, add("mug", 1));
+    cluster.begin(coordinator, &key, add("mug", 1));
+    cluster.run_for(millis(500));
     cluster.finish();
     assert_eq!(cluster.shows(a, &key), "2 mug");
 }
 
 #[test]
-fn a_return_that_arrives_twice_is_honoured_once() {
+fn dots_that_are_declined_go_to_no_other_write() {
     let key = cart("k");
     let (mut cluster, [a, ..]) = nine(&key);
     let [impatient, other] = neighbours(&cluster, a);
     cluster.hold(move |item| (item.from == a && item.grants_dots()) || item.returns_dots());
     cluster.save(impatient, &key, add("mug", 1));
-    let (mut cancellations, late): (Vec<_>, _) = cluster
-        .take_held()
-        .into_iter()
-        .partition(|it| it.returns_dots());
-    cluster.hold_if_any(|item| item.returns_dots());
-    late.into_iter().for_each(|item| cluster.deliver(item));
-
-    let given_back = cancellations.remove(0);
+    cluster.run_for(millis(5));
+    let held = cluster.take_held();
     for _ in 0..2 {
-        cluster.deliver(given_back.clone());
+        held.iter().for_each(|item| cluster.deliver(item.clone()));
+        cluster.release();
         cluster.save(other, &key, add("mug", 1));
     }
     cluster.finish();
     assert_eq!(cluster.shows(a, &key), "3 mug");
-    assert_eq!(cluster.counters().get("allocations_returned"), 1);
-    assert_eq!(
-        cluster.stored(a, &key).gaps(),
-        0,
-        "the returned dot was used"
-    );
+    assert_eq!(cluster.counters().get("allocations_voided"), 1);
+    assert_eq!(cluster.stored(a, &key).gaps(), 0);
 }
 
 #[test]

@@ -333,7 +333,7 @@ fn a_write_is_not_refused_for_others_that_were_promised_room_and_never_came() {
     let owner = cluster.owners(&key)[0];
     let beside_it = |host: &Host| cluster.dc(*host) == cluster.dc(owner);
     let stranger = cluster.strangers(&key).into_iter().find(beside_it).unwrap();
-    cluster.hold(move |item| item.carries_write() && item.from == stranger);
+    cluster.hold(move |item| item.saves_at_home() && item.from == stranger);
     for number in 0..2 {
         cluster.begin(stranger, &key, large_add(number));
         cluster.run_for(millis(20));
@@ -431,7 +431,7 @@ fn a_hot_cart_takes_ordinary_adds_while_large_writes_are_promised_room_and_lost(
         .hosts()
         .partition(|host| cluster.dc(*host) != 0 || cluster.owners(&key).contains(host));
     let senders = lost.clone();
-    cluster.hold(move |item| item.carries_write() && senders.contains(&item.from));
+    cluster.hold(move |item| item.saves_at_home() && senders.contains(&item.from));
     for host in lost {
         cluster.begin(host, &key, large_add(0));
         cluster.run_for(millis(20));

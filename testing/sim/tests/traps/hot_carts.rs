@@ -9,7 +9,7 @@ use cartwheel_checker::{Change, Write};
 use cartwheel_protocol::Traffic;
 use cartwheel_ring::Key;
 use cartwheel_sim::{
-    Cluster, Cpu, Host, Meaning, Shape, SlowLink, add, cart, millis, remove, seconds, set,
+    Cluster, Cpu, Host, Kind, Meaning, Shape, SlowLink, add, cart, millis, remove, seconds, set,
 };
 
 use crate::{neighbours, nine, three};
@@ -128,20 +128,17 @@ fn twins_that_come_together_are_merged_together() {
 
 #[test]
 fn a_copy_that_gets_half_the_writes_asks_for_the_whole_row() {
-    let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
+    let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+    cluster.hold(move |item| item.to == c && item.carries_write());
     let mut most = 0;
     for number in 0..300 {
-        // It is not sent again, either.
-        cluster.hold(move |item| item.to == c && item.carries_write());
-        cluster.save(a, &key, add("mug", 1));
-        let first = cluster
-            .take_held()
-            .into_iter()
-            .rfind(|item| item.traffic == Traffic::Request);
-        first
-            .filter(|_| number % 2 == 0)
-            .into_iter()
-            .for_each(|item| cluster.deliver(item));
+        for home in [a, b] {
+            cluster.begin(home, &key, add("mug", 1));
+        }
+        cluster.run_for(millis(25));
+        for item in cluster.take_held().into_iter().filter(|_| number % 2 == 0) {
+            cluster.deliver(item);
+        }
         most = most.max(cluster.stored(c, &key).run_count());
     }
     cluster.run_for(seconds(1));
@@ -154,7 +151,7 @@ fn a_copy_that_gets_half_the_writes_asks_for_the_whole_row() {
 
 /// Lines that are only ever added to, so that nothing but the bound keeps their runs together.
 const BUSY_LINES: usize = 10;
-/// An issuer's window of unconfirmed grants, and as many again for grants that have outlived their second in it.
+/// For the writes that have their dots, and have yet to come.
 const GAPS_PER_ACTOR: usize = 2 * 64;
 
 /// A cart that takes a thousand writes a second through every node of a cluster.
@@ -163,6 +160,7 @@ struct HotCart {
     key: Key,
     owners: Vec<Host>,
     writes: usize,
+    is_keyed: bool,
 }
 
 impl HotCart {
@@ -179,6 +177,7 @@ impl HotCart {
             cluster,
             key,
             writes: 0,
+            is_keyed: false,
         };
         hot.write_for(1000);
         hot
@@ -194,7 +193,10 @@ impl HotCart {
                 self.cluster.begin(
                     coordinator,
                     &self.key,
-                    add(&item, 1 + self.writes as u64 % 2),
+                    Write {
+                        idempotency_key: self.is_keyed.then_some(self.writes as u64),
+                        ..add(&item, 1 + self.writes as u64 % 2)
+                    },
                 );
             }
             self.cluster.run_for(millis(1));
@@ -291,36 +293,70 @@ fn coordinators_that_are_cut_off_together_share_an_issuer() {
 }
 
 #[test]
-fn a_cancellation_that_is_lost_is_repeated_until_its_dots_are_back() {
+fn dots_that_are_declined_during_a_cut_are_buried_after_it() {
     let key = cart("k");
     let (mut cluster, [a, ..]) = nine(&key);
     let [impatient, _] = neighbours(&cluster, a);
-    cluster.hold(move |item| (item.from == a && item.grants_dots()) || item.returns_dots());
-    cluster.save(impatient, &key, add("mug", 1));
+    cluster.hold(move |item| item.from == a && item.grants_dots());
+    let write = cluster.begin(impatient, &key, add("mug", 1));
+    assert!(cluster.run_until(millis(10), |cluster| !cluster.held().is_empty()));
+    cluster.cut(&[impatient], &[a]);
+    cluster.wait(write);
     cluster.run_for(seconds(5));
-    cluster.take_held();
-    cluster.release();
+    assert_eq!(cluster.counters().get("allocations_voided"), 0);
+    cluster.mend_all();
     cluster.run_for(seconds(5));
-    assert_eq!(cluster.counters().get("allocations_returned"), 1);
+    assert_eq!(cluster.counters().get("allocations_voided"), 1);
     cluster.finish();
 }
 
 #[test]
-fn an_issuer_grants_a_window_of_dots_and_holds_back_further_requests() {
+fn a_home_that_is_not_heard_numbers_one_write_and_holds_back_the_rest() {
     let mut hot = HotCart::in_cluster_of(40);
-    let (issuer, granted) = (hot.owners[0], hot.cluster.counters().get("allocations"));
-    let coordinators = Vec::from_iter(
+    let home = hot.owners[0];
+    let entries = Vec::from_iter(
         hot.cluster
             .hosts()
             .filter(|host| !hot.owners.contains(host) && hot.cluster.dc(*host) == 0),
     );
     hot.cluster.run_for(millis(100));
-    hot.cluster.hold(move |item| item.from == issuer);
-    for &coordinator in coordinators.iter().cycle().take(3 * coordinators.len()) {
-        hot.cluster.begin(coordinator, &hot.key, add("item0", 1));
+    hot.cluster.hold(move |item| item.from == home);
+    for &entry in entries.iter().cycle().take(3 * entries.len()) {
+        hot.cluster.begin(entry, &hot.key, add("item0", 1));
     }
     hot.cluster.run_for(millis(5));
-    assert!((64..70).contains(&(hot.cluster.counters().get("allocations") - granted)));
+    assert_eq!(hot.cluster.node(home).unwrap().status().open_offers, 1);
+}
+
+/// Every unused dot splits a run for as long as its line stays, and that of a keyed write does so for good.
+#[test]
+fn a_hot_cart_stays_small_while_its_home_or_its_witness_keeps_stalling() {
+    for (is_keyed, is_cut) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut hot = HotCart::in_cluster_of(3);
+        hot.is_keyed = is_keyed;
+        let [second, third] = neighbours(&hot.cluster, hot.owners[0]);
+        for round in 0..24 {
+            let host = [hot.owners[0], second, third][round % 3];
+            match is_cut {
+                true => _ = hot.cluster.isolate(&[host]),
+                false => hot.cluster.pause(host),
+            }
+            hot.write_for([70, 120, 250, 600][round % 4]);
+            hot.cluster.heal();
+            hot.write_for(300);
+        }
+        hot.cluster.run_for(seconds(20));
+        let (row, case) = (hot.row(), format!("keyed: {is_keyed}, cut: {is_cut}"));
+        let (bytes, actors) = (row.encode().len(), row.actor_count());
+        println!(
+            "{case}: {bytes} bytes, {actors} actors, {} gaps",
+            row.gaps()
+        );
+        assert!(
+            actors <= 9 && bytes < 1024,
+            "{case}: {bytes} bytes, from {actors} actors"
+        );
+    }
 }
 
 /// Each read of a cart asks every fallback that holds one of its degraded writes, and each of those sends a row.
@@ -565,9 +601,7 @@ fn a_write_to_a_hot_cart_gets_its_dots_although_every_datagram_that_asks_for_the
     let mut hot = HotCart::in_cluster_of(10);
     let writer = (hot.cluster.hosts().find(|it| !hot.owners.contains(it))).unwrap();
     hot.cluster.hold(move |item| {
-        item.from == writer
-            && item.traffic != cartwheel_protocol::Traffic::Ordered
-            && item.asks_for_dots()
+        item.from == writer && item.traffic != Traffic::Ordered && item.is(Kind::Channel)
     });
     let write = hot.cluster.begin(writer, &hot.key, add("item0", 1));
     hot.cluster.run_for(seconds(1));

@@ -20,6 +20,7 @@ fn a_first_attempt_that_hides_on_its_crashed_coordinator_is_not_doubled() {
     cluster.begin(a, &key, add_once("mug"));
     assert!(cluster.run_until(seconds(1), |cluster| cluster.holders(&key) == [a]));
     cluster.crash(a);
+    cluster.run_for(millis(20));
     cluster.take_held();
     cluster.release();
 

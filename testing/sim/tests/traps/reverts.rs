@@ -181,6 +181,7 @@ fn a_revert_whose_only_witness_has_restarted_loses_no_write() {
 }
 
 /// The pause has already cost the node its actors, so the writes that it has begun since have dots of their own.
+/// The write is on three nodes, of which one has just stopped voting.
 #[test]
 fn a_late_witness_to_a_revert_undoes_no_write_that_is_under_way() {
     let key = cart("k");
@@ -202,7 +203,7 @@ fn a_late_witness_to_a_revert_undoes_no_write_that_is_under_way() {
             cluster.says(write).as_str(),
             cluster.counters().get("reverts")
         ),
-        ("saved", 1)
+        ("saved (degraded)", 1)
     );
     cluster.finish();
     assert_eq!(cluster.shows(A, &key), "1 mug, 5 pen");
@@ -350,7 +351,7 @@ fn a_write_that_is_under_way_in_a_snapshot_is_not_made_again() {
     let [coordinator, _] = crate::neighbours(&cluster, owner);
     let at_snapshot = || {
         let (mut cluster, _) = crate::nine(&key);
-        cluster.hold(|item| item.asks_for_dots());
+        cluster.hold(move |item| item.from == coordinator && item.is(Kind::Channel));
         cluster.begin(coordinator, &key, add("mug", 1));
         assert!(cluster.run_until(millis(5), |cluster| {
             cluster.can_snapshot_machine(coordinator)
@@ -584,13 +585,8 @@ fn a_write_from_the_lost_past_may_arrive_after_an_unseen_revert() {
     let mut cluster = at_snapshot(&key);
     cluster.run_for(seconds(3));
     cluster.hold(|item| item.from == A && item.carries_write());
-    // With another fsync under way, the mug does not reach even A's own disk.
-    cluster.begin(A, &cart("other"), add("hat", 1));
-    // Each write first takes a round trip to the witness.
-    assert!(cluster.run_until(millis(14), |cluster| cluster.held().len() == 2));
-    cluster.take_held();
     cluster.begin(A, &key, add("mug", 1));
-    assert!(cluster.run_until(millis(14), |cluster| cluster.held().len() == 2));
+    assert!(cluster.run_until(millis(25), |cluster| cluster.held().len() == 2));
     let from_lost_past = cluster.take_held();
     cluster.revert(A, at_snapshot(&key), Revert::ClockGoesBack);
     cluster.begin(A, &key, add("tv", 1));

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cartwheel_checker::{Read, Request, Write};
+use cartwheel_checker::{Change, OperationId, Read, Request, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{
     Cluster, Host, Item, Meaning, Revert, Shape, SlowLink, add, cart, millis, remove, seconds,
@@ -15,6 +15,9 @@ use crate::{cart_bound_for, neighbours};
 const A: Host = 0;
 const B: Host = 1;
 const C: Host = 2;
+
+/// By then a member that has just stopped answering is silent, and what waited for it has gone on.
+const SILENCE: Duration = millis(1800);
 
 pub fn on_every_owner(item: &str) -> Write {
     Write {
@@ -289,85 +292,113 @@ fn a_reverted_node_with_nobody_in_reach_saves_a_write_and_ends_none() {
         ..add("tv", 1)
     };
     assert!(answer_to(&mut cluster, A, &key, tv).starts_with("saved"));
-    assert!(cluster.now() - began < millis(500));
+    assert!(cluster.now() - began < SILENCE);
     assert_nothing_is_lost(&mut cluster, &key, "saved");
 }
 
-/// The write's dots have been granted, and the reply is on its way. In the lost past the coordinator used them, and the
-/// issuer never heard of that. After the revert the reply does not come, so the coordinator would give them back.
+/// The write has been offered dots, and the offer is on its way. In the lost past the entry took it, and the home never heard
+/// of that. After the revert the offer does not come, so the entry asks another home, and then dies.
 #[test]
 fn a_coordinator_that_is_reverted_in_mid_write_gives_back_no_dots_that_it_had_used() {
-    // In some of these the issuer is the coordinator's witness, and is told more.
     for number in 0..8 {
-        revert_in_mid_write(cart(&(number / 2).to_string()), number % 2);
+        let key = cart(&(number / 2).to_string());
+        let (mut cluster, entry) = revert_in_mid_write(&key, number % 2, &add("mug", 1));
+        let has_other_dots = |it: &Cluster| it.held().iter().any(|it| it.saves_at_home());
+        assert!(cluster.run_until(millis(400), has_other_dots));
+        cluster.crash(entry);
+        cluster.take_held();
+        cluster.release();
+        cluster.save(cluster.owners(&key)[0], &key, add("mug", 1));
+        assert_eq!(in_the_end(&mut cluster, &key), "2 mug, 1 pen");
     }
 }
 
-fn revert_in_mid_write(key: Key, neighbour: usize) {
-    let at_snapshot = || {
-        let mut cluster = at_snapshot(&key, 3);
-        let issuer = cluster.owners(&key)[0];
-        let coordinator = neighbours(&cluster, issuer)[neighbour];
-        cluster.hold(|item| item.grants_dots());
-        let write = cluster.begin(coordinator, &key, add("mug", 1));
-        assert!(cluster.run_until(millis(5), |cluster| !cluster.held().is_empty()));
-        (cluster, write, coordinator)
+/// The same, but the write is saved again, on nodes that know nothing of the first time. The two are twins, and die together.
+#[test]
+fn a_keyed_write_that_is_saved_in_both_histories_of_its_entry_counts_once() {
+    let key = cart("k");
+    let write = Write {
+        w: 1,
+        idempotency_key: Some(1),
+        ..add("mug", 1)
     };
-    let (mut cluster, write, coordinator) = at_snapshot();
-    let [issuer, b, c] = cluster.owners(&key).try_into().unwrap();
-    let reply = cluster.take_held().remove(0);
-    cluster.hold(move |item| item.to == issuer && item.may_bring_write());
-    let cut = cluster.cut(&[coordinator], &[issuer]);
-    cluster.deliver(reply);
-    cluster.wait(write);
-    assert_eq!(cluster.says(write), "saved");
-    cluster.crash(coordinator);
+    let at_snapshot = || offered_dots(&key, 1, &write);
+    let (mut cluster, first, entry) = at_snapshot();
+    let [home, b, c] = cluster.owners(&key).try_into().unwrap();
+    let offer = cluster.take_held().remove(0);
+    cluster.isolate(&[entry, c]);
+    cluster.deliver(offer);
+    cluster.wait(first);
+    assert_eq!(cluster.says(first), "saved (degraded)");
+    cluster.crash(entry);
     cluster.run_for(millis(50));
-    cluster.mend(cut);
-    [b, c].into_iter().for_each(|host| cluster.restart(host));
+    cluster.mend_all();
+    cluster.isolate(&[c]);
+    let others = Vec::from_iter(cluster.hosts().filter(|it| ![entry, home, b].contains(it)));
+    cluster.cut(&others, &[entry]);
 
-    // The coordinator hears nothing that it does not need.
-    cluster.hold(move |item| {
-        let is_needed = item.witnesses_step() || item.grants_dots() && item.from != issuer;
-        item.to == issuer && item.may_bring_rows()
-            || item.to == coordinator && !is_needed
-            || item.from == coordinator && item.perhaps().carries_write()
-    });
-    cluster.run_for(millis(50));
-    cluster.revert(coordinator, at_snapshot().0, Revert::ClockGoesBack);
-    cluster.run_for(millis(300));
-    cluster.crash(coordinator);
-    cluster.take_held();
     cluster.release();
-    cluster.save(issuer, &key, add("mug", 1));
-    assert_eq!(in_the_end(&mut cluster, &key), "2 mug, 1 pen");
+    cluster.revert(entry, at_snapshot().0, Revert::ClockGoesBack);
+    let declines = cluster.count(move |item| item.to == home && item.returns_dots());
+    cluster.run_for(seconds(3));
+    assert_eq!(
+        declines.get(),
+        2,
+        "one as it left, and one when it was saved"
+    );
+    assert_eq!(in_the_end(&mut cluster, &key), "1 mug, 1 pen");
 }
 
-/// The issuer has dots that were given back. In the lost past a write took them. After the revert none does.
+/// One of the home's neighbours has begun the write, and the offer is held.
+fn offered_dots(key: &Key, neighbour: usize, write: &Write) -> (Cluster, OperationId, Host) {
+    let mut cluster = at_snapshot(key, 3);
+    let entry = neighbours(&cluster, cluster.owners(key)[0])[neighbour];
+    cluster.hold(|item| item.grants_dots());
+    let write = cluster.begin(entry, key, write.clone());
+    assert!(cluster.run_until(millis(5), |cluster| !cluster.held().is_empty()));
+    (cluster, write, entry)
+}
+
+fn revert_in_mid_write(key: &Key, neighbour: usize, write: &Write) -> (Cluster, Host) {
+    let (mut cluster, first, entry) = offered_dots(key, neighbour, write);
+    let [home, b, c] = cluster.owners(key).try_into().unwrap();
+    let offer = cluster.take_held().remove(0);
+    let others = Vec::from_iter(cluster.hosts().filter(|it| ![entry, b, c].contains(it)));
+    cluster.cut(&[entry], &others);
+    cluster.deliver(offer);
+    cluster.hold(move |item| item.to == home && item.may_bring_write());
+    cluster.wait(first);
+    assert_eq!(cluster.says(first), "saved");
+    cluster.crash(entry);
+    cluster.run_for(millis(50));
+    cluster.mend_all();
+    [b, c].into_iter().for_each(|host| cluster.restart(host));
+
+    cluster.hold(move |item| {
+        (item.to == home && item.perhaps().may_bring_rows()) || item.saves_at_home()
+    });
+    cluster.run_for(millis(50));
+    let (snapshot, ..) = offered_dots(key, neighbour, write);
+    cluster.revert(entry, snapshot, Revert::ClockGoesBack);
+    (cluster, entry)
+}
+
+/// The tv is first given the mug's dot, under a witness that does not answer. It is saved under another.
 #[test]
 fn a_reverted_issuer_declares_no_dots_dead_that_it_had_given_to_a_write() {
     let key = cart("k");
-    let at_snapshot = || {
-        let mut cluster = at_snapshot(&key, 3);
-        let issuer = cluster.owners(&key)[0];
-        let [coordinator, _] = neighbours(&cluster, issuer);
-        cluster.hold(move |item| item.from == issuer && item.grants_dots());
-        cluster.save(coordinator, &key, add("mug", 1));
-        cluster.take_held();
-        cluster.release();
-        cluster.run_for(millis(1100));
-        assert_eq!(cluster.counters().get("allocations_returned"), 1);
-        assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(issuer)));
-        (cluster, issuer)
-    };
-    let (mut cluster, issuer) = at_snapshot();
-    cluster.save(issuer, &key, on_every_owner("mug"));
-    cluster.isolate(&[issuer]);
+    let mut cluster = at_snapshot(&key, 1);
+    cluster.isolate(&[C]);
+    cluster.save(A, &key, add("mug", 1));
+    cluster.crash(A);
     cluster.run_for(millis(100));
-    cluster.revert(issuer, at_snapshot().0, Revert::ClockGoesBack);
-    cluster.begin(issuer, &key, add("tv", 1));
+    cluster.mend_all();
+    cluster.isolate(&[B]);
+    cluster.revert(A, at_snapshot(&key, 1), Revert::ClockGoesBack);
+    cluster.save(A, &key, add("tv", 1));
     cluster.run_for(millis(100));
-    assert!(in_the_end(&mut cluster, &key).contains("2 mug"));
+    assert_eq!(cluster.counters().get("writes_numbered_again"), 1);
+    assert_eq!(in_the_end(&mut cluster, &key), "1 mug, 1 pen, 1 tv");
 }
 
 #[test]
@@ -392,13 +423,13 @@ fn a_witness_that_falls_silent_again_and_again_costs_one_actor_and_little_time()
 #[test]
 fn the_writes_that_wait_share_one_step() {
     let mut cluster = at_snapshot(&cart("k"), 1);
-    let before = cluster.counters().get("chain_steps");
+    let before = cluster.counters().get("witness_steps");
     for number in 0..100 {
         cluster.begin(A, &cart(&number.to_string()), add("mug", 1));
     }
     cluster.run_for(millis(100));
     assert_eq!(cluster.counters().get("writes"), 101);
-    assert_eq!(cluster.counters().get("chain_steps") - before, 2);
+    assert_eq!(cluster.counters().get("witness_steps") - before, 2);
 }
 
 /// Saves a mug, and then puts back the cart's first owner and every other machine of its data center, among them its
@@ -415,14 +446,17 @@ fn revert_a_data_center(key: &Key, revert: Revert, meanwhile: impl Fn(&mut Clust
     cluster
 }
 
+/// The home's own copy has the write by then, so the others meet it later, as a collision.
 #[test]
 fn owners_refuse_the_dots_of_a_node_that_is_reverted_together_with_its_witness() {
     let key = cart("k");
     let mut cluster = revert_a_data_center(&key, Revert::ClockGoesBack, |_| {});
-    let owner = cluster.owners(&key)[0];
-    let tv = answer_to(&mut cluster, owner, &key, add("tv", 1));
-    assert_nothing_is_lost(&mut cluster, &key, &tv);
+    let owners = cluster.owners(&key);
+    let tv = answer_to(&mut cluster, owners[0], &key, add("tv", 1));
+    assert_eq!(tv, "refused");
+    cluster.run_for(millis(10));
     assert_no_dot_was_used_twice(&cluster);
+    assert_nothing_is_lost(&mut cluster, &key, &tv);
 }
 
 #[test]
@@ -478,6 +512,26 @@ fn a_node_that_is_reverted_together_with_its_witness_ends_no_saved_write() {
         assert_eq!(in_the_end(&mut cluster, &key), all, "a saved write is lost");
         assert!(cluster.counters().get("dot_collisions") > 0);
     }
+}
+
+/// It asks for no quantity. That would be a read, which waits for any member that may be a holder.
+fn add_two_items() -> Write {
+    Write {
+        changes: vec![Change::Add("mug".into(), 1), Change::Add("pen".into(), 1)],
+        ..add("", 1)
+    }
+}
+
+/// `A` has just woken.
+fn assert_saves_promptly(cluster: &mut Cluster, with_quantity_within: Duration) {
+    let began = cluster.now();
+    let with_quantity = cluster.begin(A, &cart("another"), add("mug", 1));
+    cluster.save(A, &cart("other"), add_two_items());
+    assert!(cluster.now() - began < millis(700));
+    cluster.wait(with_quantity);
+    assert!(cluster.says(with_quantity).starts_with("saved"));
+    let took = cluster.now() - began;
+    assert!(took < with_quantity_within, "{took:?}");
 }
 
 fn add_alone(item: &str) -> Write {
@@ -781,9 +835,7 @@ fn a_reverted_node_that_waits_for_a_slow_witness_gives_no_vote_and_saves_writes(
         };
         cluster.slow_links_of(&[B], link);
     });
-    let began = cluster.now();
-    cluster.save(A, &cart("other"), add("mug", 1));
-    assert!(cluster.now() - began < millis(700));
+    assert_saves_promptly(&mut cluster, seconds(2));
     let shown = read_strictly(&mut cluster, C, &key, 2);
     assert_ne!(shown, "1 pen", "a strict read showed a removed item");
 }
@@ -810,14 +862,14 @@ fn a_member_that_dies_during_a_long_pause_delays_no_write() {
     cluster.crash(B);
     cluster.run_for(seconds(5));
     cluster.resume(A);
-    let began = cluster.now();
-    cluster.save(A, &cart("other"), add("mug", 1));
-    assert!(cluster.now() - began < millis(700));
+    assert_saves_promptly(&mut cluster, seconds(2));
 }
 
-/// The other two owners answer while the sleeper waits, and then while it catches up.
+/// The other two owners answer while the sleeper waits, and then while it catches up. Only its own first reads wait, until the member
+/// is silent, since that may have become a holder.
 #[test]
-fn a_member_that_shares_no_partition_and_dies_during_a_long_pause_delays_no_read() {
+fn a_member_that_shares_no_partition_and_dies_during_a_long_pause_delays_only_the_sleepers_first_reads()
+ {
     let key = cart("k");
     let mut cluster = at_snapshot(&key, 3);
     let owners = cluster.owners(&key);
@@ -825,6 +877,20 @@ fn a_member_that_shares_no_partition_and_dies_during_a_long_pause_delays_no_read
     cluster.crash(neighbours(&cluster, owners[0])[0]);
     cluster.run_for(seconds(5));
     cluster.resume(owners[0]);
+    let strictly = Read {
+        r: 2,
+        strict: true,
+        ..Read::default()
+    };
+    let own = cluster.submit(owners[0], &key, Request::Read(strictly));
+    let woke = cluster.now();
+    for &host in &owners[1..] {
+        assert_eq!(read_strictly(&mut cluster, host, &key, 2), "1 pen");
+    }
+    assert!(cluster.now() - woke < millis(700));
+    cluster.wait(own);
+    assert_eq!(cluster.says(own), "1 pen");
+    assert!(cluster.now() - woke < SILENCE);
     for &host in owners.iter().cycle().take(60) {
         let began = cluster.now();
         assert_eq!(read_strictly(&mut cluster, host, &key, 2), "1 pen");
