@@ -27,7 +27,7 @@ use cartwheel_ring::{Key, NodeId};
 
 pub(crate) use self::errand::Errand;
 use self::holdings::Holdings;
-use self::home::{Numbering, Saving};
+use self::home::{Batches, Numbering, Saving};
 pub(crate) use self::items::*;
 pub(crate) use self::peers::{Duty, Life, Peers, Standing, Waiter};
 pub(crate) use self::poll::{Outlook, Poll};
@@ -40,6 +40,7 @@ use crate::message::Id;
 #[derive(Default)]
 pub(crate) struct Serve {
     numbering: Numbering,
+    batches: Batches,
     saving: Saving,
     replica: Replica,
     holdings: Holdings,
@@ -61,7 +62,9 @@ impl Serve {
         self.follow_disk(turn);
         match item {
             Item::Request(tag, Request::Number(ask)) => self.numbering.ask(turn, from, tag, ask),
-            Item::Request(tag, Request::Save(save)) => self.saving.begin(turn, from, tag, save),
+            Item::Request(tag, Request::Save(save)) => {
+                (self.batches).add(turn, &mut self.saving, (from, tag), save)
+            }
             Item::Request(tag, Request::Roll) => turn.peers.reply(from, tag, Reply::Present),
             Item::Request(tag, Request::Replica(request)) => {
                 (self.replica).receive(turn, &mut self.holdings, from, tag, request)
@@ -71,12 +74,19 @@ impl Serve {
                 match reply {
                     Reply::Copy(news) => self.saving.hear(turn, from, tag, news),
                     Reply::Present | Reply::Synced => {}
-                    reply => return Some((tag, reply)),
+                    reply => {
+                        let Some(saved) = self.batches.pass_on(turn, (from, tag), &reply) else {
+                            return Some((tag, reply));
+                        };
+                        for (entry, tag) in saved {
+                            (self.numbering).close(turn, entry, tag, Outcome::SavedWithOffer);
+                        }
+                    }
                 }
             }
             Item::Decline(tag, outcome) => {
                 self.numbering.close(turn, from, tag, outcome);
-                self.saving.call_off(turn, from, tag);
+                self.batches.call_off(turn, &mut self.saving, (from, tag));
             }
             Item::Alarm(concern) => turn.peers.probe_members(concern),
             Item::RecordsVerdict(verdict) => replica::take_verdict(turn, from, verdict),
@@ -99,6 +109,7 @@ impl Serve {
     /// Does once what all the events of a turn can share.
     pub fn end_turn(&mut self, turn: &mut Turn) {
         self.follow_disk(turn);
+        self.batches.end_turn(turn, &mut self.saving);
         self.numbering.end_turn(turn);
         self.holdings.announce(turn);
         turn.peers.sweep(turn.view.present());
@@ -133,7 +144,7 @@ impl Serve {
 
     /// Stops saving. The entries must be able to tell, by the end of their sessions.
     pub fn forget_writes(&mut self) {
-        self.saving = Saving::default();
+        (self.batches, self.saving) = Default::default();
     }
 
     /// The keys whose copies here have been found full of gaps.

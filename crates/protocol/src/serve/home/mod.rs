@@ -1,5 +1,6 @@
 //! What a node does as the home of a write: it offers dots, and saves the delta that the entry makes with them.
 
+mod batches;
 mod copies;
 mod grants;
 mod issuer;
@@ -9,5 +10,6 @@ mod records;
 mod saving;
 mod witnesses;
 
+pub(super) use self::batches::Batches;
 pub(super) use self::numbering::Numbering;
 pub(super) use self::saving::Saving;

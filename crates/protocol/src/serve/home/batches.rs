@@ -1,0 +1,145 @@
+//! The writes to one cart that reach its home in one turn are saved as one delta.
+//!
+//! Each delta costs every replica a walk over the whole row. The busier a home is, the longer its turns are, so a hot cart's cost
+//! for each write falls as its rate rises, through however many entries. Nothing waits to be batched.
+//!
+//! To [`Saving`], a batch is a write whose entry is this node. Its replies are passed on to the true entries.
+
+use cartwheel_causal::Row;
+use cartwheel_ring::{Key, Space};
+
+use super::Saving;
+use super::offers::Asker;
+use crate::Map;
+use crate::message::Id;
+use crate::serve::{Peers, Reply, Save, Tag, Turn};
+
+/// With this many in batches, further writes are saved singly, and so within the bounds of [`Saving`].
+const MAX_BATCHED: usize = 1 << 16;
+/// A batch has no more writes than this, so that it stays of ordinary size.
+const MAX_IN_BATCH: usize = 64;
+
+#[derive(Default)]
+pub(in crate::serve) struct Batches {
+    /// Those that have come in this turn.
+    arrived: Vec<(Asker, Box<Save>)>,
+    /// Those who wait for each batch.
+    waiting: Map<Tag, Vec<Asker>>,
+    batch_of: Map<Asker, Tag>,
+}
+
+impl Batches {
+    pub fn add(&mut self, turn: &mut Turn, saving: &mut Saving, asker: Asker, save: Box<Save>) {
+        let parcel = &save.delta.parcel;
+        let is_ordinary = parcel.key.space() == Space::Cart && Peers::is_small(parcel.bytes());
+        match is_ordinary && self.batch_of.len() + self.arrived.len() < MAX_BATCHED {
+            true => self.arrived.push((asker, save)),
+            false => saving.begin(turn, asker.0, asker.1, save),
+        }
+    }
+
+    pub fn end_turn(&mut self, turn: &mut Turn, saving: &mut Saving) {
+        let mut arrived = std::mem::take(&mut self.arrived);
+        arrived.sort_by(|(_, a), (_, b)| destination(a).cmp(&destination(b)));
+        let mut arrived = arrived.into_iter().peekable();
+        while let Some((asker, mut save)) = arrived.next() {
+            let is_alike = |(_, it): &(Asker, Box<Save>)| destination(it) == destination(&save);
+            let others = Vec::from_iter(
+                std::iter::from_fn(|| arrived.next_if(is_alike)).take(MAX_IN_BATCH - 1),
+            );
+            let first = (!others.is_empty()).then(|| row_of(turn, &save)).flatten();
+            let (mut rows, mut askers) = (Vec::from_iter(first), Vec::new());
+            for (asker, other) in others {
+                match row_of(turn, &other).filter(|_| !rows.is_empty()) {
+                    Some(row) => {
+                        rows.push(row);
+                        askers.push(asker);
+                        join(&mut save, *other);
+                    }
+                    None => saving.begin(turn, asker.0, asker.1, other),
+                }
+            }
+            if askers.is_empty() {
+                saving.begin(turn, asker.0, asker.1, save);
+                continue;
+            }
+            turn.counters.shared_writes += askers.len() as u64;
+            askers.insert(0, asker);
+            save.delta.parcel.row = Row::merge_all(&mut rows).encode().into();
+            save.reported.sort_unstable();
+            save.reported.dedup();
+            let tag = Tag {
+                id: Id(turn.entropy.u64(..)),
+                round: 0,
+            };
+            self.batch_of.extend(askers.iter().map(|it| (*it, tag)));
+            self.waiting.insert(tag, askers);
+            saving.begin(turn, turn.me, tag, save);
+        }
+    }
+
+    /// Passes on a reply, if it is this node's own and for a batch. Gives those whose writes it says are saved.
+    pub fn pass_on(
+        &mut self,
+        turn: &mut Turn,
+        (from, batch): Asker,
+        reply: &Reply,
+    ) -> Option<Vec<Asker>> {
+        for &(entry, tag) in self.waiting.get(&batch).filter(|_| from == turn.me)? {
+            turn.peers.reply(entry, tag, reply.clone());
+        }
+        if let Reply::Stranded { .. } = reply {
+            return Some(Vec::new());
+        }
+        let mut askers = self.waiting.remove(&batch)?;
+        askers.retain(|it| self.batch_of.remove(it).is_some() && matches!(reply, Reply::Done(_)));
+        Some(askers)
+    }
+
+    /// An entry no longer waits for its write. A batch is given up once none does.
+    pub fn call_off(&mut self, turn: &mut Turn, saving: &mut Saving, asker: Asker) {
+        saving.call_off(turn, asker.0, asker.1);
+        if let Some(batch) = self.batch_of.remove(&asker)
+            && let Some(askers) = self.waiting.get_mut(&batch)
+        {
+            askers.retain(|it| *it != asker);
+            if askers.is_empty() {
+                self.waiting.remove(&batch);
+                saving.call_off(turn, turn.me, batch);
+            }
+        }
+    }
+}
+
+/// What writes must have in common to share a delta.
+fn destination(save: &Save) -> (&Key, usize) {
+    (&save.delta.parcel.key, save.w)
+}
+
+/// `None` for a delta that a replica would turn down, and with it the whole batch.
+fn row_of(turn: &Turn, Save { delta, .. }: &Save) -> Option<Row> {
+    let (parcel, key) = (&delta.parcel, &delta.parcel.key);
+    let all_records = [&delta.records, &parcel.records, &parcel.recent];
+    (parcel.open()).filter(|_| all_records.iter().all(|it| turn.are_records_of(key, it)))
+}
+
+/// Adds all of `other` but its row.
+fn join(
+    batch: &mut Save,
+    Save {
+        delta,
+        w: _,
+        reported,
+        waited,
+    }: Save,
+) {
+    batch.reported.extend(reported);
+    batch.waited = batch.waited.max(waited);
+    let joint = &mut batch.delta;
+    joint.records.extend(delta.records);
+    joint.parcel.records.extend(delta.parcel.records);
+    joint.parcel.recent.extend(delta.parcel.recent);
+    if !delta.issuers_dead.is_empty() {
+        joint.issuers_dead = joint.issuers_dead.merge(&delta.issuers_dead);
+    }
+}
