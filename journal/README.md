@@ -81,6 +81,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ## Clients and operators
 
+- [Jobs](jobs.md): a connection's waiting commands for one key share a read and a write, and are worked out in a pure crate.
+- [A full memory of own writes](own-writes-when-full.md): old writes become notes of their dots, and no connection is closed.
 - [Redis pipelines](redis-pipelines.md): commands run concurrently and stay in order for each key, and a queue beat futures by about a fifth.
 - [Stock Redis clients](stock-clients.md): pinging before giving out the cluster's map cut failover to about a second.
 - [Errors, statuses and commands keep the meanings that clients give them](words-that-clients-know.md): stock clients act on them unasked.

@@ -1,6 +1,6 @@
 # One Redis connection can lose its own order
 
-*2027-01-05. Status: fixed.*
+*2027-01-05. Status: fixed. [Notes of dots](own-writes-when-full.md) have replaced the filters and the closing.*
 
 ## How it showed
 

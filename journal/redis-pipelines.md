@@ -1,6 +1,6 @@
 # Running a Redis pipeline
 
-*2027-01-04. Status: current, except for `MULTI`, which [became a real transaction](transactions.md).*
+*2027-01-04. Status: current, except for `MULTI`, which [became a real transaction](transactions.md), and for commands that wait, which are now [gathered into jobs](jobs.md).*
 
 **Decision.** The commands on one connection run concurrently and are answered in order. On any one key, consecutive
 reads overlap, and so do consecutive adds, while any other command waits for those before it. A simple command takes

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 pub use cartwheel_causal::whole_number as integer;
 use cartwheel_causal::{BadSignature, Change, Dot, Field, PageCursor, Row, Span};
+pub use cartwheel_commands::MAX_CHANGES;
 use cartwheel_protocol::{Edit, Write};
 use cartwheel_ring::{Key, WrongKeyLength};
 use cartwheel_runtime::ContextKeys;
@@ -11,7 +12,6 @@ use crate::fields;
 
 pub const MAX_ITEM_BYTES: usize = 1024;
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
-pub const MAX_CHANGES: usize = 1000;
 pub const MAX_QUANTITY: u32 = 1_000_000;
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
 const DOT_DIGITS: usize = 32;

@@ -6,7 +6,6 @@
 
 mod auth;
 mod check;
-mod fields;
 pub mod fuzz;
 pub mod http;
 mod lifetime;
@@ -21,6 +20,8 @@ mod redis;
 mod store;
 mod tls_stream;
 mod tls_thread;
+
+use cartwheel_commands::fields;
 
 pub use auth::{Role, add_token};
 pub use limits::{Meters, PoolReading, Reading};

@@ -3,48 +3,43 @@
 //! A read can miss a saved write, if either of the two was degraded. So a connection remembers the deltas that it has
 //! saved, and merges them into whatever it reads. That needs no other node, so it holds when every copy is out of reach.
 //!
-//! The memory is bounded, and each step of giving up detail leaves a way to tell that a read may lack a write:
+//! The memory is bounded, and gives up detail in steps. The oldest keys go first, and those with degraded writes last.
 //!
-//! | What is kept of a key | A read is trusted |
+//! | What is kept of a key | A read that lacks one of its writes |
 //! |---|---|
-//! | Its deltas | Always |
-//! | Only their dots, because the deltas are large | If it has those dots |
-//! | Two bits in a filter | If the writes were not degraded, and it is not either, or has the vote of an owner that confirmed them |
+//! | Its deltas | Is given that write |
+//! | Only their dots, because the deltas are large, or are old and have become [`notes`] | Is degraded, and no write is built on it |
+//! | Nothing | Is as for another client's write: it lacks one only if every copy is out of reach |
 //!
-//! Writes that every owner has confirmed are forgotten first. Any owner's vote will do for those, however many there have been.
+//! So a command fails only while a write is truly missing, and the connection is as good afterwards as before.
 //!
 //! On a cart that others write too, a connection's dots are scattered among theirs, so each write adds a run. A row of many runs is
 //! *shelved*, so that later writes need not walk it. Nothing is lost by that: the shelf is taken down whenever anything is degraded.
-//!
-//! No write is built on a read that is not trusted. A filter never clears, so a connection that one has failed is
-//! closed between two commands. Its client makes a new one, which has no past.
+
+mod notes;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use cartwheel_causal::{Change, Row};
-use cartwheel_protocol::{self as node, Evidence, Found, Laggards, Read, Refusal, Reply, Saved};
-use cartwheel_ring::{Key, NodeId, Space};
+use cartwheel_protocol::{self as node, Evidence, Found, Read, Refusal, Reply, Saved};
+use cartwheel_ring::{Key, Space};
 use cartwheel_runtime::{Stopped, clock};
-use foldhash::{HashMap, HashSet};
-use smallvec::SmallVec;
+use foldhash::HashMap;
 
+use self::notes::{Among, Notes};
 use crate::limits::{Limits, Rejection, SMALL_ROW_BYTES};
 use crate::store::Failure;
 
-/// What one connection may remember: the writes to some two thousand ordinary keys.
+/// What one connection may remember: the deltas of some 700 ordinary keys, and the dots of 15,000 more.
 const MOST_BYTES: usize = 1 << 20;
 /// And while all connections together have more than their budget.
 const LEAST_BYTES: usize = 8 << 10;
 /// What a key takes beside its name and the parts of its row, counting the room that a table keeps free.
 const KEY_BYTES: usize = 2 * size_of::<(Key, Remembered)>();
 const RUN_BYTES: usize = 32;
-const LAGGARDS_BYTES: usize = 64;
-/// Of more writes to one key that an owner has yet to confirm, it is taken to have missed the oldest.
-const MOST_UNCONFIRMED: usize = 16;
 /// A row with more is shelved.
 const MOST_RECENT_RUNS: usize = 64;
-const FILTER_WORDS: usize = 128;
 
 /// The writes that one connection has been told are saved.
 pub struct OwnWrites<'a> {
@@ -55,25 +50,16 @@ pub struct OwnWrites<'a> {
 #[derive(Default)]
 struct Memory {
     keys: HashMap<Key, Remembered>,
+    /// What those take.
     bytes: usize,
     writes: u64,
-    forgotten: Filter,
-    /// Those of the forgotten keys that had a write which some owner did not confirm.
-    forgotten_unconfirmed: Filter,
-    /// All such owners. There are no more than the cluster has members.
-    laggards: HashSet<NodeId>,
-    /// Those of the forgotten keys that had a degraded write.
-    forgotten_degraded: Filter,
-    has_stock_reads: bool,
-    has_given_up: bool,
+    notes: Notes,
 }
 
 /// What a request makes of a read that may lack something.
 #[derive(Clone, Copy, Default)]
 pub struct Demands {
     is_strict: bool,
-    /// It is for one of Redis's commands, and not for `CART.GET`, whose client has tokens to be sure with.
-    is_stock: bool,
     /// It asks the cluster's R, and only to show what it finds. A read that a write is built on is compared with everything.
     trusts_a_quorum: bool,
 }
@@ -82,7 +68,6 @@ impl Demands {
     pub fn of(read: &Read) -> Self {
         Self {
             is_strict: read.strict,
-            is_stock: read.trusts_clocks || read.evidence != Evidence::None,
             trusts_a_quorum: read.r.is_none() && read.evidence == Evidence::None,
         }
     }
@@ -97,10 +82,6 @@ struct Remembered {
     is_only_dots: bool,
     /// Even a read that is not degraded may miss one of them.
     is_degraded: bool,
-    /// For the latest of them that some owner had yet to confirm.
-    unconfirmed: Vec<Laggards>,
-    /// The owners that had not confirmed earlier ones.
-    missed_by: SmallVec<[NodeId; 3]>,
     /// The number of the latest.
     latest: u64,
     bytes: usize,
@@ -151,44 +132,6 @@ impl Remembered {
             false => self.unshelve(),
         }
     }
-
-    fn await_owners(&mut self, laggards: &Laggards) {
-        self.unconfirmed.push(laggards.clone());
-        self.unconfirmed.retain(|it| !it.nodes().is_empty());
-        if self.unconfirmed.len() > MOST_UNCONFIRMED {
-            self.missed_by.extend(self.unconfirmed.remove(0).nodes());
-            self.missed_by.sort_unstable();
-            self.missed_by.dedup();
-        }
-    }
-
-    /// The owners that may lack one of the writes.
-    fn laggards(&self) -> impl Iterator<Item = NodeId> {
-        (self.unconfirmed.iter().flat_map(Laggards::nodes)).chain(self.missed_by.iter().copied())
-    }
-}
-
-/// A set of keys, which may claim to hold one that it does not. It takes no memory while it is empty.
-#[derive(Default)]
-struct Filter(Option<Box<[u64; FILTER_WORDS]>>);
-
-impl Filter {
-    fn bits_of(key: &Key) -> [(usize, u64); 2] {
-        let hash = key.table_hash();
-        [hash, hash >> 32].map(|bits| ((bits >> 6) as usize % FILTER_WORDS, 1 << (bits % 64)))
-    }
-
-    fn add(&mut self, key: &Key) {
-        let words = self.0.get_or_insert_with(|| Box::new([0; FILTER_WORDS]));
-        for (word, bit) in Self::bits_of(key) {
-            words[word] |= bit;
-        }
-    }
-
-    fn may_have(&self, key: &Key) -> bool {
-        let has = |words: &[u64]| Self::bits_of(key).iter().all(|it| words[it.0] & it.1 != 0);
-        self.0.as_ref().is_some_and(|words| has(&words[..]))
-    }
 }
 
 impl<'a> OwnWrites<'a> {
@@ -208,10 +151,7 @@ impl<'a> OwnWrites<'a> {
             _ if key.space() != Space::Cart => {}
             Ok(Reply::Saved(saved)) => self.remember(key, saved),
             Ok(Reply::Found(found)) => {
-                let mut memory = self.memory();
-                memory.complete(key, found, demands);
-                memory.has_stock_reads |= demands.is_stock;
-                found.degraded |= demands.is_stock && memory.forgotten_degraded.may_have(key);
+                self.memory().complete(key, found, demands);
                 if demands.is_strict && found.degraded {
                     *outcome = Ok(Reply::Refused(Refusal::OnlyDegraded));
                 }
@@ -232,21 +172,13 @@ impl<'a> OwnWrites<'a> {
                 *known = Arc::new(known.merge(&own));
             }
         }
-        let (before, all) = (memory.bytes, &self.limits.own_write_bytes);
+        let (before, all) = (memory.all_bytes(), &self.limits.own_write_bytes);
         memory.add(key, saved);
-        let most = match all.load(Relaxed) < self.limits.own_write_budget {
+        memory.shrink_to(match all.load(Relaxed) < self.limits.own_write_budget {
             true => MOST_BYTES,
-            false => LEAST_BYTES,
-        };
-        if memory.bytes > most {
-            memory.forget_down_to(most / 2);
-        }
-        all.fetch_add(memory.bytes.wrapping_sub(before), Relaxed);
-    }
-
-    /// Whether this read may lack a forgotten write that one which is not degraded would have.
-    pub fn needs_better_than(&self, key: &Key, read: &Found) -> bool {
-        self.memory().needs_better_than(key, read)
+            false => LEAST_BYTES.max(before / 2),
+        });
+        all.fetch_add(memory.all_bytes().wrapping_sub(before), Relaxed);
     }
 
     /// Whether a read that is not degraded may show text in the way of these adds, which the connection has removed.
@@ -259,40 +191,27 @@ impl<'a> OwnWrites<'a> {
                 && (own.is_only_dots
                     || !(own.row.ended().is_empty() || adds.iter().any(has_left_text)))
         };
-        memory.forgotten_degraded.may_have(key)
+        memory.notes.dots_of(key, Among::Degraded).next().is_some()
             || memory.keys.get_mut(key).is_some_and(may_have_removed)
     }
 
-    /// Call when a command has failed for that reason.
-    pub fn give_up(&self) -> Failure {
-        self.limits.count(Rejection::ForgottenWrite);
-        self.memory().has_given_up = true;
-        Failure::MayLackOwnWrite
+    pub fn are_all_in(&self, key: &Key, read: &Row) -> bool {
+        self.memory().is_all_in(key, read)
     }
 
-    /// Call before a write is built on a read. There must be no [need of a better one](Self::needs_better_than).
+    /// Call before a write is built on a read.
     pub fn ensure_seen_in(&self, key: &Key, read: &Row) -> Result<(), Failure> {
-        if self.memory().forgotten_degraded.may_have(key) {
-            return Err(self.give_up());
+        if self.are_all_in(key, read) {
+            return Ok(());
         }
-        match (self.memory().keys.get(key))
-            .is_some_and(|own| !own.rows().all(|row| read.covers(row)))
-        {
-            true => Err(Failure::MayLackOwnWrite),
-            false => Ok(()),
-        }
-    }
-
-    /// Whether the connection should be closed.
-    pub fn is_spent(&self) -> bool {
-        let memory = self.memory();
-        memory.has_given_up || (memory.has_stock_reads && memory.forgotten_degraded.0.is_some())
+        self.limits.count(Rejection::ForgottenWrite);
+        Err(Failure::MayLackOwnWrite)
     }
 }
 
 impl Drop for OwnWrites<'_> {
     fn drop(&mut self) {
-        let bytes = self.memory().bytes;
+        let bytes = self.memory().all_bytes();
         self.limits.own_write_bytes.fetch_sub(bytes, Relaxed);
     }
 }
@@ -312,7 +231,6 @@ impl Memory {
             own.shelve();
         }
         own.is_degraded |= !saved.is_on_quorum;
-        own.await_owners(&saved.laggards);
         own.latest = self.writes;
         self.bytes -= own.bytes;
         own.bytes = KEY_BYTES
@@ -320,39 +238,44 @@ impl Memory {
             + own
                 .rows()
                 .map(|row| row.cart_bytes_at_most() + runs_in(row) * RUN_BYTES)
-                .sum::<usize>()
-            + own.unconfirmed.len() * LAGGARDS_BYTES;
+                .sum::<usize>();
         self.bytes += own.bytes;
     }
 
-    /// The oldest keys go first. Those with writes that an owner may lack go later, and those with degraded writes last.
-    fn forget_down_to(&mut self, bytes: usize) {
+    fn all_bytes(&self) -> usize {
+        self.bytes + self.notes.bytes()
+    }
+
+    /// Deltas may take half of it. They are folded many at a time, and the notes have the rest.
+    fn shrink_to(&mut self, most: usize) {
+        if self.bytes > most / 2 {
+            self.fold_down_to(most / 8 * 3);
+        }
+        self.notes.shrink_to(most / 2);
+    }
+
+    fn fold_down_to(&mut self, bytes: usize) {
         let mut keys = Vec::from_iter(std::mem::take(&mut self.keys));
-        keys.sort_by_cached_key(|(_, own)| {
-            (own.is_degraded, own.laggards().next().is_some(), own.latest)
-        });
+        keys.sort_by_cached_key(|(_, own)| (own.is_degraded, own.latest));
+        let mut folded = [Vec::new(), Vec::new()];
         for (key, own) in keys {
             if self.bytes <= bytes {
                 self.keys.insert(key, own);
                 continue;
             }
             self.bytes -= own.bytes;
-            self.forgotten.add(&key);
-            for owner in own.laggards() {
-                self.forgotten_unconfirmed.add(&key);
-                self.laggards.insert(owner);
-            }
-            if own.is_degraded {
-                self.forgotten_degraded.add(&key);
-            }
+            let dots = own.rows().map(|row| (key.table_hash(), row.nameless()));
+            folded[usize::from(own.is_degraded)].extend(dots);
         }
+        let [on_quorums, degraded] = folded;
+        self.notes.add(on_quorums, false);
+        self.notes.add(degraded, true);
     }
 
-    fn needs_better_than(&self, key: &Key, read: &Found) -> bool {
-        let has_them_all = |voter: &NodeId| {
-            !(self.laggards.contains(voter) && self.forgotten_unconfirmed.may_have(key))
-        };
-        read.degraded && self.forgotten.may_have(key) && !read.voters.iter().any(has_them_all)
+    fn is_all_in(&self, key: &Key, read: &Row) -> bool {
+        let mut rows = self.keys.get(key).into_iter().flat_map(Remembered::rows);
+        rows.all(|row| read.covers(row))
+            && (self.notes.dots_of(key, Among::All)).all(|dots| read.covers(&dots))
     }
 
     fn complete(&mut self, key: &Key, found: &mut Found, demands: Demands) {
@@ -369,6 +292,12 @@ impl Memory {
             }
             None => {}
         }
+        let among = if is_enough {
+            Among::Degraded
+        } else {
+            Among::All
+        };
+        found.degraded |= (self.notes.dots_of(key, among)).any(|it| !found.decoded.covers(&it));
     }
 }
 
@@ -380,36 +309,46 @@ mod tests {
     use super::*;
     use crate::check::tests::add_and_second_removal;
 
-    const NEAR: NodeId = NodeId(0);
-    const DOWN: NodeId = NodeId(1);
-
     fn key(number: usize) -> Key {
         Key::new(Space::Cart, number.to_string().as_bytes()).unwrap()
     }
 
-    fn saved(delta: Row, laggards: Laggards) -> Saved {
+    fn saved(delta: Row) -> Saved {
         Saved {
             token: delta.nameless(),
             delta,
             is_on_quorum: true,
-            laggards,
+            laggards: Default::default(),
             context: None,
             known: None,
             degraded: false,
         }
     }
 
-    /// Saves a write, which these owners never confirm. The near one does so only after the answer.
-    fn write(memory: &mut Memory, key: &Key, missed_by: &[NodeId]) {
-        let laggards = Laggards::new(missed_by.iter().copied().chain([NEAR]));
-        memory.add(key, &saved(Row::default(), laggards.clone()));
-        if memory.bytes > MOST_BYTES {
-            memory.forget_down_to(MOST_BYTES / 2);
-        }
-        laggards.remove(NEAR);
+    /// Saves an add to the key with this number, and gives its delta.
+    fn add(memory: &mut Memory, number: usize, is_on_quorum: bool) -> Row {
+        let (lane, start) = (Lane(u64::MAX / 3), number as u64);
+        let mut allocation = Allocation::default();
+        allocation.spans.push(Span {
+            lane,
+            start,
+            end: start + 1,
+        });
+        let (field, quantity) = (b"sixteen-byte-sku"[..].into(), 1);
+        let delta = Plan::of([Change::Add { field, quantity }]).delta(None, &allocation);
+        memory.add(
+            &key(number),
+            &Saved {
+                is_on_quorum,
+                ..saved(delta.clone())
+            },
+        );
+        memory.shrink_to(MOST_BYTES);
+        assert!(memory.all_bytes() <= MOST_BYTES);
+        delta
     }
 
-    fn degraded_read(voters: &[NodeId]) -> Found {
+    fn degraded_read() -> Found {
         Found {
             row: Default::default(),
             decoded: Arc::default(),
@@ -420,21 +359,45 @@ mod tests {
             source: Source::FitCopy,
             read_at: None,
             records: Default::default(),
-            voters: voters.into(),
+            voters: Default::default(),
             passed_over_an_owner: false,
         }
     }
 
     #[test]
-    fn only_an_owner_that_confirmed_a_forgotten_write_can_stand_in_for_a_quorum() {
+    fn a_read_is_doubted_exactly_if_it_lacks_one_of_the_last_15_000_writes() {
         let mut memory = Memory::default();
-        for number in 0..100_000 {
-            let missed_by: &[_] = if number % 2 == 0 { &[DOWN] } else { &[] };
-            write(&mut memory, &key(number), missed_by);
+        let deltas = Vec::from_iter((0..100_000).map(|number| add(&mut memory, number, true)));
+        let nothing = Row::default();
+        for (number, delta) in deltas.iter().enumerate() {
+            assert!(memory.is_all_in(&key(number), delta));
+            assert!(
+                number < 85_000 || !memory.is_all_in(&key(number), &nothing),
+                "{number}"
+            );
+            assert!(
+                number < 99_300 || memory.keys.contains_key(&key(number)),
+                "{number}"
+            );
+            assert!(memory.is_all_in(&key(100_000 + number), &nothing));
         }
-        let needs_better = |voters| memory.needs_better_than(&key(0), &degraded_read(voters));
-        assert!(needs_better(&[]) && needs_better(&[DOWN]));
-        assert!(!needs_better(&[NEAR]) && !needs_better(&[DOWN, NEAR]));
+    }
+
+    #[test]
+    fn degraded_writes_are_forgotten_last_and_even_a_quorum_must_show_them() {
+        let mut memory = Memory::default();
+        let first = add(&mut memory, 0, false);
+        (1..100_000).for_each(|number| _ = add(&mut memory, number, number >= 5000));
+        assert!(!memory.keys.contains_key(&key(0)));
+        for (row, lacks_it) in [(Row::default(), true), (first, false)] {
+            let mut found = Found {
+                degraded: false,
+                decoded: row.into(),
+                ..degraded_read()
+            };
+            memory.complete(&key(0), &mut found, Demands::of(&Read::of(key(0))));
+            assert_eq!(found.degraded, lacks_it);
+        }
     }
 
     #[test]
@@ -443,9 +406,11 @@ mod tests {
         let mut memory = Memory::default();
         memory.keys.entry(key(0)).or_default().is_only_dots = true;
         for delta in [added.clone(), removed] {
-            memory.add(&key(0), &saved(delta, Laggards::new([DOWN])));
+            memory.add(&key(0), &saved(delta));
         }
         assert!(!added.covers(&memory.keys[&key(0)].row));
+        memory.fold_down_to(0);
+        assert!(!memory.is_all_in(&key(0), &added));
     }
 
     #[test]
@@ -458,27 +423,17 @@ mod tests {
             allocation.spans.push(Span { lane, start, end });
             let (field, quantity) = (b"mug"[..].into(), 1);
             let delta = Plan::of([Change::Add { field, quantity }]).delta(None, &allocation);
-            memory.add(&key(0), &saved(delta, Laggards::new([DOWN])));
+            memory.add(&key(0), &saved(delta));
             let own = &memory.keys[&key(0)];
             assert!(own.row.run_count() <= MOST_RECENT_RUNS && own.shelf.len() <= 8);
         }
         assert!(memory.bytes >= 5000 * RUN_BYTES);
-        let mut found = degraded_read(&[]);
+        let mut found = degraded_read();
         memory.complete(&key(0), &mut found, Demands::of(&Read::of(key(0))));
         assert_eq!(
             found.decoded.line(b"mug").map(|line| line.value()),
             Some(Value::Number(5000))
         );
-        assert!(!memory.needs_better_than(&key(0), &found));
-    }
-
-    #[test]
-    fn the_owner_that_missed_one_of_many_writes_to_a_key_is_not_forgotten() {
-        let mut memory = Memory::default();
-        write(&mut memory, &key(0), &[DOWN]);
-        (0..100).for_each(|_| write(&mut memory, &key(0), &[NodeId(2)]));
-        assert!(memory.keys[&key(0)].unconfirmed.len() <= MOST_UNCONFIRMED);
-        memory.forget_down_to(0);
-        assert!(memory.needs_better_than(&key(0), &degraded_read(&[DOWN])));
+        assert!(memory.is_all_in(&key(0), &found.decoded));
     }
 }

@@ -25,6 +25,10 @@ pub enum Failure {
         "too few owners of this key are reachable and caught up; try again shortly, or send CART.STALE ON to accept stale answers"
     )]
     MayBeStale,
+    #[error(
+        "this read came between writes to its key that may not have been saved; send it again by itself"
+    )]
+    AmidUnsavedWrites,
     #[error("this node is stopping; ask another")]
     ReadStopped,
     #[error("this node is stopping, and did not run the command; send it to another")]

@@ -24,7 +24,7 @@ use super::parameters::{KeyPath, ReadQuery, WriteHeaders, WriteQuery};
 use super::{Problem, Receipt, Reservation, details, save};
 use crate::check::{self, Checker, Wrong};
 use crate::fields;
-use crate::lifetime::Now;
+use crate::lifetime::now_of;
 use crate::listener::Shared;
 use crate::store::Store;
 
@@ -103,7 +103,7 @@ impl<'a> Cart<'a> {
             details: BTreeMap::new(),
             concurrent_details: BTreeMap::new(),
             strings: Vec::new(),
-            expires_at: Now(found.moment.clocks).expiry_of(Deadline::of(&found.decoded)),
+            expires_at: now_of(found).expiry_of(Deadline::of(&found.decoded)),
             context: String::new(),
             degraded: found.degraded,
         };

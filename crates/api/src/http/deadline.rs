@@ -10,6 +10,7 @@ use axum::Json;
 use axum::extract::{Request, State};
 use axum::http::request::Parts;
 use cartwheel_causal::Change;
+use cartwheel_commands::When;
 use cartwheel_protocol::{Deadline, Edit, Evidence, Read, Write};
 use cartwheel_ring::Space;
 use serde::{Deserialize, Serialize};
@@ -19,7 +20,7 @@ use super::extract::{self, IDEMPOTENCY_KEY, Query, key_in};
 use super::parameters::{KeyPath, WriteQuery};
 use super::{Problem, Reservation};
 use crate::check::Wrong;
-use crate::lifetime::{Now, When, check_renewal};
+use crate::lifetime::{check_renewal, now_of};
 use crate::listener::Shared;
 
 /// When a cart is to expire. A time that has passed deletes it.
@@ -125,7 +126,7 @@ async fn replace_deadline(
     };
     let began = Instant::now();
     let found = reservation.read(store, read).await?;
-    let (row, now) = (&*found.decoded, Now(found.moment.clocks));
+    let (row, now) = (&*found.decoded, now_of(&found));
     let empty = row.key_type().is_none();
     let mut receipt = DeadlineReceipt {
         empty,

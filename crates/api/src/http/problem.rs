@@ -90,6 +90,7 @@ impl From<Failure> for Problem {
             | Failure::Backlogged
             | Failure::MayLackOwnWrite
             | Failure::TurnedAway
+            | Failure::AmidUnsavedWrites
             | Failure::ReadStopped => StatusCode::SERVICE_UNAVAILABLE,
         };
         Self::new(status, failure)

@@ -1,19 +1,51 @@
 //! Commands that are one request to the node, as nearly all are, and the shapes of their replies.
 
-use cartwheel_causal::{Field, Line, Value};
-use cartwheel_protocol::{self as node, Found, Request, Saved};
+use cartwheel_causal::{Change, Field, Line, Value};
+use cartwheel_commands::{Contents, Reply, View};
+use cartwheel_protocol::{self as node, Edit, Found, Read, Request, Saved, Write};
 use cartwheel_ring::{Key, Space};
 use cartwheel_runtime::{Stopped, clock};
 
-use super::freshness;
-use super::reply::Reply;
-use super::view::{Contents, View};
+use super::freshness::{self, Freshness};
 use crate::check::encode_page;
 use crate::store::{self, Failure, Store};
 
 pub struct Ask {
     pub request: Request,
     pub shape: Shape,
+}
+
+impl Ask {
+    pub fn show(key: Key, view: View, freshness: Freshness) -> Self {
+        let mut read = Read::of(key);
+        freshness.apply(&mut read);
+        Self {
+            request: Request::Read(read),
+            shape: Shape::View(view),
+        }
+    }
+
+    /// A positive `HINCRBY`.
+    pub fn increment(key: &Key, field: &Field, quantity: u32) -> Self {
+        let (key, field) = (key.clone(), field.clone());
+        let add = Change::Add {
+            field: field.clone(),
+            quantity,
+        };
+        Self {
+            request: adding(key.clone(), vec![add]),
+            shape: Shape::Increment { key, field },
+        }
+    }
+}
+
+/// The write for positive `HINCRBY`s that have made no read.
+pub fn adding(key: Key, adds: Vec<Change>) -> Request {
+    Request::Write(Write {
+        report: true,
+        needs_numbers: true,
+        ..Write::of(key, Edit::Cart(adds))
+    })
 }
 
 /// Our own commands' replies are plain arrays in RESP3 too, so one recipe suits either protocol.
@@ -27,8 +59,7 @@ pub enum Shape {
     /// A line's quantity, as those who confirmed a write know it.
     Quantity { key: Key, field: Field },
     /// The same for `HINCRBY`, which takes its add back if the sum turns out not to fit in 64 bits.
-    /// `later` is how many of those units belong to later commands of its connection.
-    Increment { key: Key, field: Field, later: u64 },
+    Increment { key: Key, field: Field },
 }
 
 impl Shape {
@@ -38,8 +69,8 @@ impl Shape {
         outcome: &'a Result<node::Reply, Stopped>,
     ) -> Option<(&'a Key, &'a Saved)> {
         match (self, outcome) {
-            (Self::Increment { key, field, later }, Ok(node::Reply::Saved(saved)))
-                if overflows(saved, field, *later) =>
+            (Self::Increment { key, field }, Ok(node::Reply::Saved(saved)))
+                if overflows(saved, field, 0) =>
             {
                 Some((key, saved))
             }
@@ -72,7 +103,7 @@ impl Shape {
         match self {
             Self::View(view) => {
                 let found = store::found(outcome).map_err(freshness::explain)?;
-                _ = view.show(&*found.decoded, reply, usize::MAX);
+                _ = view.show(&*found.decoded, reply, usize::MAX, rand::random);
             }
             Self::Contents(key) => contents(key, &store::found(outcome)?, store, reply),
             Self::Receipt(key) => {
@@ -84,11 +115,8 @@ impl Shape {
                     .bulk(token)
                     .optional(context);
             }
-            Self::Quantity { field, .. } => {
+            Self::Quantity { field, .. } | Self::Increment { field, .. } => {
                 quantity_after_add(&store::saved(outcome)?, field, 0, reply)
-            }
-            Self::Increment { field, later, .. } => {
-                quantity_after_add(&store::saved(outcome)?, field, *later, reply)
             }
         }
         Ok(())

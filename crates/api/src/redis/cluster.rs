@@ -6,12 +6,12 @@
 use std::fmt::Write;
 use std::time::Duration;
 
+use cartwheel_commands::Reply;
 use cartwheel_protocol::Node;
 use cartwheel_ring::{Member, NodeId, SLOTS, slot_of};
 use cartwheel_runtime::{Handle, Stopped};
 
 use super::commands::{Args, Parsed, Work, is, unknown_subcommand};
-use super::reply::Reply;
 use crate::check::Checker;
 use crate::options::split;
 use crate::store::{Failure, Store};

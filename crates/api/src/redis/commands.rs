@@ -1,18 +1,14 @@
 //! The table of commands. It drives both the parser and `COMMAND`, by which clients learn where the keys are.
 
-use cartwheel_protocol::{Read, Request};
+use cartwheel_commands::{Pattern, Reply, Step, View};
+use cartwheel_protocol::Request;
 use cartwheel_ring::{Key, Space};
 
-use super::ask::{Ask, Shape};
+use super::ask::Ask;
 use super::cluster::Question;
-use super::draft::Step;
 use super::freshness::Freshness;
-use super::key_order::Access;
 use super::keys::{self, Counting};
-use super::reply::Reply;
 use super::scan::{self, Survey};
-use super::transaction::Batch;
-use super::view::View;
 use super::{deadlines, hashes, own, quote, scripts, strings, syntax};
 use crate::auth::Role;
 use crate::check::{Checker, MAX_CHANGES, Wrong};
@@ -32,12 +28,16 @@ pub enum Command {
 }
 
 /// What the node must do for a command that has been checked.
+#[expect(
+    clippy::large_enum_variant,
+    reason = "a box would cost the busiest commands an allocation"
+)]
 pub enum Work {
     Own(Ask),
-    /// A read or an add that keeps its place among the hash commands on its key.
-    Hash(Ask),
-    /// A transaction, or a single command that reads and may then write.
-    Batch(Batch),
+    /// One read, whose reply is about as large as the row at most.
+    Show(Key, View, Freshness),
+    /// A transaction, or any other command on one key.
+    Keyed(Key, cartwheel_commands::Command),
     /// `DEL` or `EXISTS` of several keys.
     Count {
         counting: Counting,
@@ -53,11 +53,11 @@ pub enum Work {
 impl Work {
     pub fn may_write(&self) -> bool {
         match self {
-            Self::Own(ask) | Self::Hash(ask) => matches!(ask.request, Request::Write(_)),
-            Self::Batch(batch) => !matches!(batch.access(), Access::Read),
+            Self::Own(ask) => matches!(ask.request, Request::Write(_)),
+            Self::Keyed(_, command) => command.may_write(),
             Self::Count { counting, .. } => matches!(counting, Counting::Delete),
             Self::Merge(_) => true,
-            Self::Strings(..) | Self::Survey(_) | Self::Cluster(_) => false,
+            Self::Show(..) | Self::Strings(..) | Self::Survey(_) | Self::Cluster(_) => false,
         }
     }
 }
@@ -314,21 +314,20 @@ pub fn describe(args: Args, reply: &mut Reply) -> Result<(), Wrong> {
     Ok(())
 }
 
-/// A command that is one read, whose reply is about as large as the row at most.
 pub fn show(key: &[u8], view: View) -> Parsed {
-    let request = Request::Read(Read::of(Key::new(Space::Cart, key)?));
-    Ok(Work::Hash(Ask {
-        request,
-        shape: Shape::View(view),
-    }))
+    let key = Key::new(Space::Cart, key)?;
+    Ok(Work::Show(key, view, Freshness::default()))
 }
 
-/// A command that is worked out against a read, and may then write.
 pub fn step(key: &[u8], step: Step) -> Parsed {
-    Ok(Work::Batch(Batch::of_one(
-        Key::new(Space::Cart, key)?,
-        step,
-    )))
+    let key = Key::new(Space::Cart, key)?;
+    Ok(Work::Keyed(key, cartwheel_commands::Command::of(step)))
+}
+
+pub fn parse_pattern(word: &[u8]) -> Result<Pattern, Wrong> {
+    let most = Pattern::MAX_BYTES;
+    Pattern::new(word)
+        .ok_or_else(|| Wrong::Syntax(format!("a pattern may have at most {most} bytes")))
 }
 
 pub fn each<T>(words: Args, parse: impl Fn(&[u8]) -> Result<T, Wrong>) -> Result<Vec<T>, Wrong> {

@@ -131,6 +131,7 @@ impl Connection<'_> {
             Stage::Skipping => self.skip_commands(),
             Stage::Refusing => self.refuse_skipped(cx),
         };
+        self.pipeline.send_jobs();
         if self.look_ahead.is_due() && self.pipeline.has_futures() {
             cx.waker().wake_by_ref();
             return Poll::Pending;
@@ -150,15 +151,8 @@ impl Connection<'_> {
 
         self.look_ahead.end_round(is_waiting || !sent.all, sent.any);
 
-        // Only between commands, as far as the node can tell.
-        let is_between_commands =
-            is_waiting && self.input.is_empty() && !self.session.is_in_transaction();
-        match &mut self.farewell {
-            Some(farewell) => farewell.review(cx, has_started, is_waiting && self.input.is_empty()),
-            None => {
-                self.session.is_over |=
-                    is_between_commands && self.environment.own_writes.is_spent()
-            }
+        if let Some(farewell) = &mut self.farewell {
+            farewell.review(cx, has_started, is_waiting && self.input.is_empty());
         }
 
         let is_quiet = self.pipeline.depth() == 0 && sent.all;

@@ -1,20 +1,10 @@
-//! The arguments of the commands that set or show a key's deadline. `draft` has what the commands do.
+//! The arguments of the commands that set or show a key's deadline.
 
+use cartwheel_commands::{Conditions, Scale, Step, When};
 use cartwheel_runtime::clock;
 
 use super::commands::{Args, Parsed, bad_argument, is, step};
-use super::draft::Step;
 use crate::check::{self, Checker, Wrong};
-use crate::lifetime::When;
-
-/// How a command gives or shows a time.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Scale {
-    /// Milliseconds in one unit.
-    pub unit: i64,
-    /// Since 1970, and not from now.
-    pub is_absolute: bool,
-}
 
 pub const SECONDS: Scale = Scale {
     unit: 1000,
@@ -33,66 +23,38 @@ const UNIX_MILLIS: Scale = Scale {
     ..MILLIS
 };
 
-/// `NX`, `XX`, `GT` and `LT`.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Conditions {
-    has_none: bool,
-    has_one: bool,
-    is_later: bool,
-    is_earlier: bool,
+/// The scale that an option of `SET` or `GETEX` names.
+pub fn scale_of_option(word: &[u8]) -> Option<Scale> {
+    let options = [
+        ("ex", SECONDS),
+        ("px", MILLIS),
+        ("exat", UNIX_SECONDS),
+        ("pxat", UNIX_MILLIS),
+    ];
+    options
+        .into_iter()
+        .find(|(name, _)| is(word, name))
+        .map(|(_, scale)| scale)
 }
 
-impl Conditions {
-    /// Whether the command would move a deadline that is sooner.
-    pub fn may_lengthen(self) -> bool {
-        !self.has_none && !self.is_earlier
-    }
-
-    /// `old` is `None` for a key that never expires.
-    pub fn allow(self, old: Option<i64>, new: i64) -> bool {
-        match old {
-            None => !self.has_one && !self.is_later,
-            Some(old) => {
-                !self.has_none && (!self.is_later || new > old) && (!self.is_earlier || new < old)
-            }
-        }
+/// For the string commands, which take no time below 1.
+pub fn positive_time(scale: Scale, command: &str, word: &[u8]) -> Result<When, Wrong> {
+    match check::integer(word) {
+        Some(..=0) => invalid_time(command),
+        _ => any_time(scale, command, word),
     }
 }
 
-impl Scale {
-    /// The scale that an option of `SET` or `GETEX` names.
-    pub fn of_option(word: &[u8]) -> Option<Self> {
-        let options = [
-            ("ex", SECONDS),
-            ("px", MILLIS),
-            ("exat", UNIX_SECONDS),
-            ("pxat", UNIX_MILLIS),
-        ];
-        options
-            .into_iter()
-            .find(|(name, _)| is(word, name))
-            .map(|(_, scale)| scale)
-    }
-
-    /// For the string commands, which take no time below 1.
-    pub fn positive(self, command: &str, word: &[u8]) -> Result<When, Wrong> {
-        match check::integer(word) {
-            Some(..=0) => invalid_time(command),
-            _ => self.any(command, word),
+fn any_time(scale: Scale, command: &str, word: &[u8]) -> Result<When, Wrong> {
+    let Some(number) = check::integer(word) else {
+        return bad_argument("value is not an integer or out of range");
+    };
+    match number.checked_mul(scale.unit) {
+        Some(millis) if scale.is_absolute => Ok(When::At(millis)),
+        Some(millis) if millis.checked_add_unsigned(clock::timestamp().0).is_some() => {
+            Ok(When::In(millis))
         }
-    }
-
-    fn any(self, command: &str, word: &[u8]) -> Result<When, Wrong> {
-        let Some(number) = check::integer(word) else {
-            return bad_argument("value is not an integer or out of range");
-        };
-        match number.checked_mul(self.unit) {
-            Some(millis) if self.is_absolute => Ok(When::At(millis)),
-            Some(millis) if millis.checked_add_unsigned(clock::timestamp().0).is_some() => {
-                Ok(When::In(millis))
-            }
-            _ => invalid_time(command),
-        }
+        _ => invalid_time(command),
     }
 }
 
@@ -131,7 +93,7 @@ fn setting(command: &str, scale: Scale, args: Args) -> Parsed {
     step(
         args[0],
         Step::Expire {
-            when: scale.any(command, args[1])?,
+            when: any_time(scale, command, args[1])?,
             conditions,
         },
     )

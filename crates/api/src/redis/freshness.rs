@@ -3,9 +3,8 @@
 //! By default, a command that shows what a key holds waits for the key's owners, and then fails with `CLUSTERDOWN_READ`.
 //! The read inside any other command is only there to give its write a context, and may be degraded.
 
-use cartwheel_protocol::{Read, Refusal, Request};
+use cartwheel_protocol::{Read, Refusal};
 
-use super::ask::Ask;
 use super::commands::Work;
 use super::keys::Counting;
 use super::waiters::Sequence;
@@ -31,19 +30,15 @@ impl Freshness {
     /// Gives the connection's choice to a command that is about to start.
     pub fn stamp(self, work: &mut Work) {
         match work {
-            Work::Hash(Ask {
-                request: Request::Read(read),
-                ..
-            }) => self.apply(read),
-            Work::Batch(batch) => batch.freshness = self,
-            Work::Strings(_, freshness)
+            Work::Keyed(_, command) => command.takes_stale = self == Self::Waived,
+            Work::Show(.., freshness)
+            | Work::Strings(_, freshness)
             | Work::Count {
                 counting: Counting::Exists(freshness),
                 ..
             } => *freshness = self,
             // These only write, or can say `degraded`, or are always strict.
-            Work::Hash(_)
-            | Work::Count { .. }
+            Work::Count { .. }
             | Work::Own(_)
             | Work::Merge(_)
             | Work::Survey(_)

@@ -1,16 +1,11 @@
-//! The arguments of Redis's hash commands. `view` and `draft` have what the commands do.
+//! The arguments of Redis's hash commands.
 
 use bytes::Bytes;
-use cartwheel_causal::{Change, Field};
-use cartwheel_protocol::{Edit, Request, Write};
-use cartwheel_ring::{Key, Space};
+use cartwheel_causal::Field;
+use cartwheel_commands::{Step, View};
 
-use super::ask::{Ask, Shape};
-use super::commands::{Args, Parsed, Work, bad_argument, each, is, show, step};
-use super::draft::Step;
-use super::pattern::Pattern;
+use super::commands::{Args, Parsed, bad_argument, each, is, parse_pattern, show, step};
 use super::syntax;
-use super::view::View;
 use crate::check::{self, Checker, MAX_QUANTITY, Wrong};
 
 const BAD_INTEGER: &str = "value is not an integer or out of range";
@@ -61,7 +56,7 @@ pub fn hscan(_: &Checker, args: Args) -> Parsed {
     while !options.is_empty() {
         options = match options {
             [word, text, rest @ ..] if is(word, "match") => {
-                pattern = Some(Pattern::new(text)?);
+                pattern = Some(parse_pattern(text)?);
                 rest
             }
             [word, count, rest @ ..] if is(word, "count") => match check::integer(count) {
@@ -136,30 +131,16 @@ pub fn hincrby(_: &Checker, args: Args) -> Parsed {
             "{BAD_INTEGER}; use -{MAX_QUANTITY} to {MAX_QUANTITY}"
         ));
     };
-    if amount <= 0 {
-        return step(key, Step::Lower { field, by: size });
+    match amount {
+        ..=0 => step(key, Step::Lower { field, by: size }),
+        _ => step(
+            key,
+            Step::Add {
+                field,
+                quantity: size,
+            },
+        ),
     }
-    let key = Key::new(Space::Cart, key)?;
-    let shape = Shape::Increment {
-        key: key.clone(),
-        field: field.clone(),
-        later: 0,
-    };
-    let write = Write::of(
-        key,
-        Edit::Cart(vec![Change::Add {
-            field,
-            quantity: size,
-        }]),
-    );
-    Ok(Work::Hash(Ask {
-        request: Request::Write(Write {
-            report: true,
-            needs_numbers: true,
-            ..write
-        }),
-        shape,
-    }))
 }
 
 pub fn hset(_: &Checker, args: Args) -> Parsed {

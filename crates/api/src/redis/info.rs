@@ -1,10 +1,9 @@
 //! `INFO` and `CONFIG GET`: enough for stock clients and tools to start. A node's full figures are at `/metrics`.
 
+use cartwheel_commands::Reply;
 use cartwheel_runtime::meter::Tallies;
 
-use super::commands::{Args, is, unknown_subcommand};
-use super::pattern::Pattern;
-use super::reply::Reply;
+use super::commands::{Args, is, parse_pattern, unknown_subcommand};
 use crate::check::Wrong;
 use crate::limits::Protocol as Listener;
 use crate::listener::Shared;
@@ -95,7 +94,7 @@ pub fn config(shared: &Shared, args: Args, reply: &mut Reply) -> Result<(), Wron
     };
     let patterns = patterns
         .iter()
-        .map(|pattern| Pattern::new(&pattern.to_ascii_lowercase()));
+        .map(|pattern| parse_pattern(&pattern.to_ascii_lowercase()));
     let patterns = patterns.collect::<Result<Vec<_>, _>>()?;
     let max_clients = shared.options.max_connections.to_string();
     let mut settings = vec![

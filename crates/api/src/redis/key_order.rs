@@ -1,31 +1,26 @@
 //! Keeps Redis's order among one connection's hash commands on one key, and leaves other keys free.
 //!
-//! A key's commands form groups, and each group waits for the one before. Consecutive reads share a
-//! group, and so do consecutive adds, since neither can change what the others leave behind:
+//! A key's commands form groups, and each group waits for the one before. Reads that have no write to wait for share a
+//! group, and overlap. Any other group is a job, which gathers the key's commands until it begins:
 //!
 //! ```text
-//! [HINCRBY HINCRBY] [HGETALL HLEN] [HSET] [HDEL] [HGET]
+//! [HGETALL HLEN] [HINCRBY EXPIRE HGETALL] [HSET HDEL HGET …
+//!  under way      full                     gathering
 //! ```
-//!
-//! But adds to one line would see each other in their answers. So they share a group only as a [`Wave`], which
-//! gathers while the group before it runs.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
-use cartwheel_causal::Field;
+use cartwheel_commands::{Command, Job};
 use cartwheel_ring::Key;
 use foldhash::HashMap;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::waiters::Sequence;
-use super::wave::{Member, Wave};
 
 /// A group's members each hold one of its permits, so whoever can get them all knows that it is over.
 const PERMITS: u32 = 1 << 24;
-/// The most adds in a group that is no wave.
-const MOST_FIELDS: usize = 32;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Access {
@@ -59,9 +54,37 @@ impl Awaited {
 
 enum Kind {
     Other(Access),
-    /// Adds that have all begun, each to a field of its own.
-    Adds(SmallVec<[Field; 1]>),
-    Wave(Arc<Wave>),
+    Job(Gathering),
+}
+
+/// A job, and where its replies go.
+pub struct Gathered {
+    pub key: Key,
+    pub job: Job,
+    /// One for each of its commands.
+    pub sequences: SmallVec<[Sequence; 2]>,
+}
+
+impl Gathered {
+    pub fn of(key: Key, command: Command, sequence: Sequence) -> Box<Self> {
+        let (job, sequences) = (Job::of(command), smallvec![sequence]);
+        Box::new(Self {
+            key,
+            job,
+            sequences,
+        })
+    }
+}
+
+/// A job that later commands may join, until it is taken.
+#[derive(Clone)]
+pub struct Gathering(Arc<Mutex<Option<Box<Gathered>>>>);
+
+impl Gathering {
+    pub fn take(self) -> Box<Gathered> {
+        let gathered = self.0.lock().unwrap().take();
+        gathered.expect("a job begins once")
+    }
 }
 
 struct Group {
@@ -90,28 +113,29 @@ impl KeyOrder {
         }
     }
 
-    /// An add that has to wait gets a place in a wave.
-    pub fn take_for_add(&mut self, key: &Key, field: &Field) -> (Turn, Option<Member>) {
-        let latest = self.groups.get_mut(&key.table_hash());
-        let Some(group) = latest.filter(|group| !group.is_over()) else {
-            return (
-                self.start_group(key, Kind::Adds([field.clone()].into())),
-                None,
-            );
-        };
-        match &mut group.kind {
-            Kind::Adds(fields) if fields.len() < MOST_FIELDS && !fields.contains(field) => {
-                fields.push(field.clone());
-                return (group.turn(self.command), None);
-            }
-            Kind::Wave(wave) if let Some(member) = wave.join() => {
-                return (group.turn(self.command), Some(member));
-            }
-            _ => {}
+    /// Whether a read of this key would have to wait.
+    pub fn is_being_written(&self, key: &Key) -> bool {
+        let latest = self.groups.get(&key.table_hash());
+        latest.is_some_and(|it| !matches!(it.kind, Kind::Other(Access::Read)) && !it.is_over())
+    }
+
+    /// Adds a command to the job that its key is gathering. If there is none with room, gives a new one, for the caller to run.
+    pub fn gather(&mut self, key: Key, command: Command) -> Option<(Turn, Gathering)> {
+        if let Some(Kind::Job(latest)) = self.groups.get(&key.table_hash()).map(|it| &it.kind)
+            && let Some(gathered) = &mut *latest.0.lock().unwrap()
+            && gathered.key == key
+            && gathered.job.has_room_for(&command)
+        {
+            gathered.job.push(command);
+            gathered.sequences.push(self.command);
+            return None;
         }
-        let wave = Arc::<Wave>::default();
-        let member = wave.join();
-        (self.start_group(key, Kind::Wave(wave)), member)
+        let gathered = Gathered::of(key.clone(), command, self.command);
+        let gathering = Gathering(Arc::new(Mutex::new(Some(gathered))));
+        Some((
+            self.start_group(&key, Kind::Job(gathering.clone())),
+            gathering,
+        ))
     }
 
     fn start_group(&mut self, key: &Key, kind: Kind) -> Turn {
@@ -172,6 +196,7 @@ impl Turn {
 
 #[cfg(test)]
 mod tests {
+    use cartwheel_commands::{MAX_CHANGES, Step};
     use cartwheel_ring::Space;
     use futures_util::FutureExt;
 
@@ -181,24 +206,46 @@ mod tests {
     fn a_group_waits_for_all_of_the_one_before_and_for_no_other_key() {
         let mut turns = KeyOrder::default();
         let key = |name: &str| Key::new(Space::Cart, name.as_bytes()).unwrap();
-        let [add, other_add] =
-            [b"mug", b"pen"].map(|field| turns.take_for_add(&key("a"), &field[..].into()).0);
+        let [read, other_read] = [(); 2].map(|()| turns.take(&key("a"), Access::Read));
         let mut take = |name: &str, access| turns.take(&key(name), access);
         let has_come = |turn: &Turn| {
             assert_eq!(turn.come().now_or_never().is_some(), turn.has_come());
             turn.has_come()
         };
 
-        assert!(has_come(&add) && has_come(&other_add));
+        assert!(has_come(&read) && has_come(&other_read));
         assert!((0..1000).all(|n| has_come(&take(&n.to_string(), Access::Alone))));
-        let [read, set, other_set] =
-            [Access::Read, Access::Alone, Access::Alone].map(|access| take("a", access));
-        drop(other_add);
-        assert!(!has_come(&read));
-        drop(add);
-        assert!(has_come(&read) && !has_come(&set));
+        let [set, later_read, other_set, last_set] =
+            [Access::Alone, Access::Read, Access::Alone, Access::Alone]
+                .map(|access| take("a", access));
+        drop(other_read);
+        assert!(!has_come(&set));
         drop(read);
-        assert!(has_come(&set) && !has_come(&other_set));
+        assert!(has_come(&set) && !has_come(&later_read));
+        drop(set);
+        assert!(has_come(&later_read) && !has_come(&other_set));
+        drop(later_read);
+        assert!(has_come(&other_set) && !has_come(&last_set));
         assert!(turns.groups.len() < 100);
+    }
+
+    #[test]
+    fn a_job_gathers_until_it_begins_is_full_or_has_another_command_behind_it() {
+        let (mut turns, key) = (KeyOrder::default(), Key::new(Space::Cart, b"a").unwrap());
+        let gather = |turns: &mut KeyOrder| {
+            turns.command += 1;
+            turns.gather(key.clone(), Command::of(Step::Delete))
+        };
+        let (first_turn, first) = gather(&mut turns).unwrap();
+        assert!(first_turn.has_come() && gather(&mut turns).is_none());
+        assert_eq!(first.take().sequences[..], [1, 2]);
+
+        let (second_turn, _) = gather(&mut turns).unwrap();
+        assert!(!second_turn.has_come());
+        assert!((1..MAX_CHANGES).all(|_| gather(&mut turns).is_none()));
+        let _third = gather(&mut turns).unwrap();
+
+        let _mget = turns.take(&key, Access::Read);
+        assert!(gather(&mut turns).is_some());
     }
 }

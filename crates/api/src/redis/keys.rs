@@ -1,15 +1,14 @@
 //! The commands that take a key of either type: `DEL`, `UNLINK`, `EXISTS` and `TYPE`.
 
-use cartwheel_causal::Change;
-use cartwheel_protocol::{Evidence, Read};
+use cartwheel_commands::{Contents, Step, View};
+use cartwheel_protocol::Read;
 use cartwheel_ring::{Key, Space};
 
 use super::commands::{Args, Parsed, Work, each, show, step};
-use super::draft::Step;
 use super::execution::Execution;
 use super::freshness::{self, Freshness};
+use super::jobs;
 use super::key_order::{Access, Turn};
-use super::view::{Contents, View};
 use crate::check::Checker;
 use crate::store::Failure;
 
@@ -34,28 +33,16 @@ impl Counting {
     /// Does the work for one key.
     pub async fn run(self, key: Key, execution: Execution<'_>, turn: Turn) -> Result<i64, Failure> {
         execution.wait_for(&turn).await?;
-        let mut read = Read::of(key.clone());
-        let snapshot = match self {
-            Self::Exists(freshness) => {
-                freshness.apply(&mut read);
-                execution.read(read).await
-            }
-            Self::Delete => {
-                read.evidence = Evidence::Clocks;
-                execution.read_before_removing(read, None).await
-            }
-        }
-        .map_err(freshness::explain)?;
-        let row = &*snapshot.found.decoded;
-        if let Self::Delete = self {
-            let changes = [Change::Clear]
-                .into_iter()
-                .chain(snapshot.found.moment.emptying());
-            execution
-                .write_over(key, &snapshot.found, changes.collect())
-                .await?;
-        }
-        Ok(row.exists().into())
+        let Self::Exists(freshness) = self else {
+            return jobs::delete(execution, &key).await.map(i64::from);
+        };
+        let mut read = Read::of(key);
+        freshness.apply(&mut read);
+        let snapshot = execution
+            .read(read, None)
+            .await
+            .map_err(freshness::explain)?;
+        Ok(snapshot.found.decoded.exists().into())
     }
 
     fn of_each(self, keys: Args) -> Parsed {

@@ -4,32 +4,33 @@
 //! bytes ─frame─▶ words ─session, commands─▶ work ─pipeline─▶ replies
 //! ```
 //!
-//! The commands are parsed in `hashes`, `strings`, `keys`, `deadlines`, `scan`, `scripts`, `own`, `cluster` and `info`. Those that only read are answered
-//! by `view`, and those that read and then write by `draft`. A command is dropped only if its client
+//! The commands are parsed in `hashes`, `strings`, `keys`, `deadlines`, `scan`, `scripts`, `own`, `cluster` and `info`. Those that wait for
+//! one key are gathered by `key_order`, and run by `jobs`. [`cartwheel_commands`] has what they do. A command is dropped only if its client
 //! has closed the connection: see `presence`, `pauses` and `look_ahead`. When the node stops, see `farewell`.
 
+mod adds;
 mod ask;
+mod attempt;
 mod cluster;
 mod commands;
 mod connection;
 mod deadlines;
-mod draft;
+mod errors;
 mod execution;
 mod farewell;
 mod frame;
 mod freshness;
 mod hashes;
 mod info;
+mod jobs;
 mod key_order;
 mod keys;
 mod look_ahead;
 mod output;
 mod own;
-mod pattern;
 mod pauses;
 mod piecewise;
 mod pipeline;
-mod reply;
 mod request_memory;
 mod scan;
 mod scripts;
@@ -37,9 +38,7 @@ mod session;
 mod strings;
 mod transaction;
 mod unsupported;
-mod view;
 mod waiters;
-mod wave;
 
 pub use commands::Spec;
 pub use connection::serve_connection;

@@ -5,7 +5,8 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use super::reply::{Protocol, Reply};
+use cartwheel_commands::{Protocol, Reply};
+
 use crate::limits::MemoryPermit;
 use crate::listener::Stream;
 

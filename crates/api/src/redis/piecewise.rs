@@ -5,10 +5,9 @@
 use std::task::Poll;
 
 use cartwheel_causal::Field;
+use cartwheel_commands::{Contents, Reply};
 use cartwheel_protocol::Found;
 
-use super::reply::Reply;
-use super::view::Contents;
 use crate::limits::SMALL_ROW_BYTES;
 
 const EXTRA_BYTES: usize = 64 << 10;

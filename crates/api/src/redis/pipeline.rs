@@ -3,6 +3,7 @@
 //! Nearly every command is one small request that the node takes at once. It costs a place in a queue: only the
 //! head is ever polled, and its reply goes straight into the output. The rest, which must wait their turn, wait
 //! for memory, or read before they write, are futures that run beside the queue. So is one that another waits for.
+//! Commands that wait for the same key are one future, a job.
 //!
 //! When the node has no room for a command, the next are left unread until it has room for many. Commands
 //! that wait in the socket cost nothing, where as futures they would take the time of an overloaded node.
@@ -10,6 +11,7 @@
 use std::collections::VecDeque;
 use std::task::{Context, Poll, ready};
 
+use cartwheel_commands::{Command, OVERFLOW, Protocol, Reply, Step, View};
 use cartwheel_protocol::{self as node, Request};
 use cartwheel_ring::Key;
 use cartwheel_runtime::{Pending, Room, Stopped};
@@ -20,18 +22,16 @@ use futures_util::{FutureExt, StreamExt};
 use super::ask::{Ask, Shape};
 use super::cluster::MAP_GUESS_BYTES;
 use super::commands::Work;
-use super::draft::OVERFLOW;
+use super::errors::Errors;
 use super::execution::{Environment, Execution};
-use super::freshness::Burst;
-use super::key_order::{Access, Awaited, KeyOrder, Turn};
+use super::freshness::{Burst, Freshness};
+use super::key_order::{Access, Awaited, Gathered, Gathering, KeyOrder, Turn};
 use super::keys::{Counting, KEYS_AT_ONCE};
 use super::output::Output;
 use super::piecewise::Piecewise;
-use super::reply::{Protocol, Reply};
 use super::strings::read_strings;
-use super::view::View;
 use super::waiters::Sequence;
-use super::wave::Member;
+use super::{adds, jobs};
 use crate::limits::{MemoryPermit, Pool, ReplyMemory, SMALL_ROW_BYTES, memory_to_read};
 use crate::own_writes::Demands;
 use crate::store::{Failure, Store};
@@ -58,7 +58,10 @@ pub struct Pipeline<'a> {
     places: VecDeque<Queued>,
     next_sequence: Sequence,
     burst: Burst,
-    running: FuturesUnordered<BoxFuture<'a, Finished>>,
+    /// A job gives nothing at its end, since it answers its commands through the environment.
+    running: FuturesUnordered<BoxFuture<'a, Option<Finished>>>,
+    /// The jobs that an `HINCRBY` has opened in this round, with nothing to wait for. Most stay that one command.
+    unsent: Vec<(Turn, Gathering, Room<'a>)>,
     /// A reply that is partly in the output. No other can be written until it is whole.
     begun: Option<Box<Begun>>,
     /// The node had no room for a command, and the connection has not had its turn since.
@@ -85,7 +88,7 @@ struct Permits {
     reply: Option<MemoryPermit>,
 }
 
-enum Place {
+pub enum Place {
     Answered(Reply),
     Asked {
         pending: Pending,
@@ -99,15 +102,15 @@ enum Place {
     Running,
 }
 
-struct Fetched {
-    outcome: Result<node::Reply, Stopped>,
-    shape: Shape,
+pub struct Fetched {
+    pub outcome: Result<node::Reply, Stopped>,
+    pub shape: Shape,
 }
 
-struct Finished {
-    sequence: Sequence,
-    place: Place,
-    permit: Option<MemoryPermit>,
+pub struct Finished {
+    pub sequence: Sequence,
+    pub place: Place,
+    pub permit: Option<MemoryPermit>,
 }
 
 /// A long reply that is partly in the output, and its command, whose memory is still in use.
@@ -125,6 +128,7 @@ impl<'a> Pipeline<'a> {
             next_sequence: 0,
             burst: Burst::default(),
             running: FuturesUnordered::new(),
+            unsent: Vec::new(),
             begun: None,
             is_held_back: false,
             next_rooms: None,
@@ -159,6 +163,34 @@ impl<'a> Pipeline<'a> {
         Poll::Ready(())
     }
 
+    /// Call once the commands that have come are started. Until then an `HINCRBY` waits for others on its key.
+    pub fn send_jobs(&mut self) {
+        for (turn, gathering, room) in std::mem::take(&mut self.unsent) {
+            let gathered = gathering.take();
+            if let [command] = gathered.job.commands()
+                && let Some((field, quantity)) = command.adds().next()
+            {
+                let execution = Execution {
+                    environment: self.environment,
+                    sequence: gathered.sequences[0],
+                };
+                let ask = Ask::increment(&gathered.key, field, quantity);
+                self.rooms.push(room);
+                let place = self.ask(execution, ask, Some(turn), command.protocol);
+                self.take_finished(Finished {
+                    sequence: execution.sequence,
+                    place,
+                    permit: None,
+                });
+            } else {
+                self.run_job(turn, || gathered);
+            }
+        }
+        for group in std::mem::take(&mut self.key_order.awaited) {
+            self.hasten(&group);
+        }
+    }
+
     /// Gives up any room that it has or waits for, which others could otherwise not use.
     pub fn leave_line(&mut self) {
         (self.is_held_back, self.next_rooms) = (false, None);
@@ -184,27 +216,52 @@ impl<'a> Pipeline<'a> {
         if work.may_write() {
             self.burst.note_write(self.next_sequence);
         }
-        let reads = !matches!(
-            work,
-            Work::Own(Ask {
-                request: Request::Write(_),
-                ..
-            }) | Work::Hash(Ask {
-                request: Request::Write(_),
-                ..
-            })
-        );
+        let reads = match &work {
+            Work::Own(ask) => !matches!(ask.request, Request::Write(_)),
+            Work::Keyed(_, command) => command.is_transaction || !command.only_adds(),
+            _ => true,
+        };
         let mut reply = Reply::new(protocol);
         self.key_order.command = self.next_sequence;
         let place = match work {
-            Work::Own(ask) => self.ask(execution, ask, None, None, protocol),
-            Work::Hash(ask) => {
-                let key = ask.request.key().expect("a listing is a survey");
-                let (turn, member) = match &ask.shape {
-                    Shape::Increment { field, .. } => self.key_order.take_for_add(key, field),
-                    _ => (self.key_order.take(key, Access::Read), None),
+            Work::Own(ask) => self.ask(execution, ask, None, protocol),
+            Work::Show(key, view, freshness) if self.gathers_reads_of(&key) => {
+                let command = Command {
+                    takes_stale: freshness == Freshness::Waived,
+                    protocol,
+                    ..Command::of(Step::Show(view))
                 };
-                self.ask(execution, ask, Some(turn), member, protocol)
+                self.join_job(key, command)
+            }
+            Work::Show(key, view, freshness) => {
+                let turn = self.key_order.take(&key, Access::Read);
+                self.ask(
+                    execution,
+                    Ask::show(key, view, freshness),
+                    Some(turn),
+                    protocol,
+                )
+            }
+            Work::Keyed(key, command) if command.may_write() || self.gathers_reads_of(&key) => self
+                .join_job(
+                    key,
+                    Command {
+                        protocol,
+                        ..command
+                    },
+                ),
+            Work::Keyed(key, command) => {
+                let turn = self.key_order.take(&key, Access::Read);
+                let read = Gathered::of(
+                    key,
+                    Command {
+                        protocol,
+                        ..command
+                    },
+                    execution.sequence,
+                );
+                self.run_job(turn, || read);
+                Place::Running
             }
             Work::Count { counting, keys } => {
                 let sum = self.count(execution, counting, keys);
@@ -239,20 +296,6 @@ impl<'a> Pipeline<'a> {
                     .map(|merged| _ = reply.array(2).flag(merged.degraded).optional(merged.token));
                 (answered(outcome, reply), None)
             }),
-            Work::Batch(batch) => {
-                let turn = self.key_order.take(&batch.key, batch.access());
-                self.run(execution, async move {
-                    let may_pass_for_missing = batch.may_pass_for_missing();
-                    match batch.run(execution, turn, &mut reply).await {
-                        Ok(permit) => (Place::Answered(reply), permit),
-                        Err(failure) if may_pass_for_missing => {
-                            reply.failure_to_show(&failure);
-                            (Place::Answered(reply), None)
-                        }
-                        Err(failure) => (answered(Err(failure), reply), None),
-                    }
-                })
-            }
             Work::Survey(survey) => self.run(execution, async move {
                 match survey.run(execution, &mut reply).await {
                     Ok(permit) => (Place::Answered(reply), permit),
@@ -271,9 +314,45 @@ impl<'a> Pipeline<'a> {
             envelope.bytes + if reads { READ_BYTES } else { 0 },
             envelope.permit,
         );
-        for group in std::mem::take(&mut self.key_order.awaited) {
-            self.hasten(&group);
+    }
+
+    /// Reads of a large row stay apart, since each needs memory of its own.
+    fn gathers_reads_of(&self, key: &Key) -> bool {
+        let size_hints = &self.environment.client.limits.size_hints;
+        self.key_order.is_being_written(key) && size_hints.expects_small(key)
+    }
+
+    fn join_job(&mut self, key: Key, command: Command) -> Place {
+        let is_one_add = !command.is_transaction && command.only_adds();
+        let Some((turn, gathering)) = self.key_order.gather(key, command) else {
+            return Place::Running;
+        };
+        if is_one_add
+            && turn.has_come()
+            && let Some(room) = self.take_room()
+        {
+            self.unsent.push((turn, gathering, room));
+        } else {
+            self.run_job(turn, || gathering.take());
         }
+        Place::Running
+    }
+
+    /// `begin` gives the job, once its turn has come.
+    fn run_job(&mut self, turn: Turn, begin: impl FnOnce() -> Box<Gathered> + Send + 'a) {
+        let environment = self.environment;
+        self.running.push(Box::pin(async move {
+            turn.come().await;
+            jobs::run(environment, *begin()).await;
+            None
+        }));
+    }
+
+    /// If the node has none, later commands are held back.
+    fn take_room(&mut self) -> Option<Room<'a>> {
+        let room = (self.rooms.pop()).or_else(|| self.environment.store.handle.room());
+        self.is_held_back |= room.is_none();
+        room
     }
 
     /// Makes futures of a group's commands. In the queue they would keep their turns until every earlier reply was written.
@@ -315,8 +394,10 @@ impl<'a> Pipeline<'a> {
         while self.has_futures()
             && let Poll::Ready(Some(finished)) = self.running.poll_next_unpin(cx)
         {
-            self.take_finished(finished);
+            finished.into_iter().for_each(|it| self.take_finished(it));
         }
+        let of_jobs = std::mem::take(&mut *self.environment.finished.lock().unwrap());
+        of_jobs.into_iter().for_each(|it| self.take_finished(it));
         let (depth, length) = (self.depth(), output.len());
         let scheduler = &self.environment.client.limits.scheduler;
         while self.continue_piecewise(output).is_ready()
@@ -543,20 +624,11 @@ impl<'a> Pipeline<'a> {
     fn ask(
         &mut self,
         execution: Execution<'a>,
-        Ask {
-            mut request,
-            mut shape,
-        }: Ask,
+        Ask { mut request, shape }: Ask,
         turn: Option<Turn>,
-        member: Option<Member>,
         protocol: Protocol,
     ) -> Place {
-        let Environment {
-            store,
-            client,
-            own_writes,
-            ..
-        } = self.environment;
+        let client = self.environment.client;
         let key = request.key().expect("a listing is a survey").clone();
         let (mut is_small, mut demands) = (true, Demands::default());
         if let Request::Read(read) = &mut request {
@@ -565,21 +637,18 @@ impl<'a> Pipeline<'a> {
             is_small = client.limits.size_hints.expects_small(&read.key);
         }
         if is_small
-            && member.is_none()
             && !client.presence.has_dropped_a_write()
             && turn.as_ref().is_none_or(Turn::has_come)
+            && let Some(room) = self.take_room()
         {
-            if let Some(room) = self.rooms.pop().or_else(|| store.handle.room()) {
-                self.environment.prepare(&mut request);
-                return Place::Asked {
-                    pending: room.submit(request),
-                    key,
-                    demands,
-                    shape,
-                    turn,
-                };
-            }
-            self.is_held_back = true;
+            self.environment.prepare(&mut request);
+            return Place::Asked {
+                pending: room.submit(request),
+                key,
+                demands,
+                shape,
+                turn,
+            };
         }
         self.run(execution, async move {
             if let Some(turn) = &turn
@@ -587,27 +656,13 @@ impl<'a> Pipeline<'a> {
             {
                 return (answered(failure, Reply::new(protocol)), None);
             }
-            member.iter().for_each(Member::begin);
-            execution.environment.prepare(&mut request);
-            let (mut outcome, permit) = match request {
+            let (outcome, permit) = match request {
                 Request::Read(read) => execution.fetch(read, None).await,
                 request => match client.ensure_nothing_dropped() {
-                    Ok(()) => {
-                        let mut outcome = client.call(&store.handle, request).await;
-                        own_writes.take_in(&key, demands, &mut outcome);
-                        (outcome, None)
-                    }
+                    Ok(()) => (execution.save(&key, request).await, None),
                     failure => return (answered(failure, Reply::new(protocol)), None),
                 },
             };
-            if let (
-                Some(member),
-                Ok(node::Reply::Saved(saved)),
-                Shape::Increment { field, later, .. },
-            ) = (member, &mut outcome, &mut shape)
-            {
-                *later = member.finish(field, saved).await;
-            }
             (
                 conclude(execution, Fetched { outcome, shape }, protocol).await,
                 permit,
@@ -642,12 +697,14 @@ impl<'a> Pipeline<'a> {
         Execution { sequence, .. }: Execution,
         work: impl Future<Output = (Place, Option<MemoryPermit>)> + Send + 'a,
     ) -> Place {
-        self.running
-            .push(Box::pin(work.map(move |(place, permit)| Finished {
+        let finish = move |(place, permit)| {
+            Some(Finished {
                 sequence,
                 place,
                 permit,
-            })));
+            })
+        };
+        self.running.push(Box::pin(work.map(finish)));
         Place::Running
     }
 }
@@ -693,13 +750,13 @@ async fn conclude(execution: Execution<'_>, mut fetched: Fetched, protocol: Prot
     if let Some(key) = fetched.shape.expiry_in(&fetched.outcome).cloned()
         && let Ok(node::Reply::Saved(add)) = &mut fetched.outcome
     {
-        execution.learn_what_is_left(key, add).await;
+        adds::learn_what_is_left(execution, key, add).await;
     }
     let Some((key, add)) = fetched.shape.overflow_in(&fetched.outcome) else {
         return Place::Fetched(Box::new(fetched));
     };
     let mut reply = Reply::new(protocol);
-    let outcome = Box::pin(execution.take_back(key.clone(), add)).await;
+    let outcome = Box::pin(adds::take_back(execution, key, add)).await;
     answered(outcome.map(|()| _ = reply.error("ERR", OVERFLOW)), reply)
 }
 

@@ -5,13 +5,12 @@
 //! once from each, which `SCAN` allows.
 
 use cartwheel_causal::KeyType;
+use cartwheel_commands::{Pattern, Reply};
 use cartwheel_protocol::Place;
 use cartwheel_ring::Space;
 
-use super::commands::{Args, Parsed, Work, is};
+use super::commands::{Args, Parsed, Work, is, parse_pattern};
 use super::execution::Execution;
-use super::pattern::Pattern;
-use super::reply::Reply;
 use super::syntax;
 use crate::check::{self, Checker};
 use crate::limits::{MemoryPermit, ReplyMemory, SMALL_ROW_BYTES};
@@ -51,7 +50,7 @@ pub fn scan(_: &Checker, args: Args) -> Parsed {
     };
     for option in args[1..].chunks(2) {
         match option {
-            [word, pattern] if is(word, "match") => scan.pattern = Some(Pattern::new(pattern)?),
+            [word, pattern] if is(word, "match") => scan.pattern = Some(parse_pattern(pattern)?),
             [word, count] if is(word, "count") => match check::integer(count) {
                 Some(count @ 1..) => scan.count = count as usize,
                 Some(_) => return syntax("syntax error"),

@@ -3,8 +3,9 @@
 //! It is the one with which PHP's session handler releases its lock. That lock is taken with `SET NX`, which works. If
 //! it were never released, the visitor's later pages would not be saved.
 
+use cartwheel_commands::Step;
+
 use super::commands::{Args, Parsed, step};
-use super::draft::Step;
 use super::{syntax, unsupported};
 use crate::check::Checker;
 

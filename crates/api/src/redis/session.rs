@@ -1,14 +1,15 @@
 //! What a connection remembers from one command to the next, and the commands that concern only that.
 
+use cartwheel_commands::{Protocol, Reply, Step};
+
 use super::commands::{
     self, Args, Chore, Command, Spec, Work, is, unknown_subcommand, wrong_arity,
 };
-use super::draft::Step;
+use super::errors::Errors;
 use super::frame::{Limits, NoFrame};
 use super::freshness::Freshness;
 use super::info::{self, REDIS_VERSION};
 use super::pipeline::{Envelope, Pipeline};
-use super::reply::{Protocol, Reply};
 use super::request_memory::RequestMemory;
 use super::transaction::Transaction;
 use super::{TOO_MANY_CONNECTIONS, syntax, unsupported};
@@ -65,10 +66,6 @@ impl<'a> Session<'a> {
         } else {
             Limits::AUTHENTICATED
         }
-    }
-
-    pub fn is_in_transaction(&self) -> bool {
-        self.transaction.is_some()
     }
 
     /// The memory that an open transaction takes.

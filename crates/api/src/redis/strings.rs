@@ -1,21 +1,18 @@
 //! Redis's string commands. A string is one reserved field of the key's row, so it shares a key space with hashes.
 
+use cartwheel_commands::{Contents, NewDeadline, Reply, Scale, SetString, Step, View, When};
 use cartwheel_protocol::{self as node, Read, Request};
 use cartwheel_ring::{Key, Space};
 use futures_util::{StreamExt, stream};
 
+use super::attempt::MAX_REPLY_BYTES;
 use super::commands::{Args, Parsed, Work, bad_argument, each, is, show, step};
-use super::deadlines::{MILLIS, SECONDS, Scale};
-use super::draft::{NewDeadline, SetString, Step};
+use super::deadlines::{MILLIS, SECONDS, positive_time, scale_of_option};
 use super::execution::Execution;
 use super::freshness::{self, Freshness};
 use super::keys::KEYS_AT_ONCE;
-use super::reply::Reply;
-use super::transaction::MAX_REPLY_BYTES;
-use super::view::{Contents, View};
 use crate::check::{self, Checker, Wrong};
 use crate::fields;
-use crate::lifetime::When;
 use crate::limits::{MemoryPermit, ReplyMemory, memory_to_read};
 use crate::own_writes::Demands;
 use crate::store::{self, Failure};
@@ -55,7 +52,7 @@ pub fn set(_: &Checker, args: Args) -> Parsed {
         options = rest;
     }
     set.deadline = match deadline.time {
-        Some((scale, word)) => NewDeadline::Is(scale.positive("set", word)?),
+        Some((scale, word)) => NewDeadline::Is(positive_time(scale, "set", word)?),
         None if deadline.has_flag => NewDeadline::Unchanged,
         None => NewDeadline::None,
     };
@@ -63,11 +60,11 @@ pub fn set(_: &Checker, args: Args) -> Parsed {
 }
 
 pub fn setex(_: &Checker, args: Args) -> Parsed {
-    set_for(SECONDS.positive("setex", args[1])?, args[0], args[2])
+    set_for(positive_time(SECONDS, "setex", args[1])?, args[0], args[2])
 }
 
 pub fn psetex(_: &Checker, args: Args) -> Parsed {
-    set_for(MILLIS.positive("psetex", args[1])?, args[0], args[2])
+    set_for(positive_time(MILLIS, "psetex", args[1])?, args[0], args[2])
 }
 
 fn set_for(when: When, key: &[u8], value: &[u8]) -> Parsed {
@@ -92,11 +89,14 @@ pub fn getex(_: &Checker, args: Args) -> Parsed {
         return bad_argument("syntax error");
     }
     let deadline = match deadline.time {
-        Some((scale, word)) => scale.positive("getex", word).map(NewDeadline::Is),
+        Some((scale, word)) => positive_time(scale, "getex", word).map(NewDeadline::Is),
         None if deadline.has_flag => Ok(NewDeadline::None),
         None => return show(args[0], View::String),
     };
-    step(args[0], Step::TouchString(deadline))
+    step(
+        args[0],
+        Step::TouchString(deadline.map_err(|it| it.to_string())),
+    )
 }
 
 /// `EX`, `PX`, `EXAT` or `PXAT` with its time, or else one flag. As in Redis, an option may be repeated.
@@ -116,7 +116,7 @@ impl<'a> DeadlineOptions<'a> {
                     rest
                 }
                 [word, time, rest @ ..]
-                    if let Some(scale) = Scale::of_option(word)
+                    if let Some(scale) = scale_of_option(word)
                         && !self.has_flag
                         && self.time.is_none_or(|(earlier, _)| earlier == scale) =>
                 {

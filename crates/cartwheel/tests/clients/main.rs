@@ -10,6 +10,7 @@ mod expiry;
 mod full_carts;
 mod http;
 mod http_meanings;
+mod jobs;
 mod known_issues;
 mod libraries;
 mod listing;

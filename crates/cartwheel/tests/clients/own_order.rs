@@ -153,7 +153,7 @@ fn no_write_is_built_on_a_read_that_lacks_a_write_too_large_to_remember() -> Res
 }
 
 #[test]
-fn a_connection_that_has_forgotten_a_write_refuses_to_overtake_it_and_is_closed() -> Result<()> {
+fn a_connection_that_has_forgotten_a_write_refuses_to_overtake_it_and_stays_open() -> Result<()> {
     let mut stage = Stage::new()?;
     stage.expect("HSET # tv 5", ":1")?;
     stage.write_to_many_other_keys()?;
@@ -163,16 +163,38 @@ fn a_connection_that_has_forgotten_a_write_refuses_to_overtake_it_and_is_closed(
     // With no fault it makes no difference.
     stage.expect("HSET # tv 4", ":0")?;
 
+    stage.write_to_many_other_keys()?;
+    stage.cluster.settle()?;
     stage.cluster.cut_off(&stage.owners)?;
-    let reply = stage.redis.say("HSET 0 tv 2")?;
+    // If an owner was slow, a write was degraded, and its delta is still kept.
+    let replies = stage.for_each_key("HSET # tv 2")?;
+    let refused = replies.iter().position(|reply| reply != ":0");
+    let key = stage.keys[refused.expect("a command is refused")];
     assert_has(
-        reply,
+        stage.redis.say(&format!("HSET {key} tv 2"))?,
         "-CLUSTERDOWN_READ an earlier write of this connection",
     );
-    assert!(stage.redis.receive().is_err());
+    assert_eq!(stage.redis.say("HSET {0}unwritten pen 1")?, ":1");
     let mut fresh = Redis::connect(stage.cluster.node(&stage.door).redis_addr)?;
-    assert_has(fresh.say("HSET 0 pen 1")?, ":1");
-    Ok(())
+    assert_has(fresh.say(&format!("HSET {key} note gift"))?, ":1");
+
+    stage.cluster.heal()?;
+    stage.insist("HSET # tv 2")?;
+    stage.expect_in_the_end(json!({"tv": 2}), "the connection's earlier value won")
+}
+
+/// Every write is degraded, and there are more of them than the connection can keep the deltas of.
+#[test]
+fn a_connection_may_write_any_number_of_keys_in_an_outage() -> Result<()> {
+    let mut stage = Stage::new()?;
+    let dc = stage.door.split('-').next().unwrap();
+    stage.cluster.cut_off(&stage.cluster.names_in(dc))?;
+    stage.expect("HSET # tv 5", ":1")?;
+    stage.write_to_many_other_keys()?;
+    stage.expect("HSET # tv 2", ":0")?;
+    stage.cluster.heal()?;
+    assert_eq!(stage.insist("HGET # tv")?, vec!["2"; stage.keys.len()]);
+    stage.expect_in_the_end(json!({"tv": 2}), "the connection's earlier value won")
 }
 
 #[test]
@@ -248,20 +270,6 @@ mod known_issues {
             stage.cluster.cut_off(&stage.owners[1..])?;
             let reply = stage.redis.say("HINCRBY 0 tv 1")?;
             assert!(reply.starts_with("-ERR"), "an add to text was saved");
-            Ok(())
-        });
-    }
-
-    /// Every write is degraded, so even a read that is not could miss one that has been forgotten.
-    #[test]
-    #[should_panic = "the connection was closed"]
-    fn a_connection_may_write_any_number_of_keys_in_an_outage() {
-        run(|| {
-            let mut stage = Stage::new()?;
-            let dc = stage.door.split('-').next().unwrap();
-            stage.cluster.cut_off(&stage.cluster.names_in(dc))?;
-            let outcome = stage.write_to_many_other_keys();
-            assert!(outcome.is_ok(), "the connection was closed");
             Ok(())
         });
     }

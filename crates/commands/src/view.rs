@@ -4,11 +4,11 @@
 //! own part, so nothing that was saved is hidden. `WRONGTYPE` is for a key that holds only the other kind.
 
 use cartwheel_causal::{Field, Row, Value};
-use rand::seq::IndexedRandom;
+use fastrand::Rng;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::reply::{Protocol, Reply};
-use crate::fields;
+use crate::{Protocol, Reply, fields};
 
 /// Each line's field, and what it shows.
 pub type Lines<'a> = SmallVec<[(&'a [u8], Value<'a>); 16]>;
@@ -65,6 +65,7 @@ impl Contents for Row {
 }
 
 /// What a command shows of a key.
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum View {
     Exists,
     Type,
@@ -92,14 +93,17 @@ pub enum View {
 }
 
 /// The reply needs more memory than was reserved.
+#[derive(Debug, PartialEq, Eq)]
 pub struct ReplyTooLarge;
 
 impl View {
+    /// `seed` is asked for only to pick fields at random.
     pub fn show(
         &self,
         key: &impl Contents,
         reply: &mut Reply,
         max_bytes: usize,
+        seed: impl FnOnce() -> u64,
     ) -> Result<(), ReplyTooLarge> {
         let is_wrong_type = match self {
             Self::Exists | Self::Type | Self::All => false,
@@ -191,17 +195,20 @@ impl View {
             Self::RandomField => {
                 put(
                     reply,
-                    lines()
-                        .choose(&mut rand::rng())
+                    Rng::with_seed(seed())
+                        .choice(lines())
                         .map(|(field, _)| Value::Bytes(field)),
                 )?;
             }
             Self::RandomFields { count, with_values } => {
-                let (lines, wanted, random) =
-                    (lines(), count.unsigned_abs() as usize, &mut rand::rng());
+                let (lines, wanted, random) = (
+                    lines(),
+                    count.unsigned_abs() as usize,
+                    &mut Rng::with_seed(seed()),
+                );
                 let chosen: Vec<_> = match count {
-                    0.. => lines.choose_multiple(random, wanted).collect(),
-                    _ => (0..wanted).map_while(|_| lines.choose(random)).collect(),
+                    0.. => random.choose_multiple(lines.iter(), wanted.min(lines.len())),
+                    _ => (0..wanted).map_while(|_| random.choice(&lines)).collect(),
                 };
                 let is_nested = *with_values && reply.protocol == Protocol::Resp3;
                 reply.array(chosen.len() * if *with_values && !is_nested { 2 } else { 1 });

@@ -2,7 +2,7 @@
 //!
 //! An item's name is UTF-8, which never has a byte above 0xF4. So a field that begins with such a byte can be
 //! named by no client, and the API keeps its own data there. To the rest of the node these are ordinary fields.
-//! The exception is a cart's [deadline](cartwheel_protocol::DEADLINE), which the node acts on. 0xFD holds the claims of [merges](cartwheel_causal::Attempt),
+//! The exception is a cart's [deadline](cartwheel_expiry::DEADLINE), which the node acts on. 0xFD holds the claims of [merges](cartwheel_causal::Attempt),
 //! [another field](cartwheel_causal::MOVES_FIELD) their moves, and 0xFC the dots that were issued twice.
 //! Their values are never whole numbers, so of concurrent values the latest is shown, and none is a quantity.
 

@@ -1,155 +1,24 @@
 //! A key as commands see it: the row that was read, with their own changes laid over it.
 //!
-//! Every command that reads before it writes is worked out here, whether alone or in a transaction.
+//! Every command that reads before it writes is worked out here, whether alone or with others.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
 use cartwheel_causal::{CannotLower, Change, Field, Lowering, Plan, Row, Value, whole_number};
-use cartwheel_protocol::{DEADLINE, Deadline, Found, Moment, Source, is_expiry_field};
+use cartwheel_expiry::{DEADLINE, Deadline, Moment, is_expiry_field};
+use itertools::Itertools;
 
-use super::deadlines::{Conditions, Scale};
-use super::pattern::Pattern;
-use super::reply::Reply;
-use super::view::{Contents, ReplyTooLarge, View};
-use crate::check::Wrong;
-use crate::fields;
-use crate::lifetime::{Now, When};
+use crate::{
+    Basis, Command, Contents, Footing, NewDeadline, Now, Reply, ReplyTooLarge, Scale, SetString,
+    Step, View, When, fields,
+};
 
-pub const NOT_AN_INTEGER: &str = "hash value is not an integer";
+const NOT_AN_INTEGER: &str = "hash value is not an integer";
 pub const OVERFLOW: &str = "increment or decrement would overflow";
 const RENEWED_UNSEEN: &str =
     "the deadline is saved, but the key may be out of reach, so whether it exists is not known";
-
-/// One command on one key.
-pub enum Step {
-    Show(View),
-    /// `HSCAN` with a pattern. It is slow, so it is [matched](Draft::match_lines) apart, and then shown.
-    Match {
-        pattern: Pattern,
-        with_values: bool,
-    },
-    /// Its arguments are wrong in a way that Redis reports only when it runs the command.
-    Fail(String),
-    /// A positive `HINCRBY`.
-    Add {
-        field: Field,
-        quantity: u32,
-    },
-    /// Any other `HINCRBY`.
-    Lower {
-        field: Field,
-        by: u32,
-    },
-    /// `HSET`, or `HMSET`, which answers OK instead of a count.
-    Set {
-        pairs: Vec<(Field, Bytes)>,
-        says_ok: bool,
-    },
-    SetIfAbsent {
-        field: Field,
-        value: Bytes,
-    },
-    Remove(Vec<Field>),
-    Delete,
-    /// `DEL`, if `GET` would show this.
-    DeleteIfString(Vec<u8>),
-    SetString(SetString),
-    /// `GETDEL`.
-    TakeString,
-    /// `GETEX`. Redis reports a wrong time only if the key holds a string.
-    TouchString(Result<NewDeadline, Wrong>),
-    Expire {
-        when: When,
-        conditions: Conditions,
-    },
-    Persist,
-    ShowDeadline(Scale),
-}
-
-/// The deadline that a string command leaves its key with.
-#[derive(Clone, Copy)]
-pub enum NewDeadline {
-    None,
-    Unchanged,
-    Is(When),
-}
-
-/// `SET`, with its options.
-pub struct SetString {
-    /// From [`fields::stored_string`].
-    pub stored: Bytes,
-    /// False for `NX`, and true for `XX`.
-    pub only_if_exists: Option<bool>,
-    pub shows_old_value: bool,
-    pub deadline: NewDeadline,
-}
-
-impl Step {
-    /// The most fields that it changes.
-    pub fn changes(&self) -> usize {
-        match self {
-            Self::Show(_) | Self::Match { .. } | Self::Fail(_) | Self::ShowDeadline(_) => 0,
-            Self::Set { pairs, .. } => pairs.len(),
-            Self::Remove(items) => items.len(),
-            _ => 1,
-        }
-    }
-
-    /// Whether it means something without a read, and so must not be refused for want of one.
-    pub fn is_blind(&self) -> bool {
-        matches!(
-            self,
-            Self::Fail(_)
-                | Self::Add { .. }
-                | Self::Set { .. }
-                | Self::SetString(SetString {
-                    only_if_exists: None,
-                    shows_old_value: false,
-                    ..
-                })
-        )
-    }
-
-    /// Whether it only takes out what was read, and says no more than how much that was.
-    pub fn is_removal(&self) -> bool {
-        matches!(self, Self::Remove(_) | Self::Delete)
-    }
-
-    /// Whether its reply is what the key holds, and not just an account of what it changed.
-    pub fn shows_contents(&self) -> bool {
-        matches!(
-            self,
-            Self::Show(_)
-                | Self::Match { .. }
-                | Self::ShowDeadline(_)
-                | Self::TakeString
-                | Self::TouchString(_)
-                | Self::SetString(SetString {
-                    shows_old_value: true,
-                    ..
-                })
-        )
-    }
-
-    /// Whether it does the same to any key that exists. After a blind write, it is then blind too.
-    pub fn is_plain_expire(&self) -> bool {
-        matches!(self, Self::Expire { conditions, .. } if *conditions == Conditions::default())
-    }
-
-    /// A write does, because what it saves must expire with the key if it was made in time, and not otherwise.
-    pub fn needs_the_time(&self) -> bool {
-        matches!(self, Self::ShowDeadline(_)) || self.changes() > 0
-    }
-
-    pub fn as_add(&self) -> Option<(&Field, u32)> {
-        match self {
-            Self::Add { field, quantity } => Some((field, *quantity)),
-            _ => None,
-        }
-    }
-}
 
 /// The key so far, and the changes that made it so.
 pub struct Draft<'a> {
@@ -171,14 +40,18 @@ pub struct Draft<'a> {
     /// Where `EXPIRE` has answered 0 and given one, among the replies.
     unseen_expires: Vec<Range<usize>>,
     /// The read was not degraded, or the client has accepted stale answers.
-    may_show: bool,
+    pub may_show: bool,
+    /// The present command is nothing but positive `HINCRBY`s.
+    only_adds: bool,
+    /// How many changes the commands before it have made.
+    earlier_changes: usize,
     /// A command went ahead only because the key had not expired.
     needs_the_key: bool,
-    /// The read had a copy that is fit to be shown.
-    knows_quantities: bool,
+    footing: Footing,
+    seed: u64,
     moment: &'a Moment,
     now: Now,
-    pub changes: Vec<Change>,
+    changes: Vec<Change>,
     /// What those changes come to, which a lowering must know.
     plan: Plan,
     /// The concurrent versions that a `SET` has replaced, apart from the one that `GET` would have shown.
@@ -187,9 +60,12 @@ pub struct Draft<'a> {
 }
 
 impl<'a> Draft<'a> {
-    pub fn new(found: &'a Found, may_show: bool, max_reply_bytes: usize) -> Self {
-        let read = &*found.decoded;
-        let (deadline, now) = (Deadline::of(read), Now(found.moment.clocks));
+    pub fn new(basis: Basis<'a>) -> Self {
+        let (read, deadline) = (basis.row, Deadline::of(basis.row));
+        let now = Now {
+            clocks: basis.moment.clocks,
+            own: basis.own_clock,
+        };
         let (overlay, changes, plan) = Default::default();
         let line_count = read.line_count();
         Self {
@@ -203,33 +79,43 @@ impl<'a> Draft<'a> {
             inheriting: None,
             unseen_renewal: None,
             unseen_expires: Vec::new(),
-            may_show,
+            may_show: false,
+            only_adds: false,
+            earlier_changes: 0,
             needs_the_key: false,
-            knows_quantities: found.source == Source::FitCopy,
-            moment: &found.moment,
+            footing: basis.footing,
+            seed: basis.seed,
+            moment: basis.moment,
             now,
             changes,
             plan,
             replaced_versions: 0,
-            max_reply_bytes,
+            max_reply_bytes: 0,
         }
     }
 
-    /// Turns a [`Step::Match`] into the step that shows its lines. Other connections run meanwhile.
-    pub async fn match_lines(&self, step: &Step) -> Option<Step> {
-        let &Step::Match {
-            ref pattern,
-            with_values,
-        } = step
-        else {
-            return None;
-        };
-        let fields = Vec::from_iter(self.lines().map(|(field, _)| field));
-        let matches = Some(pattern.match_each(fields).await);
-        Some(Step::Show(View::Scan {
-            matches,
-            with_values,
-        }))
+    /// Call before the first step of each command.
+    pub fn begin_command(&mut self, command: &Command, max_reply_bytes: usize) {
+        self.may_show = self.footing == Footing::Quorum || command.takes_stale;
+        self.only_adds = command.only_adds();
+        self.max_reply_bytes = max_reply_bytes;
+        self.earlier_changes = self.changes.len();
+    }
+
+    /// Call after its last. Says whether it has moved the deadline of what was read.
+    pub fn end_command(&mut self, reply: &mut Reply) -> bool {
+        if self.exists() {
+            self.unseen_renewal = None;
+            self.unseen_expires.clear();
+        }
+        // 0 would say that there is no key, which may be stale.
+        for zero in self.unseen_expires.drain(..).rev() {
+            let mut error = Reply::new(reply.protocol);
+            error.error("UNCONFIRMED", RENEWED_UNSEEN);
+            reply.bytes.splice(zero, error.bytes);
+        }
+        let renews = |it: &Change| matches!(it, Change::Set { field, .. } if **field == *DEADLINE);
+        !self.plan.clears() && self.changes[self.earlier_changes..].iter().any(renews)
     }
 
     /// Writes one command's reply. As in Redis, a command that fails changes nothing, and later ones go on.
@@ -249,16 +135,10 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    /// Adds what depends on all of the commands together.
-    pub fn finish(&mut self, replies: &mut Reply) {
+    /// Adds what depends on all of the commands together, and gives their changes.
+    pub fn finish(&mut self) -> Vec<Change> {
         if let Some(deadline) = self.unseen_renewal.filter(|_| !self.exists()) {
             self.record(self.moment.assigning(deadline));
-            // 0 would say that there is no key, which may be stale.
-            let mut error = Reply::new(replies.protocol);
-            error.error("UNCONFIRMED", RENEWED_UNSEEN);
-            for zero in self.unseen_expires.drain(..).rev() {
-                replies.bytes.splice(zero, error.bytes.iter().copied());
-            }
         } else if let Some(deadline) = self.deadline
             && !self.changes.is_empty()
             && self.plan.assigned(DEADLINE).is_none()
@@ -275,17 +155,30 @@ impl<'a> Draft<'a> {
         if let Some(emptying) = self.moment.emptying().filter(|_| self.was_deleted) {
             self.record(emptying);
         }
+        std::mem::take(&mut self.changes)
     }
 
-    /// Whether the commands move the deadline of what was read.
-    pub fn renews(&self) -> bool {
-        !self.plan.clears() && self.plan.assigned(DEADLINE).is_some()
+    /// Whether a deadline is to be written for a key that is out of sight. A write that also made the key could not say that.
+    pub fn renews_unseen(&self) -> bool {
+        self.unseen_renewal.is_some()
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.changes.is_empty() || self.renews_unseen()
+    }
+
+    /// Whether the key exists whatever the read has missed.
+    pub fn has_written_contents(&self) -> bool {
+        self.overlay.values().any(Option::is_some)
     }
 
     fn apply(&mut self, step: &Step, reply: &mut Reply) -> Result<(), ReplyTooLarge> {
         let lines_before = self.line_count;
         match step {
-            Step::Show(view) => view.show(self, reply, self.max_reply_bytes)?,
+            Step::Show(view) => {
+                self.seed = self.seed.wrapping_add(1);
+                self.show(view, reply)?;
+            }
             Step::Match { .. } => unreachable!("it is matched first"),
             Step::Fail(error) => _ = reply.error("ERR", error),
             Step::Delete => {
@@ -299,7 +192,7 @@ impl<'a> Draft<'a> {
             Step::DeleteIfString(_) => _ = reply.flag(false),
             Step::SetString(set) => self.set_string(set, reply)?,
             Step::TakeString => {
-                View::String.show(self, reply, self.max_reply_bytes)?;
+                self.show(&View::String, reply)?;
                 if !self.is_only_a_hash() {
                     self.put(&fields::STRING.into(), None);
                     self.record(Change::Remove {
@@ -308,10 +201,10 @@ impl<'a> Draft<'a> {
                 }
             }
             Step::TouchString(Err(wrong)) if self.string().is_some() => {
-                _ = reply.error("ERR", wrong.to_string())
+                _ = reply.error("ERR", wrong)
             }
             Step::TouchString(deadline) => {
-                View::String.show(self, reply, self.max_reply_bytes)?;
+                self.show(&View::String, reply)?;
                 match deadline.as_ref().ok().filter(|_| !self.is_only_a_hash()) {
                     Some(NewDeadline::Is(when)) => self.expire(*when),
                     Some(NewDeadline::None) => self.persist(),
@@ -336,6 +229,9 @@ impl<'a> Draft<'a> {
                 self.persist();
             }
             Step::ShowDeadline(scale) => _ = reply.integer(self.time_to_show(*scale)),
+            Step::Add { field, quantity } if self.may_be_gone(fields::STRING) => {
+                self.add(field, *quantity, reply)
+            }
             _ if self.is_only_a_string() => _ = reply.wrong_type(),
             Step::Add { field, quantity } => self.add(field, *quantity, reply),
             Step::Lower { field, by } => self.lower(field, *by, reply),
@@ -368,12 +264,21 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
+    fn show(&self, view: &View, reply: &mut Reply) -> Result<(), ReplyTooLarge> {
+        view.show(self, reply, self.max_reply_bytes, || self.seed)
+    }
+
+    /// Whether an add is to go ahead in spite of what the read shows in this field. It is refused only if that is certain.
+    fn may_be_gone(&self, field: &[u8]) -> bool {
+        self.only_adds && self.footing < Footing::Quorum && !self.overlay.contains_key(field)
+    }
+
     fn set_string(&mut self, set: &SetString, reply: &mut Reply) -> Result<(), ReplyTooLarge> {
         let goes_ahead = set
             .only_if_exists
             .is_none_or(|wanted| wanted == self.exists());
         if set.shows_old_value {
-            View::String.show(self, reply, self.max_reply_bytes)?;
+            self.show(&View::String, reply)?;
         } else if goes_ahead {
             reply.status("OK");
         } else {
@@ -397,7 +302,7 @@ impl<'a> Draft<'a> {
             match set.deadline {
                 NewDeadline::Is(when) => self.expire(when),
                 // With only its own clock's word for when it was made, it could pass for an earlier `SET`, and expire with a later one.
-                _ if self.now.0.is_none() && self.deadline.is_none() => self.persist(),
+                _ if self.now.clocks.is_none() && self.deadline.is_none() => self.persist(),
                 _ => {}
             }
         }
@@ -466,7 +371,13 @@ impl<'a> Draft<'a> {
         // No add counts beside text, even if a concurrent number is what shows.
         let untouched = self.row().filter(|_| !self.overlay.contains_key(field));
         if (untouched.and_then(|row| row.line(field))).is_some_and(|line| line.sum().is_none()) {
-            reply.error("ERR", NOT_AN_INTEGER);
+            if self.may_be_gone(field) {
+                let field = field.clone();
+                self.record(Change::Add { field, quantity });
+                reply.value(None);
+            } else {
+                reply.error("ERR", NOT_AN_INTEGER);
+            }
             return;
         }
         match self
@@ -501,7 +412,11 @@ impl<'a> Draft<'a> {
     fn increment(&mut self, field: &Field, change: Change, result: i64, reply: &mut Reply) {
         self.put(field, Some(result.to_string().into()));
         self.record(change);
-        match self.knows_quantities {
+        let enough = match self.only_adds {
+            true => Footing::Voter,
+            false => Footing::FitCopy,
+        };
+        match self.footing >= enough {
             true => reply.integer(result),
             false => reply.value(None),
         };
@@ -564,18 +479,13 @@ impl Contents for Draft<'_> {
         }
     }
 
-    /// Those that the commands have written come last.
     fn lines(&self) -> impl Iterator<Item = (&[u8], Value<'_>)> {
         let read = self.row().into_iter().flat_map(Contents::lines);
-        let written = self
-            .overlay
-            .iter()
-            .filter(|(field, _)| fields::is_item(field));
+        let written = (self.overlay.iter())
+            .filter(|(field, _)| fields::is_item(field))
+            .filter_map(|(field, value)| Some((&field[..], Value::Bytes(value.as_ref()?))));
         read.filter(|(field, _)| !self.overlay.contains_key(*field))
-            .chain(
-                written
-                    .filter_map(|(field, value)| Some((&field[..], Value::Bytes(value.as_ref()?)))),
-            )
+            .merge_by(written, |read, written| read.0 < written.0)
     }
 
     fn line_count(&self) -> usize {
@@ -593,13 +503,16 @@ impl Contents for Draft<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use cartwheel_causal::{Allocation, Lane, Span, Timestamp};
-    use cartwheel_protocol::Clocks;
+    use cartwheel_expiry::Clocks;
 
-    use super::super::reply::Protocol;
     use super::*;
+    use crate::Job;
+
+    struct Found {
+        decoded: Row,
+        moment: Moment,
+    }
 
     fn moment_between(earliest: u64, latest: u64) -> Moment {
         let mut moment = Moment::default();
@@ -626,20 +539,8 @@ mod tests {
             timestamp: Timestamp(1),
         };
         let deadline = deadline.map(|time| moment.assigning(Deadline::At(Timestamp(time))));
-        let row = Plan::of([string].into_iter().chain(deadline)).delta(None, &allocation);
-        Found {
-            read_at: None,
-            records: Default::default(),
-            row: row.encode().into(),
-            decoded: Arc::new(row),
-            values: Vec::new(),
-            next: None,
-            degraded: false,
-            source: Source::FitCopy,
-            voters: Default::default(),
-            passed_over_an_owner: false,
-            moment,
-        }
+        let decoded = Plan::of([string].into_iter().chain(deadline)).delta(None, &allocation);
+        Found { decoded, moment }
     }
 
     fn changes_of_sets(
@@ -647,19 +548,24 @@ mod tests {
         only_if_exists: Option<bool>,
         deadlines: &[NewDeadline],
     ) -> Vec<Change> {
-        let mut draft = Draft::new(found, true, 1000);
-        let mut reply = Reply::new(Protocol::Resp2);
-        for &deadline in deadlines {
-            let set = Step::SetString(SetString {
+        let set = |&deadline| {
+            Step::SetString(SetString {
                 stored: fields::stored_string(b"ada"),
                 only_if_exists,
                 shows_old_value: false,
                 deadline,
-            });
-            assert!(draft.take(&set, &mut reply).is_ok());
-        }
-        draft.finish(&mut reply);
-        draft.changes
+            })
+        };
+        let job = Job::of(Command::transaction(deadlines.iter().map(set).collect()));
+        let basis = Basis {
+            row: &found.decoded,
+            moment: &found.moment,
+            footing: Footing::Quorum,
+            own_clock: Timestamp(0),
+            seed: 0,
+            max_reply_bytes: 1000,
+        };
+        job.run(basis).unwrap().changes
     }
 
     /// The last change of a `SET … KEEPTTL` whose read lasted from just before the key's deadline until just after.

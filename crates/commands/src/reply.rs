@@ -3,19 +3,9 @@
 use std::fmt::Display;
 
 use cartwheel_causal::Value;
-use cartwheel_protocol::Refusal;
+use serde::{Deserialize, Serialize};
 
-use crate::merge::Inexact;
-use crate::store::Failure;
-
-// Stock clients quietly resend on `TRYAGAIN` and `CLUSTERDOWN`, so the codes are our own.
-const UNAVAILABLE: &str = "UNAVAILABLE";
-const UNCONFIRMED: &str = "UNCONFIRMED";
-// But phpredis's cluster client gives `false`, as for a missing key, unless an error begins with `CLUSTERDOWN`.
-const LOUD_UNAVAILABLE: &str = "CLUSTERDOWN_READ";
-const LOUD_UNCONFIRMED: &str = "CLUSTERDOWN_UNCONFIRMED";
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Protocol {
     Resp2 = 2,
     Resp3 = 3,
@@ -108,55 +98,6 @@ impl Reply {
             "WRONGTYPE",
             "Operation against a key holding the wrong kind of value",
         )
-    }
-
-    pub fn failure(&mut self, failure: &Failure) -> &mut Self {
-        self.error(Self::code_of(failure), failure)
-    }
-
-    /// The failure of a command that answers with what a key holds, which must not pass for a missing key.
-    pub fn failure_to_show(&mut self, failure: &Failure) -> &mut Self {
-        match Self::code_of(failure) {
-            UNCONFIRMED => self.error(LOUD_UNCONFIRMED, failure),
-            code => self.error(code, failure),
-        }
-    }
-
-    fn code_of(failure: &Failure) -> &'static str {
-        match failure {
-            Failure::Wrong(_)
-            | Failure::Abandoned
-            | Failure::Inexact(Inexact::Contested)
-            | Failure::Refused(
-                Refusal::IdempotencyKeyReused | Refusal::CartFull { .. } | Refusal::NotANumber,
-            ) => "ERR",
-            Failure::Refused(Refusal::Unconfirmed { .. })
-            | Failure::WriteStopped
-            | Failure::RenewedLate => UNCONFIRMED,
-            Failure::Inexact(_) | Failure::TurnedAway => UNAVAILABLE,
-            Failure::Refused(Refusal::Unavailable | Refusal::OnlyDegraded)
-            | Failure::MayBeStale
-            | Failure::CannotList
-            | Failure::Backlogged
-            | Failure::MayLackOwnWrite
-            | Failure::ReadStopped => LOUD_UNAVAILABLE,
-            Failure::Refused(Refusal::OnlyAString) => "WRONGTYPE",
-        }
-    }
-
-    /// If the reply that begins at `start` has `CLUSTERDOWN` in its code, makes it an error that no client resends on.
-    pub fn forbid_resending(&mut self, start: usize) {
-        for (loud, plain) in [
-            (LOUD_UNAVAILABLE, UNAVAILABLE),
-            (LOUD_UNCONFIRMED, UNCONFIRMED),
-        ] {
-            if let [b'-', error @ ..] = &self.bytes[start..]
-                && error.starts_with(loud.as_bytes())
-            {
-                self.bytes
-                    .splice(start + 1..=start + loud.len(), plain.bytes());
-            }
-        }
     }
 
     fn number(&mut self, marker: u8, number: impl itoa::Integer) -> &mut Self {

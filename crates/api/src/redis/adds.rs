@@ -1,0 +1,83 @@
+//! Positive `HINCRBY`s, which are written without a read, and answered from what the replicas report.
+
+use std::sync::Arc;
+
+use cartwheel_causal::{Change, Context, Field};
+use cartwheel_commands::{Answer, Command, Job, Reply};
+use cartwheel_protocol::{Edit, Read, Refusal, Request, Saved, Write};
+use cartwheel_ring::Key;
+use foldhash::HashMap;
+
+use super::ask::{adding, may_have_expired, overflows, quantity_after_add};
+use super::execution::{Execution, Snapshot};
+use crate::store::{self, Failure};
+
+/// Saves a job's `adds` as one write. If one found no number, or overflowed, none stays and there are no answers: only a
+/// read can tell which of them fit.
+pub async fn save(
+    execution: Execution<'_>,
+    key: &Key,
+    job: &Job,
+    adds: Vec<Change>,
+) -> Result<Option<Vec<Answer>>, Failure> {
+    execution.environment.client.ensure_nothing_dropped()?;
+    let mut saved = match store::saved(execution.save(key, adding(key.clone(), adds)).await) {
+        Err(Failure::Refused(Refusal::NotANumber | Refusal::OnlyAString)) => return Ok(None),
+        outcome => outcome?,
+    };
+    if may_have_expired(&saved) {
+        learn_what_is_left(execution, key.clone(), &mut saved).await;
+    }
+    let has_overflowed = |it: &Command| it.adds().any(|(field, _)| overflows(&saved, field, 0));
+    if job.commands().iter().any(has_overflowed) {
+        take_back(execution, key, &saved).await?;
+        return Ok(None);
+    }
+    Ok(Some(answers(job, &saved)))
+}
+
+/// Each add is answered with the final quantity, less the adds that follow it.
+fn answers(job: &Job, saved: &Saved) -> Vec<Answer> {
+    // Another client may have removed the job's units already, and the quantity then has none to leave out.
+    let ended = saved.known.as_ref().map(|known| known.ended());
+    let left = saved.delta.without(&ended.unwrap_or_default());
+    let mut later = HashMap::<&Field, u64>::default();
+    let mut answers = Vec::with_capacity(job.commands().len());
+    for command in job.commands() {
+        let mut reply = Reply::new(command.protocol);
+        if command.is_transaction {
+            reply.array(command.steps.len());
+        }
+        for (field, quantity) in command.adds() {
+            let later = later.entry(field).or_insert_with(|| left.quantity(field));
+            *later = later.saturating_sub(quantity.into());
+            quantity_after_add(saved, field, *later, &mut reply);
+        }
+        answers.push(Answer {
+            reply: Ok(reply.bytes),
+            awaits_the_write: true,
+            renews: false,
+        });
+    }
+    answers
+}
+
+/// Reads a cart whose deadline seems to have passed, so that an add is not answered with units that have expired.
+/// An add that has expired with them is answered as it would have been just before.
+pub async fn learn_what_is_left(execution: Execution<'_>, key: Key, add: &mut Saved) {
+    if let Ok(Snapshot { found, .. }) = Box::pin(execution.read(Read::of(key), None)).await
+        && add.token.live_beyond(&found.decoded).is_empty()
+        && let Some(known) = &add.known
+    {
+        add.known = Some(Arc::new(known.merge(&found.decoded.ended())));
+    }
+}
+
+/// Removes the units that an add has just saved, and nothing else.
+pub async fn take_back(execution: Execution<'_>, key: &Key, add: &Saved) -> Result<(), Failure> {
+    let write = Write {
+        context: Some(Context::of(&add.token)),
+        ..Write::of(key.clone(), Edit::Cart(vec![Change::Clear]))
+    };
+    store::saved(execution.save(key, Request::Write(write)).await).map(drop)
+}

@@ -1,0 +1,287 @@
+//! What a job asks of the node: the read that its commands need, and the write that they come to.
+
+use std::ops::ControlFlow::Break;
+use std::time::Instant;
+
+use cartwheel_commands::{
+    Answer, Basis, Command, Footing, Job, Kind, Outcome, Reply, ReplyTooLarge, Run,
+};
+use cartwheel_protocol::{Edit, Found, Read, Refusal, Request, Source, Write};
+use cartwheel_ring::Key;
+use cartwheel_runtime::clock;
+use tokio::task::yield_now;
+
+use super::adds;
+use super::execution::{Environment, Execution, Snapshot};
+use super::freshness::{self, Freshness};
+use crate::lifetime::check_renewal;
+use crate::limits::{MemoryPermit, Rejection, SMALL_ROW_BYTES};
+use crate::store::{self, Failure};
+
+/// A transaction's reply is made whole before its write, and may repeat a cart many times.
+pub const MAX_REPLY_BYTES: usize = 64 << 20;
+
+/// What came of the first so many commands of a job.
+#[derive(Default)]
+pub struct Ran {
+    pub answers: Vec<Answer>,
+    /// For the first reply, if that is large.
+    pub permit: Option<MemoryPermit>,
+    /// Why the write is not known to be saved.
+    pub unsaved: Option<Failure>,
+    pub is_renewed_late: bool,
+}
+
+/// Why none of a job's commands ran.
+pub enum Halt {
+    Failed(Failure),
+    /// Alone, some of them might. A job of one command never ends so.
+    TakeApart,
+}
+
+impl<T: Into<Failure>> From<T> for Halt {
+    fn from(failure: T) -> Self {
+        Self::Failed(freshness::explain(failure.into()))
+    }
+}
+
+/// One try at a job's read and write.
+#[derive(Clone, Copy)]
+pub struct Attempt<'a> {
+    pub execution: Execution<'a>,
+    pub key: &'a Key,
+    pub job: &'a Job,
+}
+
+impl Attempt<'_> {
+    pub async fn run(self) -> Result<Ran, Halt> {
+        if let Some(adds) = self.job.as_adds() {
+            let saved = adds::save(self.execution, self.key, self.job, adds).await;
+            if let Some(answers) = saved.map_err(|failure| self.halt(failure))? {
+                return Ok(Ran {
+                    answers,
+                    ..Ran::default()
+                });
+            }
+        }
+        // The read's memory is for the first reply too, so a reply that is larger asks for a larger read.
+        let mut room = None;
+        loop {
+            let began = Instant::now();
+            let snapshot = self.read_in_order(room).await?;
+            let max_bytes = 2 * room.unwrap_or(SMALL_ROW_BYTES).max(snapshot.found.bytes());
+            match self.work_out(&snapshot.found, max_bytes).await {
+                Ok(outcome) => return self.write(snapshot, outcome, began).await,
+                Err(ReplyTooLarge) if max_bytes >= MAX_REPLY_BYTES => return Ok(self.too_large()),
+                Err(ReplyTooLarge) => room = Some((2 * max_bytes).min(MAX_REPLY_BYTES / 2)),
+            }
+            // Alone, it may need no such room.
+            if self.is_several() && !self.job.commands()[0].may_write() {
+                return Err(Halt::TakeApart);
+            }
+        }
+    }
+
+    /// Answers only the first command, whose reply there can be no room for.
+    fn too_large(self) -> Ran {
+        let command = &self.job.commands()[0];
+        let mut reply = Reply::new(command.protocol);
+        match command.is_transaction {
+            true => reply.error(
+                "EXECABORT",
+                "Transaction discarded because it reads too much; send its reads apart",
+            ),
+            false => reply.error("ERR", "the reply would be too large; ask for less"),
+        };
+        let answer = Answer {
+            reply: Ok(reply.bytes),
+            awaits_the_write: false,
+            renews: false,
+        };
+        Ran {
+            answers: vec![answer],
+            ..Ran::default()
+        }
+    }
+
+    fn is_several(self) -> bool {
+        self.job.commands().len() > 1
+    }
+
+    fn halt(self, failure: Failure) -> Halt {
+        let is_for_some = match failure {
+            Failure::Refused(refusal) => refusal.is_client_error(),
+            Failure::Backlogged => true,
+            _ => false,
+        };
+        match is_for_some && self.is_several() {
+            true => Halt::TakeApart,
+            false => failure.into(),
+        }
+    }
+
+    /// It is strict only if no command could use a degraded answer.
+    pub fn first_read(self) -> Read {
+        // A read that takes any copy waits for no slow owner, and an `HINCRBY` would then be told too little.
+        let takes_any = |it: &Command| it.needs() == Footing::Fragments && !it.only_adds();
+        let least = self.job.least_footing();
+        let mut read = Read {
+            or_any_copy: self.job.commands().iter().all(takes_any),
+            // A write that needs no copy waits for one no longer than a stock client does.
+            trusts_clocks: least == Footing::Fragments,
+            evidence: self.job.evidence(),
+            ..Read::of(self.key.clone())
+        };
+        if least == Footing::Quorum {
+            Freshness::Required.apply(&mut read);
+        }
+        read
+    }
+
+    /// A second read takes any copy, if there is no fit one, or if an owner that is catching up may hold what is to be replaced.
+    async fn read(self, room: Option<usize>) -> Result<Snapshot, Halt> {
+        let (read, commands) = (self.first_read(), self.job.commands());
+        let takes_less = !read.or_any_copy && self.job.least_footing() < Footing::FitCopy;
+        let replaces_any = |it: &Command| it.needs() < Footing::FitCopy && !it.only_adds();
+        let any_copy = || Read {
+            or_any_copy: true,
+            ..self.first_read()
+        };
+        let had_fit_copy = match self.execution.read(read, room).await {
+            // Its time is up, though owners may be only slow. Adds go on, and get no quantities. Other writes wait for them.
+            Err(Failure::Refused(Refusal::OnlyDegraded)) if takes_less => {
+                if self.job.kind() != Kind::Add {
+                    let patient = Read {
+                        trusts_clocks: false,
+                        ..self.first_read()
+                    };
+                    return Ok(self.execution.read(patient, room).await?);
+                }
+                let mut snapshot = self.execution.read(any_copy(), room).await?;
+                snapshot.found.voters.clear();
+                return Ok(snapshot);
+            }
+            Err(Failure::Refused(Refusal::Unavailable)) if takes_less => false,
+            Ok(Snapshot { found, .. })
+                if takes_less
+                    && found.passed_over_an_owner
+                    && commands.iter().any(replaces_any) =>
+            {
+                true
+            }
+            outcome => return Ok(outcome?),
+        };
+        let snapshot = self.execution.read(any_copy(), room).await?;
+        if had_fit_copy && snapshot.found.source != Source::FitCopy && self.is_several() {
+            return Err(Halt::TakeApart);
+        }
+        Ok(snapshot)
+    }
+
+    /// No write is built on a read that lacks an earlier one of its connection. Owners that are only slow are waited for.
+    async fn read_in_order(self, room: Option<usize>) -> Result<Snapshot, Halt> {
+        let Environment {
+            own_writes, client, ..
+        } = self.execution.environment;
+        let is_whole = |it: &Snapshot| own_writes.are_all_in(self.key, &it.found.decoded);
+        let snapshot = self.read(room).await?;
+        if !self.job.commands().iter().any(Command::may_overtake) || is_whole(&snapshot) {
+            return Ok(snapshot);
+        } else if self.is_several() {
+            return Err(Halt::TakeApart);
+        }
+        // A request must not wait for memory while it holds some.
+        drop(snapshot);
+        let mut read = Read {
+            or_any_copy: false,
+            ..self.first_read()
+        };
+        Freshness::Required.apply(&mut read);
+        match Box::pin(self.execution.read(read, room)).await {
+            Ok(snapshot) if is_whole(&snapshot) => Ok(snapshot),
+            _ => {
+                client.limits.count(Rejection::ForgottenWrite);
+                Err(Failure::MayLackOwnWrite.into())
+            }
+        }
+    }
+
+    /// Other connections run meanwhile.
+    async fn work_out(
+        self,
+        found: &Found,
+        max_reply_bytes: usize,
+    ) -> Result<Outcome, ReplyTooLarge> {
+        let footing = match found.source {
+            Source::Fragments => Footing::Fragments,
+            Source::OldDisk => Footing::OldDisk,
+            Source::FitCopy if !found.degraded => Footing::Quorum,
+            Source::FitCopy if found.voters.is_empty() => Footing::FitCopy,
+            Source::FitCopy => Footing::Voter,
+        };
+        let basis = Basis {
+            row: &found.decoded,
+            moment: &found.moment,
+            footing,
+            own_clock: clock::timestamp(),
+            seed: rand::random(),
+            max_reply_bytes,
+        };
+        let scheduler = &self.execution.environment.client.limits.scheduler;
+        let mut run = Run::new(self.job, basis);
+        loop {
+            if let Break(outcome) = run.advance() {
+                return outcome;
+            }
+            match run.is_matching() {
+                true => yield_now().await,
+                false => scheduler.take_break().await,
+            }
+        }
+    }
+
+    /// Writes the changes with the context of the row that they were worked out against, whose read `began` then.
+    async fn write(
+        self,
+        Snapshot { found, permit }: Snapshot,
+        outcome: Outcome,
+        began: Instant,
+    ) -> Result<Ran, Halt> {
+        let Outcome {
+            changes,
+            answers,
+            replaced_versions,
+        } = outcome;
+        let client = self.execution.environment.client;
+        let mut unsaved = None;
+        if !changes.is_empty() {
+            // The commands before the first that takes something away are still to be saved.
+            if self.is_several() && client.presence.has_hung_up() {
+                return Err(Halt::TakeApart);
+            }
+            let may_write = client.ensure_may_write(&found.decoded, &changes);
+            may_write.map_err(|failure| self.halt(failure))?;
+            let write = Write {
+                context: Some(found.undated_context()),
+                // Of concurrent values the latest is shown, and no one clock is to say which that is.
+                timestamp: found.moment.clocks.map(|it| it.latest).unwrap_or_default(),
+                ..Write::of(self.key.clone(), Edit::Cart(changes))
+            };
+            let saved = store::saved(self.execution.save(self.key, Request::Write(write)).await);
+            match saved.map_err(|failure| self.halt(failure)) {
+                Ok(_) => client.limits.count_replaced_versions(replaced_versions),
+                Err(Halt::Failed(failure)) => unsaved = Some(failure),
+                Err(Halt::TakeApart) => return Err(Halt::TakeApart),
+            }
+        }
+        // A short reply must not keep a large row's memory while it waits for earlier replies.
+        let is_long = (answers[0].reply.as_ref()).is_ok_and(|it| it.len() > SMALL_ROW_BYTES);
+        Ok(Ran {
+            permit: permit.filter(|_| is_long),
+            is_renewed_late: answers.iter().any(|it| it.renews)
+                && check_renewal(&found, began.elapsed()).is_err(),
+            answers,
+            unsaved,
+        })
+    }
+}

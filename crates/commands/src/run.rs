@@ -1,0 +1,218 @@
+//! Working out a job against the row that was read for it.
+//!
+//! Each command is answered as it would be alone, after those before it. One that needs a better read fails, and the others go
+//! on. So a job's writes are saved even where its reads can only fail.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use cartwheel_causal::{Change, Row, Timestamp};
+use cartwheel_expiry::Moment;
+use serde::{Deserialize, Serialize};
+
+use crate::draft::Draft;
+use crate::pattern::Search;
+use crate::{Command, Contents, Footing, Job, Protocol, Reply, ReplyTooLarge, Step, View};
+
+/// Only a job's first reply may be longer. So a job takes little memory beyond what that command would take alone.
+pub const LATER_REPLY_BYTES: usize = 16 << 10;
+
+/// All that a job is worked out against.
+#[derive(Clone, Copy)]
+pub struct Basis<'a> {
+    /// As a read shows it, with what has expired superseded.
+    pub row: &'a Row,
+    pub moment: &'a Moment,
+    pub footing: Footing,
+    /// This node's wall clock. It stands in for the moment's clocks in what is shown, and sets no deadline.
+    pub own_clock: Timestamp,
+    /// For `HRANDFIELD`.
+    pub seed: u64,
+    /// The room for the first command's reply.
+    pub max_reply_bytes: usize,
+}
+
+/// What a job comes to.
+#[derive(Debug)]
+pub struct Outcome {
+    /// To be written together, with the context of the row. There is no write if there are none.
+    pub changes: Vec<Change>,
+    /// For the first so many commands, at least one. The others have not run, and are to be a job of their own: the first of
+    /// them has a long reply, or would undo the renewal of a key that is out of sight.
+    pub answers: Vec<Answer>,
+    /// The concurrent versions that a `SET` has replaced, apart from the one that `GET` would have shown.
+    pub replaced_versions: usize,
+}
+
+/// What one command comes to.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    /// In the command's protocol.
+    pub reply: Result<Vec<u8>, Unfounded>,
+    /// It or an earlier command has made a change, so its reply is true only once the job's write is saved.
+    pub awaits_the_write: bool,
+    /// It moves the deadline that was read, which is in vain if the write is saved long after that.
+    pub renews: bool,
+}
+
+/// Why a command did not run.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Unfounded {
+    /// The read was degraded.
+    MayBeStale,
+    /// It had no copy that is good enough.
+    NoCopy,
+}
+
+impl Job {
+    /// Fails if the first command's reply needs more room.
+    pub fn run(&self, basis: Basis) -> Result<Outcome, ReplyTooLarge> {
+        let mut run = Run::new(self, basis);
+        loop {
+            if let Break(outcome) = run.advance() {
+                return outcome;
+            }
+        }
+    }
+}
+
+/// [`Job::run`] in small pieces, for a caller that must not hold its thread. Matching a pattern can take a second.
+pub struct Run<'a> {
+    commands: &'a [Command],
+    basis: Basis<'a>,
+    draft: Draft<'a>,
+    answers: Vec<Answer>,
+    /// How many steps of the next command have been taken, and its reply so far.
+    steps: usize,
+    reply: Reply,
+    /// That of an `HSCAN` which is partly done.
+    search: Option<Search>,
+}
+
+impl<'a> Run<'a> {
+    pub fn new(job: &'a Job, basis: Basis<'a>) -> Self {
+        Self::of(job.commands(), basis)
+    }
+
+    fn of(commands: &'a [Command], basis: Basis<'a>) -> Self {
+        Self {
+            commands,
+            basis,
+            draft: Draft::new(basis),
+            answers: Vec::with_capacity(commands.len()),
+            steps: 0,
+            reply: Reply::new(Protocol::Resp2),
+            search: None,
+        }
+    }
+
+    /// Whether the last piece has used up its share of work on a pattern.
+    pub fn is_matching(&self) -> bool {
+        self.search.is_some()
+    }
+
+    /// Takes one step of one command, or matches a little. It must not be called again once it has given the outcome.
+    pub fn advance(&mut self) -> ControlFlow<Result<Outcome, ReplyTooLarge>> {
+        let done = self.answers.len();
+        let must_wait = |it: &Command| self.draft.renews_unseen() && it.may_write();
+        let next = self.commands.get(done);
+        let Some(command) = next.filter(|it| self.steps > 0 || !must_wait(it)) else {
+            return Break(Ok(self.finish()));
+        };
+        match self.take_step(command) {
+            Ok(()) => {}
+            Err(too_large) if done == 0 => return Break(Err(too_large)),
+            // It may have made some of its changes.
+            Err(ReplyTooLarge) => *self = Self::of(&self.commands[..done], self.basis),
+        }
+        Continue(())
+    }
+
+    fn take_step(&mut self, command: &Command) -> Result<(), ReplyTooLarge> {
+        if self.steps == 0 && !self.is_matching() {
+            if let Some(why) = self.why_not(command) {
+                self.answers.push(Answer {
+                    reply: Err(why),
+                    awaits_the_write: false,
+                    renews: false,
+                });
+                return Ok(());
+            }
+            self.begin(command);
+        }
+        match command.steps.get(self.steps) {
+            None => {}
+            // Not `CLUSTERDOWN_READ`, on which a client might send the adds again.
+            Some(step) if step.shows_contents() && !self.draft.may_show => {
+                self.reply.error("UNAVAILABLE", "the writes of this transaction are saved, but this read may have been stale; send it again by itself");
+            }
+            Some(Step::Match {
+                pattern,
+                with_values,
+            }) => {
+                let fields = || self.draft.lines().map(|(field, _)| field.into()).collect();
+                let search = self.search.get_or_insert_with(|| Search::among(fields()));
+                let matches @ Some(_) = search.advance(pattern) else {
+                    return Ok(());
+                };
+                self.search = None;
+                let scan = View::Scan {
+                    matches,
+                    with_values: *with_values,
+                };
+                self.draft.take(&Step::Show(scan), &mut self.reply)?;
+            }
+            Some(step) => self.draft.take(step, &mut self.reply)?,
+        }
+        self.steps += 1;
+        if self.steps >= command.steps.len() {
+            self.steps = 0;
+            let renews = self.draft.end_command(&mut self.reply);
+            self.answers.push(Answer {
+                reply: Ok(std::mem::take(&mut self.reply.bytes)),
+                awaits_the_write: self.draft.has_changes(),
+                renews,
+            });
+        }
+        Ok(())
+    }
+
+    fn why_not(&self, command: &Command) -> Option<Unfounded> {
+        // It does the same to any key that exists, and the job has shown that this one does.
+        let is_blind = matches!(&command.steps[..], [step] if step.is_renewal())
+            && self.draft.has_written_contents();
+        match self.basis.footing {
+            Footing::Quorum => None,
+            footing if is_blind || footing >= command.needs() => None,
+            Footing::Voter | Footing::FitCopy => Some(Unfounded::MayBeStale),
+            Footing::OldDisk | Footing::Fragments => Some(Unfounded::NoCopy),
+        }
+    }
+
+    fn begin(&mut self, command: &Command) {
+        let room = match self.answers.is_empty() {
+            true => self.basis.max_reply_bytes,
+            false => LATER_REPLY_BYTES,
+        };
+        self.draft.begin_command(command, room);
+        self.reply.protocol = command.protocol;
+        if command.is_transaction {
+            self.reply.array(command.steps.len());
+        }
+    }
+
+    fn finish(&mut self) -> Outcome {
+        let mut changes = self.draft.finish();
+        // A removal is written even if the read shows nothing to remove: it may have seen an earlier removal that was never
+        // saved, and the client is about to be told that it is. A key that was never written is spared, unless the write
+        // says when it was emptied.
+        let only_removes = |it: &Change| matches!(it, Change::Remove { .. } | Change::Clear);
+        if self.basis.row.is_empty() && changes.iter().all(only_removes) {
+            changes.clear();
+        }
+        Outcome {
+            changes,
+            answers: std::mem::take(&mut self.answers),
+            replaced_versions: self.draft.replaced_versions,
+        }
+    }
+}
