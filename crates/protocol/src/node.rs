@@ -112,7 +112,7 @@ impl Node {
 
     pub fn request(&mut self, now: Time, ticket: Ticket, request: Request) {
         self.begin(now);
-        self.admit_request(ticket, request);
+        self.admit_request(ticket, request, self.local.now);
         self.finish();
     }
 

@@ -110,7 +110,7 @@ impl Expiries {
                 None => (held.question.key.clone(), ending.changes, None),
             };
             let write = Write::of(key, Edit::Cart(changes));
-            Writer::start(local, convoys, ticket, Write { w, ..write });
+            Writer::start(local, convoys, ticket, Write { w, ..write }, local.now);
             self.readers += held.readers.len();
             self.saving.insert(ticket, (held, rest));
         }

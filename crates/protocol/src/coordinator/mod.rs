@@ -27,7 +27,7 @@ use self::{inspect::Inspection, read::ReadRepairs, write::Writing};
 use crate::local::Local;
 use crate::message::Id;
 use crate::serve::{self, Tag, Wake};
-use crate::{List, Map, Read, Reply, Request, Ticket};
+use crate::{List, Map, Read, Reply, Request, Ticket, Time};
 
 /// Whether a request still needs its coordinator.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -112,7 +112,7 @@ impl UnderWay {
 }
 
 impl Coordinator {
-    pub fn start(&mut self, local: &mut Local, ticket: Ticket, request: Request) {
+    pub fn start(&mut self, local: &mut Local, ticket: Ticket, request: Request, came: Time) {
         let desk = &mut self.desk;
         match request {
             Request::Read(read) if let Some(found) = leased_read::answer(local, &read) => {
@@ -124,7 +124,7 @@ impl Coordinator {
                 Readers::join(local, &mut desk.read_convoys, Asker::Client(ticket), read)
             }
             Request::Write(write) => {
-                let waiting = Writer::start(local, &mut desk.write_convoys, ticket, write);
+                let waiting = Writer::start(local, &mut desk.write_convoys, ticket, write, came);
                 desk.looks.arriving.extend(waiting);
             }
             Request::Inspect {

@@ -17,7 +17,7 @@ use crate::idempotency::{self, IdempotencyId, IdempotencyRecord, KeyedRequest, T
 use crate::local::Local;
 use crate::serve::{Delta, Wanted};
 use crate::store::{Digest, Parcel};
-use crate::{DEADLINE, Edit, Laggards, Saved, Ticket, Write, expiry};
+use crate::{DEADLINE, Edit, Laggards, Saved, Ticket, Time, Write, expiry};
 
 pub(super) type WriteConvoys = Convoys<Destination, Writer>;
 
@@ -70,6 +70,7 @@ impl Writer {
         convoys: &mut WriteConvoys,
         ticket: Ticket,
         write: Write,
+        since: Time,
     ) -> Option<Waiting> {
         let request = keyed_request(local, &write);
         let Write {
@@ -117,7 +118,7 @@ impl Writer {
         writer.value_hash =
             (value.as_ref()).map(|it| crate::store::hash_of_value(&local.settings.layout, it));
         (writer.report, writer.needs_numbers, writer.value) = (report, needs_numbers, value);
-        let (w, since) = (w.unwrap_or(local.settings.w), local.now);
+        let w = w.unwrap_or(local.settings.w);
         let waiting = Waiting {
             destination: Destination { key, w },
             writer,

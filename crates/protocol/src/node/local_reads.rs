@@ -51,7 +51,7 @@ impl Node {
                 self.local.leases.timekeeper.vouching,
             ) = (true, answer);
             match event {
-                Held::Request(ticket, request) => self.admit_request(ticket, request),
+                Held::Request(ticket, request, came) => self.admit_request(ticket, request, came),
                 Held::Message(from, body) => self.route(from, body),
             }
             (

@@ -22,7 +22,8 @@ const MAX_HELD_EVENTS: usize = 4096;
 
 /// An event that waits for the gate to open.
 pub(super) enum Held {
-    Request(Ticket, Request),
+    /// With when it came.
+    Request(Ticket, Request, Time),
     Message(ReplyTo, Body),
 }
 
@@ -69,7 +70,7 @@ impl Node {
         }
     }
 
-    pub(super) fn admit_request(&mut self, ticket: Ticket, request: Request) {
+    pub(super) fn admit_request(&mut self, ticket: Ticket, request: Request, came: Time) {
         let refusal = match request {
             Request::Write(_) => Refusal::Unconfirmed {
                 confirmed: 0,
@@ -80,14 +81,15 @@ impl Node {
         let must_ask_time =
             matches!(&request, Request::Read(read) if self.must_ask_time_for(&read.key));
         match self.gate {
-            Gate::Open if must_ask_time => self.await_time(Held::Request(ticket, request)),
+            Gate::Open if must_ask_time => self.await_time(Held::Request(ticket, request, came)),
             Gate::Open => {
                 self.local.unanswered.insert(ticket, refusal);
-                self.coordinator.start(&mut self.local, ticket, request);
+                self.coordinator
+                    .start(&mut self.local, ticket, request, came);
             }
             Gate::Contesting(_) if self.local.name.is_ousted() => self.refuse(ticket, refusal),
             Gate::Checking(_) | Gate::AwaitingEntropy(_) | Gate::Contesting(_) => {
-                self.held.push(Held::Request(ticket, request))
+                self.held.push(Held::Request(ticket, request, came))
             }
             Gate::Closing | Gate::Closed => self.refuse(ticket, refusal),
         }
@@ -475,7 +477,7 @@ impl Node {
     fn release_held(&mut self) {
         for event in std::mem::take(&mut self.held) {
             match event {
-                Held::Request(ticket, request) => self.admit_request(ticket, request),
+                Held::Request(ticket, request, came) => self.admit_request(ticket, request, came),
                 Held::Message(from, body) if self.gate.is_open() => self.route(from, body),
                 Held::Message(..) => {}
             }

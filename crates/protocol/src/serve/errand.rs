@@ -87,7 +87,9 @@ impl Errand {
         self.grow_older(turn, wake);
         let home = match only {
             Some(only) => self.visit_to(turn.peers, only).is_none().then_some(only),
-            None => self.next_home(turn, Duty::Numbering),
+            None => {
+                (self.next_home(turn, Duty::Numbering)).filter(|it| self.is_worth_asking(turn, *it))
+            }
         };
         if let Some(home) = home {
             self.visit(turn, home, bytes, || Request::Number(ask()));
@@ -248,6 +250,19 @@ impl Errand {
         }
     }
 
+    /// Leaving a home may leave dots unused, and a node that is no owner adds an actor. The writes that an overload has kept waiting
+    /// are all out of patience when it ends, and must not go to whichever node recovers first.
+    fn is_worth_asking(&self, turn: &Turn, home: NodeId) -> bool {
+        let peers = &*turn.peers;
+        let present = self
+            .visits
+            .last()
+            .filter(|it| it.standing != Standing::Silent && it.life == peers.life(it.home));
+        !present.is_some_and(|it| peers.is_recovering(it.home))
+            && (turn.view.ring().owners(self.partition).contains(&home)
+                || peers.has_steady(self.w, turn.view.present(), self.began))
+    }
+
     /// `None` if the write is to stay where it is.
     fn next_home(&self, turn: &mut Turn, duty: Duty) -> Option<NodeId> {
         let (is_save, me, age) = (duty != Duty::Numbering, turn.me, turn.now - self.began);
@@ -299,7 +314,7 @@ impl Errand {
         let hopeful = hopeful.min_by_key(|it| standing(peers, *it));
         if hopeful.is_none() || is_owed_time {
             // This node can be a home even without a disk.
-            let own = (is_owed_time && visit(peers, me).is_none()).then_some(me);
+            let own = (is_save && is_owed_time && visit(peers, me).is_none()).then_some(me);
             better = better
                 .or_else(|| route.others().find(|it| is_better(peers, *it)))
                 .or(own);

@@ -2,7 +2,9 @@
 
 use cartwheel_checker::{Read, Write};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, object, put, remove, seconds, set};
+use cartwheel_sim::{
+    Cluster, Host, Item, Shape, add, cart, millis, object, put, remove, seconds, set,
+};
 
 use crate::{beside, cart_bound_for, neighbours, nine, three};
 
@@ -285,28 +287,28 @@ fn the_record_of_a_write_at_w_3_outlives_two_disks() {
 fn two_reports_that_are_seconds_apart_are_no_majority() {
     let key = cart("k");
     let (mut cluster, [a, b, c]) = nine(&key);
-    let [coordinator, _] = neighbours(&cluster, b);
-    cluster.hang_disk(coordinator);
+    cluster.hang_disk(b);
     let before = cluster.snapshot(a);
     cluster.hold(move |item| item.to != a && item.carries_write());
-    let first = cluster.begin(coordinator, &key, add_once("mug"));
+    let first = cluster.begin(b, &key, add_once("mug"));
     cluster.run_for(millis(100));
-    cluster.hold(|item| item.carries_write());
+    cluster.hold(|item| item.carries_write() || item.perhaps().saves_at_home());
     cluster.roll_back(before);
     cluster.start(a);
     cluster.run_for(seconds(8));
+    cluster.mend_disk(b);
+    let is_for_others = move |item: &Item| [a, c].contains(&item.to);
     let late = cluster
         .take_held()
         .into_iter()
-        .find(|item| item.to == b)
-        .unwrap();
-    cluster.deliver(late);
-    cluster.hold(move |item| [a, c].contains(&item.to) && item.carries_write());
+        .filter(|it| !is_for_others(it));
+    late.for_each(|item| cluster.deliver(item));
+    cluster.hold(move |item| {
+        is_for_others(item) && (item.carries_write() || item.perhaps().saves_at_home())
+    });
     cluster.wait(first);
     cluster.run_for(seconds(10));
     cluster.take_held();
-    // A crash might let the hung batch reach the disk, and the coordinator would then deliver the record.
-    cluster.wipe(coordinator);
 
     cluster.hold(move |item| ![a, c].contains(&item.to) && item.carries_write());
     cluster.save(c, &key, add_once("mug"));

@@ -89,7 +89,7 @@ pub fn revert_behind_an_owner_that_was_down(back_for: Duration, is_heard_by_c: b
     assert_ne!(shown, "1 pen", "a strict read showed a removed item");
 }
 
-/// The first owner's neighbour coordinates the removal, and is slow afterwards. No other owner has heard from the first since the snapshot.
+/// The first owner's neighbour is the removal's home, and is slow afterwards. No other owner has heard from the first since the snapshot.
 #[test]
 fn a_node_that_is_put_back_by_a_second_waits_for_a_slow_witness_that_shares_no_partition() {
     let key = cart("k");
@@ -100,10 +100,12 @@ fn a_node_that_is_put_back_by_a_second_waits_for_a_slow_witness_that_shares_no_p
     cluster.cut(&[first], &others);
     cluster.isolate(&[third]);
     let seen = cluster.read(witness, &key);
+    // With no disk to count on, the first owner hands the write back, after a second.
+    cluster.hang_disk(witness);
     let answer = answer_to(&mut cluster, witness, &key, remove(seen, "pen"));
     assert_eq!(answer, "saved");
     cluster.crash(first);
-    cluster.run_for(seconds(1));
+    cluster.mend_disk(witness);
     let link = SlowLink {
         delay: millis(900),
         ..SlowLink::default()

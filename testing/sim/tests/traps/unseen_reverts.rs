@@ -329,7 +329,7 @@ fn a_keyed_write_that_is_saved_in_both_histories_of_its_entry_counts_once() {
     cluster.isolate(&[entry, c]);
     cluster.deliver(offer);
     cluster.wait(first);
-    assert_eq!(cluster.says(first), "saved (degraded)");
+    assert_eq!(cluster.says(first), "saved");
     cluster.crash(entry);
     cluster.run_for(millis(50));
     cluster.mend_all();
@@ -387,14 +387,20 @@ fn revert_in_mid_write(key: &Key, neighbour: usize, write: &Write) -> (Cluster, 
 #[test]
 fn a_reverted_issuer_declares_no_dots_dead_that_it_had_given_to_a_write() {
     let key = cart("k");
-    let mut cluster = at_snapshot(&key, 1);
-    cluster.isolate(&[C]);
+    let at_snapshot = || {
+        let mut cluster = at_snapshot(&key, 1);
+        cluster.isolate(&[C]);
+        cluster.run_for(millis(50));
+        assert!(cluster.run_until(seconds(1), |it| it.can_snapshot_machine(A)));
+        cluster
+    };
+    let mut cluster = at_snapshot();
     cluster.save(A, &key, add("mug", 1));
     cluster.crash(A);
-    cluster.run_for(millis(100));
     cluster.mend_all();
     cluster.isolate(&[B]);
-    cluster.revert(A, at_snapshot(&key, 1), Revert::ClockGoesBack);
+    cluster.run_for(millis(100));
+    cluster.revert(A, at_snapshot(), Revert::ClockGoesBack);
     cluster.save(A, &key, add("tv", 1));
     cluster.run_for(millis(100));
     assert_eq!(cluster.counters().get("writes_numbered_again"), 1);
@@ -707,6 +713,8 @@ fn a_reverted_node_catches_up_if_only_a_member_that_is_down_could_tell_it() {
         may_mend || (it.from == second && it.answers_read() && it.to == first)
     });
     let seen = cluster.read(stranger, &key);
+    // With no disk to count on, the first owner hands the write back, and the stranger is its home.
+    cluster.hang_disk(stranger);
     let answer = answer_to(&mut cluster, stranger, &key, remove(seen, "pen"));
     assert_eq!(answer, "saved");
     cluster.crash(stranger);

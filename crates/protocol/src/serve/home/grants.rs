@@ -268,14 +268,15 @@ fn hold_back_growth(
     sources: &mut [Source],
     limit: usize,
 ) -> usize {
-    // Nearly every cart is far too small, which shows without a look at its lines.
+    // Nearly every cart is far too small, which shows without a look at its lines. That overstates what is promised.
     let as_new_line = |need: &Need| LINE_BYTES + need.field.len() + need.value_bytes as usize;
     let most_growth: usize = writes
         .iter()
         .flat_map(|write| &write.needs)
         .map(as_new_line)
         .sum();
-    if cart.cart_bytes_at_most() + promised.at_most + promised.in_this_group + most_growth <= limit
+    if cart.cart_bytes_at_most() + promised.at_most + promised.in_this_group + most_growth
+        <= limit / 4
     {
         return most_growth;
     }

@@ -8,6 +8,9 @@
 //!
 //! An issuer cannot know that its machine was put back to a snapshot. [`witnesses`](super::witnesses) guards against that.
 
+#[cfg(test)]
+mod model;
+
 use std::borrow::Cow;
 
 use cartwheel_causal::{Actor, Need, Row, Span};
@@ -24,11 +27,13 @@ const MAX_OUTSTANDING_RUNS: usize = 256;
 
 /// A node's source of new dots.
 #[derive(Default)]
+#[cfg_attr(test, derive(Clone))]
 pub(super) struct Issuer {
     actors: Map<Partition, InUse>,
     outstanding: Map<Key, (Partition, Row)>,
 }
 
+#[cfg_attr(test, derive(Clone, Hash))]
 struct InUse {
     actor: Actor,
     /// Some of its dots are recorded only in rows.
@@ -116,9 +121,13 @@ impl Issuer {
 
     /// Empties the table if it is full, and returns how many actors that cost.
     pub fn make_room(&mut self) -> u64 {
-        if self.outstanding.len() < MAX_OUTSTANDING_KEYS {
-            return 0;
+        match self.outstanding.len() < MAX_OUTSTANDING_KEYS {
+            true => 0,
+            false => self.forget_outstanding(),
         }
+    }
+
+    fn forget_outstanding(&mut self) -> u64 {
         let forgotten = self.outstanding.drain();
         forgotten
             .filter_map(|(_, (partition, _))| self.actors.remove(&partition))

@@ -93,11 +93,15 @@ impl Witnesses {
             return Choice::Witness(usual);
         }
 
+        if self.usual.is_some_and(|it| peers.is_recovering(it)) {
+            return Choice::Wait;
+        }
+
         let is_silent = |node: NodeId| peers.link(node) == Standing::Silent;
         let is_lost = self.usual.is_none_or(is_silent);
         let suits = |node: &NodeId| {
             let has_shown_itself = match is_lost {
-                true => peers.has_answered_since(*node, since),
+                true => peers.has_answered_since(*node, since) && !peers.is_recovering(*node),
                 // The farther it is, the less time the write has to spare.
                 false => {
                     waited + 3 * peers.round_trip(*node) >= WITNESS_PATIENCE

@@ -192,7 +192,23 @@ impl Peers {
     pub fn outdoes(&self, node: NodeId, since: Time) -> bool {
         self.has_answered_since(node, since + LATE_ANSWER)
             && self.now - since >= 3 * self.round_trip(node)
-            && (self.records.get(&node)).is_none_or(|it| self.now >= it.recovering_until)
+            && !self.is_recovering(node)
+    }
+
+    /// Whether it has only just begun to answer again, or to do so promptly.
+    pub fn is_recovering(&self, node: NodeId) -> bool {
+        (self.records.get(&node)).is_some_and(|it| self.now < it.recovering_until)
+    }
+
+    /// Whether so many of the members answer promptly, and have for a while. Then a delay is not an overload, or the end of one.
+    pub fn has_steady(&self, count: usize, members: &[NodeId], since: Time) -> bool {
+        let is_steady = |node: &&NodeId| {
+            self.link(**node) == Standing::Prompt
+                && !self.is_recovering(**node)
+                && (self.standing(**node, Duty::Untimed) != Standing::Late
+                    || self.now - since >= GIVE_UP)
+        };
+        members.iter().filter(is_steady).take(count).count() == count
     }
 
     /// Whether a node with a disk may be only slow. No request is refused for want of one that may.
@@ -397,11 +413,17 @@ impl Peers {
     pub fn note_message(&mut self, from: NodeId, round_trip: Option<Duration>) {
         let now = self.now;
         let peer = self.record(from);
-        peer.heard = now;
+        let was_quiet = now - std::mem::replace(&mut peer.heard, now) >= LATE_WORK;
+        if was_quiet && round_trip.is_some() && peer.link != Standing::Prompt {
+            peer.recovering_until = now + LATE_WORK;
+        }
         if let Some(took) = round_trip {
             (peer.answered, peer.reached) = (now, peer.reached.max(now.saturating_sub(took)));
             let is_far = now - peer.reached > LONG_ROUND_TRIP;
             let has_moved = std::mem::replace(&mut peer.is_far, is_far) != is_far;
+            if has_moved && !is_far {
+                peer.recovering_until = now + LATE_WORK;
+            }
             let (was_probed, was_silent) = (
                 std::mem::take(&mut peer.is_probed),
                 peer.link == Standing::Silent,
