@@ -96,9 +96,9 @@ counters! {
     reads_not_shared,
     /// Read repairs left to Merkle repair because too many were waiting
     read_repairs_skipped,
-    /// Allocations of dots made for other coordinators
+    /// Offers of dots made to other nodes
     allocations,
-    /// Times that returned dots found no other write, and were declared dead
+    /// Times that unused dots were declared dead
     allocations_voided,
     /// Actors given up in order to forget their counters
     actors_retired,

@@ -339,13 +339,6 @@ impl Contacts {
         })
     }
 
-    /// Whether `peer` is known to have had a message that was sent at `since` or later.
-    pub fn has_echoed_since(&self, peer: NodeId, since: Time) -> bool {
-        self.peers
-            .get(&peer)
-            .is_some_and(|contact| contact.sent.echoed >= Some(since))
-    }
-
     /// When the message came that is being echoed to `peer`.
     pub fn highest_came(&self, peer: NodeId) -> Option<Time> {
         self.lives_of(peer).first()?.highest_came

@@ -291,6 +291,7 @@ impl Node {
     /// The process stood still from its event at `slept` until now.
     pub(super) fn woke(&mut self, slept: Time) {
         self.local.counters.pauses += 1;
+        self.serve.note_pause(self.local.now);
         let paused_for = self.local.real_now - slept;
         let is_long = paused_for >= LONG_PAUSE;
         if is_long {

@@ -313,10 +313,20 @@ impl Errand {
         let hopeful = homes.iter().copied().filter(is_hopeful);
         let hopeful = hopeful.min_by_key(|it| standing(peers, *it));
         if hopeful.is_none() || is_owed_time {
+            // However lately this write last moved, it must come to the same one as those of other entries.
+            let has_answered = |home| {
+                standing(peers, home) == Standing::Prompt
+                    && visit(peers, home).is_none()
+                    && peers.has_answered_since(home, self.began + LATE_ANSWER)
+            };
             // This node can be a home even without a disk.
             let own = (is_save && is_owed_time && visit(peers, me).is_none()).then_some(me);
             better = better
-                .or_else(|| route.others().find(|it| is_better(peers, *it)))
+                .or_else(|| {
+                    route
+                        .others()
+                        .find(|it| is_better(peers, *it) || has_answered(*it))
+                })
                 .or(own);
         }
         // An earlier request for dots counts no longer, but a home that has the delta need not be sent it again.

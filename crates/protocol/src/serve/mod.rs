@@ -34,6 +34,7 @@ pub(crate) use self::poll::{Outlook, Poll};
 use self::replica::Replica;
 pub(crate) use self::turn::Turn;
 pub(crate) use self::wake::Wake;
+use crate::Time;
 use crate::message::Id;
 
 /// The node as a home and as a replica.
@@ -130,6 +131,10 @@ impl Serve {
     pub fn beat(&mut self, turn: &mut Turn) {
         self.follow_disk(turn);
         self.holdings.beat(turn);
+    }
+
+    pub fn note_pause(&mut self, now: Time) {
+        self.numbering.note_pause(now);
     }
 
     /// Gives up every actor, since a lost past may have used its next dots.

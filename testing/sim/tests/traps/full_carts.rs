@@ -516,3 +516,19 @@ fn a_cart_stops_at_the_ceiling_on_the_small_side_of_a_split_and_then_reaches_eve
         assert_eq!(cluster.stored(a, &key).lines().count(), 6 * 60);
     }
 }
+
+/// Each is small, and none is stored before the last has its dots.
+#[test]
+fn many_small_writes_that_are_made_at_once_are_counted_together() {
+    let (key, mut cluster) = (cart("k"), cluster_of(10));
+    let home = cluster.owners(&key)[0];
+    let entries =
+        Vec::from_iter((cluster.hosts()).filter(|it| *it != home && cluster.dc(*it) == 0));
+    cluster.hold(|item| item.saves_at_home());
+    for entry in entries {
+        cluster.begin(entry, &key, add(&format!("{entry:03}"), 1));
+    }
+    cluster.run_for(millis(5));
+    assert_eq!(cluster.held().len(), 3, "the cart has room for three lines");
+    cluster.finish();
+}

@@ -348,10 +348,7 @@ fn a_hot_cart_stays_small_while_its_home_or_its_witness_keeps_stalling() {
         hot.cluster.run_for(seconds(20));
         let (row, case) = (hot.row(), format!("keyed: {is_keyed}, cut: {is_cut}"));
         let (bytes, actors) = (row.encode().len(), row.actor_count());
-        println!(
-            "{case}: {bytes} bytes, {actors} actors, {} gaps",
-            row.gaps()
-        );
+
         assert!(
             actors <= 9 && bytes < 1024,
             "{case}: {bytes} bytes, from {actors} actors"
@@ -606,4 +603,43 @@ fn a_write_to_a_hot_cart_gets_its_dots_although_every_datagram_that_asks_for_the
     let write = hot.cluster.begin(writer, &hot.key, add("item0", 1));
     hot.cluster.run_for(seconds(1));
     assert_eq!(hot.cluster.says(write), "saved");
+}
+
+/// A node that wakes does in one turn all that has come meanwhile.
+#[test]
+fn the_writes_that_reach_a_home_in_one_turn_are_stored_as_one() {
+    let mut hot = HotCart::in_cluster_of(20);
+    let (home, cluster) = (hot.owners[0], &mut hot.cluster);
+    cluster.run_for(seconds(1));
+    let entries =
+        Vec::from_iter((cluster.hosts()).filter(|it| *it != home && cluster.dc(*it) == 0));
+    cluster.hold(|item| item.grants_dots());
+    let writes = Vec::from_iter(entries.iter().map(|&entry| {
+        let idempotency_key = (entry % 2 == 0).then_some(entry as u64);
+        let write = Write {
+            idempotency_key,
+            ..add("mug", 1)
+        };
+        (entry, write.clone(), cluster.begin(entry, &hot.key, write))
+    }));
+    cluster.run_for(millis(10));
+    let offers = cluster.take_held();
+    let stores = cluster.count(|item| item.carries_write());
+
+    cluster.jump_clock(home, seconds(1));
+    offers.into_iter().for_each(|item| cluster.deliver(item));
+    cluster.hold(|item| item.is(Kind::Checked));
+    cluster.run_for(millis(10));
+    cluster.release();
+    cluster.run_for(millis(100));
+    assert_eq!(stores.get(), 2, "one for each other owner");
+    assert_eq!(cluster.node(home).unwrap().status().open_offers, 0);
+
+    for (entry, write, id) in writes {
+        assert_eq!(cluster.says(id), "saved");
+        if write.idempotency_key.is_some() {
+            cluster.save(entry, &hot.key, write);
+        }
+    }
+    assert_eq!(hot.row().quantity(b"mug"), 19);
 }

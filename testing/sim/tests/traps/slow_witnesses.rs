@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cartwheel_checker::{Read, Request};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Revert, SlowLink, cart, millis, remove, seconds};
 
@@ -115,8 +116,18 @@ fn a_node_that_is_put_back_by_a_second_waits_for_a_slow_witness_that_shares_no_p
         let may_mend = it.perhaps().may_bring_write() && [first, third].contains(&it.to);
         may_mend || (it.from == second && it.answers_read())
     });
+    cluster.run_for(millis(100));
     cluster.mend_all();
     cluster.revert(first, at_snapshot(&key, 3), Revert::ClockRunsOn);
-    let shown = read_strictly(&mut cluster, first, &key, 2);
+    let strictly = Read {
+        r: 2,
+        strict: true,
+        ..Read::default()
+    };
+    let read = cluster.submit(first, &key, Request::Read(strictly));
+    cluster.run_for(seconds(10));
+    cluster.release();
+    cluster.wait(read);
+    let shown = cluster.says(read);
     assert_ne!(shown, "1 pen", "a strict read showed a removed item");
 }

@@ -24,7 +24,7 @@ const MAX_WAITING: usize = 1 << 15;
 #[derive(Default)]
 pub(in crate::serve) struct Numbering {
     asks: Map<Asker, Ask>,
-    /// Those that are to be numbered next, and those that wait for the device.
+    /// Those that are to be numbered next, and those that wait for the device, or for news from their entries.
     ready: Vec<Asker>,
     cold: Vec<Asker>,
     /// Those that have been numbered, with the step that followed.
@@ -35,6 +35,8 @@ pub(in crate::serve) struct Numbering {
     is_blocked: bool,
     /// The keys of the offers that have been closed in this turn.
     closed: Vec<Key>,
+    /// When the node last woke from a pause.
+    woke: Option<Time>,
     witnesses: Witnesses,
     offers: Offers,
     wake: Wake,
@@ -192,9 +194,16 @@ impl Numbering {
         }
     }
 
-    /// `None` if the request has to wait for the device, or has been turned down.
+    /// `None` if the request has to wait, or has been turned down.
     fn look_up(&mut self, turn: &mut Turn, asker: Asker) -> Option<Known> {
         let Ask { number, hold } = self.asks.get_mut(&asker)?;
+        // An entry may have withdrawn it during a pause, and says so again only when it hears from this node.
+        let caught_up = self.woke.map(|at| at + 4 * turn.peers.round_trip(asker.0));
+        if let Some(at) = caught_up.filter(|at| turn.now < *at) {
+            self.wake.by(at);
+            self.cold.push(asker);
+            return None;
+        }
         if let Ok(known) = turn.attempt(hold, |turn| Known::of(turn, number)) {
             return Some(known);
         }
@@ -249,6 +258,10 @@ impl Numbering {
         let may_go_on =
             |asker: &mut Asker| is_slow || self.asks.get(asker).is_none_or(|it| it.hold.is_ready());
         self.ready.extend(self.cold.extract_if(.., may_go_on));
+    }
+
+    pub fn note_pause(&mut self, now: Time) {
+        self.woke = Some(now);
     }
 
     /// Gives up every actor, since a lost past may have used its next dots.
