@@ -12,7 +12,7 @@ use crate::packet::{Packet, Track, weight};
 use crate::path::Verdict;
 use crate::peer::{Flush, Peer};
 use crate::queue::{Backlog, Delivery, Queue};
-use crate::timing::{PROBE_IN_SILENCE, PROBE_SPACING};
+use crate::timing::{PROBE_IN_SILENCE, PROBE_SPACING, SILENT};
 
 /// When more than this waits for all peers together, the session with the most is ended.
 const MAX_OUTBOUND_WEIGHT: usize = 256 << 20;
@@ -202,6 +202,11 @@ impl Channel {
     /// `None` until the peer has answered.
     pub fn round_trip(&self, peer: NodeId) -> Option<Duration> {
         self.peers.get(&peer)?.paths.measured_round_trip()
+    }
+
+    /// How long the peer may leave everything unanswered before it is silent.
+    pub fn patience(&self, peer: NodeId) -> Duration {
+        (self.peers.get(&peer)).map_or(SILENT, |peer| peer.paths.patience())
     }
 
     /// Sends one probe, unless the peer is being probed anyway. Its answer opens a session and times the round trip. No answer

@@ -91,13 +91,15 @@ impl Paths {
         if echo.stamp <= path.echoed {
             return Ok(None);
         }
+        // On a link that has grown long, many probes are under way when the first is answered. Each of them times it.
+        let is_for_a_probe = path.echoed < path.asked;
         (path.echoed, path.answered_at) = (echo.stamp, now);
         let called = path.called.take_if(|called| *called <= echo.stamp);
         // A welcome asks nothing, so its echo only times the link.
         let was_asked = path.waiting_since.is_some() || called.is_some_and(|it| it <= path.asked);
         if path.waiting_since.is_some() {
             path.waiting_since = (echo.stamp < path.awaited).then_some(now);
-        } else if called.is_none() {
+        } else if called.is_none() && !is_for_a_probe {
             return Ok(None);
         }
         let took = (now - echo.stamp).saturating_sub(echo.held.into());
@@ -143,8 +145,11 @@ impl Paths {
     /// When the peer becomes late and when silent, if nothing comes.
     pub fn deadlines(&self) -> Option<(Time, Time)> {
         let since = self.paths[self.quick_way() as usize].waiting_since?;
-        let round_trip = self.round_trip();
-        Some((since + round_trip + LATE, since + 2 * round_trip + SILENT))
+        Some((since + self.round_trip() + LATE, since + self.patience()))
+    }
+
+    pub fn patience(&self) -> Duration {
+        2 * self.round_trip() + SILENT
     }
 
     /// When to ask a peer that has answered everything whether it is still there.
@@ -157,6 +162,10 @@ impl Paths {
     pub fn next_probe(&self, way: Way, in_silence: Option<Duration>) -> Time {
         let path = &self.paths[way as usize];
         let waited = (path.waiting_since).map_or(Duration::ZERO, |since| path.asked - since);
+        let backlog = match path.waiting_since == Some(path.answered_at) {
+            true => path.asked - path.echoed,
+            false => waited,
+        };
         let round_trip = self.round_trip();
         let slowest = self.round_trips.and_then(|it| it.into_iter().max());
         let overdue = slowest.unwrap_or(round_trip).min(round_trip + LATE / 2)
@@ -167,7 +176,10 @@ impl Paths {
         let pause = match (way, in_silence) {
             (Way::Datagram, None) => waited.min(PROBE).max(least),
             (Way::Datagram, Some(longest)) => (waited / 4).min(longest).max(least),
-            (_, None) => waited.clamp(KNOCK, PROBE_IN_SILENCE).max(2 * round_trip),
+            // A stream drops nothing, so probes at a steady pace would pile up in a narrow one.
+            (_, None) => (waited.clamp(KNOCK, PROBE_IN_SILENCE))
+                .max(2 * round_trip)
+                .max(backlog / 2),
             (_, Some(_)) => waited.clamp(KNOCK, KNOCK_IN_SILENCE),
         };
         path.asked + pause

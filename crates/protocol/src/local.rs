@@ -1,6 +1,6 @@
 //! The state that all of a node's roles share, and the ways they reach the outside.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use cartwheel_causal::{Row, Timestamp};
@@ -351,6 +351,8 @@ impl Local {
         }
         let is_new_here = !self.view.founded || self.now - self.run_began < ACKNOWLEDGEMENT_LIFE;
         let ring_before = self.view.ring().clone();
+        let ids = records.iter().map(|it| it.id());
+        let strangers = BTreeSet::from_iter(ids.filter(|it| !self.view.is_present(*it)));
         let news = self.view.merge(&self.settings.layout, records);
         for record in &news {
             self.store.put_member(record);
@@ -361,7 +363,8 @@ impl Local {
                 self.markers.forget(record.id());
                 self.horizon.forget(record.id());
             } else {
-                self.peers.meet(record.id(), is_new_here);
+                let is_stranger = strangers.contains(&record.id());
+                self.peers.meet(record.id(), is_stranger, is_new_here);
             }
         }
         if !news.is_empty() {

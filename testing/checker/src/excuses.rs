@@ -84,7 +84,9 @@ impl<'h> Excuses<'h> {
         let reached = self.unhindered(&read.coordinator, since, read.end, |kind| {
             !kind.is_slowness()
         });
-        self.setup.nodes.len() - reached.len() < self.setup.w.into()
+        // A history that names no nodes says nothing of reach.
+        !reached.is_empty()
+            && self.setup.nodes.len() - reached.len() < self.setup.w.into()
             && !self.faults.iter().any(has_just_slowed)
             && !self.may_owners_change(write.start, read.end)
     }

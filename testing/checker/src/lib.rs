@@ -41,7 +41,7 @@ mod story;
 mod units;
 mod verdict;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use excuses::Excuses;
 pub use excuses::{NEWS_OF_A_WRITE, SLOWEST_NEWS};
@@ -64,9 +64,10 @@ pub fn check(history: &History) -> Verdict {
     }
     verdict.coverage.keys = keys.len() as u64;
     verdict.coverage.final_copies = history.copies.len() as u64;
+    let mut misses = Vec::new();
     for (key, (operations, copies)) in keys {
         adding::check_answers(&operations, history, &excuses, &mut verdict);
-        reach::check_reads(&operations, &history.setup, &excuses, &mut verdict);
+        reach::check_reads(&operations, &history.setup, &excuses, &mut misses);
         if expiry::has_deadlines(&operations) {
             expiry::check_cart(key, &operations, &copies, history, &excuses, &mut verdict);
             continue;
@@ -75,10 +76,14 @@ pub fn check(history: &History) -> Verdict {
         let story = Story::new(key, operations, &copies, history, &excuses, &mut verdict);
         check_story(&story, &mut verdict);
     }
+    // The replay finds some of the same reads.
+    let blamed = HashSet::from_iter(verdict.anomalies.iter().map(|it| it.operation));
+    misses.retain(|it| !blamed.contains(&it.operation));
+    verdict.anomalies.extend(misses);
     verdict.anomalies.sort_by(|a, b| {
         (a.kind, &a.key, a.operation, &a.detail).cmp(&(b.kind, &b.key, b.operation, &b.detail))
     });
-    verdict.known_issues.sort_by_key(|it| it.operation);
+
     verdict
 }
 

@@ -1,22 +1,21 @@
 //! Reads that miss a degraded add in their own reach, at a time when other links are cut or slow.
 //!
 //! The replay holds all reads to a degraded write, but only while no link is in trouble. The contract asks more: only the
-//! links of the read's own coordinator matter, and slowness excuses nothing once the news has had time to come. The store
-//! does not keep that yet, so what is found here is a [known issue](Verdict::known_issues).
+//! links of the read's own coordinator matter, and slowness excuses nothing once the news has had time to come.
 //!
 //! Clients do not see which nodes saved a write. So it is surely in reach only if fewer than W nodes are out of reach.
 
 use foldhash::{HashMap, HashSet};
 
 use crate::excuses::Excuses;
-use crate::{Anomaly, AnomalyKind, Change, Operation, Outcome, Request, Setup, Time, Verdict};
+use crate::{Anomaly, AnomalyKind, Change, Operation, Outcome, Request, Setup, Time};
 
 /// `operations` are those of one key. It is judged until the first write that could take anything from it.
 pub(crate) fn check_reads(
     operations: &[&Operation],
     setup: &Setup,
     excuses: &Excuses,
-    verdict: &mut Verdict,
+    misses: &mut Vec<Anomaly>,
 ) {
     let mut adds = HashMap::<&String, &Operation>::default();
     let mut only_grows_until = Time::MAX;
@@ -61,7 +60,7 @@ pub(crate) fn check_reads(
                 && excuses.is_in_reach_of(operation, add)
         });
         if let Some((item, add)) = missed.min_by_key(|(item, _)| **item) {
-            verdict.known_issues.push(Anomaly {
+            misses.push(Anomaly {
                 kind: AnomalyKind::StaleRead,
                 key: operation.key.clone(),
                 operation: Some(operation.id),

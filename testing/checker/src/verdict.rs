@@ -9,10 +9,6 @@ use crate::{Key, OperationId};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Verdict {
     pub anomalies: Vec<Anomaly>,
-    /// Reads that missed a degraded write in their reach. That breaks P3, but is an open bug while any link is cut or slow,
-    /// and only at other times is it among the anomalies too.
-    #[serde(default)]
-    pub known_issues: Vec<Anomaly>,
     pub coverage: Coverage,
 }
 
@@ -111,9 +107,6 @@ impl fmt::Display for Verdict {
         const LISTED: usize = 20;
         for anomaly in self.anomalies.iter().take(LISTED) {
             writeln!(f, "{anomaly}")?;
-        }
-        for anomaly in self.known_issues.iter().take(LISTED) {
-            writeln!(f, "known issue: {anomaly}")?;
         }
         let c = &self.coverage;
         writeln!(f, "anomalies: {}", self.anomalies.len())?;

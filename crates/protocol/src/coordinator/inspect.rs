@@ -53,7 +53,7 @@ impl Inspection {
     }
 
     pub fn hear(&mut self, from: NodeId, reply: serve::Reply) {
-        self.poll.hear(from, 0, None, self.began);
+        self.poll.hear(from, 0, None);
         let serve::Reply::Answer { vote, page, .. } = reply else {
             return;
         };

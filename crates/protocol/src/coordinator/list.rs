@@ -125,7 +125,7 @@ impl Listing {
             .iter_mut()
             .filter(|it| !it.is_complete && it.poll.has_turned_to(from));
         let serve::Reply::Listed(vote, response) = reply else {
-            under_way.for_each(|group| _ = group.poll.hear(from, round, None, local.real_now));
+            under_way.for_each(|group| _ = group.poll.hear(from, round, None));
             return self.advance(local, wake);
         };
         let Some(group) = under_way.find(|it| it.request.owners == response.owners) else {
@@ -135,10 +135,11 @@ impl Listing {
         let held = response
             .held
             .filter(|held| held.rest.is_none_or(|rest| rest > group.request.from));
-        group
-            .poll
-            .hear(from, round, held.as_ref().map(|_| &vote), local.real_now);
-        group.answers.extend(held.map(|held| (from, held)));
+        let readiness = group.poll.hear(from, round, held.as_ref().map(|_| &vote));
+        // One that has lost its disk since it voted must not take back the keys that it voted with.
+        if readiness == group.poll.readiness(from) {
+            group.answers.extend(held.map(|held| (from, held)));
+        }
         group.next_round = local.now + ASK_AGAIN_AFTER;
         let outcome = group.advance(local, wake, self.began, self.is_strict);
         self.conclude(local, outcome)
@@ -231,6 +232,7 @@ impl Group {
         is_strict: bool,
     ) -> Result<(), Refusal> {
         let poll = &mut self.poll;
+        poll.follow_holders(&local.turn());
         let backing = local.backing(&poll.owners, began);
         let mut tally = Tally {
             lacks_backing: backing != Backing::Enough,

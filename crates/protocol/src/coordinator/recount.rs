@@ -1,6 +1,6 @@
 //! The quantity that an add is answered with, when the replicas that saved it may not know the whole line.
 //!
-//! That is so if one of them has a [mark](crate::marks) for a write that it lacks. It is also so if an owner that is only slow
+//! That is so if some holder is neither among them nor backed by one. It is also so if an owner that is only slow
 //! has yet to confirm, and the add is degraded or none of the others was fit to report. And it is so if the add is degraded,
 //! and an owner that is catching up has more of the line than was reported. The add is saved, and its answer waits
 //! for a read. If that would make it late the quantity is left unknown, because a client that times out sends the add again.

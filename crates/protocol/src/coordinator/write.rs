@@ -16,7 +16,7 @@ use super::writers::{self, Destination, Writer};
 use super::{Desk, Progress, Unwanted};
 use crate::local::Local;
 use crate::message::Id;
-use crate::serve::{self, Done, Errand, Grant, Number, Offer, Save, Tag, Voter};
+use crate::serve::{self, Done, Errand, Grant, Holder, Number, Offer, Save, Tag, Voter};
 use crate::timing::write::REFUSE_AFTER;
 use crate::{Laggards, Refusal, Reply, expiry};
 
@@ -27,6 +27,8 @@ pub(super) struct Writing {
     save: Option<(Save, usize)>,
     /// The most copies that a home has told of.
     confirmed: usize,
+    /// Those that were known as it began, if all were. One may let go between the replicas' reports and the answer.
+    holders: Option<Vec<Holder>>,
 }
 
 impl Writing {
@@ -39,7 +41,12 @@ impl Writing {
             local.partition_of(&convoy.route.key),
             convoy.route.w,
         );
+        let holders = local
+            .peers
+            .holders
+            .of(local.partition_of(&convoy.route.key));
         Self {
+            holders: local.peers.has_heard_all().then(|| holders.to_vec()),
             convoy,
             errand,
             save: None,
@@ -261,15 +268,16 @@ impl Writing {
         desk.looks.date(local, convoy, degraded || !has_usual_w);
 
         let has_reported = |node| voters.iter().any(|it: &Voter| it.node == node);
-        let mut holders = local
+        let holders = local
             .peers
             .holders
-            .of(local.partition_of(&convoy.route.key))
-            .iter();
-        let may_miss_a_holder = !local.peers.has_heard_all()
-            || holders.any(|it| {
-                !has_reported(it.node) && it.backer.is_none_or(|it| !voters.contains(&it))
-            });
+            .of(local.partition_of(&convoy.route.key));
+        let may_miss_a_holder = (self.holders.as_ref()).is_none_or(|first| {
+            !first
+                .iter()
+                .chain(holders)
+                .all(|it| it.is_covered_by(&voters))
+        });
         let known = findings.known.map(Arc::new);
         let may_lack_units = (has_usual_w && degraded) || known.is_none();
         let is_disputed = known

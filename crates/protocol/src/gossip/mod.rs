@@ -337,6 +337,7 @@ impl Gossip {
                     .ping_answered(from, local.now - theirs.sent, local.now);
                 let agrees = self.greeted(local, from, &theirs);
                 local.note_pong(from, &theirs);
+                local.peers.note_round_trip(from, local.now - theirs.sent);
                 let (sent, agreed) = (theirs.sent, theirs.agreed);
                 let asked = Some(Asked { sent, agreed }).filter(|_| agrees && sent <= local.now);
                 local.hear_for_expiry(from, asked, &news);

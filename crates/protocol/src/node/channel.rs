@@ -37,7 +37,7 @@ impl Node {
             work,
             Body::Serve(
                 serve::Item::Request(_, serve::Request::Roll)
-                    | serve::Item::Reply(_, serve::Reply::Present)
+                    | serve::Item::Reply(_, serve::Reply::Present { .. })
             )
         );
         self.gate.is_open() || (is_roll && self.gate.lets_frames_in())

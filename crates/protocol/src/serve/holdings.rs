@@ -3,34 +3,33 @@
 //! A node holds all the partitions of one set of owners together, since one fault makes short writes in them all. So an
 //! outage costs each node about three announcements, however many partitions and writes there are. Such an **episode**
 //! ends when every owner has on disk each short write that came in it.
+//!
+//! Nodes on old disks can vote together under a ring that has long been replaced, and their successors know nothing of
+//! the writes that they take. So a node that hears late of a voter holds whatever it has yet to hand over.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use cartwheel_channel::{Fate, Position};
 use cartwheel_ring::{NodeId, Partition};
 
-use super::{Holding, Standing, State, Turn, Voter};
+use super::{Holding, Standing, State, Turn, Version, Voter};
+use crate::Map;
 use crate::item::Item;
 use crate::message::Id;
+use crate::readiness::Ownership;
 use crate::steps::Steps;
 use crate::store::Digest;
-use crate::{Map, Time};
 
 /// Beyond this many they become one, with no backer.
 const MAX_EPISODES: usize = 64;
 
-/// Counts the changes to this node's state.
-pub(super) type Version = u64;
-
 #[derive(Default)]
 pub(super) struct Holdings {
-    /// The life of the disk, when it began, and whether the node has the use of it.
+    /// The life of the disk, and whether the node has the use of it.
     run: Option<(Id, bool)>,
-    run_began: Time,
     episodes: Vec<Episode>,
-    /// When the node last let go of rows.
-    released: Map<Partition, Time>,
+    /// The version in which the node last let go of rows.
+    released: Map<Partition, Version>,
     version: Version,
     /// The version that peers are being sent, and the member list that says who they are.
     published: (Version, Digest),
@@ -64,13 +63,15 @@ impl Holdings {
         if self.run.is_some_and(|(run, _)| run == turn.run) {
             return false;
         }
-        (self.run, self.run_began) = (Some((turn.run, turn.has_disk())), turn.now);
+        self.run = Some((turn.run, turn.has_disk()));
         self.episodes.clear();
         self.version += 1;
         let noted = turn.store.held_partitions().map(<[_]>::to_vec);
         // A disk with no note is an older release's, or has been salvaged.
-        let partitions =
-            noted.unwrap_or_else(|| turn.partitions.strays().iter().copied().collect());
+        let partitions = noted.unwrap_or_else(|| {
+            let all = turn.settings.layout.all_partitions();
+            all.filter(|it| turn.store.row_count(*it) > 0).collect()
+        });
         self.hold_all(turn, partitions);
         self.note_on_disk(turn);
         self.publish(turn);
@@ -136,16 +137,12 @@ impl Holdings {
         version <= self.announced
     }
 
-    pub fn note_release(&mut self, partition: Partition, now: Time) {
-        self.released.insert(partition, now);
+    pub fn note_release(&mut self, partition: Partition) {
+        self.released.insert(partition, self.version);
     }
 
-    /// How long ago the node may last have let go of rows in the partition.
-    pub fn undisturbed_for(&self, partition: Partition, now: Time) -> Duration {
-        now - self
-            .released
-            .get(&partition)
-            .map_or(self.run_began, |it| self.run_began.max(*it))
+    pub fn released_in(&self, partition: Partition) -> Version {
+        self.released.get(&partition).copied().unwrap_or(0)
     }
 
     pub fn partitions(&self) -> usize {
@@ -174,6 +171,13 @@ impl Holdings {
 
     /// Sends the state to the members that lack it. Call it as a turn ends, so that all its changes go together.
     pub fn announce(&mut self, turn: &mut Turn) {
+        if turn.peers.take_oversight() {
+            for partition in turn.partitions.strays().clone() {
+                if turn.partitions.of(partition).ownership == Ownership::Releasing {
+                    self.hold(turn, partition, None);
+                }
+            }
+        }
         if self.published != (self.version, turn.view.digest()) {
             self.publish(turn);
         }
@@ -192,6 +196,7 @@ impl Holdings {
             let state = State {
                 run: turn.run,
                 has_disk: turn.has_disk(),
+                version: self.version,
                 holdings,
             };
             turn.peers

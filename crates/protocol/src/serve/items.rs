@@ -23,8 +23,12 @@ pub(crate) struct State {
     /// The life of its disk. It will answer nothing that it was asked in an earlier one.
     pub run: Id,
     pub has_disk: bool,
+    pub version: Version,
     pub holdings: Vec<Holding>,
 }
+
+/// Counts the changes to one process's [`State`], from 1.
+pub(crate) type Version = u64;
 
 /// Partitions in which a node may have writes that the voters lack.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -117,7 +121,10 @@ pub(crate) enum Reply {
     Reread(Page),
     Shared(Shared),
     Synced,
-    Present,
+    /// With whether its disk has ever voted in a partition that it owns.
+    Present {
+        has_moved_in: bool,
+    },
     /// The receiver has no disk, or no room for the request to wait in.
     Unable,
 }
@@ -333,8 +340,8 @@ pub(crate) struct Vote {
     pub leased_votes: u8,
     /// Its disk has voted for the partition, in this run or an earlier one. So its copy may be old, but is not a fragment.
     pub has_moved_in: bool,
-    /// How long ago it may last have let go of rows there. Only a node that does not vote says.
-    pub undisturbed_for: Option<Duration>,
+    /// That of its state when it last let go of rows there, or 0.
+    pub released_in: Version,
 }
 
 /// The answer to a [`ToReplica::Share`].

@@ -29,7 +29,7 @@ pub(crate) use self::errand::Errand;
 use self::holdings::Holdings;
 use self::home::{Batches, Numbering, Saving};
 pub(crate) use self::items::*;
-pub(crate) use self::peers::{Duty, Life, Peers, Standing, Waiter};
+pub(crate) use self::peers::{Duty, Holder, Life, Peers, Standing, Waiter};
 pub(crate) use self::poll::{Outlook, Poll};
 use self::replica::Replica;
 pub(crate) use self::turn::Turn;
@@ -66,7 +66,11 @@ impl Serve {
             Item::Request(tag, Request::Save(save)) => {
                 (self.batches).add(turn, &mut self.saving, (from, tag), save)
             }
-            Item::Request(tag, Request::Roll) => turn.peers.reply(from, tag, Reply::Present),
+            Item::Request(tag, Request::Roll) => {
+                let mut all = turn.settings.layout.all_partitions();
+                let has_moved_in = all.any(|it| turn.partitions.of(it).has_moved_in());
+                turn.peers.reply(from, tag, Reply::Present { has_moved_in })
+            }
             Item::Request(tag, Request::Replica(request)) => {
                 (self.replica).receive(turn, &mut self.holdings, from, tag, request)
             }
@@ -74,7 +78,7 @@ impl Serve {
                 turn.peers.settle(from, tag, &reply);
                 match reply {
                     Reply::Copy(news) => self.saving.hear(turn, from, tag, news),
-                    Reply::Present | Reply::Synced => {}
+                    Reply::Present { .. } | Reply::Synced => {}
                     reply => {
                         let Some(saved) = self.batches.pass_on(turn, (from, tag), &reply) else {
                             return Some((tag, reply));
@@ -178,7 +182,7 @@ impl Serve {
             (self.numbering, self.replica) = Default::default();
         }
         for partition in turn.store.take_thinned_partitions() {
-            self.holdings.note_release(partition, turn.now);
+            self.holdings.note_release(partition);
             turn.counters.actors_retired += self.numbering.note_release(partition);
         }
     }

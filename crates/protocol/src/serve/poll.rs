@@ -2,12 +2,11 @@
 //!
 //! It must hear R voters, and every holder that was known as it began, or that holder's backer. It asks the fewest prompt
 //! nodes that can give it that, and everybody if those are too few. If a holder is silent it asks every owner, since
-//! one may have fetched what that holds.
+//! one may have fetched what that holds. It heeds the holders that it hears of meanwhile too, since their word may have
+//! been on a slow link.
 //!
 //! A holder may let go of a row between the voters' answers and its own. Every owner has the row by then. So if a holder
-//! has let go of any since the poll began, a voter is asked again, in a new **round**.
-
-use std::time::Duration;
+//! has let go of any since it last said what it holds, a voter is asked again, in a new **round**.
 
 use cartwheel_ring::{NodeId, Owners, Partition};
 use smallvec::SmallVec;
@@ -15,14 +14,13 @@ use smallvec::SmallVec;
 use super::peers::{Holder, Life};
 use super::route::{Few, Route};
 use super::{Duty, Peers, Request, Standing, Tag, ToReplica, Turn, Vote, Voter, Waiter};
-use crate::Time;
+
 use crate::message::Id;
 use crate::readiness::Readiness;
 
 pub(crate) struct Poll {
     waiter: Waiter,
-    /// On the clock that counts pauses.
-    really_began: Time,
+    partitions: SmallVec<[Partition; 1]>,
     pub owners: Owners,
     holders: Vec<Holder>,
     voices: SmallVec<[Voice; 3]>,
@@ -61,25 +59,38 @@ pub(crate) struct Outlook {
 impl Poll {
     /// For partitions that all have these owners. The node must have [heard all](Peers::has_heard_all) members.
     pub fn new(turn: &Turn, id: Id, owners: Owners, partitions: &[Partition]) -> Self {
-        let mut holders = Vec::new();
-        for holder in partitions.iter().flat_map(|it| turn.peers.holders.of(*it)) {
-            if !holders.contains(holder) && turn.view.is_present(holder.node) {
-                holders.push(*holder);
-            }
-        }
-        Self {
+        let mut poll = Self {
             waiter: Waiter {
                 since: turn.now,
                 id,
                 is_at_home: false,
             },
-            really_began: turn.real_now,
+            partitions: partitions.into(),
             owners,
-            holders,
+            holders: Vec::new(),
             voices: SmallVec::new(),
             round: 0,
             needed_round: 0,
             is_idle: false,
+        };
+        poll.follow_holders(turn);
+        poll
+    }
+
+    /// Takes on the holders that are now known, unless they have been asked already.
+    pub fn follow_holders(&mut self, turn: &Turn) {
+        for holder in self
+            .partitions
+            .iter()
+            .flat_map(|it| turn.peers.holders.of(*it))
+        {
+            let is_same = |it: &Holder| (it.node, it.backer) == (holder.node, holder.backer);
+            if !self.holders.iter().any(is_same)
+                && !self.has_turned_to(holder.node)
+                && turn.view.is_present(holder.node)
+            {
+                self.holders.push(*holder);
+            }
         }
     }
 
@@ -117,13 +128,7 @@ impl Poll {
     }
 
     /// Takes a reply, which has no vote if the node was unable. Says how far it counts.
-    pub fn hear(
-        &mut self,
-        from: NodeId,
-        round: u16,
-        vote: Option<&Vote>,
-        real_now: Time,
-    ) -> Readiness {
+    pub fn hear(&mut self, from: NodeId, round: u16, vote: Option<&Vote>) -> Readiness {
         let is_first = self.voice(from).is_none_or(|it| it.answered.is_none());
         let digest = self.owners.digest();
         let voice = self.voice_mut(from);
@@ -140,12 +145,8 @@ impl Poll {
         if readiness >= voice.readiness {
             (voice.readiness, voice.answered) = (readiness, Some((vote.run, round)));
         }
-        let may_have_let_go = |undisturbed_for: Duration| {
-            // Clocks may run at different rates.
-            let age = real_now - self.really_began;
-            undisturbed_for <= age + age / 8
-        };
-        if is_first && self.is_holder(from) && vote.undisturbed_for.is_some_and(may_have_let_go) {
+        let may_have_let_go = |it: &Holder| it.node == from && it.may_have_let_go(vote);
+        if is_first && self.holders.iter().any(may_have_let_go) {
             self.round = self.round.saturating_add(1);
             self.needed_round = self.round;
         }
@@ -164,6 +165,7 @@ impl Poll {
 
     /// Has those asked again that may do better now: owners that did not vote, holders that were unable, and perhaps the voters too.
     pub fn repeat(&mut self, even_voters: bool) {
+        let even_voters = even_voters || self.awaits_round();
         self.round = self.round.saturating_add(1);
         for voice in self.voices.iter_mut().filter(|it| it.awaited.is_none()) {
             voice.is_due |= match self.owners.contains(&voice.node) {
@@ -241,14 +243,24 @@ impl Poll {
     fn add_voters(&self, peers: &Peers, route: &Route, votes: usize, wanted: &mut Few) -> bool {
         let standing = |node: &NodeId| peers.standing(*node, Duty::Reading);
         if self.awaits_round() {
-            let may_answer_it = |it: &Voice| {
-                it.readiness == Readiness::Quorum && it.replied < Some(self.needed_round)
+            let may_answer_it = |it: &NodeId| {
+                self.voice(*it)
+                    .is_none_or(|it| it.replied < Some(self.needed_round))
             };
-            let voters = route
-                .owners
-                .iter()
-                .filter(|it| self.voice(**it).is_some_and(may_answer_it));
-            wanted.extend(voters.copied().min_by_key(standing));
+            let rank = |it: &NodeId| {
+                (
+                    standing(it),
+                    self.readiness(*it) < Readiness::Quorum && self.has_replied(*it),
+                )
+            };
+            wanted.extend(
+                route
+                    .owners
+                    .iter()
+                    .copied()
+                    .filter(may_answer_it)
+                    .min_by_key(rank),
+            );
         }
         let missing = votes.saturating_sub(self.voters().count());
         let mut left = route.owners.clone();

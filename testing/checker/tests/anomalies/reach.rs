@@ -15,9 +15,7 @@ fn is_at_fault(kind: FaultKind, seconds: u64) -> bool {
     s.attempt(add("mug", 1), Outcome::Saved { degraded: true });
     s.wait(seconds);
     s.read("");
-    let verdict = check(&s.history);
-    assert!(verdict.passed(), "{verdict}");
-    !verdict.known_issues.is_empty()
+    !check(&s.history).passed()
 }
 
 fn cut(from: &str, to: &str) -> FaultKind {

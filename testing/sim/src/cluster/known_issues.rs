@@ -11,8 +11,7 @@ use super::Cluster;
 /// Each is an entry of `docs/known-issues.md`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum KnownIssue {
-    MissedBesideCut,
-    MissedBehindSlowLink,
+    MissedUntilLinkIsMeasured,
     StaleUntilRevertIsNoticed,
     RefusedAsRevertIsNoticed,
     WriteInSnapshotIsMadeAgain,
@@ -24,11 +23,16 @@ pub type KnownIssues = BTreeMap<KnownIssue, String>;
 impl fmt::Display for KnownIssue {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
-            Self::MissedBesideCut => "a read misses a degraded write in its reach, whose nodes are cut off from an owner",
-            Self::MissedBehindSlowLink => "a read misses a degraded write in its reach, whose nodes have a slow link to an owner",
-            Self::StaleUntilRevertIsNoticed => "a read is stale until a reverted node hears from its witness",
-            Self::RefusedAsRevertIsNoticed => "a reverted node refuses the writes that it has begun",
-            Self::WriteInSnapshotIsMadeAgain => "a write that is under way in a snapshot is made again",
+            Self::MissedUntilLinkIsMeasured => "a read misses a degraded write beyond a link that has just become too slow to tell from a cut",
+            Self::StaleUntilRevertIsNoticed => {
+                "a read is stale until a reverted node hears from its witness"
+            }
+            Self::RefusedAsRevertIsNoticed => {
+                "a reverted node refuses the writes that it has begun"
+            }
+            Self::WriteInSnapshotIsMadeAgain => {
+                "a write that is under way in a snapshot is made again"
+            }
         })
     }
 }

@@ -76,6 +76,17 @@ impl Links {
             .unwrap_or_default()
     }
 
+    /// Whether a round trip between two hosts passed for silence `at` some time, and had not been as long for three of them. It
+    /// takes one to notice the change, one to measure every link, and one to bring the news.
+    pub fn is_unmeasured(&self, one: Host, other: Host, at: Time, now: Time) -> bool {
+        const PASSES_FOR_SILENCE: Duration = millis(1600);
+        let round_trip = self.delay(one, other, now) + self.delay(other, one, now);
+        let mut on_path =
+            (self.0.iter()).filter(|it| it.lies_on(one, other) || it.lies_on(other, one));
+        round_trip >= PASSES_FOR_SILENCE
+            && on_path.any(|it| at < it.since + it.link.creep + 3 * round_trip)
+    }
+
     pub fn largest_datagram(&self, from: Host, to: Host) -> Option<usize> {
         self.0
             .iter()

@@ -4,9 +4,11 @@
 //! nodes that saved the write. It is in reach if its node and the read's coordinator list each other, both run, and nothing
 //! is cut between them. Other links do not matter, and nor does slowness. The one allowance is [`NEWS`].
 
+use std::time::Duration;
+
 use cartwheel_causal::Row;
 use cartwheel_checker::{self as history, FaultKind, NEWS_OF_A_WRITE as NEWS, OperationId};
-use cartwheel_protocol::Saved;
+use cartwheel_protocol::{Saved, Time};
 use cartwheel_ring::Key;
 use foldhash::HashMap;
 
@@ -50,9 +52,9 @@ impl Cluster {
         missed: OperationId,
     ) {
         let mut case = format!("read #{read} is not degraded, yet lacks write #{missed}");
-        let mut issue = None;
+
         if let Some(write) = self.degraded_writes.0.get(&missed) {
-            if !self.binds(write, read) || !self.is_in_reach(write, read, reader, key) {
+            if !self.binds(write, read) || !self.is_in_reach(write, read, reader, key, |_| true) {
                 return;
             }
             case += &format!(
@@ -60,15 +62,16 @@ impl Cluster {
                 self.names(&write.disks),
                 self.name(reader)
             );
-            issue = self.known_cause_of_miss(write, read, reader, key);
+            let since = self.operation(read).start.saturating_sub(NEWS);
+            let since = Time::default() + Duration::from_nanos(since);
+            let is_measured = |it: &Host| !self.links.is_unmeasured(reader, *it, since, self.now);
+            if !self.is_in_reach(write, read, reader, key, is_measured) {
+                self.clients.excused.push(read);
+                return self.note_known_issue(KnownIssue::MissedUntilLinkIsMeasured, case);
+            }
         }
-        if self.untimely_reverts.has_misled(read) {
-            issue = Some(KnownIssue::StaleUntilRevertIsNoticed);
-        }
-        match issue {
-            Some(issue) => self.note_known_issue(issue, case),
-            None => panic!("{case}"),
-        }
+        assert!(self.untimely_reverts.has_misled(read), "{case}");
+        self.note_known_issue(KnownIssue::StaleUntilRevertIsNoticed, case);
     }
 
     /// A degraded write counts as one at the cluster's W, if it was saved on as many nodes.
@@ -78,49 +81,17 @@ impl Cluster {
             && matches!(&self.operation(read).request, history::Request::Read(read) if meets(read.r))
     }
 
-    /// A read finds a degraded write only by a mark at an owner. So it is known to miss one whose nodes have a bad link
-    /// to an owner.
-    fn known_cause_of_miss(
-        &self,
-        write: &DegradedWrite,
-        read: OperationId,
-        reader: Host,
-        key: &Key,
-    ) -> Option<KnownIssue> {
-        let since = self.operation(read).start.saturating_sub(NEWS);
-        let owners = self.listed_owners(reader, key);
-        let has_any = |side: &[String], hosts: &[Host]| {
-            hosts
-                .iter()
-                .any(|host| side.iter().any(|it| it == self.name(*host)))
-        };
-        let parts_them = |from, to| {
-            [(from, to), (to, from)]
-                .into_iter()
-                .any(|(near, far)| has_any(near, &write.disks) && has_any(far, &owners))
-        };
-        let faults = self.history.faults.iter().filter(|it| it.end >= since);
-        let causes = faults.filter_map(|fault| match &fault.kind {
-            FaultKind::Cut { from, to } if parts_them(from, to) => {
-                Some(KnownIssue::MissedBesideCut)
-            }
-            FaultKind::SlowLink { from, to } if parts_them(from, to) => {
-                Some(KnownIssue::MissedBehindSlowLink)
-            }
-            _ => None,
-        });
-        causes.min()
-    }
-
     fn is_in_reach(
         &self,
         write: &DegradedWrite,
         read: OperationId,
         reader: Host,
         key: &Key,
+        may_count: impl Fn(&Host) -> bool,
     ) -> bool {
         let holders = self.disks_with(key, &write.token);
-        let reached = self.reached_by(read, reader, &holders);
+        let mut reached = self.reached_by(read, reader, &holders);
+        reached.retain(may_count);
         let out_of_reach = write.disks.iter().filter(|it| !reached.contains(it));
         // A node that lets a copy go has handed it to others, which take its place.
         let is_handed_on = || {

@@ -90,10 +90,6 @@ impl Cluster {
         }
         let verdict = self.check_blaming_reverts();
         assert!(verdict.passed(), "the history checker found: {verdict}");
-        assert!(
-            verdict.known_issues.is_empty() || !self.known_issues.is_empty(),
-            "only the history checker found: {verdict}"
-        );
         (verdict.coverage, self.known_issues.clone())
     }
 

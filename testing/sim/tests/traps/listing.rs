@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cartwheel_protocol::{List, Listed, Place, RENEWAL_GRACE, Refusal};
 use cartwheel_ring::{Key, Partition, Space};
 use cartwheel_sim::{
-    Cluster, Host, Shape, Weather, add, cart, expire, millis, object, put, remove, seconds,
+    Cluster, Host, Kind, Shape, Weather, add, cart, expire, millis, object, put, remove, seconds,
 };
 
 use crate::{beside, cart_bound_for, nine, three};
@@ -157,7 +157,8 @@ fn a_former_owner_that_has_not_heard_of_its_successor_finds_no_quorum_for_a_list
     let key = cart_bound_for(&cluster, &["a2"]);
     cluster.hold(move |item| {
         let is_cut = [item.from, item.to].contains(&a)
-            && (!item.lists_keys() || [item.from, item.to].contains(&b));
+            && (!(item.lists_keys() || item.is(Kind::Channel))
+                || [item.from, item.to].contains(&b));
         is_cut || (item.to == c && item.carries_rows())
     });
     let successor = cluster.join(0);
@@ -177,7 +178,8 @@ fn a_removed_owner_that_has_not_heard_of_its_removal_finds_no_quorum_for_a_listi
     let key = cart_bound_for(&cluster, &["a2"]);
     cluster.hold(move |item| {
         let is_cut = [item.from, item.to].contains(&a)
-            && (!item.lists_keys() || [item.from, item.to].contains(&b));
+            && (!(item.lists_keys() || item.is(Kind::Channel))
+                || [item.from, item.to].contains(&b));
         is_cut || (item.to == c && item.carries_rows())
     });
     let successor = cluster.join(0);

@@ -186,8 +186,14 @@ fn reads_find_a_write_that_was_handed_to_three_old_disks() {
     hand_a_write_to_three_old_disks(4, ["a5", "b5", "c5"]);
 }
 
+/// Five of nine are on old disks, so by their own list they are the large side.
+#[test]
+fn reads_find_a_write_that_most_of_an_old_cluster_took_on_old_disks() {
+    hand_a_write_to_three_old_disks(3, ["a4", "b4", "c4"]);
+}
+
 /// Two fallbacks are on old disks too, and hand the write to the former owners before the heal.
-pub fn hand_a_write_to_three_old_disks(nodes_per_dc: usize, successors: [&str; 3]) {
+fn hand_a_write_to_three_old_disks(nodes_per_dc: usize, successors: [&str; 3]) {
     let mut cluster = cluster_of(nodes_per_dc);
     let key = cart_bound_for(&cluster, &successors);
     let old = cluster.owners(&key);

@@ -331,7 +331,9 @@ fn a_read_that_cannot_share_a_record_is_degraded_and_a_strict_one_waits() {
     let waiting = cluster.submit(C, &key, Request::Read(strict(2)));
     assert!(cluster.shows(C, &key).ends_with("(degraded)"));
     assert_eq!(cluster.says(waiting), "waiting");
-    cluster.hold(|item| item.may_bring_rows());
+    let mut shares = cluster.take_held();
+    shares.retain(|item| item.shares_records());
+    shares.into_iter().for_each(|item| cluster.deliver(item));
     cluster.wait(waiting);
     assert_eq!(cluster.says(waiting), "1 mug");
     cluster.finish();
@@ -656,7 +658,7 @@ fn a_degraded_read_just_after_a_heal_does_not_count_a_retry_twice() {
 fn a_write_that_is_stored_again_brings_its_record() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     cluster.hold(|item| {
-        item.is_background() || (item.carries_write() && (item.from == A || item.to == C))
+        item.perhaps().is_background() || (item.carries_write() && (item.from == A || item.to == C))
     });
     cluster.save(A, &key, on_one_node(add_once("mug")));
     cluster.save(B, &key, add_once("mug"));
@@ -678,6 +680,9 @@ fn retry_and_read_under_a_lease(cut: std::time::Duration) -> Cluster {
     let shape = crate::leases::three_owners(cartwheel_protocol::Reads::Local);
     let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
     cluster.isolate(&[C, crate::leases::BESIDE_C]);
+    // Until C is found silent, its copies wait in the channel, with their records.
+    cluster.save(A, &crate::beside(&key, 0), add("pen", 1));
+    cluster.run_for(seconds(2));
     cluster.save(A, &key, add_once("mug"));
     cluster.run_for(cut);
     cluster.hold_if_any(|item| item.to == C && item.delivers_records());

@@ -140,7 +140,7 @@ impl Reading {
             reading.witnessed(local, local.me, witness);
             reading.merged = Some(row);
             let vote = local.turn().vote(partition);
-            reading.count(local, local.me, 0, &vote);
+            reading.count(local.me, 0, &vote);
             reading.answered.push(Answered {
                 node: local.me,
                 copy: Some(0),
@@ -171,7 +171,7 @@ impl Reading {
                 self.witnessed(local, from, witness);
                 self.found(local, from, round, &vote, page);
             }
-            _ => _ = self.poll.hear(from, round, None, local.real_now),
+            _ => _ = self.poll.hear(from, round, None),
         }
         self.next_round = local.now
             + if self.has_tokens() {
@@ -207,7 +207,7 @@ impl Reading {
             None => self.own.filter(|_| is_wanted).map(|_| 0),
         };
         if is_wanted && copy.is_none() {
-            self.poll.hear(node, round, None, local.real_now);
+            self.poll.hear(node, round, None);
             return;
         }
         if !is_fit && vote.has_moved_in {
@@ -216,7 +216,7 @@ impl Reading {
         if vote.readiness < Readiness::Quorum && self.poll.owners.contains(&node) {
             local.peers.found_catching_up(node);
         }
-        self.count(local, node, round, vote);
+        self.count(node, round, vote);
         // A holder's copy adds to the owners' copies, and is no answer by itself.
         let (copy, hints) = if is_fit { (copy, None) } else { (None, copy) };
         match self.answered.iter_mut().find(|it| it.node == node) {
@@ -226,8 +226,8 @@ impl Reading {
     }
 
     /// Takes note of a vote, and of the other owners that stand behind it, by having lately taken its sender for a member, or by a lease.
-    fn count(&mut self, local: &Local, node: NodeId, round: u16, vote: &Vote) {
-        if self.poll.hear(node, round, Some(vote), local.real_now) == Readiness::Quorum {
+    fn count(&mut self, node: NodeId, round: u16, vote: &Vote) {
+        if self.poll.hear(node, round, Some(vote)) == Readiness::Quorum {
             self.has_vouched_vote |= vote.is_vouched_for;
             self.leased_votes = self.leased_votes.max(vote.leased_votes.into());
         }
@@ -295,6 +295,7 @@ impl Reading {
         if self.sharing.has_begun() {
             return self.conclude(local, repairs, wake);
         }
+        self.poll.follow_holders(&local.turn());
         let mut tally = self.tally(local);
         let backing = local.backing(&self.poll.owners, self.began);
         tally.lacks_backing = backing != Backing::Enough;

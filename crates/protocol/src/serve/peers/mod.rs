@@ -6,6 +6,7 @@
 mod debts;
 mod holders;
 mod probes;
+mod roll;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -15,7 +16,7 @@ use cartwheel_ring::NodeId;
 
 use self::debts::Debts;
 pub(crate) use self::debts::{Duty, Standing};
-pub(super) use self::holders::Holder;
+pub(crate) use self::holders::Holder;
 use self::holders::KnownHolders;
 use super::{Concern, CopyNews, Item, Reply, Request, State, Tag, ToReplica};
 use crate::message::Id;
@@ -42,6 +43,7 @@ pub(crate) struct Peers {
     /// The members that have yet to answer the roll, and are not silent.
     unheard: BTreeSet<NodeId>,
     roll: Tag,
+    has_overlooked_a_voter: bool,
     /// Counts the lives of all peers. Those with no record are in the first of these.
     lives: (Life, Life),
     loopback: VecDeque<Item>,
@@ -77,6 +79,10 @@ struct Peer {
     /// As its last state had it.
     run: Option<Id>,
     lacks_disk: bool,
+    /// The life in which it was last called by the roll, until it answers.
+    called: Option<Life>,
+    /// It has been listed only lately, and has neither answered nor been found silent.
+    is_stranger: bool,
     link: Standing,
     /// Its last round trip was [long](LONG_ROUND_TRIP).
     is_far: bool,
@@ -116,6 +122,7 @@ impl Peers {
                 id: Id(0),
                 round: 0,
             },
+            has_overlooked_a_voter: false,
             lives: Default::default(),
             loopback: VecDeque::new(),
             unblocked: Vec::new(),
@@ -339,9 +346,8 @@ impl Peers {
             Reply::Copy(_) | Reply::Synced => &[Duty::Storing, Duty::Untimed],
             Reply::Offer(_) => &[Duty::Numbering, Duty::Untimed],
             Reply::Done(_) => &[Duty::Untimed],
-            Reply::Present => {
-                self.has_changed |=
-                    tag == self.roll && self.unheard.remove(&from) && self.unheard.is_empty();
+            Reply::Present { has_moved_in } => {
+                self.hear_present(from, tag, *has_moved_in);
                 &[Duty::Untimed]
             }
             _ => &[Duty::Reading, Duty::Numbering, Duty::Storing, Duty::Untimed],
@@ -478,7 +484,7 @@ impl Peers {
         if before != Standing::Silent && link == Standing::Silent {
             peer.silent_since = now;
             self.silent.insert(node);
-            self.unheard.remove(&node);
+            self.excuse_from_roll(node);
         } else if before == Standing::Silent && link != Standing::Silent {
             peer.debts.excuse(now);
             self.silent.remove(&node);
@@ -493,6 +499,7 @@ impl Peers {
         State {
             run,
             has_disk,
+            version,
             holdings,
         }: State,
     ) {
@@ -504,7 +511,7 @@ impl Peers {
             let peer = self.record(from);
             (peer.run, peer.lacks_disk) = (Some(run), !has_disk);
         }
-        self.holders.replace(from, holdings);
+        self.holders.replace(from, (run, version), holdings);
     }
 
     /// The peer has forgotten all that it was asked.
@@ -514,9 +521,7 @@ impl Peers {
         let peer = self.record(node);
         (peer.life, peer.debts, peer.run, peer.lacks_disk) = (life, Debts::default(), None, false);
         self.has_changed = true;
-        if self.unheard.contains(&node) {
-            self.follow_up(node, self.roll, Request::Roll);
-        }
+        self.call_again(node);
     }
 
     /// Takes these for silent until they answer.
@@ -552,10 +557,10 @@ impl Peers {
     /// The member has gone for good.
     pub fn forget(&mut self, node: NodeId) {
         if node != self.me {
-            self.unheard.remove(&node);
+            self.strike_off_roll(node);
             self.hang_up(node);
             self.channel.forget(node);
-            self.holders.replace(node, Vec::new());
+            self.holders.forget(node);
             // A request that began under the ring before may still turn to it.
             self.record(node).lacks_disk = true;
         }

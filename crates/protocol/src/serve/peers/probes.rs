@@ -5,8 +5,7 @@ use std::time::Duration;
 use cartwheel_ring::NodeId;
 
 use super::{Duty, Peers, Standing};
-use crate::message::Id;
-use crate::serve::{Concern, Item, Request, Tag, ToReplica};
+use crate::serve::{Concern, Item, Request, ToReplica};
 use crate::timing::serve::{PROBE_PAUSE, RECALL_PAUSE};
 
 /// Between two rounds of so many members. So a node probes 250 a second at most for a delay, and 2,000 for a cut, however
@@ -37,6 +36,14 @@ impl Peers {
     /// Has every member probed, as the turn ends or soon after.
     pub fn probe_members(&mut self, concern: Concern) {
         self.concern = self.concern.max(Some(concern));
+    }
+
+    /// Gossip has timed a round trip. If the channel would have taken that for silence, links have slowed since it last used
+    /// them, and it measures them all afresh. Otherwise a holder would pass over members that are in its reach.
+    pub fn note_round_trip(&mut self, node: NodeId, took: Duration) {
+        if self.link(node) == Standing::Prompt && took > self.channel.patience(node) {
+            self.probe_members(Concern::Delay);
+        }
     }
 
     pub fn sweep(&mut self, members: &[NodeId]) {
@@ -89,32 +96,5 @@ impl Peers {
             self.next_recall = self.now + RECALL_PAUSE;
             self.silent.iter().for_each(|node| self.channel.call(*node));
         }
-    }
-
-    /// Holders may have passed this node over, since it was not running. So it asks every member for its state.
-    pub fn call_roll(&mut self, id: Id, members: &[NodeId]) {
-        self.roll = Tag { id, round: 0 };
-        self.unheard.clear();
-        members.iter().for_each(|node| self.add_to_roll(*node));
-    }
-
-    /// The member list has news of a member that is present. A node that `is_new_here` is still finding out who the members are.
-    pub fn meet(&mut self, node: NodeId, is_new_here: bool) {
-        let peer = self.record(node);
-        peer.lacks_disk &= peer.run.is_some();
-        if is_new_here && peer.run.is_none() {
-            self.add_to_roll(node);
-        }
-    }
-
-    fn add_to_roll(&mut self, node: NodeId) {
-        if node != self.me && (self.link(node) == Standing::Silent || self.unheard.insert(node)) {
-            self.follow_up(node, self.roll, Request::Roll);
-        }
-    }
-
-    /// Whether every member has answered the roll or is silent. Until then there may be holders that are not known.
-    pub fn has_heard_all(&self) -> bool {
-        self.unheard.is_empty()
     }
 }

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, VecDeque};
 use cartwheel_ring::NodeId;
 
 use crate::Time;
-use crate::serve::holdings::{Holdings, Version};
-use crate::serve::{CopyNews, Reply, Tag, Turn};
+use crate::serve::holdings::Holdings;
+use crate::serve::{CopyNews, Reply, Tag, Turn, Version};
 use crate::store::StoreUnavailable;
 use crate::timing::leases::SLOW_SYNC;
 

@@ -40,17 +40,14 @@ pub(super) fn list(
         .map(|it| readiness_in(turn, *it, request))
         .min()
         .unwrap_or_default();
-    let unvoted = judged.iter().filter(|it| !turn.votes_in(**it));
-    let undisturbed_for = unvoted
-        .map(|it| holdings.undisturbed_for(*it, turn.now))
-        .min();
+    let released_in = (judged.iter()).fold(0, |last, it| holdings.released_in(*it).max(last));
     let is_wanted = readiness > Readiness::WriteOnly || request.is_to_holder;
     let held = is_wanted
         .then(|| collect_keys(turn, request, partitions, readiness))
         .transpose()?;
     let vote = Vote {
         readiness,
-        undisturbed_for,
+        released_in,
         ..turn.vote(partitions[0])
     };
     Ok(Reply::Listed(

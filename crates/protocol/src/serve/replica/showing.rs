@@ -30,21 +30,15 @@ pub(super) fn answer(
     };
     let page = is_news.then(|| turn.store.page(key, start)).transpose()?;
     let witness = turn.witness(key, *evidence)?;
-    let vote = vote(turn, holdings, partition);
+    let vote = Vote {
+        released_in: holdings.released_in(partition),
+        ..turn.vote(partition)
+    };
     Ok(Reply::Answer {
         vote,
         page,
         witness,
     })
-}
-
-pub(super) fn vote(turn: &mut Turn, holdings: &Holdings, partition: Partition) -> Vote {
-    let undisturbed_for =
-        (!turn.votes_in(partition)).then(|| holdings.undisturbed_for(partition, turn.now));
-    Vote {
-        undisturbed_for,
-        ..turn.vote(partition)
-    }
 }
 
 impl Turn<'_> {
@@ -61,7 +55,7 @@ impl Turn<'_> {
             is_vouched_for: self.is_vouched_for(&owners),
             leased_votes: self.leased_votes(partition) as u8,
             has_moved_in: state.has_moved_in(),
-            undisturbed_for: None,
+            released_in: 0,
         }
     }
 }

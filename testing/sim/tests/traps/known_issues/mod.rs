@@ -6,7 +6,6 @@
 mod bounds;
 mod changes;
 mod expiry;
-mod hidden_writes;
 mod leases;
 mod refusals;
 mod reverts;
@@ -19,9 +18,9 @@ use cartwheel_checker::{Read, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, add, seconds};
 
-const A: Host = 0;
-const B: Host = 1;
-const C: Host = 2;
+pub const A: Host = 0;
+pub const B: Host = 1;
+pub const C: Host = 2;
 
 /// The ledger is off, so that a story runs on to what a shopper would see.
 fn shape(nodes_per_dc: usize) -> Shape {
@@ -51,7 +50,7 @@ fn fill(cluster: &mut Cluster, key: &Key) {
     }
 }
 
-fn on_every_owner(item: &str) -> Write {
+pub fn on_every_owner(item: &str) -> Write {
     Write {
         w: 3,
         ..add(item, 1)
@@ -82,7 +81,7 @@ pub fn read_strictly(cluster: &mut Cluster, host: Host, key: &Key, r: u8) -> Str
 }
 
 /// What the cart holds once all its owners agree.
-fn in_the_end(cluster: &mut Cluster, key: &Key) -> String {
+pub fn in_the_end(cluster: &mut Cluster, key: &Key) -> String {
     cluster.heal();
     cluster.run_for(seconds(5));
     cluster.settle();

@@ -1,7 +1,7 @@
 //! What no store that always takes writes can do. `docs/known-issues.md` says why.
 
 use cartwheel_checker::Write;
-use cartwheel_sim::{Revert, add, cart, millis, remove, seconds};
+use cartwheel_sim::{Revert, SlowLink, add, cart, millis, remove, seconds};
 
 use super::{
     A, B, C, add_once, answer_to, at_snapshot, cluster_of, fill, on_every_owner, only_member,
@@ -26,19 +26,21 @@ fn a_read_knows_of_a_write_whose_every_copy_is_out_of_reach() {
 #[should_panic = "the read missed a saved write"]
 fn a_read_knows_of_a_write_that_is_answered_just_as_a_cut_heals() {
     let (key, mut cluster) = (cart("k"), cluster_of(3));
-    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
-    let member = neighbours(&cluster, a)[0];
-    let is_cut_off = move |host| [a, c, member].contains(&host);
-    cluster.hold(move |it| is_cut_off(it.to) != is_cut_off(it.from));
-    [a, c].into_iter().for_each(|it| _ = cluster.replace(it));
+    let [a, b, _] = cluster.owners(&key).try_into().unwrap();
+    let fallbacks = neighbours(&cluster, a);
+    cluster.isolate(&fallbacks);
+    cluster.save(fallbacks[0], &crate::beside(&key, 0), add("pen", 1));
     cluster.run_for(seconds(12));
-    let write = cluster.begin(member, &key, add("mug", 1));
-    cluster.run_for(millis(30));
-    assert_eq!(cluster.says(write), "waiting");
-    cluster.take_held();
-    cluster.release();
-    cluster.wait(write);
-    assert_eq!(cluster.says(write), "saved (degraded)");
+    // Or the last read would wait for the panel, and hear of the holders meanwhile.
+    cluster.read(b, &key);
+    let link = SlowLink {
+        delay: millis(200),
+        ..SlowLink::default()
+    };
+    cluster.slow_links_of(&fallbacks, link);
+    cluster.mend_all();
+    let answer = answer_to(&mut cluster, fallbacks[0], &key, add("mug", 1));
+    assert_eq!(answer, "saved (degraded)");
     let shown = cluster.shows(b, &key);
     assert_ne!(shown, "nothing", "the read missed a saved write");
 }

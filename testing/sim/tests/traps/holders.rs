@@ -3,11 +3,10 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
-use std::time::Duration;
 
 use cartwheel_checker::{Read, Request, Write};
 use cartwheel_protocol::{List, Place, Reads};
-use cartwheel_ring::{Key, Member, Members, NodeId, Partition, Ring, Space};
+use cartwheel_ring::{Key, Partition, Space};
 use cartwheel_sim::{
     Bottleneck, Cluster, Host, Item, Kind, Shape, SlowLink, add, cart, millis, remove, seconds,
 };
@@ -20,11 +19,17 @@ fn answer_to(cluster: &mut Cluster, host: Host, key: &Key, write: Write) -> Stri
     cluster.says(write)
 }
 
-fn strictly(r: u8) -> Read {
+pub fn plainly(r: u8) -> Read {
     Read {
         r,
-        strict: true,
         ..Read::default()
+    }
+}
+
+fn strictly(r: u8) -> Read {
+    Read {
+        strict: true,
+        ..plainly(r)
     }
 }
 
@@ -39,9 +44,10 @@ fn data_center_of(cluster: &Cluster, owner: Host) -> Vec<Host> {
 
 /// Saves a mug on the small side of a cut.
 fn save_on_the_small_side(cluster: &mut Cluster, side: &[Host], key: &Key) {
-    // A holder that has just started makes reads take more care.
     cluster.run_for(seconds(30));
     cluster.isolate(side);
+    // Otherwise the owners' copies would wait in the channel, and arrive with the heal.
+    cluster.submit(side[0], key, Request::Read(plainly(3)));
     cluster.run_for(seconds(10));
     assert_eq!(
         answer_to(cluster, side[0], key, add("mug", 1)),
@@ -50,12 +56,12 @@ fn save_on_the_small_side(cluster: &mut Cluster, side: &[Host], key: &Key) {
 }
 
 /// The same. Hints are then held back, as they are behind a long backlog.
-fn save_in_a_cut(cluster: &mut Cluster, side: &[Host], key: &Key) {
+pub fn save_in_a_cut(cluster: &mut Cluster, side: &[Host], key: &Key) {
     save_on_the_small_side(cluster, side, key);
     cluster.hold(|item| item.may_bring_rows());
 }
 
-fn heal(cluster: &mut Cluster) {
+pub fn heal(cluster: &mut Cluster) {
     cluster.mend_all();
     cluster.run_for(seconds(1));
 }
@@ -67,7 +73,7 @@ fn slow() -> SlowLink {
     }
 }
 
-fn marks(cluster: &Cluster) -> usize {
+fn held_partitions(cluster: &Cluster) -> usize {
     let nodes = cluster.hosts().filter_map(|host| cluster.node(host));
     nodes
         .map(|node| node.status().partitions_with_holders)
@@ -85,7 +91,7 @@ fn a_strict_read_after_a_heal_finds_a_degraded_write_that_one_owner_has() {
     assert_eq!(read_strictly(&mut cluster, a, &key, 2), "1 mug");
     cluster.finish();
     cluster.run_for(seconds(5));
-    assert_eq!(marks(&cluster), 0, "they go with the hints");
+    assert_eq!(held_partitions(&cluster), 0, "they go with the hints");
 }
 
 #[test]
@@ -161,65 +167,41 @@ fn holders_that_restart_are_found() {
     cluster.finish();
 }
 
-/// No reminder comes, as in a cluster so large that an owner's turn is a minute away.
 #[test]
-fn marks_outlast_the_restart_of_each_owner_in_turn() {
+fn holders_are_found_after_the_restart_of_each_owner_in_turn() {
     let key = cart("k");
     let (mut cluster, owners) = nine(&key);
     let fallbacks = neighbours(&cluster, owners[0]);
-    save_in_a_cut(&mut cluster, &fallbacks, &key);
+    save_on_the_small_side(&mut cluster, &fallbacks, &key);
+    cluster.hold(move |item| fallbacks.contains(&item.from) && item.may_bring_rows());
     heal(&mut cluster);
-    cluster.take_held();
-    cluster.release();
-    let is_handoff = |item: &Item| item.hands_off() || item.perhaps().carries_write();
-    cluster.hold(move |item| item.announces_holder() || is_handoff(item));
     for owner in owners {
         cluster.restart(owner);
         cluster.run_for(seconds(10));
     }
+    assert_eq!(cluster.holders(&key), fallbacks);
     assert_eq!(read_strictly(&mut cluster, owners[1], &key, 2), "1 mug");
     cluster.finish();
 }
 
-/// Their first replies had no marks, since only catching up brings those back. The holders are too far down the preference
-/// list to be asked as previous owners.
 #[test]
-fn a_read_heeds_the_marks_of_owners_that_catch_up_while_it_waits() {
-    let shape = Shape {
-        nodes_per_dc: 7,
-        ..Shape::default()
-    };
-    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
-    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
-    let names = cluster.hosts().map(|host| cluster.name(host));
-    let members: Members = names.map(|name| Member::new(name, &name[..1])).collect();
-    let ring = Ring::new(cluster.layout(), &members);
-    let list = ring.preference_list(0, cluster.layout().partition_of(&key));
-    let host_of = |id| (cluster.hosts()).find(|it| NodeId::of(cluster.name(*it)) == id);
-    let list = Vec::from_iter(list.filter_map(host_of));
-    let reader = list[1];
-    save_in_a_cut(&mut cluster, &list[5..], &key);
+fn a_read_heeds_the_holders_although_its_owners_catch_up_while_it_waits() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    let ([reader, _], fallbacks) = (neighbours(&cluster, b), neighbours(&cluster, a));
+    save_on_the_small_side(&mut cluster, &fallbacks, &key);
+    cluster.hold(move |item| fallbacks.contains(&item.from) && item.may_bring_rows());
     heal(&mut cluster);
     cluster.cut(&[reader], &[c]);
     cluster.run_for(seconds(5));
-    cluster.hold(|item| item.announces_holder() || item.may_bring_rows());
     [a, b].into_iter().for_each(|owner| cluster.restart(owner));
     cluster.run_for(seconds(1));
-    let read = cluster.submit(reader, &key, Request::Read(strictly(2)));
-    cluster.run_for(millis(100));
-    let is_handoff =
-        |item: &Item| item.hands_off() || item.perhaps().carries_write() || item.announces_holder();
-    cluster.hold(move |item| is_handoff(item));
-    let mut held = cluster.take_held();
-    held.retain(|item| !is_handoff(item));
-    held.into_iter().for_each(|item| cluster.deliver(item));
-    cluster.wait(read);
-    assert_eq!(cluster.says(read), "1 mug");
+    assert_eq!(read_strictly(&mut cluster, reader, &key, 2), "1 mug");
     cluster.finish();
 }
 
 #[test]
-fn holders_remind_owners_that_have_all_restarted_together() {
+fn holders_are_found_after_all_the_owners_have_restarted_together() {
     let key = cart("k");
     let (mut cluster, owners) = nine(&key);
     let fallbacks = neighbours(&cluster, owners[0]);
@@ -270,6 +252,26 @@ fn a_read_asks_the_owners_again_if_the_holders_have_just_let_go() {
     read_across_a_handoff(|_, _| {});
 }
 
+/// By its own clock, the read began long after the handoff.
+#[test]
+fn a_reader_that_is_suspended_with_its_clock_asks_the_owners_again() {
+    read_across_a_handoff(|cluster, coordinator| {
+        let since = cluster.now();
+        cluster.pause(coordinator);
+        cluster.run_for(seconds(60));
+        cluster.resume_with_stopped_clock(coordinator, since);
+    });
+}
+
+/// They no longer know that they have let go of anything.
+#[test]
+fn a_read_asks_the_owners_again_if_the_holders_have_restarted_meanwhile() {
+    read_across_a_handoff(|cluster, _| {
+        let fallbacks = neighbours(cluster, cluster.owners(&cart("k"))[0]);
+        fallbacks.into_iter().for_each(|it| cluster.restart(it));
+    });
+}
+
 /// The read takes three round trips, and each has its own time.
 #[test]
 fn a_read_behind_a_slow_link_waits_for_the_owner_that_it_asks_again() {
@@ -305,7 +307,7 @@ fn a_coordinator_that_has_stopped_voting_meanwhile_asks_another_owner_again() {
 }
 
 #[test]
-fn more_keys_than_a_partition_has_marks_for_are_all_found() {
+fn hundreds_of_degraded_writes_to_one_partition_are_all_found() {
     let key = cart("k");
     let (mut cluster, [a, b, _]) = nine(&key);
     let fallbacks = neighbours(&cluster, a);
@@ -317,7 +319,7 @@ fn more_keys_than_a_partition_has_marks_for_are_all_found() {
     }
     cluster.hold(|item| item.may_bring_rows());
     heal(&mut cluster);
-    assert!(cluster.node(b).unwrap().status().partitions_with_holders <= 257);
+    assert_eq!(cluster.counters().get("episodes"), 2);
     for key in &keys {
         assert_eq!(cluster.shows(b, key), "1 mug");
     }
@@ -358,7 +360,7 @@ fn a_write_from_behind_a_link_that_has_just_become_slow_is_read_beyond_it() {
 }
 
 #[test]
-fn a_spare_copy_for_a_dead_owner_marks_nothing() {
+fn a_spare_copy_for_a_dead_owner_makes_no_holder() {
     let key = cart("k");
     let (mut cluster, [a, _, c]) = nine(&key);
     cluster.crash(c);
@@ -366,9 +368,9 @@ fn a_spare_copy_for_a_dead_owner_marks_nothing() {
     for _ in 0..10 {
         assert_eq!(answer_to(&mut cluster, a, &key, add("mug", 1)), "saved");
     }
-    cluster.run_for(seconds(1));
+    cluster.run_for(seconds(2));
     assert!(cluster.holders(&key).len() > 2);
-    assert_eq!(marks(&cluster), 0);
+    assert_eq!(held_partitions(&cluster), 0);
     cluster.finish();
 }
 
@@ -439,22 +441,32 @@ fn a_write_through_a_node_that_has_not_heard_of_new_owners_is_read_at_once() {
     });
     cluster.run_for(seconds(20));
     assert_eq!(cluster.owners_at(coordinator, &key), previous);
-    cluster.hold(|item| item.is_background());
+    cluster.hold_if_any(|item| item.is_background());
     cluster.save(coordinator, &key, add("mug", 1));
     assert_eq!(read_strictly(&mut cluster, joiners[1], &key, 2), "1 mug");
 }
 
+/// The reader answers every probe, so it is in reach.
 #[test]
-fn an_owner_that_is_back_is_asked_until_it_has_passed_on_its_marks() {
+fn a_degraded_write_waits_until_a_slow_member_has_heard_of_its_holders() {
     let key = cart("k");
-    let (mut cluster, [a, _, c]) = nine(&key);
-    let side = data_center_of(&cluster, c);
-    save_on_the_small_side(&mut cluster, &side, &key);
-    cluster.hold_if_any(|item| item.may_bring_rows());
-    cluster.hold(|item| item.announces_holder() || item.may_bring_rows());
-    heal(&mut cluster);
-    assert_eq!(read_strictly(&mut cluster, a, &key, 2), "1 mug");
-    cluster.finish();
+    let (mut cluster, owners) = nine(&key);
+    let (fallbacks, [reader, _]) = (
+        neighbours(&cluster, owners[0]),
+        neighbours(&cluster, owners[1]),
+    );
+    cluster.cut(&fallbacks, &owners);
+    let link = SlowLink {
+        delay: millis(150),
+        ..SlowLink::default()
+    };
+    cluster.slow_link(&fallbacks, &[reader], link);
+    cluster.run_for(seconds(10));
+    assert_eq!(
+        answer_to(&mut cluster, fallbacks[0], &key, add("mug", 1)),
+        "saved (degraded)"
+    );
+    assert_eq!(read_strictly(&mut cluster, reader, &key, 2), "1 mug");
 }
 
 #[test]
@@ -470,6 +482,24 @@ fn an_add_is_told_of_the_units_that_only_fallbacks_have() {
     let write = cluster.save(a, &key, add("mug", 1));
     assert_eq!(cluster.operation(write).reported, Some(2));
     cluster.finish();
+}
+
+/// The owners report before the handoff, and their reports arrive when the holders are holders no more.
+#[test]
+fn an_add_is_told_of_the_units_that_are_handed_over_while_it_is_under_way() {
+    let key = cart("k");
+    let (mut cluster, [a, b, _]) = nine(&key);
+    let ([entry, _], fallbacks) = (neighbours(&cluster, b), neighbours(&cluster, a));
+    save_in_a_cut(&mut cluster, &fallbacks, &key);
+    heal(&mut cluster);
+    cluster.hold(|item| item.reports_saved() || item.perhaps().is_background());
+    let write = cluster.begin(entry, &key, add("mug", 1));
+    cluster.run_for(millis(100));
+    cluster.hold_if_any(|item| item.reports_saved());
+    assert!(cluster.run_until(seconds(30), |it| held_partitions(it) == 0));
+    cluster.release();
+    cluster.wait(write);
+    assert_ne!(cluster.operation(write).reported, Some(1));
 }
 
 /// The newcomer counts as the third owner, and the one that it replaces answers alone.
@@ -505,9 +535,8 @@ fn a_write_through_a_newcomer_is_not_answered_while_a_previous_owner_may_still_v
     assert_ne!(cluster.says(read), "nothing");
 }
 
-/// Syncs for leases carry marks from owner to owner, and must not keep bringing back those that have been struck off.
 #[test]
-fn marks_go_while_the_owners_are_busy_under_leases() {
+fn episodes_end_while_the_owners_are_busy_under_leases() {
     let shape = Shape {
         reads: Reads::Local,
         ..Shape::default()
@@ -524,39 +553,7 @@ fn marks_go_while_the_owners_are_busy_under_leases() {
         cluster.read(owner, &key);
         cluster.run_for(millis(50));
     }
-    assert_eq!(marks(&cluster), 0);
-}
-
-/// Voters ask a new owner several times a second whether it votes yet. On real nodes, the marks in its replies doubled the cost of a move.
-#[test]
-fn marks_are_sent_to_an_owner_that_catches_up_and_not_back_to_the_voters() {
-    let key = cart_bound_for(&nine(&cart("k")).0, &["a4"]);
-    let (mut cluster, [_, _, c]) = nine(&key);
-    let side = data_center_of(&cluster, c);
-    save_on_the_small_side(&mut cluster, &side, &key);
-    cluster.hold_if_any(|item| item.may_bring_rows());
-    cluster.release();
-    for number in 0..100 {
-        cluster.save(c, &beside(&key, number), add("mug", 1));
-    }
-    cluster.hold(|item| item.may_bring_rows());
-    heal(&mut cluster);
-    let new = cluster.join(0);
-    cluster.hold(move |item| {
-        if item.is(Kind::Compared) {
-            item.to != new && item.bytes() > 1000
-        } else {
-            item.hands_off() || item.perhaps().carries_write()
-        }
-    });
-    cluster.run_for(seconds(20));
-    assert!(cluster.node(new).unwrap().status().partitions_with_holders >= 100);
-    let is_needless = cluster
-        .held()
-        .iter()
-        .any(|it| it.perhaps().is(Kind::Compared));
-    assert!(!is_needless, "a voter was sent marks");
-    cluster.finish();
+    assert_eq!(held_partitions(&cluster), 0);
 }
 
 /// The coordinator is an owner, and is cut off from the other two alone. Its fallback is in touch with every node.
@@ -574,24 +571,25 @@ fn a_strict_read_finds_a_degraded_write_from_an_owner_that_is_cut_off_from_the_o
     assert_ne!(shown, "nothing", "the read missed a saved write");
 }
 
-/// The coordinator is cut off from all the owners, and from no other node.
+/// The coordinator is cut off from all the owners, and from no other node. Its neighbour saves the write in full, unless that is too.
 #[test]
 fn a_strict_read_at_once_finds_a_degraded_write_whose_coordinator_reaches_no_owner() {
-    let key = cart("k");
-    let (mut cluster, owners) = nine(&key);
-    let coordinator = neighbours(&cluster, owners[2])[0];
-    cluster.run_for(seconds(30));
-    cluster.cut(&[coordinator], &owners);
-    cluster.cut(&owners, &[coordinator]);
-    cluster.run_for(seconds(10));
-    let answer = answer_to(&mut cluster, coordinator, &key, add("mug", 1));
-    assert_eq!(answer, "saved (degraded)");
-    let shown = read_strictly(&mut cluster, owners[0], &key, 2);
-    assert_ne!(shown, "nothing", "the read missed a saved write");
+    for (cut_off, expected) in [(1, "saved"), (2, "saved (degraded)")] {
+        let key = cart("k");
+        let (mut cluster, owners) = nine(&key);
+        let side = &neighbours(&cluster, owners[2])[..cut_off];
+        cluster.run_for(seconds(30));
+        cluster.cut(side, &owners);
+        cluster.cut(&owners, side);
+        cluster.run_for(seconds(10));
+        let answer = answer_to(&mut cluster, side[0], &key, add("mug", 1));
+        assert!(answer.starts_with(expected), "{answer}");
+        assert_eq!(read_strictly(&mut cluster, owners[0], &key, 2), "1 mug");
+    }
 }
 
 /// Two fallbacks save adds to so many carts. They reach each other, and one of them also the reader, which reaches everybody else.
-pub fn read_through_the_only_link_to_a_holder(carts: usize, pause: Duration) {
+fn read_through_the_only_link_to_a_holder(carts: usize) {
     let key = cart("k");
     let (mut cluster, owners) = nine(&key);
     let [writer, holder] = neighbours(&cluster, owners[0]);
@@ -610,7 +608,7 @@ pub fn read_through_the_only_link_to_a_holder(carts: usize, pause: Duration) {
         cluster.wait(write);
         assert_eq!(cluster.says(write), "saved (degraded)");
     }
-    cluster.run_for(pause);
+
     for key in &keys {
         let shown = read_strictly(&mut cluster, reader, key, 2);
         assert_ne!(shown, "nothing", "the read missed a saved write");
@@ -619,14 +617,13 @@ pub fn read_through_the_only_link_to_a_holder(carts: usize, pause: Duration) {
 }
 
 #[test]
-fn a_strict_read_soon_finds_a_holder_that_reaches_no_owner() {
-    read_through_the_only_link_to_a_holder(1, seconds(5));
+fn a_strict_read_at_once_finds_a_holder_that_reaches_no_owner() {
+    read_through_the_only_link_to_a_holder(1);
 }
 
-/// They are more than one a turn would get through.
 #[test]
-fn many_marks_soon_get_through_from_a_holder_that_reaches_no_owner() {
-    read_through_the_only_link_to_a_holder(100, seconds(8));
+fn reads_at_once_find_many_writes_on_a_holder_that_reaches_no_owner() {
+    read_through_the_only_link_to_a_holder(100);
 }
 
 /// The news of a write takes no longer for the phase at which its cut happens to end.
@@ -645,9 +642,9 @@ fn an_owner_that_is_heard_from_again_is_in_reach_before_it_has_replied() {
     }
 }
 
-/// One owner's links are so full that its peers seem to be down. But something keeps coming, which no cut would let through.
+/// One owner's links are so full that its peers are silent, as in a cut.
 #[test]
-fn a_read_waits_for_owners_behind_a_link_that_is_narrow_and_full() {
+fn a_strict_read_waits_for_owners_behind_a_link_that_is_narrow_and_full() {
     let key = cart("k");
     let (mut cluster, [a, b, _]) = three();
     cluster.run_for(seconds(10));
@@ -668,12 +665,15 @@ fn a_read_waits_for_owners_behind_a_link_that_is_narrow_and_full() {
         cluster.submit(a, &cart("other"), Request::Read(strictly(2)));
     }
     cluster.run_for(millis(500));
-    assert_eq!(cluster.shows(a, &key), "1 mug");
+    let plain = cluster.submit(a, &key, Request::Read(plainly(2)));
+    assert_eq!(read_strictly(&mut cluster, a, &key, 2), "1 mug");
+    cluster.wait(plain);
+    assert_ne!(cluster.says(plain), "nothing");
 }
 
 /// Twenty pairs of nodes are each cut off from the rest, and each pair saves a line.
 #[test]
-fn a_read_is_degraded_rather_than_ask_dozens_of_holders() {
+fn a_read_asks_each_of_dozens_of_holders_once() {
     let shape = Shape {
         nodes_per_dc: 15,
         partitions: 64,
@@ -691,43 +691,60 @@ fn a_read_is_degraded_rather_than_ask_dozens_of_holders() {
     cluster.mend_all();
     cluster.run_for(seconds(5));
     let owner = cluster.owners(&key)[0];
+    let before = cluster.counters().get("holders_asked");
     let shown = cluster.shows(owner, &key);
-    let asked = cluster.counters().get("holders_asked");
-    assert!(asked <= 16, "{asked} holders were asked");
-    assert!(shown.ends_with("(degraded)"), "{shown}");
+    let asked = cluster.counters().get("holders_asked") - before;
+    assert!(asked <= 40, "{asked} holders were asked");
+    assert_eq!(shown, "20 mug");
     cluster.finish();
     assert_eq!(cluster.shows(owner, &key), "20 mug");
 }
 
-/// Every other write is marked, so the mark's dots are as scattered as a hot cart's.
+/// That owner has all that its stand-ins hold.
 #[test]
-fn a_busy_carts_holders_are_asked_only_until_its_owners_have_the_degraded_writes() {
-    let shape = Shape {
-        audit: false,
-        watches_disks: false,
-        ..Shape::default()
-    };
-    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
-    let [a, _, c] = cluster.owners(&key).try_into().unwrap();
+fn a_read_in_a_rejoin_asks_only_the_owner_that_was_cut_off() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
     let side = data_center_of(&cluster, c);
-    cluster.run_for(seconds(30));
-    cluster.isolate(&side);
-    cluster.run_for(seconds(10));
-    for w in [1, 2].repeat(1100) {
+    save_on_the_small_side(&mut cluster, &side, &key);
+    for w in [1, 2].repeat(20) {
         cluster.save(c, &key, Write { w, ..add("mug", 1) });
     }
     cluster.hold(|item| item.may_bring_rows());
     cluster.mend_all();
     cluster.run_for(seconds(5));
-    assert_eq!(read_strictly(&mut cluster, a, &key, 2), "2200 mug");
+    let asked = cluster.count(|item| item.asks_for_read());
+    assert_eq!(read_strictly(&mut cluster, a, &key, 2), "41 mug");
+    assert_eq!(asked.get(), 1);
+}
 
-    cluster.hold(|item| item.is_background());
-    cluster.read_with(a, &key, strictly(3));
-    cluster.run_for(seconds(1));
-    let asked = cluster.counters().get("holders_asked");
-    assert_eq!(read_strictly(&mut cluster, a, &key, 2), "2200 mug");
-    assert_eq!(cluster.counters().get("holders_asked"), asked);
-    assert!(asked > 0 && marks(&cluster) > 0);
+/// It votes again as soon as it has what the other owners have.
+#[test]
+fn an_owner_that_has_lost_its_disk_does_not_answer_for_its_stand_ins() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    let (side, fallbacks) = (data_center_of(&cluster, c), neighbours(&cluster, c));
+    let old_disk = cluster.snapshot(c);
+    save_on_the_small_side(&mut cluster, &side, &key);
+    cluster.roll_back(old_disk);
+    cluster.hold(move |item| fallbacks.contains(&item.from) && item.may_bring_rows());
+    cluster.start(c);
+    cluster.mend_all();
+    cluster.run_for(seconds(10));
+    assert!(!cluster.holders(&key).contains(&c));
+    assert_eq!(read_strictly(&mut cluster, a, &key, 3), "1 mug");
+}
+
+#[test]
+fn an_owner_does_not_answer_for_stand_ins_that_have_since_saved_a_write_without_it() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    let (side, fallbacks) = (data_center_of(&cluster, c), neighbours(&cluster, c));
+    save_on_the_small_side(&mut cluster, &side, &key);
+    save_in_a_cut(&mut cluster, &fallbacks, &key);
+    cluster.mend_all();
+    cluster.run_for(seconds(2));
+    assert_eq!(read_strictly(&mut cluster, a, &key, 2), "2 mug");
 }
 
 /// The context has the mug as a dead dot, from a removal that is on one owner alone. So the second removal is only a burial, and
@@ -785,7 +802,7 @@ fn founders() -> Cluster {
 }
 
 #[test]
-fn marks_do_not_go_round_for_as_long_as_rings_differ() {
+fn announcements_do_not_go_round_for_as_long_as_rings_differ() {
     let sent = |cluster: &Cluster| cluster.sent(Kind::Channel).messages;
     let mut cluster = founders();
     cluster.hold(|item| item.carries_news_of_members());
@@ -796,7 +813,6 @@ fn marks_do_not_go_round_for_as_long_as_rings_differ() {
     let before = sent(&cluster);
     cluster.run_for(seconds(1));
     let later = sent(&cluster) - before;
-    // Each node may remind five owners a second.
     assert!(before > 0 && later <= 5 * 90, "{later} in a second");
 }
 
@@ -821,7 +837,7 @@ fn a_read_does_not_ask_the_previous_owners_of_every_ring_that_it_hears_of() {
 
 /// They may be overloaded, and whole bursts would keep them so.
 #[test]
-fn owners_that_confirm_no_marks_are_sent_few() {
+fn a_member_that_confirms_no_announcement_is_sent_few() {
     let key = cart("k");
     let (mut cluster, [a, _, c]) = nine(&key);
     let side = data_center_of(&cluster, c);
@@ -842,18 +858,19 @@ fn owners_that_confirm_no_marks_are_sent_few() {
 
 /// `DEL` and `HDEL` begin with such a read, and a stock client that times out sends its whole pipeline again, adds and all.
 #[test]
-fn a_read_does_not_wait_for_dead_owners_whose_neighbours_are_prompt() {
+fn only_the_first_read_waits_for_dead_owners_to_fall_silent() {
     let key = cart("k");
     let (mut cluster, [a, b, c]) = nine(&key);
     cluster.save(a, &key, add("mug", 1));
     cluster.run_for(seconds(10));
     cluster.crash(b);
     cluster.crash(c);
-    for _ in 0..10 {
+    for number in 0..10 {
         let began = cluster.now();
         assert_eq!(cluster.shows(a, &key), "1 mug (degraded)");
         let took = cluster.now() - began;
-        assert!(took < seconds(1), "a read took {took:?}");
+        let limit = millis(if number == 0 { 1800 } else { 50 });
+        assert!(took < limit, "a read took {took:?}");
         cluster.run_for(millis(300));
     }
 }

@@ -1,9 +1,13 @@
-//! Strict reads miss degraded writes that are in their reach, long after the fault began or ended.
+//! Strict reads find the degraded writes in their reach in partial cuts, behind slow links and after a change of owners.
+
+use std::cell::Cell;
 
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, SlowLink, add, cart, millis, remove, seconds};
 
-use super::{A, B, C, answer_to, cluster_of, in_the_end, on_every_owner, read_strictly};
+use crate::known_issues::{
+    A, B, C, answer_to, cluster_of, in_the_end, on_every_owner, read_strictly,
+};
 use crate::{cart_bound_for, neighbours, nine};
 
 /// The last data center is cut off, but for the links of one outsider to those of its nodes that `is_reached` picks by
@@ -29,7 +33,6 @@ fn save_behind_one_link(key: &Key, is_reached: fn(usize) -> bool) -> (Cluster, H
 }
 
 #[test]
-#[should_panic = "known issue: a read misses a degraded write in its reach, whose nodes are cut off from an owner"]
 fn a_read_through_the_only_node_that_reaches_a_data_center_finds_its_writes() {
     let key = cart("k");
     let (mut cluster, gate) = save_behind_one_link(&key, |_| true);
@@ -38,7 +41,6 @@ fn a_read_through_the_only_node_that_reaches_a_data_center_finds_its_writes() {
 }
 
 #[test]
-#[should_panic = "known issue: a read misses a degraded write in its reach, whose nodes are cut off from an owner"]
 fn a_read_through_a_node_that_reaches_only_a_data_centers_fallbacks_finds_its_writes() {
     let key = cart("k");
     let (mut cluster, gate) = save_behind_one_link(&key, |place| place > 0);
@@ -47,7 +49,6 @@ fn a_read_through_a_node_that_reaches_only_a_data_centers_fallbacks_finds_its_wr
 }
 
 #[test]
-#[should_panic = "a deleted cart came back"]
 fn a_cart_that_is_deleted_through_the_only_node_that_reaches_a_data_center_stays_deleted() {
     let key = cart("k");
     let (mut cluster, gate) = save_behind_one_link(&key, |_| true);
@@ -62,7 +63,6 @@ fn a_cart_that_is_deleted_through_the_only_node_that_reaches_a_data_center_stays
 }
 
 #[test]
-#[should_panic = "known issue: a read misses a degraded write in its reach, whose nodes have a slow link to an owner"]
 fn a_strict_read_finds_a_degraded_write_from_behind_a_link_that_has_long_been_slow() {
     let key = cart("k");
     let (mut cluster, [a, _, c]) = nine(&key);
@@ -105,7 +105,7 @@ fn read_while_a_holder_becomes_an_owner(depart: fn(&mut Cluster, Host, Host)) {
     depart(&mut cluster, c, a);
     cluster.run_for(seconds(2));
     // As behind a long backlog.
-    cluster.hold(|item| item.is_background() && item.carries_rows());
+    cluster.hold(|item| item.carries_rows());
     cluster.mend_all();
     cluster.run_for(seconds(10));
     let shown = read_strictly(&mut cluster, a, &key, 2);
@@ -113,7 +113,6 @@ fn read_while_a_holder_becomes_an_owner(depart: fn(&mut Cluster, Host, Host)) {
 }
 
 #[test]
-#[should_panic = "a strict read showed a removed item"]
 fn a_holder_that_takes_the_place_of_a_dead_owner_hides_no_write() {
     read_while_a_holder_becomes_an_owner(|cluster, owner, via| {
         cluster.crash(owner);
@@ -129,7 +128,6 @@ fn a_holder_that_takes_the_place_of_a_leaving_owner_hides_no_write() {
 
 /// By their own list they are the whole cluster.
 #[test]
-#[should_panic = "the read missed a saved write"]
 fn reads_find_a_write_that_the_founders_took_on_disks_from_before_the_cluster_grew() {
     let mut cluster = cluster_of(1);
     let key = cart_bound_for(&cluster, &["a2", "b2", "c2"]);
@@ -147,4 +145,96 @@ fn reads_find_a_write_that_the_founders_took_on_disks_from_before_the_cluster_gr
     cluster.run_for(seconds(5));
     let shown = read_strictly(&mut cluster, reader, &key, 2);
     assert_ne!(shown, "nothing", "the read missed a saved write");
+}
+
+/// Nothing is cut or down. A's peers have been silent for half a second, and their answers are on the way.
+#[test]
+fn a_read_waits_for_owners_whose_links_have_just_become_slow() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.run_for(seconds(10));
+    let link = SlowLink {
+        delay: millis(900),
+        ..SlowLink::default()
+    };
+    cluster.slow_links_of(&[A], link);
+    assert_eq!(answer_to(&mut cluster, B, &key, add("mug", 1)), "saved");
+    let shown = cluster.shows(A, &key);
+    assert!(shown.starts_with("1 mug"), "the read missed a saved write");
+}
+
+/// Cuts every link of `host` but those to `reach`.
+fn leave_links(cluster: &mut Cluster, host: Host, reach: &[Host]) {
+    let others = Vec::from_iter(
+        cluster
+            .hosts()
+            .filter(|it| *it != host && !reach.contains(it)),
+    );
+    cluster.cut(&[host], &others);
+    cluster.cut(&others, &[host]);
+}
+
+#[test]
+fn a_read_finds_a_holder_whose_only_owner_reaches_no_other() {
+    let key = cart("k");
+    let (mut cluster, [owner, other, _]) = nine(&key);
+    let ([holder, _], [reader, _]) = (neighbours(&cluster, owner), neighbours(&cluster, other));
+    cluster.run_for(seconds(30));
+    leave_links(&mut cluster, owner, &[holder]);
+    leave_links(&mut cluster, holder, &[owner, reader]);
+    cluster.run_for(seconds(10));
+    assert_eq!(
+        answer_to(&mut cluster, owner, &key, add("mug", 1)),
+        "saved (degraded)"
+    );
+    cluster.run_for(seconds(5));
+    let shown = read_strictly(&mut cluster, reader, &key, 2);
+    assert_ne!(shown, "nothing", "the read missed a saved write");
+}
+
+/// That owner reaches no other, and its first word to the reader is lost.
+#[test]
+fn a_read_at_once_finds_a_write_whose_coordinator_reaches_one_owner() {
+    for first in 0..3 {
+        let key = cart("k");
+        let (mut cluster, owners) = nine(&key);
+        let (owner, other) = (owners[first], owners[(first + 1) % 3]);
+        let ([writer, _], [reader, _]) = (neighbours(&cluster, owner), neighbours(&cluster, other));
+        cluster.run_for(seconds(30));
+        leave_links(&mut cluster, writer, &[owner]);
+        cluster.cut(&[owner], &[other, owners[(first + 2) % 3]]);
+        cluster.run_for(seconds(10));
+        let is_lost = Cell::new(true);
+        cluster.hold(move |it| {
+            (it.from, it.to) == (owner, reader) && it.announces_holder() && is_lost.take()
+        });
+        assert_eq!(
+            answer_to(&mut cluster, writer, &key, add("mug", 1)),
+            "saved (degraded)"
+        );
+        let shown = read_strictly(&mut cluster, reader, &key, 2);
+        assert_ne!(shown, "nothing", "the read missed a saved write");
+    }
+}
+
+/// The holders take the reader for silent. Their word comes while it waits for the owners.
+#[test]
+fn a_read_through_a_node_whose_links_have_just_become_slow_finds_a_degraded_write() {
+    let key = cart("k");
+    let (mut cluster, owners) = nine(&key);
+    let (fallbacks, [reader, _]) = (
+        neighbours(&cluster, owners[0]),
+        neighbours(&cluster, owners[1]),
+    );
+    cluster.cut(&fallbacks, &owners);
+    cluster.run_for(seconds(10));
+    let link = SlowLink {
+        delay: seconds(3),
+        ..SlowLink::default()
+    };
+    cluster.slow_links_of(&[reader], link);
+    assert_eq!(
+        answer_to(&mut cluster, fallbacks[0], &key, add("mug", 1)),
+        "saved (degraded)"
+    );
+    assert_eq!(read_strictly(&mut cluster, reader, &key, 2), "1 mug");
 }

@@ -1,0 +1,91 @@
+//! Asking members what they hold, when this node may have missed being told.
+//!
+//! A holder tells each member once, and passes over one that is silent. So a node **calls the roll** when it starts or has
+//! been paused, and reads nothing until every member has answered or is silent. It also asks each member that it hears of later.
+
+use cartwheel_ring::NodeId;
+
+use super::{Peers, Standing};
+use crate::message::Id;
+use crate::serve::{Request, Tag};
+
+impl Peers {
+    pub fn call_roll(&mut self, id: Id, members: &[NodeId]) {
+        self.roll = Tag { id, round: 0 };
+        self.unheard.clear();
+        members.iter().for_each(|node| self.add_to_roll(*node));
+    }
+
+    /// The member list has news of a member that is present, and that was not if it `is_stranger`. A node that
+    /// `is_new_here` is still finding out who the members are.
+    pub fn meet(&mut self, node: NodeId, is_stranger: bool, is_new_here: bool) {
+        let is_stranger = is_stranger && node != self.me;
+        let peer = self.record(node);
+        peer.lacks_disk &= peer.run.is_some();
+        peer.is_stranger |= is_stranger;
+        if is_new_here && peer.run.is_none() {
+            self.add_to_roll(node);
+        } else if is_stranger {
+            self.call(node);
+        }
+    }
+
+    /// Whether every member has answered the roll or is silent. Until then there may be holders that are not known.
+    pub fn has_heard_all(&self) -> bool {
+        self.unheard.is_empty()
+    }
+
+    /// Whether this node has met a member that may have voted before it was heard of, since this was last asked.
+    pub fn take_oversight(&mut self) -> bool {
+        std::mem::take(&mut self.has_overlooked_a_voter)
+    }
+
+    pub(super) fn hear_present(&mut self, from: NodeId, tag: Tag, has_moved_in: bool) {
+        self.has_changed |=
+            tag == self.roll && self.unheard.remove(&from) && self.unheard.is_empty();
+        if !self.unheard.contains(&from) {
+            self.record(from).called = None;
+        }
+        self.get_to_know(from, has_moved_in);
+    }
+
+    /// It is silent. It still owes its answer.
+    pub(super) fn excuse_from_roll(&mut self, node: NodeId) {
+        self.unheard.remove(&node);
+        self.get_to_know(node, true);
+    }
+
+    /// It has begun another life.
+    pub(super) fn call_again(&mut self, node: NodeId) {
+        if self.record(node).called.is_some() {
+            self.call(node);
+        }
+    }
+
+    pub(super) fn strike_off_roll(&mut self, node: NodeId) {
+        self.unheard.remove(&node);
+        self.record(node).called = None;
+    }
+
+    fn get_to_know(&mut self, node: NodeId, may_have_voted: bool) {
+        let was_stranger = std::mem::take(&mut self.record(node).is_stranger);
+        self.has_overlooked_a_voter |= was_stranger && may_have_voted;
+    }
+
+    fn add_to_roll(&mut self, node: NodeId) {
+        let is_due = match self.link(node) {
+            _ if node == self.me => false,
+            Standing::Silent => Some(self.life(node)) != self.record(node).called,
+            _ => self.unheard.insert(node),
+        };
+        if is_due {
+            self.call(node);
+        }
+    }
+
+    fn call(&mut self, node: NodeId) {
+        let peer = self.record(node);
+        peer.called = Some(peer.life);
+        self.follow_up(node, self.roll, Request::Roll);
+    }
+}

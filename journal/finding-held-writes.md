@@ -1,0 +1,3 @@
+# Finding held writes
+
+## Slow links
