@@ -3,7 +3,7 @@
 *2027-01-08. Status: current.*
 
 **Decision.** A merge moves what it can see. It does not end the guest's dots, but saves a *move* beside them, which hides them and says where they went. If a write that the merge missed then ends
-or lowers them, the guest's row shows that, and the sweep takes those units back from the shopper. The rules are in `causal/src/moves.rs`.
+or lowers them, the guest's row shows that, and the sweep takes those units back from the shopper. But [an emptied guest gives nothing back](emptied-guests.md). The rules are in `causal/src/moves.rs`.
 
 ## The problem
 
@@ -30,6 +30,8 @@ when a move is closed. One that closes too soon leaves the shopper a line, and n
 
 ## Tidying up
 
+*This section's round has been [replaced](emptied-guests.md).*
+
 [The earlier proof](bug-merge-misses-or-blocks.md#fix) said that a removal cannot follow its graft, because a shop may clear the guest's cart after the login with its old context. That holds only if the clearing
 is itself out of reach of the merge, and we now count such a one as the guest's removal. Any other meets a replica that has the move before it is saved. That replica answers `Decline::Moved`, and the coordinator sends the
 write again, saying whether its client had been answered by then. If not, the replica marks those units as the shopper's for good, in the same batch.
@@ -51,7 +53,7 @@ Now the coordinator names, in its second copy, the dots that its writers had see
 At first, too, a clear counted as earlier than the merge once W disks had it. With two owners out, two nearby fallbacks can have it before the last owner declines. With one node of nine down and one paused, that
 emptied the carts of 86 of 708 logins that cleared with an old context. Going by whether the client has been answered, it emptied 0 of 629.
 
-A clear that is answered before any node with the merge is heard from [still empties the shopper's cart](../docs/known-issues.md#clearing-a-guests-cart-after-its-merge-can-empty-the-shoppers): 12 of 12 across a cut, and 12 of 12 with no fault
+A clear that is answered before any node with the merge is heard from still emptied the shopper's cart: 12 of 12 across a cut, and 12 of 12 with no fault
 when both had `w=1` and went through data centers 28 ms apart. Its replicas see just what they see of a removal that the merge missed. Only wall clocks could tell the two apart, and we have not tried them.
 
 ## The model
@@ -74,14 +76,14 @@ On six processes, 120 clients made 2,265 logins through three cuts and a crash, 
 ## Cost
 
 Not measured, but counted. A merge makes the same reads and writes as before, and the last carries the guest's lines once more. The sweep later makes one read and one write to close it, and a correction is three writes.
-Until then the guest's row has its lines and both carts' names. A write that ends any dot looks its row up once more at each replica.
+Until then the guest's row has its lines and both carts' names.
 
 ## What remains
 
 - **A replacement is not moved.** The row cannot tell the `set` that replaced a moved line from one that the next guest made. So it stays with the guest until the next merge.
 - For the same reason, a resent `set` that is merged after its twin adds to it.
 - Tidying up ends the dots, so two twins that were both tidied away can no longer be paired.
-- To the shopper's own moves, a correction looks like tidying up, so it does not follow into a third cart.
 - A guest keeps at most 16 open moves. The next merge closes them.
 - A merge that reaches no owner that has caught up is refused, as a read is. An old disk could give one shopper what another has long since merged.
 - Two nodes that correct in the same few milliseconds, while a further lowering or `set` arrives between their reads, may choose different units. The model takes corrections in turn.
+- A merge brings only the larger of two concurrent sets. If a node that has not heard of it takes that one back for another merge, the shopper gets neither.

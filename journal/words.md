@@ -86,6 +86,7 @@
 | **Keyed write** | A write that carries an idempotency key, so that retrying it is safe. Replicas remember the key, and the dots that the write got, in an *idempotency record*. |
 | **Dormant** | Of an idempotency record: safe although one owner lacks it, and so kept aside, to be delivered if another owner may have lost it. |
 | **Bundle** | The sets of one request that has text or details. Of a field's concurrent sets, those in bundles *yield* to the latest of them. |
+| **Shadow** | A dead dot which says that an emptying, and no mere removal, ended the dot that it stands for. |
 | **Reprieve** | A note on details that a removal has left, which names the units for which it did. The details end when all of those are dead. |
 | **Burial** | A note in a row that some dots, which it has yet to see, are dead if they are in certain fields. |
 | **Unsettled** | Of an idempotency record on some node: not yet known there to be on a majority of the owners. It goes wherever its row goes. |

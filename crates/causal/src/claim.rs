@@ -14,7 +14,7 @@
 //! the other. So no claim is accepted over one that has gone ahead, and the cart with the highest accepted claim can always finish.
 //!
 //! An attempt that stops leaves its claim, and the next one for that cart **settles** it: it moves what is still live,
-//! and takes back from the shopper what the guest has removed or replaced since.
+//! and takes back from the shopper what the guest has removed or replaced since, unless that [emptied](crate::emptied) the cart.
 //!
 //! Attempts on two sides of a split see none of each other's claims, and both go ahead. Otherwise every read must include all
 //! that was saved before it. `tests/merges.rs` tries every order of these steps, and `tests/split_merges.rs` adds the splits.
@@ -288,7 +288,7 @@ impl Attempt {
         clearing.extend([self.withdrawal(), Row::killing(self.receipt)]);
         for Entry { dot, claim, .. } in ours.iter().filter(|it| gone.covers(&it.claim.dots)) {
             // If a twin that it dropped has been moved, then that is what ended the twin that it brought.
-            if !meet(&claim.dropped, &dead) {
+            if !meet(&claim.dropped, &dead) && !stored.was_emptied_of(&claim.dots) {
                 graft.push(claim.brought.without(&brought).without(&dead));
             }
             clearing.extend([Row::killing([*dot]), claim.dots.without(&moved)]);
@@ -302,6 +302,10 @@ impl Attempt {
             let fields = lines.lines().map(|line| line.field);
             clearing.push(stored.only_fields(fields).ended().without(hidden));
             clearing.extend(earlier.are_too_many().then(|| earlier.closing()));
+        }
+        // The ends that it repeats may be an emptying's.
+        if clearing.iter().any(|part| !part.is_empty()) {
+            clearing.push(stored.shadows());
         }
         Step::Move {
             graft: Row::merge_all(&mut graft),

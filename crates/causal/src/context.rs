@@ -18,7 +18,9 @@ use smallvec::SmallVec;
 
 use crate::burials::Burials;
 use crate::collisions::COLLIDED;
+use crate::emptied::is_line;
 use crate::labels::{Label, Labels};
+use crate::moves::among;
 use crate::row::{DEAD, Run, State};
 use crate::{Malformed, Row, Timestamp};
 
@@ -110,6 +112,24 @@ impl Context {
     pub(crate) fn may_have_a_field_under(&self, first: u8) -> bool {
         let mut names = self.row.labels.iter().map(|label| label.field);
         names.any(|name| name.first() == Some(&first) || name.len() == HASHED_FIELD_BYTES)
+    }
+
+    /// Whether a context may know some longer field, which could be an item, by this name.
+    pub(crate) fn may_be_hash(name: &[u8]) -> bool {
+        name.len() == HASHED_FIELD_BYTES
+    }
+
+    /// Whether there are some of these fields, and no line was seen in any other.
+    pub(crate) fn has_no_line_but<'a>(&self, fields: impl Iterator<Item = &'a [u8]>) -> bool {
+        let mut names = SmallVec::<[_; 4]>::from_iter(fields.map(short_name));
+        names.sort_unstable();
+        let mut seen = self.row.labels.iter().map(|label| label.field);
+        !names.is_empty() && seen.all(|it| !is_line(it) || names.binary_search(&it.into()).is_ok())
+    }
+
+    /// [`Row::emptying`], for a write with this `ending`.
+    pub(crate) fn emptying(&self, ending: &Row) -> Row {
+        among(&self.row, ending).emptying()
     }
 
     /// As [`Row::last_field`], except that a long name is known by its hash.

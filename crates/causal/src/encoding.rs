@@ -1,14 +1,16 @@
 //! A row as bytes: the same on disk, between nodes, and inside contexts and tokens.
 //!
 //! ```text
-//! row   = (label-count << 1 | has-notes) label* [notes] run*            the empty row is no bytes at all
+//! row   = (label-count << 1 | has-notes) label* [notes] (run | shadow)*   the empty row is no bytes at all
 //! notes = aliases | 0 burials (aliases | 0)
 //! run   = head [lane-step] [gap] units
 //! head  = state << 2 | has-lane-step << 1 | has-gap                     state: 0 is dead, else 1 + label
+//! shadow = ((1 + label-count + place) << 2 | has-gap) [gap]
 //! ```
 //!
 //! Numbers are LEB128. A run starts where the last one in its lane ended unless it has a gap, so the
 //! usual run takes two bytes. Decoding accepts only the one form that [`Row::encode`] produces.
+//! A shadow (`emptied.rs`) gives the place of the last run in the lane that it shadows, and how far short of that it ends.
 //! The tickets of each line are packed under one label (`packing.rs`).
 
 use serde::de::Error as _;
@@ -47,7 +49,16 @@ impl Row {
         out.extend_from_slice(labels.encoded());
         self.encode_notes(&mut out);
         let mut last = NOWHERE;
-        for &Run { span, state } in runs {
+        for &run @ Run { span, state } in runs {
+            if let Some((place, gap)) = as_shadow(runs, run) {
+                let flags = if gap > 0 { HAS_GAP } else { 0 };
+                put(&mut out, ((1 + labels.len() + place) as u64) << 2 | flags);
+                if gap > 0 {
+                    put(&mut out, gap);
+                }
+                last = span;
+                continue;
+            }
             let lane_step = span.lane.0 - last.lane.0;
             let gap = if lane_step == 0 {
                 span.start - last.end
@@ -79,7 +90,16 @@ impl Row {
         let mut in_use = smallvec::SmallVec::<[bool; 64]>::from_elem(false, labels.len());
         let mut runs: Vec<Run> = Vec::with_capacity(bytes.len() / 2);
         while !bytes.is_empty() {
-            let run = take_run(&mut bytes, runs.last().map_or(NOWHERE, |run| run.span))?;
+            let (head, last) = (
+                take(&mut bytes)?,
+                runs.last().map_or(NOWHERE, |run| run.span),
+            );
+            let run = match (head >> 2).checked_sub(1 + labels.len() as u64) {
+                Some(place) => take_shadow(&mut bytes, head, place as usize, &runs)?,
+                None => Some(take_run(&mut bytes, head, last)?)
+                    .filter(|run| as_shadow(&runs, *run).is_none())
+                    .ok_or(Malformed)?,
+            };
             if run.state != DEAD {
                 *in_use.get_mut(run.state as usize).ok_or(Malformed)? = true;
             }
@@ -141,9 +161,38 @@ pub(crate) fn take_notes(
     Ok((aliases, burials))
 }
 
+/// The place and the gap of a run that is encoded as a shadow.
 #[inline(always)]
-fn take_run(bytes: &mut &[u8], last: Span) -> Result<Run, Malformed> {
-    let head = take(bytes)?;
+fn as_shadow(runs: &[Run], Run { span, state }: Run) -> Option<(usize, u64)> {
+    let lane = (span.lane.shadowed()).filter(|_| span.start == 0 && state == DEAD)?;
+    let place = runs
+        .partition_point(|it| it.span.lane <= lane)
+        .checked_sub(1)?;
+    let last = Some(runs[place].span).filter(|it| it.lane == lane)?;
+    Some((place, last.end.checked_sub(span.end)?))
+}
+
+fn take_shadow(bytes: &mut &[u8], head: u64, place: usize, runs: &[Run]) -> Result<Run, Malformed> {
+    let Span { lane, end, .. } = runs.get(place).ok_or(Malformed)?.span;
+    let gap = match head & (HAS_GAP | HAS_LANE_STEP) {
+        0 => 0,
+        HAS_GAP => advance(bytes, 0)?,
+        _ => return Err(Malformed),
+    };
+    let span = Span {
+        lane: lane.shadow(),
+        start: 0,
+        end: end.saturating_sub(gap),
+    };
+    let run = Run { span, state: DEAD };
+    let is_sound = span.is_valid()
+        && runs.last().is_some_and(|last| last.span.lane < span.lane)
+        && as_shadow(runs, run) == Some((place, gap));
+    is_sound.then_some(run).ok_or(Malformed)
+}
+
+#[inline(always)]
+fn take_run(bytes: &mut &[u8], head: u64, last: Span) -> Result<Run, Malformed> {
     let state = State::try_from(head >> 2)
         .map_err(|_| Malformed)?
         .wrapping_sub(1);

@@ -10,13 +10,17 @@
 //! both    0..2 "mug"   2..3 dead    move of 0..3 to ada        ada's hat is taken back
 //! ```
 //!
+//! **A guest that has been emptied gives nothing back.** A shop may clear the guest's cart after the login, and no node can tell that
+//! from a clear that came first. So once the row [shows an emptying](Moves::was_emptied) that a merge did not know of, the shopper keeps
+//! every line of that merge which has ended, whatever ended it.
+//!
 //! A [`Correction`] takes back what a graft of those dots would no longer bring. It never adds anything, and depends on nothing
 //! but the guest's row, so any node may make it any number of times. Once no earlier write can still turn up the moves are
 //! [closed](Moves::closing). Dead dots in the guest's row keep the rest of the books:
 //!
 //! | Dead there | Means |
 //! |---|---|
-//! | A dot of the graft | It is the shopper's for good: its move is closed, or the guest's line [ended only afterwards](Row::sparing_moved) |
+//! | A dot of the graft | It is the shopper's for good: its move is closed, or a later merge found the guest emptied |
 //! | A [`stub`] of such a dot | It is to be taken back from that cart, or has been |
 
 use std::borrow::Cow;
@@ -25,8 +29,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::dots::Dots;
 use crate::encoding::{Malformed, put, take};
 use crate::graft::{becomes_units, derived_actor, images};
-use crate::labels::Kind;
-use crate::{Assignment, Dot, Row, Span, Timestamp, details_of};
+use crate::labels::{Kind, Label};
+use crate::{Assignment, Dot, Row, Span, Timestamp, details_of, is_item};
 
 /// The reserved field whose values are the moves. A read shows them, and the dots that they name, as superseded in it.
 pub const MOVES_FIELD: &[u8] = b"\xffm";
@@ -54,7 +58,7 @@ pub(crate) struct Move {
     made: Timestamp,
     /// The guest's dots, as dead.
     dots: Row,
-    /// Those of the open moves that the merge knew of.
+    /// Those of the open moves that the merge knew of, and the [shadows](crate::emptied) that it knew of.
     earlier: Row,
     /// The dots that are live in the graft, [`without_values`].
     brought: Row,
@@ -102,29 +106,6 @@ impl Row {
             let part = self.only_fields([MOVES_FIELD].into_iter());
             part.seen().without(&part.dead())
         })
-    }
-
-    /// What a replica with this row must store together with a write that is not yet saved. It is nearly always nothing.
-    ///
-    /// A shop may tidy the guest's cart away after the login, with the context that it had before. That ends the same dots as a
-    /// removal which the merge missed. But a missed one was saved on nodes that did not have the move.
-    ///
-    /// `delta` must be without the ends that its writers [only repeat](crate::Context::dead).
-    pub fn sparing_moved(&self, delta: &Self) -> Option<Self> {
-        if !self.has_moves() {
-            return None;
-        }
-        let Moves { open, .. } = Moves::of(self);
-        // Outside the lines that it sends, a merge only repeats the ends that it has read.
-        let moved = match delta.has_moves() {
-            true => among(&Moves::of(self).hidden(), &Moves::of(delta).hidden()),
-            false => self.and_twins(&union(open.iter().map(|(_, it)| &it.dots))),
-        };
-        let ending = among(&among(self, &moved), &self.and_twins(&delta.ended()));
-        let source = &open.first()?.1.guest;
-        let spared = (ending.live_runs()).flat_map(|(label, span)| images(source, label, span));
-        let brought = union(open.iter().map(|(_, it)| &it.brought));
-        Some(among(&Self::killing(spared), &brought)).filter(|spared| !spared.is_empty())
     }
 
     fn and_twins(&self, dots: &Self) -> Self {
@@ -177,7 +158,31 @@ impl<'a> Moves<'a> {
 
     /// The delta that saves the moves again, with their lines.
     pub(crate) fn repeating(&self) -> Row {
-        among(self.guest, &self.hidden())
+        among(self.guest, &self.hidden()).merge(&self.kept())
+    }
+
+    /// Whether the guest's cart has been emptied by writes that this merge did not know of. One write says so with its shadows.
+    /// Several that each removed a line, and saw none of the others, leave nothing of what went to that shopper.
+    fn was_emptied(&self, of: &Move) -> bool {
+        let to_cart = self.all().filter(|it| it.cart == of.cart);
+        let left = among(self.guest, &union(to_cart.map(|it| &it.dots)));
+        let is_replaced = |it: Label| is_item(it.field) && it.kind == Kind::Superseded;
+        let has_a_line = (left.lines()).any(|it| is_item(it.field) && it.sum() != Some(0))
+            || left.labels.iter().any(is_replaced);
+        !has_a_line
+            || self.guest.was_emptied_of(&of.dots)
+            // An emptying may have seen only the twin of a moved dot, and their alias does not outlast them.
+            || !of.earlier.covers(&self.guest.shadows())
+    }
+
+    /// The dots of grafts that stay although the guest's have ended, as dead.
+    fn kept(&self) -> Row {
+        let kept = self.all().filter(|it| self.was_emptied(it)).map(|it| {
+            let live = self.guest.live_runs();
+            let live = live.flat_map(|(label, span)| images(&it.guest, label, span));
+            it.brought.seen().without(&Row::killing(live))
+        });
+        Row::merge_all(&mut Vec::from_iter(kept))
     }
 
     /// Whether the next merge that moves anything will close them.
@@ -221,7 +226,7 @@ impl<'a> Moves<'a> {
         let grafted = moves.iter().flat_map(|it| [&it.brought, &it.dropped]);
         let for_good = among(
             &Row::merge_all(&mut Vec::from_iter(grafted.cloned())),
-            &self.guest.dead(),
+            &self.guest.dead().merge(&self.kept()),
         );
         let surplus = given.without(&due).without(&for_good);
         if surplus.is_empty() {
@@ -373,7 +378,7 @@ impl Move {
             cart: cart.into(),
             made,
             dots: lines.seen(),
-            earlier: union(earlier.all().map(|it| &it.dots)),
+            earlier: union(earlier.all().map(|it| &it.dots)).merge(&earlier.guest.shadows()),
             brought: without_values(brought),
             dropped: among(&dropped, &graft.dead()),
         }

@@ -31,6 +31,10 @@ fn store(row: &Row, delta: &Row) -> Row {
     row.ending_reprieves().unwrap_or(row)
 }
 
+fn assert_only_dead(row: &Row, dots: &Row) {
+    assert_eq!(*row, dots.seen().merge(&row.shadows()));
+}
+
 fn shows(row: &Row) -> (u64, bool) {
     (row.quantity(b"mug"), row.has_line(&details_of(b"mug")))
 }
@@ -44,7 +48,7 @@ fn checkouts_that_each_spare_the_details_for_the_others_units_leave_nothing() {
         assert_eq!(shows(&row), (1, true));
         assert_eq!(store(&cart.row, &row.beyond(&cart.row)), row);
         assert_eq!(store(&row, &cart.row), row);
-        assert_eq!(store(&row, last), cart.row.seen());
+        assert_only_dead(&store(&row, last), &cart.row);
     }
 }
 
@@ -56,7 +60,7 @@ fn details_are_spared_again_for_a_unit_that_came_after_the_first_checkout() {
     let row = store(&cart.row, &first);
     let row = store(&row, &checkout(&two_mugs, &row));
     assert_eq!(shows(&store(&row, &first)), (1, true));
-    assert_eq!(store(&row, &checkout(&third, &row)), cart.row.seen());
+    assert_only_dead(&store(&row, &checkout(&third, &row)), &cart.row);
 }
 
 #[test]

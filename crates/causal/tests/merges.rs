@@ -61,13 +61,7 @@ impl World {
         let mut cart = Cart::default();
         cart.row = self.guest.clone();
         let delta = cart.write(actor, &self.guest.hiding_moves(), changes);
-        self.store(&delta);
-    }
-
-    /// Takes a new write to the guest's cart, as a replica does.
-    fn store(&mut self, delta: &Row) {
-        let spared = self.guest.sparing_moved(delta).unwrap_or_default();
-        self.guest = self.guest.merge(&spared).merge(delta);
+        self.guest = self.guest.merge(&delta);
     }
 
     fn begin(&mut self, shopper: usize, key: Option<&'static [u8]>) -> usize {
@@ -426,6 +420,8 @@ fn an_edit_of_twins_is_followed_whichever_of_them_an_attempt_has_read() {
                     guest: twin.clone(),
                     ..World::default()
                 };
+                // So the removal does not empty the cart.
+                world.write(2, &[add("pen", 1)]);
                 world.merge_halfway(ADA);
                 if has_seen_both {
                     world.guest = world.guest.merge(&both);
@@ -518,10 +514,19 @@ fn a_removal_that_reaches_the_guests_cart_after_a_merge_takes_nothing_from_the_s
         let mut world = World::with_guest(&[add("mug", 2)]);
         let late = Cart::default().write(2, &world.guest, &[edit]);
         world.merge(ADA, None);
-        world.store(&late);
+        world.guest = world.guest.merge(&late);
         world.merge(ADA, None);
         assert_eq!(world.moved("mug"), 2, "the shopper has lost a line");
     }
+}
+
+/// The merge may have been answered, with its last write on nodes that neither the clear nor the next merge reaches.
+#[test]
+fn a_clear_takes_nothing_back_from_a_merge_that_has_left_its_claim() {
+    let mut world = World::with_guest(&[add("mug", 2)]);
+    world.merge_halfway(ADA);
+    world.write(2, &[Change::Clear]);
+    assert_eq!(world.retried().moved("mug"), 2);
 }
 
 /// An open bug.

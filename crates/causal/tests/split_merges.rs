@@ -11,7 +11,9 @@ use proptest::prelude::*;
 use self::cart::{Cart, add, remove, set};
 
 const SIDES: usize = 3;
-const ITEMS: [&str; 2] = ["mug", "hat"];
+const ITEMS: [&str; 3] = ["mug", "hat", "pen"];
+/// No edit names this item.
+const PEN: usize = 2;
 const ADA: usize = 0;
 const BOB: usize = 1;
 
@@ -35,13 +37,7 @@ impl Side {
         self.guest.hiding_moves().into_owned()
     }
 
-    /// Takes a new write to the guest's cart, as a replica does.
-    fn store(&mut self, delta: &Row) {
-        self.repair(&self.guest.sparing_moved(delta).unwrap_or_default());
-        self.repair(delta);
-    }
-
-    fn repair(&mut self, copy: &Row) {
+    fn store(&mut self, copy: &Row) {
         let (merged, had_collision) = self.guest.merge_keeping_both(copy);
         assert!(!had_collision);
         self.guest = Row::decode(&merged.burying_idle_lowerings().encode()).unwrap();
@@ -117,7 +113,7 @@ impl World {
 
     fn tell(&mut self, from: usize, to: usize) {
         let (from, to) = (self.sides[from].clone(), &mut self.sides[to]);
-        to.repair(&from.guest);
+        to.store(&from.guest);
         for (own, other) in to.shoppers.iter_mut().zip(&from.shoppers) {
             *own = own.merge(other);
         }
@@ -161,14 +157,15 @@ struct Heard {
     written: Writes,
     ended: Writes,
     moved: Writes,
+    emptyings: BTreeSet<usize>,
+    logins: BTreeSet<usize>,
 }
 
 #[derive(Debug)]
 struct Login {
     shopper: usize,
     moved: Writes,
-    moved_before: Writes,
-    tidies: bool,
+    before: Heard,
 }
 
 #[derive(Debug, Default)]
@@ -176,8 +173,14 @@ struct Ledger {
     writes: Vec<Written>,
     sides: [Heard; SIDES],
     logins: Vec<Login>,
-    /// The writes that the guest has ended, and not only a shop that tidied up.
+    /// What each write ended that left the cart without a line.
+    emptyings: Vec<Writes>,
+    /// What other writes have ended.
     removed: Writes,
+    /// The part of that which a correction has heard of, and may have taken back before any emptying was known.
+    corrected: Writes,
+    retried: Writes,
+    correctors: Vec<Heard>,
 }
 
 impl Ledger {
@@ -186,16 +189,56 @@ impl Ledger {
             written,
             ended,
             moved,
+            ..
         } = &self.sides[side];
         let mut shown = &(written - ended) - moved;
         shown.retain(|it| item.is_none_or(|item| self.writes[*it].item == item));
         shown
     }
 
-    fn end(&mut self, side: usize, item: Option<usize>) {
-        let shown = self.shown(side, item);
-        self.removed.extend(&shown);
-        self.sides[side].ended.extend(shown);
+    fn remove(&mut self, side: usize, writes: Writes) {
+        self.sides[side].ended.extend(&writes);
+        // A twin that was replaced can outlast its line, and an emptying then ends it.
+        let ends_a_dot = !writes.is_empty() || !self.retried.is_disjoint(&self.removed);
+        if ends_a_dot && self.shown(side, None).is_empty() {
+            self.sides[side].emptyings.insert(self.emptyings.len());
+            self.emptyings.push(writes);
+        } else {
+            self.removed.extend(writes);
+        }
+    }
+
+    /// A known issue: a merge brought only a rival of this set, which was taken back by a node that had not heard of that merge.
+    fn has_lost_its_rival(&self, write: usize) -> bool {
+        let own = &self.writes[write];
+        let is_rival =
+            |it: &Written| it.is_set && it.item == own.item && it.quantity >= own.quantity;
+        let mut logins = self
+            .logins
+            .iter()
+            .enumerate()
+            .filter(|it| it.1.moved.contains(&write));
+        own.is_set
+            && logins.any(|(number, login)| {
+                let unaware = self
+                    .correctors
+                    .iter()
+                    .filter(|it| !it.logins.contains(&number));
+                let mut taken = unaware.flat_map(|it| &(&it.ended & &it.moved) & &login.moved);
+                taken.any(|it| is_rival(&self.writes[it]))
+            })
+    }
+
+    /// Whether the guest must, and whether it may, count as emptied behind a login's back.
+    fn was_emptied(&self, Login { before, moved, .. }: &Login) -> [bool; 2] {
+        let unheard = (0..self.emptyings.len()).filter(|it| !before.emptyings.contains(it));
+        let unheard = Vec::from_iter(unheard.map(|it| &self.emptyings[it]));
+        [
+            unheard
+                .iter()
+                .any(|it| !it.is_subset(&(&before.ended | &before.moved))),
+            !unheard.is_empty() || moved.is_subset(&self.sides[0].ended),
+        ]
     }
 
     fn write(&mut self, sides: &[usize], item: usize, quantity: u32, is_set: bool) {
@@ -214,6 +257,8 @@ impl Ledger {
         to.written.extend(from.written);
         to.ended.extend(from.ended);
         to.moved.extend(from.moved);
+        to.emptyings.extend(from.emptyings);
+        to.logins.extend(from.logins);
     }
 
     /// The least and the most that some writes may come to. They differ only if one set was moved after another.
@@ -225,7 +270,7 @@ impl Ledger {
         let follows = |a, b| {
             let logins =
                 (self.logins.iter()).filter(|it| it.shopper == shopper && it.moved.contains(a));
-            BTreeSet::from_iter(logins.map(|it| it.moved_before.contains(b)))
+            BTreeSet::from_iter(logins.map(|it| it.before.moved.contains(b)))
         };
         let pairs = sets
             .iter()
@@ -288,7 +333,7 @@ fn play(history: &[(usize, Act)]) -> (World, Ledger) {
         let both = world.sides[from].guest.merge(&world.sides[to].guest);
         for alias in twins {
             if alias.aliased_spans().all(|span| both.has_seen_any(span)) {
-                world.sides[to].repair(alias);
+                world.sides[to].store(alias);
             }
         }
         world.tell(from, to);
@@ -303,36 +348,45 @@ fn play(history: &[(usize, Act)]) -> (World, Ledger) {
             Act::RetriedAdd { item, quantity } => {
                 let sides = [side, (side + 1) % SIDES];
                 twins.push(world.write_twice(sides, add(ITEMS[item], quantity)));
+                ledger.retried.insert(ledger.writes.len());
                 ledger.write(&sides, item, quantity, false);
             }
             Act::Set { item, quantity } => {
                 world.write(side, &[set(ITEMS[item], quantity)]);
-                ledger.end(side, Some(item));
+                let replaced = ledger.shown(side, Some(item));
+                ledger.sides[side].ended.extend(&replaced);
+                ledger.removed.extend(replaced);
                 ledger.write(&[side], item, quantity, true);
             }
             Act::Remove { item } => {
                 world.write(side, &[remove(ITEMS[item])]);
-                ledger.end(side, Some(item));
+                let mut writes = ledger.shown(side, Some(item));
+                // A known issue: beside a twin that was replaced, the last line's removal need not count as an emptying.
+                if !ledger.retried.is_disjoint(&ledger.removed) {
+                    ledger.sides[side].ended.extend(&writes);
+                    ledger.removed.append(&mut writes);
+                }
+                ledger.remove(side, writes);
             }
             Act::Clear => {
                 world.write(side, &[Change::Clear]);
-                ledger.end(side, None);
+                ledger.remove(side, ledger.shown(side, None));
             }
             Act::Lower { by } => world.lower(side, by),
             Act::Merge { shopper, tidies } => {
                 let (seen, moved) = (world.sides[side].shown(), ledger.shown(side, None));
+                let before = ledger.sides[side].clone();
                 world.merge(side, shopper);
                 if tidies {
                     world.write_having_seen(side, &seen, &[Change::Clear]);
-                    ledger.sides[side].ended.extend(&moved);
+                    ledger.remove(side, moved.clone());
                 }
-                let moved_before = ledger.sides[side].moved.clone();
                 ledger.sides[side].moved.extend(&moved);
+                ledger.sides[side].logins.insert(ledger.logins.len());
                 ledger.logins.push(Login {
                     shopper,
                     moved,
-                    moved_before,
-                    tidies,
+                    before,
                 });
             }
             Act::Hear { from } => tell(&mut world, &mut ledger, &twins, from, side),
@@ -341,6 +395,10 @@ fn play(history: &[(usize, Act)]) -> (World, Ledger) {
                 let last = last_corrector.replace(side).unwrap_or(side);
                 tell(&mut world, &mut ledger, &twins, last, side);
                 world.sides[side].correct(crashes_halfway);
+                ledger.correctors.push(ledger.sides[side].clone());
+                ledger
+                    .corrected
+                    .extend(&ledger.removed & &ledger.sides[side].ended);
             }
         }
     }
@@ -364,7 +422,7 @@ fn histories(
 }
 
 fn edits() -> impl Strategy<Value = Act> {
-    (0..9, 0..ITEMS.len(), 1..6u32).prop_map(|(kind, item, quantity)| match kind {
+    (0..9, 0..PEN, 1..6u32).prop_map(|(kind, item, quantity)| match kind {
         0..3 => Act::Add { item, quantity },
         3 => Act::RetriedAdd { item, quantity },
         4..6 => Act::Set { item, quantity },
@@ -383,34 +441,62 @@ fn edits_with_lowerings() -> impl Strategy<Value = Act> {
     })
 }
 
+/// A pen is added before each act, and nothing clears.
+fn never_emptied(mut history: Vec<(usize, Act)>) -> Vec<(usize, Act)> {
+    let (item, quantity) = (PEN, 1);
+    history.retain(|it| !matches!(it.1, Act::Clear));
+    Vec::from_iter((history.into_iter()).flat_map(|it| [(it.0, Act::Add { item, quantity }), it]))
+}
+
+fn check(history: &[(usize, Act)]) -> Result<(), TestCaseError> {
+    let (mut world, ledger) = play(history);
+    let end = world.in_the_end();
+    let shares_a_shadow =
+        !ledger.emptyings.is_empty() && world.unmerged.spans().any(|it| it.lane.number() > 2);
+    for (item, name) in ITEMS.map(str::as_bytes).into_iter().enumerate() {
+        let [left, _] = ledger.quantity(&ledger.shown(0, None), item, ADA);
+        prop_assert_eq!(end.guest.quantity(name), left);
+        for shopper in [ADA, BOB] {
+            let logins = ledger.logins.iter().filter(|it| it.shopper == shopper);
+            let moved = Writes::from_iter(logins.clone().flat_map(|it| it.moved.clone()));
+            let emptied = logins.clone().filter(|it| ledger.was_emptied(it)[0]);
+            let must_stay = emptied.flat_map(|it| &it.moved - &ledger.corrected);
+            // What two carts were given stays in both, if it does in one.
+            let emptied =
+                (ledger.logins.iter()).filter(|it| shares_a_shadow || ledger.was_emptied(it)[1]);
+            let emptied = Writes::from_iter(emptied.flat_map(|it| it.moved.clone()));
+            let may_stay = logins.flat_map(|it| &it.moved & &emptied);
+            let live = &moved - &ledger.sides[0].ended;
+            let mut due = &live | &Writes::from_iter(must_stay);
+            due.retain(|it| !ledger.has_lost_its_rival(*it));
+            let [least, _] = ledger.quantity(&due, item, shopper);
+            // Writes that have ended can no longer be told for twins or concurrent sets.
+            let ended = may_stay.into_iter().filter(|it| !live.contains(it));
+            let most = (ended.map(|it| Writes::from([it])).chain([live.clone()]))
+                .map(|writes| ledger.quantity(&writes, item, shopper)[1])
+                .sum::<u64>();
+            let found = end.shoppers[shopper].quantity(name);
+            prop_assert!(
+                (least..=most).contains(&found),
+                "{found} is not in {least}..={most}"
+            );
+        }
+    }
+    Ok(())
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(ProptestConfig::default().cases.max(5000)))]
 
     #[test]
     fn each_shopper_ends_with_what_was_moved_and_not_removed_or_replaced(history in histories(edits(), 2, 0.15)) {
-        let (mut world, ledger) = play(&history);
-        let end = world.in_the_end();
-        for (item, name) in ITEMS.map(str::as_bytes).into_iter().enumerate() {
-            let [left, _] = ledger.quantity(&ledger.shown(0, None), item, ADA);
-            prop_assert_eq!(end.guest.quantity(name), left);
-            for shopper in [ADA, BOB] {
-                let logins = ledger.logins.iter().filter(|it| it.shopper == shopper);
-                let moved = Writes::from_iter(logins.clone().flat_map(|it| it.moved.clone()));
-                let tidied = Writes::from_iter(logins.filter(|it| it.tidies).flat_map(|it| it.moved.clone()));
-                // To a merge into another cart, tidying up may be a removal out of its sight.
-                let others = ledger.logins.iter().filter(|it| it.tidies && it.shopper != shopper);
-                let tidied = others.fold(tidied, |tidied, it| &tidied - &it.moved);
-                let live = &moved - &ledger.sides[0].ended;
-                let [least, _] = ledger.quantity(&(&live | &(&tidied - &ledger.removed)), item, shopper);
-                // What was tidied away is no longer corrected, for each merge that brought it.
-                let tidied = ledger.logins.iter().filter(|it| it.tidies).flat_map(|it| &it.moved & &moved);
-                let most = (tidied.map(|it| Writes::from([it])).chain([live]))
-                    .map(|writes| ledger.quantity(&writes, item, shopper)[1])
-                    .sum::<u64>();
-                let found = end.shoppers[shopper].quantity(name);
-                prop_assert!((least..=most).contains(&found), "{found} is not in {least}..={most}");
-            }
-        }
+        check(&history)?;
+    }
+
+    /// The ledger then allows no slack.
+    #[test]
+    fn a_guest_who_is_never_emptied_gives_back_all_that_it_removed(history in histories(edits(), 2, 0.0)) {
+        check(&never_emptied(history))?;
     }
 
     #[test]
@@ -421,6 +507,17 @@ proptest! {
         let end = world.in_the_end();
         let [added, _] = ledger.quantity(&ledger.sides[0].written, 0, ADA);
         prop_assert_eq!(end.shoppers[ADA].quantity(b"mug") + end.guest.quantity(b"mug"), added);
+    }
+
+    /// Any side may clear, whatever it has heard. Nothing else ends a unit.
+    #[test]
+    fn no_clear_takes_a_unit_that_a_merge_has_moved(history in histories(edits(), 1, 0.3)) {
+        let mut history = history;
+        history.retain(|it| !matches!(it.1, Act::Set { .. } | Act::Remove { .. }));
+        let (mut world, ledger) = play(&history);
+        let moved = Writes::from_iter(ledger.logins.iter().flat_map(|it| it.moved.clone()));
+        let found = world.in_the_end().shoppers[ADA].quantity(b"mug");
+        prop_assert!(found >= ledger.quantity(&moved, 0, ADA)[0]);
     }
 
     /// Sets of any kind, and lowerings of them too.
@@ -443,7 +540,7 @@ proptest! {
 
     #[test]
     fn the_two_carts_have_between_them_what_lowerings_leave(history in histories(edits_with_lowerings(), 1, 0.0)) {
-        let (mut world, _) = play(&history);
+        let (mut world, _) = play(&never_emptied(history));
         let end = world.in_the_end();
         let found = end.shoppers[ADA].quantity(b"mug") + end.guest.quantity(b"mug");
         prop_assert_eq!(found, world.unmerged.quantity(b"mug"));
@@ -486,7 +583,7 @@ fn a_price_is_taken_back_with_the_last_unit_of_its_line_and_no_sooner() {
         value: "{}".into(),
     };
     for has_unseen_add in [false, true] {
-        let mut world = World::with_guest(&[add("mug", 2), price.clone()]);
+        let mut world = World::with_guest(&[add("mug", 2), add("pen", 1), price.clone()]);
         world.write(
             1,
             &[
@@ -560,8 +657,147 @@ fn tidying_up_in_one_delta_with_a_repeated_merge_loses_nothing() {
     assert_eq!(mugs(&world.in_the_end().shoppers[ADA]), Some(2));
 }
 
+#[test]
+fn a_removed_line_is_taken_back_from_a_third_cart() {
+    let mut first = World::with_guest(&[add("mug", 2), add("pen", 1)]);
+    first.write(1, &[remove("mug")]);
+    first.merge(0, ADA);
+    let mut second = World::default();
+    second.sides[0].guest = first.sides[0].shoppers[ADA].clone();
+    second.merge(0, BOB);
+    first.heal();
+    second.sides[0].store(&Moves::of(&first.sides[0].guest).corrections()[0].taking);
+    let found = mugs(&second.in_the_end().shoppers[BOB]);
+    assert_eq!(found, None, "the third cart keeps the line");
+}
+
+/// The first side has merged a hat, two mugs and a pen. The others have heard of neither the merge nor the pen.
+fn after_a_login() -> World {
+    let mut world = World::with_guest(&[add("mug", 2), set("hat", 1)]);
+    world.write(0, &[add("pen", 1)]);
+    world.merge(0, ADA);
+    world
+}
+
+fn quantities(world: &mut World) -> [u64; 3] {
+    let ada = &world.in_the_end().shoppers[ADA];
+    ITEMS.map(|item| ada.quantity(item.as_bytes()))
+}
+
+#[test]
+fn no_way_to_empty_the_guests_cart_takes_a_line_back() {
+    let ways: [&[&[Change]]; 4] = [
+        &[&[Change::Clear]],
+        &[&[Change::Clear, set("mug", 7)]],
+        &[&[remove("hat"), remove("mug")]],
+        &[&[remove("hat")], &[remove("mug")]],
+    ];
+    for writes in ways {
+        let mut world = after_a_login();
+        writes.iter().for_each(|it| _ = world.write(1, it));
+        assert_eq!(quantities(&mut world), [2, 1, 1], "{writes:?}");
+    }
+}
+
+#[test]
+fn removals_of_every_line_that_see_none_of_each_other_take_nothing_back() {
+    let mut world = World::with_guest(&[add("mug", 2), set("hat", 1)]);
+    let seen = world.sides[0].shown();
+    world.merge(0, ADA);
+    for item in ["hat", "mug"] {
+        world.write_having_seen(0, &seen, &[remove(item)]);
+    }
+    world.write(0, &[add("pen", 1)]);
+    world.merge(0, ADA);
+    assert_eq!(quantities(&mut world), [2, 1, 1]);
+}
+
+#[test]
+fn a_write_that_overtakes_a_clear_and_repeats_its_ends_takes_nothing_back() {
+    let mut world = after_a_login();
+    world.write(1, &[Change::Clear]);
+    let next_guests = world.write(1, &[set("mug", 7)]);
+    world.sides[0].store(&next_guests);
+    world.sides[0].correct(false);
+    assert_eq!(quantities(&mut world), [2, 1, 1]);
+}
+
+#[test]
+fn a_clear_that_saw_only_the_twin_of_a_moved_add_takes_nothing_back() {
+    let mut world = World::default();
+    let twins = world.write_twice([0, 1], add("mug", 2));
+    world.write(0, &[add("pen", 1)]);
+    world.merge(0, ADA);
+    world.write(1, &[Change::Clear]);
+    world.heal();
+    world.sides[0].store(&twins);
+    assert_eq!(quantities(&mut world), [2, 0, 1]);
+}
+
+#[test]
+fn a_removal_is_followed_despite_clears_that_the_merge_knew_of_or_that_knew_of_it() {
+    let mut world = World::with_guest(&[add("mug", 5)]);
+    world.write(0, &[Change::Clear]);
+    world.write(0, &[add("mug", 2), add("hat", 1)]);
+    world.heal();
+    world.write(1, &[remove("hat")]);
+    world.merge(0, ADA);
+    world.write(0, &[Change::Clear]);
+    assert_eq!(quantities(&mut world), [2, 0, 0]);
+}
+
+#[test]
+fn a_cart_does_not_grow_with_its_emptyings() {
+    let mut world = World::default();
+    for _ in 0..100 {
+        world.write(0, &[add("mug", 1), add("hat", 1)]);
+        world.write(0, &[remove("hat")]);
+        world.write(0, &[Change::Clear]);
+    }
+    let guest = &world.sides[0].guest;
+    let bytes = guest.without(&guest.shadows()).encode().len();
+    assert_eq!((guest.run_count(), guest.encode().len()), (2, bytes + 1));
+}
+
 mod known_issues {
     use super::*;
+
+    /// The twin is superseded, and its line has gone. A context cannot tell that from a line.
+    #[test]
+    #[should_panic = "the shopper has lost the hat"]
+    fn removing_the_last_line_beside_a_replaced_twin_takes_nothing_back() {
+        let mut world = World::default();
+        let twins = world.write_twice([0, 1], add("mug", 1));
+        world.write(0, &[set("mug", 2)]);
+        world.tell(0, 1);
+        world.sides[1].store(&twins);
+        world.merge(0, BOB);
+        world.write(0, &[add("hat", 1)]);
+        world.heal();
+        world.write(0, &[add("pen", 1)]);
+        world.merge(0, ADA);
+        world.write(1, &[remove("hat")]);
+        assert_eq!(quantities(&mut world)[1], 1, "the shopper has lost the hat");
+    }
+
+    /// The second merge brings only the larger of two sets, which a correction of the first has taken back.
+    #[test]
+    #[should_panic = "the shopper has lost the line"]
+    fn a_set_is_moved_though_its_larger_rival_has_been_taken_back() {
+        let mut world = World::with_guest(&[add("hat", 1)]);
+        world.write(0, &[set("mug", 3)]);
+        world.write(1, &[set("mug", 1)]);
+        [1, 2].into_iter().for_each(|side| world.tell(0, side));
+        world.write(0, &[remove("mug")]);
+        [1, 2].into_iter().for_each(|side| world.merge(side, ADA));
+        world.tell(2, 0);
+        world.sides[0].correct(false);
+        assert_eq!(
+            quantities(&mut world)[0],
+            1,
+            "the shopper has lost the line"
+        );
+    }
 
     /// One takes back the smaller of two sets. The other has just heard that the larger was removed.
     #[test]
@@ -594,7 +830,7 @@ mod known_issues {
             world.write_having_seen(side, &seen, &[Change::Clear]);
         }
         world.heal();
-        world.sides[0].repair(&twins);
+        world.sides[0].store(&twins);
         let found = mugs(&world.in_the_end().shoppers[ADA]);
         assert_eq!(found, Some(1), "the add counts twice");
     }
@@ -609,20 +845,5 @@ mod known_issues {
         world.merge(0, ADA);
         let found = mugs(&world.in_the_end().shoppers[ADA]);
         assert_eq!(found, Some(5), "the sets add up");
-    }
-
-    #[test]
-    #[should_panic = "the third cart keeps the line"]
-    fn a_removed_line_is_taken_back_from_a_third_cart() {
-        let mut first = World::with_guest(&[add("mug", 2)]);
-        first.write(1, &[remove("mug")]);
-        first.merge(0, ADA);
-        let mut second = World::default();
-        second.sides[0].guest = first.sides[0].shoppers[ADA].clone();
-        second.merge(0, BOB);
-        first.heal();
-        second.sides[0].store(&Moves::of(&first.sides[0].guest).corrections()[0].taking);
-        let found = mugs(&second.in_the_end().shoppers[BOB]);
-        assert_eq!(found, None, "the third cart keeps the line");
     }
 }

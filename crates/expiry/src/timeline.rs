@@ -409,6 +409,7 @@ impl<'a> Timeline<'a> {
         let waiting = (self.heirs()).filter(|(_, heir)| heir.by.is_some_and(|by| by >= horizon));
         let dead = dead.without(&Row::killing(waiting.map(|(dots, _)| *dots)));
         let dead = dead.without(&self.row.hidden_by_moves().unwrap_or_default());
+        let dead = dead.merge(&common(&self.row, &dead).emptying());
         let dead = dead.merge(&self.row.dead()).without(&over);
         let delta = dead.merge(&over.superseded_in(DESTROYED));
         (!self.row.covers(&delta)).then_some(delta)

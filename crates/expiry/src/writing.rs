@@ -192,6 +192,7 @@ pub fn prepare(plan: &mut Plan, context: &Context) {
     if (assigns || removes || plan.clears()) && context.has_field(PAST) {
         let deadlines = dots_in(context, [PAST]);
         plan.push(Pin { deadlines }.assigning());
+        plan.follows_an_expiry = true;
     }
 }
 

@@ -486,8 +486,14 @@ fn merge_alone(cluster: &Cluster, node: &str, shopper: &str) -> Result<()> {
 
 /// Every owner has a guest's cart with two mugs, and the west is then cut off. Gives that cart's context too.
 fn with_a_guest_and_a_cut() -> Result<(Cluster, Value)> {
+    with_two_of_each_and_a_cut(&["mug"])
+}
+
+fn with_two_of_each_and_a_cut(items: &[&str]) -> Result<(Cluster, Value)> {
     let mut cluster = three_nodes()?;
-    cluster.client(NODE).add("guest?w=3", "mug", 2)?.json()?;
+    for item in items {
+        cluster.client(NODE).add("guest?w=3", item, 2)?.json()?;
+    }
     let context = strict_read(&cluster, "guest")?["context"].take();
     cluster.cut_off(&[WEST])?;
     Ok((cluster, context))
@@ -512,7 +518,7 @@ fn in_the_end(cluster: &mut Cluster, shopper: &str) -> Result<Value> {
 
 #[test]
 fn a_merge_in_a_cut_does_not_bring_back_what_the_guest_removed() -> Result<()> {
-    let (mut cluster, context) = with_a_guest_and_a_cut()?;
+    let (mut cluster, context) = with_two_of_each_and_a_cut(&["mug", "pen"])?;
     write_alone(
         &cluster,
         NODE,
@@ -523,7 +529,7 @@ fn a_merge_in_a_cut_does_not_bring_back_what_the_guest_removed() -> Result<()> {
     let cart = in_the_end(&mut cluster, "ada")?;
     assert_eq!(
         cart["items"],
-        json!({}),
+        json!({"pen": 2}),
         "the merge brought back a removed item"
     );
     Ok(())
@@ -610,7 +616,7 @@ fn a_merge_that_is_retried_with_its_key_leaves_what_the_guest_has_added_since() 
 /// The removal is on one owner alone, and the other two make a quorum without it.
 #[test]
 fn a_merge_beside_a_cut_does_not_bring_back_what_the_guest_removed_beyond_it() -> Result<()> {
-    let (mut cluster, context) = with_a_guest_and_a_cut()?;
+    let (mut cluster, context) = with_two_of_each_and_a_cut(&["mug", "pen"])?;
     write_alone(
         &cluster,
         WEST,
@@ -618,7 +624,7 @@ fn a_merge_beside_a_cut_does_not_bring_back_what_the_guest_removed_beyond_it() -
         json!({"op": "remove", "item": "mug"}),
     )?;
     merge_alone(&cluster, NODE, "ada")?;
-    assert_eq!(in_the_end(&mut cluster, "ada")?["items"], json!({}));
+    assert_eq!(in_the_end(&mut cluster, "ada")?["items"], json!({"pen": 2}));
     Ok(())
 }
 

@@ -119,3 +119,47 @@ fn moved_lines_show_to_no_command_and_no_command_takes_them_from_the_shopper() -
     assert_eq!(redis.say("HGETALL ada")?, "[hat 1 mug 2 note gift tea 9]");
     Ok(())
 }
+
+/// Only the merge's side has the pen.
+#[test]
+fn no_way_to_empty_a_guests_cart_beyond_a_cut_takes_a_line_from_the_shopper() -> Result<()> {
+    let ways: [(&str, &[&str]); 4] = [
+        ("a", &["DEL a"]),
+        ("b", &["HDEL b hat mug"]),
+        ("c", &["HDEL c hat", "HDEL c mug"]),
+        ("d", &["HDEL d hat"]),
+    ];
+    let mut cluster = six_nodes()?;
+    for (guest, _) in ways {
+        for item in ["hat", "mug"] {
+            (cluster.client(NODE).add(&format!("{guest}?w=3"), item, 1)?).json()?;
+        }
+    }
+    cluster.settle()?;
+    cluster.cut_off(&cluster.names_in("west"))?;
+    let mut shop = redis(&cluster)?;
+    let log_in = |cluster: &Cluster, guest: &str, options: &str| {
+        let path = format!("/v1/carts/of-{guest}/merge-from/{guest}{options}");
+        cluster
+            .client("west-1")
+            .send("POST", &path, &[], &[])?
+            .json()
+    };
+    for (guest, commands) in ways {
+        cluster.client("west-1").add(guest, "pen", 1)?.json()?;
+        log_in(&cluster, guest, "")?;
+        for command in commands {
+            shop.call(command)?;
+        }
+    }
+    cluster.heal()?;
+    cluster.settle()?;
+    wait_for_items(&mut cluster, "of-d", json!({"mug": 1, "pen": 1}))?;
+    for guest in ["a", "b", "c"] {
+        // A merge makes any correction that is due.
+        cluster.wait_for("a strict merge", |it| log_in(it, guest, "?strict=true"))?;
+        let all = json!({"hat": 1, "mug": 1, "pen": 1});
+        wait_for_items(&mut cluster, &format!("of-{guest}"), all)?;
+    }
+    Ok(())
+}

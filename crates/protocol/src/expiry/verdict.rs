@@ -5,7 +5,8 @@ use cartwheel_ring::Key;
 
 use super::records::{DESTROYED, FIELDS, Record, shown_expiries};
 use super::timeline::Timeline;
-use super::{Clocks, Evidence, Moment, Witnesses};
+use super::{Clocks, Evidence, Moment, RENEWAL_GRACE, Witnesses};
+use crate::time::millis;
 
 /// All that a read has found out.
 #[derive(Clone, Copy)]
@@ -125,13 +126,19 @@ fn may_be_unsaved(findings: &Findings, expiry: &Row) -> bool {
 /// Corrects the merges that have moved this cart's lines, or closes them once none can have missed a write.
 fn sweep_moves(findings: &Findings) -> Option<Ending> {
     let moves = Moves::of(findings.row);
+    let made = moves.last_made()?;
+    // A shop may be emptying the cart line by line just now, which takes nothing back once it has finished.
+    let age = millis(made.0.abs_diff(findings.own_clock.0));
+    if made >= findings.horizon && age < RENEWAL_GRACE {
+        return None;
+    }
     let (mut first, mut parts) = (Vec::new(), Vec::new());
     for correction in moves.corrections() {
         first.extend(Key::from_bytes(&correction.cart).zip(Some(correction.taking)));
         first.extend(Key::from_bytes(&correction.guest).zip(Some(correction.chosen)));
         parts.push(correction.taken);
     }
-    if moves.last_made()? < findings.horizon {
+    if made < findings.horizon {
         parts.push(moves.closing());
     }
     (!parts.is_empty()).then(|| Ending {

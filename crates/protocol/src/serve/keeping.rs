@@ -40,6 +40,7 @@ impl Turn<'_> {
             .store
             .merge(parcel, row, || self.wall_clock.at(self.real_now))?;
         self.counters.dot_collisions += u64::from(merged.had_collision);
+        self.counters.merges_closed_early += u64::from(merged.closed_moves_early);
         self.partitions.note_rows(self.partition_of(&parcel.key));
         Ok(merged)
     }

@@ -88,7 +88,9 @@ fn nor_does_a_coordinator_that_is_cut_off_from_the_owners() {
             }
             let seen = cluster.read(owners[0], &key);
             cluster.save(owners[0], &key, remove(seen, "mug"));
-            sizes.push(cluster.stored(owners[0], &key).run_count());
+            let row = cluster.stored(owners[0], &key);
+            assert_eq!(row.shadows().run_count(), 1);
+            sizes.push(row.without(&row.shadows()).run_count());
         }
         cluster.finish();
         assert!(sizes[0] <= 2 && sizes[2] == sizes[0], "{sizes:?} runs");

@@ -203,7 +203,6 @@ fn a_merge_follows_a_removal_whose_third_copy_comes_after_it() {
     cluster.hold_if_any(|item| item.perhaps().asks_for_read());
     cluster.deliver(late.into_iter().next().unwrap());
     cluster.run_for(millis(200));
-    assert!(cluster.counters().get("declined_moved") > 0);
     cluster.release();
     assert_eq!(in_the_end(&mut cluster), "2 mug");
 }
@@ -219,18 +218,19 @@ fn clearing_with_a_context_from_during_the_merge_takes_nothing_from_the_shopper(
     assert_eq!(in_the_end(&mut cluster), "1 hat, 2 mug");
 }
 
-/// The clear's context is from beyond the cut, so it is the first to tell the merge's side that the hat is gone.
+/// The clear's context is from beyond the cut, so it is the first to tell the merge's side that the hat is gone. That removal may
+/// have been the shop's first step in emptying the cart.
 #[test]
-fn a_merge_follows_a_removal_that_a_later_clear_repeats() {
+fn a_removal_takes_nothing_back_once_the_rest_has_been_cleared() {
     let (mut cluster, [a, _, c]) = guest_and_a_cut();
     edit_guest(&mut cluster, c, remove_hat());
     let seen = read(&mut cluster, c, GUEST);
     merge(&mut cluster, a);
     save(&mut cluster, a, cart(GUEST), Some(&seen), Change::Clear);
-    assert_eq!(in_the_end(&mut cluster), "2 mug");
+    assert_eq!(in_the_end(&mut cluster), "1 hat, 2 mug");
 }
 
-/// The clear is on two fallbacks before the one owner that is left has declined it.
+/// The clear is on two fallbacks before the one owner that is left has it.
 #[test]
 fn clearing_through_other_fallbacks_than_the_merges_takes_nothing_from_the_shopper() {
     let (mut cluster, [a, b, c]) = guest_and_a_cut();
@@ -244,49 +244,117 @@ fn clearing_through_other_fallbacks_than_the_merges_takes_nothing_from_the_shopp
     assert_eq!(in_the_end(&mut cluster), "1 hat, 2 mug");
 }
 
+fn assert_nothing_is_lost(cluster: &mut Cluster) {
+    let left = in_the_end(cluster);
+    assert_eq!(left, "1 hat, 2 mug", "the shopper has lost a line");
+}
+
+#[test]
+fn clearing_beyond_a_cut_after_a_merge_takes_nothing_from_the_shopper() {
+    let (mut cluster, [a, _, c]) = guest_and_a_cut();
+    merge(&mut cluster, a);
+    edit_guest(&mut cluster, c, Change::Clear);
+    assert_nothing_is_lost(&mut cluster);
+}
+
+#[test]
+fn clearing_while_the_owners_with_the_merge_are_paused_takes_nothing_from_the_shopper() {
+    let (mut cluster, [a, b, c]) = guest_and_a_cut();
+    cluster.run_for(seconds(5));
+    let seen = read(&mut cluster, a, GUEST);
+    merge(&mut cluster, a);
+    [a, b].into_iter().for_each(|host| cluster.pause(host));
+    cluster.mend_all();
+    save(&mut cluster, c, cart(GUEST), Some(&seen), Change::Clear);
+    [a, b].into_iter().for_each(|host| cluster.resume(host));
+    assert_nothing_is_lost(&mut cluster);
+}
+
+/// The next guest at that browser sees an empty cart.
+#[test]
+fn an_edit_of_a_guests_cart_that_expired_beyond_a_cut_takes_nothing_from_the_shopper() {
+    let (mut cluster, [a, _, c]) = guest_and_a_cut();
+    merge(&mut cluster, c);
+    let seen = read(&mut cluster, a, GUEST);
+    let deadline = Deadline::after(seconds(10), seen.moment.clocks);
+    edit_guest(&mut cluster, a, seen.moment.assigning(deadline));
+    cluster.run_for(seconds(30));
+    assert_eq!(shown(&mut cluster, a, GUEST), "");
+    edit_guest(&mut cluster, a, remove_hat());
+    assert_nothing_is_lost(&mut cluster);
+}
+
+fn add_pen(cluster: &mut Cluster, host: Host) {
+    let (field, quantity) = (b"pen"[..].into(), 1);
+    save(
+        cluster,
+        host,
+        cart(GUEST),
+        None,
+        Change::Add { field, quantity },
+    );
+}
+
+/// The pen stays live in the guest's row, so only the write itself can say that it emptied the cart.
+#[test]
+fn clearing_beyond_a_cut_takes_nothing_from_a_merge_that_saw_more() {
+    let (mut cluster, [a, _, c]) = guest_and_a_cut();
+    add_pen(&mut cluster, a);
+    merge(&mut cluster, a);
+    edit_guest(&mut cluster, c, Change::Clear);
+    assert_eq!(in_the_end(&mut cluster), "1 hat, 2 mug, 1 pen");
+}
+
+#[test]
+fn clearing_with_w_1_before_the_merge_has_arrived_takes_nothing_from_the_shopper() {
+    let (mut cluster, [a, _, c]) = guest_and_a_cut();
+    cluster.mend_all();
+    let seen = read(&mut cluster, c, GUEST);
+    add_pen(&mut cluster, a);
+    let last = all_but_the_last_write_of_a_merge(&mut cluster, a);
+    for (host, context, change) in [(a, None, last), (c, Some(seen.context()), Change::Clear)] {
+        let write = Write {
+            w: Some(1),
+            context,
+            ..Write::of(cart(GUEST), Edit::Cart(vec![change]))
+        };
+        let reply = cluster.ask_unrecorded(host, Request::Write(write));
+        assert!(matches!(reply, Some(Reply::Saved(_))), "{reply:?}");
+    }
+    assert_eq!(in_the_end(&mut cluster), "1 hat, 2 mug, 1 pen");
+}
+
+/// The shop sends each removal with the context that it had before the login.
+fn empty_line_by_line(pause: std::time::Duration) {
+    let (mut cluster, [a, ..]) = guest_and_a_cut();
+    cluster.run_for(seconds(10));
+    let seen = read(&mut cluster, a, GUEST);
+    merge(&mut cluster, a);
+    for item in [b"hat", b"mug"] {
+        let field = item[..].into();
+        save(
+            &mut cluster,
+            a,
+            cart(GUEST),
+            Some(&seen),
+            Change::Remove { field },
+        );
+        cluster.run_for(pause);
+    }
+    assert_nothing_is_lost(&mut cluster);
+}
+
+#[test]
+fn emptying_a_guests_cart_line_by_line_takes_nothing_from_the_shopper() {
+    empty_line_by_line(seconds(2));
+}
+
 mod known_issues {
     use super::*;
 
-    fn assert_nothing_is_lost(cluster: &mut Cluster) {
-        let left = in_the_end(cluster);
-        assert_eq!(left, "1 hat, 2 mug", "the shopper has lost a line");
-    }
-
     #[test]
     #[should_panic = "the shopper has lost a line"]
-    fn clearing_beyond_a_cut_after_a_merge_takes_nothing_from_the_shopper() {
-        let (mut cluster, [a, _, c]) = guest_and_a_cut();
-        merge(&mut cluster, a);
-        edit_guest(&mut cluster, c, Change::Clear);
-        assert_nothing_is_lost(&mut cluster);
-    }
-
-    #[test]
-    #[should_panic = "the shopper has lost a line"]
-    fn clearing_while_the_owners_with_the_merge_are_paused_takes_nothing_from_the_shopper() {
-        let (mut cluster, [a, b, c]) = guest_and_a_cut();
-        cluster.run_for(seconds(5));
-        let seen = read(&mut cluster, a, GUEST);
-        merge(&mut cluster, a);
-        [a, b].into_iter().for_each(|host| cluster.pause(host));
-        cluster.mend_all();
-        save(&mut cluster, c, cart(GUEST), Some(&seen), Change::Clear);
-        [a, b].into_iter().for_each(|host| cluster.resume(host));
-        assert_nothing_is_lost(&mut cluster);
-    }
-
-    /// The next guest at that browser sees an empty cart.
-    #[test]
-    #[should_panic = "the shopper has lost a line"]
-    fn an_edit_of_a_guests_cart_that_expired_beyond_a_cut_takes_nothing_from_the_shopper() {
-        let (mut cluster, [a, _, c]) = guest_and_a_cut();
-        merge(&mut cluster, c);
-        let seen = read(&mut cluster, a, GUEST);
-        let deadline = Deadline::after(seconds(10), seen.moment.clocks);
-        edit_guest(&mut cluster, a, seen.moment.assigning(deadline));
-        cluster.run_for(seconds(30));
-        assert_eq!(shown(&mut cluster, a, GUEST), "");
-        edit_guest(&mut cluster, a, remove_hat());
-        assert_nothing_is_lost(&mut cluster);
+    fn emptying_a_guests_cart_slowly_takes_nothing_from_the_shopper() {
+        empty_line_by_line(seconds(40));
     }
 }

@@ -1,0 +1,77 @@
+//! What tells the emptying of a cart from the removal of some of its lines. Both end the same dots.
+//!
+//! A shop may clear a guest's cart after the login, through nodes that have not heard of the merge. That must
+//! [take nothing back](crate::moves) from the shopper. So a write that empties a cart also ends the **shadows** of the items' dots
+//! that it ends. A shadow has its dot's counter, in a lane that no actor has, and is never live. Shadows merge like any dead dots.
+//!
+//! ```text
+//! lane 7f3a    0..3 dead   3..4 "pen"        the pen came after the clear
+//! its shadow   0..3 dead
+//! ```
+//!
+//! An emptying ends the earlier shadows of each such lane too, so that any number of them cost one run for each lane. That run
+//! is mostly one byte (`encoding.rs`). A shadow too many can only leave a shopper a line.
+
+use crate::dots::Dots;
+use crate::row::DEAD;
+use crate::{Context, Lane, Plan, Row, Span};
+
+/// No actor has this bit.
+const SHADOW: u64 = 1 << 63;
+/// An actor's lanes from this one on share one shadow. Only a cart with several busy lines has them.
+const SHARED_LANE: u16 = 2;
+
+impl Lane {
+    pub(crate) fn shadow(self) -> Self {
+        Self(self.0 | SHADOW)
+    }
+
+    /// The lane whose shadow this is, if it is one.
+    pub fn shadowed(self) -> Option<Self> {
+        self.0.checked_sub(SHADOW).map(Self)
+    }
+}
+
+fn shadow(span @ Span { lane, .. }: Span) -> Span {
+    let lane = lane.actor().lane(lane.number().min(SHARED_LANE)).shadow();
+    Span { lane, ..span }
+}
+
+impl Row {
+    /// What a write must save together with the ends of this row's dots, if it empties the cart.
+    #[must_use]
+    pub fn emptying(&self) -> Self {
+        if !self.labels.iter().any(|it| is_line(it.field)) {
+            return Self::default();
+        }
+        let ending = self.runs.iter().filter(|run| run.state != DEAD);
+        let from_the_start = |span| shadow(Span { start: 0, ..span });
+        Self::of_dead(&ending.map(|run| from_the_start(run.span)).collect())
+    }
+
+    /// The shadows that this row knows of, as dead. A write that repeats an emptying's ends as a burial does so with its shadows.
+    #[must_use]
+    pub fn shadows(&self) -> Self {
+        let buried = self.burials.dots();
+        let all = self.spans().chain(buried.spans());
+        Self::of_dead(&all.filter(|span| span.lane.shadowed().is_some()).collect())
+    }
+
+    /// Whether an emptying has ended any of these dots, or a later one in its lane.
+    pub(crate) fn was_emptied_of(&self, dots: &Self) -> bool {
+        Dots::from_iter(self.shadows().spans()).meets(&dots.spans().map(shadow).collect())
+    }
+}
+
+/// Strings and objects are never merged, so they need no shadows. An object's versions are in the empty field.
+pub(crate) fn is_line(field: &[u8]) -> bool {
+    !field.is_empty() && (crate::is_item(field) || Context::may_be_hash(field))
+}
+
+impl Plan {
+    /// Whether the cart is without a line at some point of the write, as far as its writer knows.
+    pub(crate) fn empties(&self, context: &Context) -> bool {
+        let removed = self.removals_before_its_lines().map(|field| &field[..]);
+        self.clears() || self.follows_an_expiry || context.has_no_line_but(removed)
+    }
+}
