@@ -308,8 +308,9 @@ impl Reading {
             self.poll.repeat(!tally.has_tokens);
         }
         self.ask(local, &mut tally);
-        let is_waiting_long = !tally.outlook.expects_reply
-            || (tally.votes >= quorum::votes_needed(&tally) && tally.age >= 2 * LATE_ANSWER);
+        // Owners beyond a new cut fall silent only when it is too late to seek a clock.
+        let is_waiting_long =
+            !tally.outlook.expects_reply || (tally.has_copy && tally.age >= 2 * LATE_ANSWER);
         if !tally.has_copy && !tally.outlook.expects_first_reply && !self.has_sought_previous_owners
         {
             self.add_previous_owners(local);
