@@ -178,6 +178,12 @@ impl Channel {
         (self.peers.get(&peer)).map_or(Verdict::Prompt, |peer| peer.verdict)
     }
 
+    /// Since when the peer could have taken more of a track, and has not.
+    pub fn stalled_since(&self, peer: NodeId, track: Track) -> Option<Time> {
+        let peer = self.peers.get(&peer)?;
+        peer.tracks[track as usize].stalled_since(peer.paths.round_trip())
+    }
+
     /// The one that is open, as far as this end knows.
     pub fn session(&self, peer: NodeId) -> Option<SessionId> {
         let peer = self.peers.get(&peer)?;

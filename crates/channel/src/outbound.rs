@@ -19,6 +19,9 @@ use crate::timing::{JITTER, KNOCK, REPEAT};
 
 /// No further frame leaves while those that are out weigh this much. A stream holds four times as much.
 const MAX_WEIGHT_OUT: usize = 8 << 20;
+/// A frame that has been lost so often is sent again only once it is the first that is missing.
+const RESENDS_OUT_OF_TURN: u32 = 3;
+const DATAGRAM_TRIES: u32 = 4;
 
 #[derive(Clone)]
 #[cfg_attr(test, derive(Hash))]
@@ -222,6 +225,13 @@ impl Outbound {
         self.get(number).expect("it is due").frame.items.len()
     }
 
+    /// A path may pass probes and drop larger datagrams, so a frame that is lost again and again tries a stream too.
+    pub fn needs_stream(&self, number: u64) -> bool {
+        let sent = self.get(number).expect("it is due");
+        sent.frame.items.len() > FRAME_ROOM
+            || (sent.resends >= DATAGRAM_TRIES && sent.way == Way::Datagram)
+    }
+
     pub fn is_step(&self, number: u64) -> bool {
         self.get(number).expect("it is due").frame.is_step
     }
@@ -316,12 +326,20 @@ impl Outbound {
                 way if way == report.way => Duration::from_micros(1),
                 // It went by stream only for want of datagrams, and now the stream may be what fails.
                 Way::Stream if sent.frame.items.len() <= FRAME_ROOM => KNOCK,
+                Way::Medium | Way::Spare => KNOCK,
                 _ => continue,
             };
+            // Copies of the others would only pile up in such a stream, if it is slow.
+            if sent.resends >= RESENDS_OUT_OF_TURN && sent.frame.number > self.received + 1 {
+                continue;
+            }
             if room == 0 && self.loss.is_full() {
                 break;
             }
-            let number = sent.frame.number;
+            let (number, lead) = (
+                sent.frame.number,
+                lead.max(JITTER * (1 << (sent.resends / 2).min(12))),
+            );
             if sent.stamp + lead <= report.echoed
                 && report.acknowledgement.lacks(number)
                 && !self.lost.contains(&number)

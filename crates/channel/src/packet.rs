@@ -24,13 +24,15 @@ pub(crate) const FRAMES_DESCRIBED: u64 = 256;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Track {
     Quick,
+    /// For what is too large for a datagram, and is still of ordinary size.
+    Medium,
     /// For what a client waits for, and is large enough to delay others.
     Bulk,
     Background,
 }
 
 impl Track {
-    pub const ALL: [Self; 3] = [Self::Quick, Self::Bulk, Self::Background];
+    pub const ALL: [Self; 4] = [Self::Quick, Self::Medium, Self::Bulk, Self::Background];
 }
 
 /// How a packet is to travel. All but the first are streams, which keep their order unless they break.
@@ -39,16 +41,27 @@ pub enum Way {
     Datagram,
     /// For the quick track's large frames, and for all of them where no datagram gets through.
     Stream,
+    Medium,
+    /// For the medium track, while its stream is stalled. TCP can stay so for long after a link has recovered.
+    Spare,
     Bulk,
     Background,
 }
 
 impl Way {
-    pub const ALL: [Self; 4] = [Self::Datagram, Self::Stream, Self::Bulk, Self::Background];
+    pub const ALL: [Self; 6] = [
+        Self::Datagram,
+        Self::Stream,
+        Self::Medium,
+        Self::Spare,
+        Self::Bulk,
+        Self::Background,
+    ];
 
     pub(crate) fn track(self) -> Track {
         match self {
             Self::Datagram | Self::Stream => Track::Quick,
+            Self::Medium | Self::Spare => Track::Medium,
             Self::Bulk => Track::Bulk,
             Self::Background => Track::Background,
         }

@@ -97,8 +97,10 @@ impl Paths {
         let called = path.called.take_if(|called| *called <= echo.stamp);
         // A welcome asks nothing, so its echo only times the link.
         let was_asked = path.waiting_since.is_some() || called.is_some_and(|it| it <= path.asked);
-        if path.waiting_since.is_some() {
-            path.waiting_since = (echo.stamp < path.awaited).then_some(now);
+        if let Some(since) = path.waiting_since {
+            // An echo that was held shows only that the peer was in reach before that.
+            let reached = since.max(now.saturating_sub(echo.held.into()));
+            path.waiting_since = (echo.stamp < path.awaited).then_some(reached);
         } else if called.is_none() && !is_for_a_probe {
             return Ok(None);
         }
@@ -127,15 +129,20 @@ impl Paths {
 
     /// How the quick track's small frames go: by stream only while that works and datagrams do not.
     pub fn quick_way(&self) -> Way {
-        match self.knock_at() {
-            Some(knock) if self.paths[Way::Stream as usize].echoed >= knock => Way::Stream,
-            _ => Way::Datagram,
+        self.either(Way::Datagram, Way::Stream)
+    }
+
+    /// The `spare` way only while that works and the `usual` one does not.
+    pub fn either(&self, usual: Way, spare: Way) -> Way {
+        match self.knock_at(usual) {
+            Some(knock) if self.paths[spare as usize].echoed >= knock => spare,
+            _ => usual,
         }
     }
 
-    /// When datagrams will have gone unanswered for long enough to try a stream.
-    pub fn knock_at(&self) -> Option<Time> {
-        Some(self.paths[Way::Datagram as usize].waiting_since? + KNOCK)
+    /// When a way will have gone unanswered for long enough to try its spare.
+    pub fn knock_at(&self, usual: Way) -> Option<Time> {
+        Some(self.paths[usual as usize].waiting_since? + KNOCK)
     }
 
     pub fn is_waiting(&self, way: Way) -> bool {

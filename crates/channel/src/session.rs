@@ -41,7 +41,7 @@ impl Session {
             doubts_heard: 0,
             tracks: Default::default(),
             heard: Default::default(),
-            came_by: [Way::Datagram, Way::Bulk, Way::Background],
+            came_by: [Way::Datagram, Way::Medium, Way::Bulk, Way::Background],
         }
     }
 

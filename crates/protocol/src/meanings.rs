@@ -176,6 +176,11 @@ impl Message {
             }
     }
 
+    /// Whether it is [work](crate::Work), which travels inside other messages.
+    pub fn is_work(&self) -> bool {
+        matches!(self.body, Body::Serve(_))
+    }
+
     /// The key of a short write that this takes to a node, which must then announce that it holds it.
     pub fn key_of_short_write(&self) -> Option<&Key> {
         match &self.body {

@@ -119,7 +119,7 @@ message_kinds! {
         Body::Serve(Item::Reply(_, Reply::Shared(_))) => Shared: "shared",
         Body::Serve(Item::Reply(_, Reply::Synced)) => Synced: "synced",
         Body::Serve(Item::Reply(_, Reply::Present { .. })) => Present: "present",
-        Body::Serve(Item::Reply(_, Reply::Unable | Reply::Stranded { .. } | Reply::Copy(CopyNews::Unable))) => Unable: "unable",
+        Body::Serve(Item::Reply(_, Reply::Unable | Reply::Stranded { .. } | Reply::Copy(CopyNews::Unable | CopyNews::Rejected))) => Unable: "unable",
         Body::Serve(Item::Decline(..)) => Decline: "decline",
         Body::Serve(Item::Alarm(_)) => Alarm: "alarm",
         Body::Serve(Item::RecordsVerdict(_)) => RecordsVerdict: "records verdict",

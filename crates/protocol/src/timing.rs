@@ -77,14 +77,16 @@ pub(crate) mod serve {
     pub const STAND_INS_PATIENCE: Duration = millis(1000);
     /// At this age it may be short although its voters answer. One that takes so long is stuck.
     pub const PATIENCE: Duration = millis(1200);
+    /// At this age it prefers any disk that works, however slowly, to those that may hang.
+    pub const HUNG_PATIENCE: Duration = millis(6000);
     /// How long a node that was slow to store a write is held to be so, if it is sent no other.
     pub const SLOWNESS_MEMORY: Duration = millis(5000);
     /// How long other owners are preferred to one that has answered a read without a vote.
     pub const CATCHING_UP_MEMORY: Duration = millis(200);
     /// A silent peer may be only slow, so no request is refused for want of it until it has been silent for this long. The
     /// second is for one whose own packets still arrive.
-    pub const GIVE_UP: Duration = millis(3200);
-    pub const GIVE_UP_IF_HEARD: Duration = millis(7200);
+    pub const GIVE_UP: Duration = millis(3100);
+    pub const GIVE_UP_IF_HEARD: Duration = millis(7100);
     /// Between the probes of one peer, and between calls to all that are silent.
     pub const PROBE_PAUSE: Duration = millis(100);
     pub const RECALL_PAUSE: Duration = millis(500);
@@ -98,7 +100,8 @@ pub(crate) mod serve {
         OWNERS_PATIENCE,
         STAND_INS_PATIENCE,
         PATIENCE,
-        write::ANSWER_WITHIN
+        write::ANSWER_WITHIN,
+        HUNG_PATIENCE
     ]));
 }
 

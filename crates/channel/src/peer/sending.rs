@@ -8,7 +8,7 @@ use super::{Peer, Stranger};
 use crate::meters::Counters;
 use crate::outbound::{Outbound, Reason};
 use crate::packet::{
-    Answer, Body, Echo, FRAME_HEADER_BYTES, FRAME_ROOM, Nonce, PACKET_ROOM, Packet, Track, Way,
+    Answer, Body, Echo, FRAME_HEADER_BYTES, Nonce, PACKET_ROOM, Packet, Track, Way,
 };
 use crate::path::Verdict;
 use crate::queue::Backlog;
@@ -124,7 +124,12 @@ impl Peer {
                 None => Time::default(),
             })
         } else if way == Way::Stream {
-            paths.knock_at().map(|knock| knock.max(again()))
+            paths
+                .knock_at(Way::Datagram)
+                .map(|knock| knock.max(again()))
+        } else if way == Way::Spare {
+            let knock = track.first_missing().and(paths.knock_at(Way::Medium));
+            knock.map(|knock| knock.max(again()))
         } else {
             let is_busy = self.session.is_some() && !track.is_idle();
             is_busy.then(|| paths.next_check(way).max(again()))
@@ -186,8 +191,9 @@ impl Peer {
         while let Some((first, _)) = rest.first() {
             let outbound = self.track(track);
             let way = match track {
-                Track::Quick if outbound.bytes_of(*first) > FRAME_ROOM => Way::Stream,
+                Track::Quick if outbound.needs_stream(*first) => Way::Stream,
                 Track::Quick => self.paths.quick_way(),
+                Track::Medium => self.paths.either(Way::Medium, Way::Spare),
                 Track::Bulk => Way::Bulk,
                 Track::Background => Way::Background,
             };

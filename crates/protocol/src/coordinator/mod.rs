@@ -234,6 +234,7 @@ impl Coordinator {
     /// Looks at every request, if some peer's standing has changed or some request's time has come.
     pub fn review(&mut self, local: &mut Local, has_changed: bool) {
         if self.desk.wake.is_due(local.now, has_changed) {
+            self.desk.wake.rest(self.under_way.len());
             (self.under_way)
                 .retain(|_, it| it.advance(local, &mut self.desk) == Progress::UnderWay);
             self.start_convoys(local);

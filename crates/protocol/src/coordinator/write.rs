@@ -79,6 +79,10 @@ impl Writing {
                 self.confirmed = self.confirmed.max(copies);
                 self.errand.stranded(home, tag, is_cut_off);
             }
+            // A node has room for all its own writes, so the delta is malformed.
+            serve::Reply::Unable if home == local.me && self.errand.was_saving(home, tag) => {
+                return self.refuse(local, desk);
+            }
             _ => self.errand.turned_down(home, tag),
         }
         self.advance(local, desk)
@@ -131,11 +135,15 @@ impl Writing {
         if age < REFUSE_AFTER || in_reach.take(route.w).count() == route.w {
             return Progress::UnderWay;
         }
+        self.refuse(local, desk)
+    }
+
+    fn refuse(&mut self, local: &mut Local, desk: &mut Desk) -> Progress {
         let refusal = Refusal::Unconfirmed {
             confirmed: self.confirmed,
-            w: route.w,
+            w: self.convoy.route.w,
         };
-        for writer in riders {
+        for writer in &self.convoy.riders {
             local.counters.refused_writes += 1;
             local.reply(writer.ticket, Reply::Refused(refusal));
         }

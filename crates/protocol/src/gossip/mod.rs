@@ -43,6 +43,7 @@ use crate::local::{Local, ReplyTo};
 use crate::membership::reconciliation::{self, reconcile, redraw_interval};
 use crate::membership::{MAX_UNREACHABLE_NAMED, check_on, greeting, ping, random_members};
 use crate::message::{Body, GossipMessage, Greeting, WakeMessage};
+use crate::serve::Concern;
 use crate::time::millis;
 use crate::timing::identity::CALL_ON_ABSENTEES;
 use crate::timing::inquest::LONG_SILENCE;
@@ -836,6 +837,7 @@ fn ping_everybody_if_alone(local: &mut Local) {
     if !(0..local.settings.layout.datacenters.len()).all(is_silent) {
         return;
     }
+    local.peers.probe_members(Concern::Delay);
     let others = view.present().iter().copied().filter(|it| *it != local.me);
     let mut due = Vec::from_iter(others.filter_map(|it| Some((detector.too_few_asks(it)?, it))));
     due.sort_unstable();

@@ -67,6 +67,12 @@ impl Node {
         self.finish();
     }
 
+    /// The members that short writes here are waiting for: they have yet to hear that this node holds them, and are not silent.
+    pub fn awaited_members(&self) -> impl Iterator<Item = NodeId> {
+        (self.serve.untold())
+            .filter(|it| self.local.peers.link(*it) != crate::serve::Standing::Silent)
+    }
+
     /// Says whether there was one.
     fn take_frame(&mut self) -> bool {
         let Some(delivery) = self.local.peers.channel.take(self.local.now) else {
@@ -75,6 +81,7 @@ impl Node {
         let from = delivery.from;
         let traffic = match delivery.track {
             Track::Quick => Traffic::Request,
+            Track::Medium => Traffic::Ordered,
             Track::Bulk => Traffic::Bulk,
             Track::Background => Traffic::Background,
         };
@@ -152,8 +159,8 @@ impl Node {
 fn traffic(way: Way) -> Traffic {
     match way {
         Way::Datagram => Traffic::Request,
-        Way::Stream => Traffic::Ordered,
-        Way::Bulk => Traffic::Bulk,
+        Way::Stream | Way::Medium => Traffic::Ordered,
+        Way::Bulk | Way::Spare => Traffic::Bulk,
         Way::Background => Traffic::Background,
     }
 }

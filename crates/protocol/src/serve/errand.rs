@@ -23,6 +23,7 @@ use super::{Duty, Item, Number, Outcome, Peers, Request, Save, Standing, Tag, Tu
 use crate::Time;
 use crate::message::Id;
 use crate::timing::serve::{LATE_ANSWER, OWNERS_PATIENCE, PATIENCE, STAND_INS_PATIENCE};
+use crate::timing::write::ANSWER_WITHIN;
 
 pub(crate) struct Errand {
     waiter: Waiter,
@@ -87,9 +88,8 @@ impl Errand {
         self.grow_older(turn, wake);
         let home = match only {
             Some(only) => self.visit_to(turn.peers, only).is_none().then_some(only),
-            None => {
-                (self.next_home(turn, Duty::Numbering)).filter(|it| self.is_worth_asking(turn, *it))
-            }
+            None => (self.next_home(turn, bytes, Duty::Numbering))
+                .filter(|it| self.is_worth_asking(turn, *it)),
         };
         if let Some(home) = home {
             self.visit(turn, home, bytes, || Request::Number(ask()));
@@ -116,7 +116,7 @@ impl Errand {
                 && (turn.peers.link(*it) == Standing::Prompt
                     || (Peers::is_small(bytes) && turn.peers.link(*it) == Standing::Late))
         });
-        if let Some(home) = issuer.or_else(|| self.next_home(turn, Duty::Untimed)) {
+        if let Some(home) = issuer.or_else(|| self.next_home(turn, bytes, Duty::Untimed)) {
             let waited = turn.now - self.began;
             let request = || {
                 Request::Save(Box::new(Save {
@@ -146,6 +146,10 @@ impl Errand {
                 Standing::Late
             };
         }
+    }
+
+    pub fn was_saving(&mut self, home: NodeId, tag: Tag) -> bool {
+        self.visit_mut(home, tag).is_some_and(|it| it.is_save)
     }
 
     pub fn is_turned_down(&self) -> bool {
@@ -264,7 +268,7 @@ impl Errand {
     }
 
     /// `None` if the write is to stay where it is.
-    fn next_home(&self, turn: &mut Turn, duty: Duty) -> Option<NodeId> {
+    fn next_home(&self, turn: &mut Turn, bytes: usize, duty: Duty) -> Option<NodeId> {
         let (is_save, me, age) = (duty != Duty::Numbering, turn.me, turn.now - self.began);
         let visit = |peers: &Peers, home| {
             self.visit_to(peers, home)
@@ -272,7 +276,12 @@ impl Errand {
         };
         let standing = |peers: &Peers, home| {
             let said = visit(peers, home).map(|it| it.standing);
-            peers.standing(home, duty).max(said.unwrap_or_default())
+            let is_behind = peers.is_clogged(home, bytes)
+                || (is_save
+                    && (PATIENCE..ANSWER_WITHIN).contains(&age)
+                    && !peers.was_alarmed(home, age));
+            let at_best = said.max(is_behind.then_some(Standing::Late));
+            peers.standing(home, duty).max(at_best.unwrap_or_default())
         };
         let last = self.visits.last().and_then(|it| visit(turn.peers, it.home));
         let present =

@@ -137,6 +137,11 @@ impl Holdings {
         version <= self.announced
     }
 
+    /// The members whose word it lacks for some announcement.
+    pub fn untold(&self) -> impl Iterator<Item = NodeId> {
+        (self.untold.keys().copied()).take_while(|_| self.announced < self.published.0)
+    }
+
     pub fn note_release(&mut self, partition: Partition) {
         self.released.insert(partition, self.version);
     }

@@ -275,6 +275,8 @@ pub(crate) enum CopyNews {
     Announced,
     /// It has no disk, or no room for the delta to wait in.
     Unable,
+    /// The delta is malformed, so it would be no use to send it again.
+    Rejected,
 }
 
 /// The delta is on disk.

@@ -161,6 +161,10 @@ impl Serve {
         std::mem::take(&mut self.replica.ragged_keys)
     }
 
+    pub fn untold(&self) -> impl Iterator<Item = NodeId> {
+        self.holdings.untold()
+    }
+
     pub fn is_busy(&self) -> bool {
         self.saving.len() > 0 || self.numbering.waiting() > 0 || self.replica.is_busy()
     }

@@ -79,7 +79,7 @@ impl<'a> Route<'a> {
         };
         if count(&self.owners, Standing::Prompt) < needed && count(&self.owners, Standing::Late) > 0
         {
-            self.raise_alarm(turn, needed, Concern::Cut);
+            self.raise_alarm(turn, needed, Concern::Cut, PROBE_PAUSE);
         }
     }
 
@@ -87,17 +87,20 @@ impl<'a> Route<'a> {
     /// then whose disks are prompt.
     pub fn prepare(&self, turn: &mut Turn, w: usize, age: Duration) {
         if age < ANSWER_WITHIN {
-            self.raise_alarm(turn, w, Concern::Delay);
+            self.raise_alarm(turn, w, Concern::Delay, age);
+            if !turn.peers.has_prompt(w, self.view.present()) {
+                turn.peers.recall_the_silent();
+            }
         }
         if age >= OWNERS_PATIENCE {
             turn.counters.searches += u64::from(turn.peers.search(self.view.present()));
         }
     }
 
-    /// Probes every member, and has those do so that may soon be holders.
-    fn raise_alarm(&self, turn: &mut Turn, needed: usize, concern: Concern) {
+    /// Probes every member, and has those do so that may soon be holders. The trouble is of this `age`.
+    fn raise_alarm(&self, turn: &mut Turn, needed: usize, concern: Concern, age: Duration) {
         turn.peers.probe_members(concern);
-        let lately = turn.now.saturating_sub(OWNERS_PATIENCE);
+        let lately = turn.now.saturating_sub(age);
         let (mut sure, mut in_doubt) = (0, 0);
         let enough = self.owners.len().max(needed) + STAND_INS;
         for node in self.all() {

@@ -7,12 +7,15 @@ use crate::time::millis;
 
 /// Requests are looked through no more often than this, however many have a deadline.
 const SHORTEST_PAUSE: Duration = millis(5);
+/// Nor more often than this allows for each. So that takes a small share of the processor, however many a cut has stalled.
+const PAUSE_PER_REQUEST: Duration = Duration::from_micros(10);
 
 /// The earliest time at which some request has more to do, even if nothing happens.
 #[derive(Default)]
 pub(crate) struct Wake {
     at: Option<Time>,
     last: Time,
+    rests_until: Time,
 }
 
 impl Wake {
@@ -21,9 +24,18 @@ impl Wake {
         self.at = Some(self.at.map_or(at, |earlier| earlier.min(at)));
     }
 
+    /// So many requests have just been looked at.
+    pub fn rest(&mut self, requests: usize) {
+        const FREE: usize = 100;
+        self.rests_until = self.last + PAUSE_PER_REQUEST * requests.saturating_sub(FREE) as u32;
+    }
+
     /// If it says so, look at every request, and have each name its time again.
     pub fn is_due(&mut self, now: Time, is_reviewing: bool) -> bool {
-        let is_due = is_reviewing || self.at.is_some_and(|at| at <= now);
+        if is_reviewing {
+            self.at = Some(now);
+        }
+        let is_due = self.at.is_some_and(|at| at.max(self.rests_until) <= now);
         if is_due {
             (self.at, self.last) = (None, now);
         }

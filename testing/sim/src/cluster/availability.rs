@@ -132,6 +132,7 @@ impl Cluster {
         // What a node sends to itself is not seen.
         announcers.extend((w == 1 && announcers.is_empty()).then_some(write.coordinator));
         let due = self.last_loss_of_reach(&announcers, began, bound) + bound;
+        let due = due + self.wait_for_slow_members(&announcers, began);
         let healthy = self.in_reach(
             write.coordinator,
             &write.listed,

@@ -65,6 +65,7 @@ impl Cluster {
             }
             Event::Tick if process.tick_at.is_some_and(|at| at <= self.now) => {
                 process.tick_at = None;
+                self.note_awaited_members(host);
                 self.drive(host, Node::tick);
             }
             Event::Synced { mount } if mount == machine.mount => self.finish_batch(host),
@@ -280,6 +281,7 @@ impl Cluster {
             format!("{message:?}")
         );
         self.charge(to, 0, bytes.len());
+        self.note_trip(from, to, sent);
         self.script.note_sender(to, sender, from);
         if receiver.is_some() {
             self.note_heard(to, from, sent);

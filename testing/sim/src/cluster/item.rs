@@ -67,6 +67,11 @@ impl Item {
         is_gossip => IsGossip,
     }
 
+    /// Whether it is a read's or a write's, which its receiver is taking from the channel. It has come in a packet, which was an item too.
+    pub fn is_work(&self) -> bool {
+        self.message.is_work()
+    }
+
     #[track_caller]
     pub fn means(&self, meaning: Meaning) -> bool {
         assert!(meaning.is_in_use(), "no kind of message means {meaning:?}");

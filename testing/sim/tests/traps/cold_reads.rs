@@ -65,11 +65,11 @@ fn a_coordinator_whose_reads_hang_goes_on_with_the_other_owners() {
         let read = time_to(&mut cluster, |cluster| {
             assert_eq!(cluster.shows(0, key), "1 mug, 1 pen")
         });
-        // Once the disk is known to be slow, only the round trips are left.
+        // Once the disk is known to be slow, only the round trips are left: two to the next home, one to its witness, and one to the third owner.
         let (write_limit, read_limit) = if number < 3 {
             (seconds(2), seconds(1))
         } else {
-            (millis(60), millis(30))
+            (millis(78), millis(30))
         };
         assert!(
             write < write_limit && read < read_limit,
@@ -92,7 +92,8 @@ fn an_owner_whose_reads_hang_tells_coordinators_not_to_wait_for_it() {
     let write = time_to(&mut cluster, |cluster| {
         cluster.save(via, &key, add("pen", 1))
     });
-    assert!(write < millis(40), "{write:?}");
+    // Two round trips of 12 ms to the next home, and one of 28 from there.
+    assert!(write < millis(65), "{write:?}");
     cluster.finish();
 }
 
@@ -318,27 +319,21 @@ fn a_burst_of_reads_does_not_wait_for_another_owners_hung_disk() {
     assert!(took < seconds(1), "the reads were late: {took:?}");
 }
 
-/// No owner is any better, so the hedges stay within the budget's share.
 #[test]
-fn reads_do_not_go_to_three_disks_when_all_are_slow() {
+fn reads_ask_no_disk_twice_when_all_are_slow() {
     let mut cluster = uncached(2, 0);
     let mut keys = filled_carts(&mut cluster, 600);
     keys.retain(|key| !cluster.owners(key).contains(&0));
     (cluster.hosts()).for_each(|host| cluster.slow_reads(host, millis(400)));
-    // After the first reads the disks know that they are slow, and the accounts have spent what they had saved.
-    let mut hedges_during = |keys: &[Key]| {
-        let before = cluster.counters().get("hedges");
-        for key in keys {
-            let read = Read {
-                r: 2,
-                ..Read::default()
-            };
-            cluster.submit(0, key, Request::Read(read));
-            cluster.run_for(millis(5));
-        }
-        cluster.counters().get("hedges") - before
-    };
-    hedges_during(&keys[..150]);
-    let hedges = hedges_during(&keys[150..250]);
-    assert!(hedges < 200, "{hedges} hedges during 100 reads");
+    let asked = cluster.count(|item| item.asks_for_read());
+    let reads = Vec::from_iter(keys[..250].iter().map(|key| {
+        let read = Read {
+            r: 2,
+            ..Read::default()
+        };
+        cluster.run_for(millis(5));
+        cluster.submit(0, key, Request::Read(read))
+    }));
+    reads.into_iter().for_each(|read| _ = cluster.wait(read));
+    assert!(asked.get() <= 3 * 250, "{} questions", asked.get());
 }

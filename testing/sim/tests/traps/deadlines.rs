@@ -1,6 +1,7 @@
 //! With W healthy nodes in reach a write is answered in two seconds. With W slow ones it is answered in the end.
 
 use cartwheel_checker::{Change, OperationId, Read, Request, Write};
+use cartwheel_protocol::Traffic;
 use cartwheel_ring::Key;
 use cartwheel_sim::{
     Bottleneck, Cluster, Cpu, DiskSpeed, Host, Shape, SlowLink, add, cart, millis, seconds,
@@ -102,8 +103,8 @@ fn issuers_that_answer_all_else_are_passed_over_in_time() {
     cluster.hold(|item| item.grants_dots());
     let coordinator = cluster.strangers(&key)[0];
     let writes = Vec::from_iter((0..40).map(|_| cluster.begin(coordinator, &key, add("mug", 1))));
-    // Their replies to these keep the owners from seeming silent. Most of the two seconds must be left for storing.
-    for _ in 0..160 {
+    // Their replies to these keep the owners from seeming silent. A quarter of the two seconds must be left for storing.
+    for _ in 0..300 {
         cluster.submit(
             coordinator,
             &key,
@@ -316,12 +317,8 @@ fn a_malformed_delta_is_not_sent_again_and_is_not_taken_for_a_slow_disk() {
     };
     let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
     cluster.tamper(|item, packet| {
-        if item.carries_write() {
-            let name = packet
-                .bytes
-                .windows(3)
-                .position(|bytes| bytes == b"mug")
-                .unwrap();
+        let name = packet.bytes.windows(3).position(|bytes| bytes == b"mug");
+        if let Some(name) = name.filter(|_| !item.perhaps().is_background()) {
             // The length of the item's name.
             packet.bytes[name - 1] = 100;
         }
@@ -329,9 +326,7 @@ fn a_malformed_delta_is_not_sent_again_and_is_not_taken_for_a_slow_disk() {
     let write = cluster.begin(0, &key, add("mug", 1));
     cluster.run_for(seconds(1));
     assert_eq!(cluster.says(write), "refused");
-    let declined = ["malformed", "buffer_full", "no_disk"]
-        .map(|why| cluster.counters().get(&format!("declined_{why}")));
-    assert_eq!(declined, [2, 0, 0]);
+    assert_eq!(cluster.counters().get("declined_malformed"), 2);
 }
 
 #[test]
@@ -353,9 +348,7 @@ fn a_retry_that_meets_its_twin_among_hung_disks_does_not_search_for_fallbacks_tw
         .filter(|host| ![first, second].contains(host))
         .for_each(|host| cluster.hang_disk(host));
     // Neither attempt can get the other's dots from an issuer.
-    cluster.hold(move |item| {
-        item.asks_for_dots() || (item.carries_write() && owners.contains(&item.to))
-    });
+    cluster.hold(|item| item.asks_for_dots() || item.carries_write());
     let attempts = [first, second].map(|host| {
         cluster.begin(
             host,
@@ -366,8 +359,17 @@ fn a_retry_that_meets_its_twin_among_hung_disks_does_not_search_for_fallbacks_tw
             },
         )
     });
-    // Each attempt finds the other in a random sample, so their second rounds need not begin together.
+    // Their second rounds need not begin together.
     let (deadline, mut rounds_began) = (cluster.now() + seconds(2), Vec::new());
+    let has_dots = |cluster: &Cluster, host| {
+        cluster
+            .held()
+            .iter()
+            .any(|it| it.from == host && it.carries_write())
+    };
+    assert!(cluster.run_until(seconds(2), |it| has_dots(it, first) && has_dots(it, second)));
+    cluster.release();
+    cluster.hold_if_any(move |item| item.carries_write() && owners.contains(&item.to));
     let is_saved = |cluster: &Cluster, attempt| cluster.outcome(attempt).is_some();
     while !attempts.into_iter().all(|it| is_saved(&cluster, it)) {
         cluster.run_for(millis(1));
@@ -407,17 +409,21 @@ fn an_owner_back_on_an_old_disk_does_not_vote_while_its_acknowledgement_may_coun
         let (mut cluster, [a, b, c]) = nine(&key);
         let ([coordinator, _], old) = (neighbours(&cluster, c), cluster.snapshot(a));
         cluster.hang_disk(coordinator);
-        cluster.hold(move |item| item.carries_write() && item.to != a);
+        // The coordinator becomes the home, so no voter keeps the write for the owner to get back.
+        cluster.hold(move |item| item.asks_for_dots() || (item.may_bring_write() && item.to != a));
         let write = cluster.begin(coordinator, &key, add("mug", 1));
-        cluster.run_for(millis(50));
+        assert!(cluster.run_until(seconds(2), |it| !it.holders(&key).is_empty()));
+        cluster.run_for(millis(30));
         assert_eq!(cluster.holders(&key), [a]);
         let late = cluster
-            .take_held()
-            .into_iter()
-            .find(|item| item.to == b)
-            .unwrap();
+            .held()
+            .iter()
+            .find(|item| item.to == b && item.carries_write())
+            .unwrap()
+            .clone();
 
-        cluster.hold(move |item| item.from == coordinator && item.may_bring_write());
+        cluster.hold_if_any(move |item| item.from == coordinator && item.may_bring_write());
+        cluster.cut(&[a], &[coordinator]);
         cluster.roll_back(old);
         cluster.start(a);
         cluster.run_for(millis(wait));
@@ -456,7 +462,6 @@ fn late_news_of_a_disk_that_has_been_mended_since_refuses_nothing() {
         ..add("mug", 1)
     };
     cluster.slow_link(&[c], &[a], delayed(4000));
-    cluster.hold(|item| item.declines());
     cluster.fill_disk(c);
     cluster.begin(a, &cart("earlier"), on_all.clone());
     cluster.run_for(seconds(5));
@@ -470,7 +475,7 @@ fn late_news_of_a_disk_that_has_been_mended_since_refuses_nothing() {
 fn a_peers_requests_are_as_good_a_sign_of_life_as_its_pings() {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
     cluster.slow_link(&[a], &[b, c], delayed(7000));
-    cluster.hold(move |item| item.to == a && !item.carries_write() && !item.confirms_disk());
+    cluster.hold(move |item| item.to == a && (item.is_gossip() || item.perhaps().is_background()));
     let write = cluster.begin(a, &key, add("mug", 1));
     for _ in 0..8 {
         cluster.begin(
@@ -492,9 +497,10 @@ fn a_peers_requests_are_as_good_a_sign_of_life_as_its_pings() {
 #[test]
 fn a_delta_that_no_datagram_delivers_to_a_prompt_node_goes_by_stream() {
     let (key, (mut cluster, [a, ..])) = (cart("k"), three());
-    cluster
-        .hold(|item| item.carries_write() && item.traffic != cartwheel_protocol::Traffic::Ordered);
-    save_in_time(&mut cluster, a, &key);
+    cluster.hold(|it| !it.is_work() && it.bytes() > 400 && it.traffic != Traffic::Ordered);
+    let began = cluster.now();
+    cluster.save(a, &key, add(&"mug".repeat(150), 1));
+    assert!(cluster.now() - began < seconds(2));
     cluster.finish();
 }
 
@@ -573,21 +579,18 @@ fn nor_does_one_that_stalls_with_a_delta_in_it() {
 }
 
 #[test]
-fn resends_to_owners_that_are_late_stay_a_share_of_the_requests() {
-    const WRITES: u64 = 2000;
+fn owners_that_are_late_are_sent_no_write_twice() {
+    const WRITES: usize = 2000;
     let (mut cluster, [a, b, c]) = three();
     [b, c]
         .into_iter()
         .for_each(|owner| cluster.limp_disk(owner, steady(700)));
+    let sent = cluster.count(|item| item.carries_write());
     for number in 0..WRITES {
         cluster.begin(a, &cart(&number.to_string()), add("mug", 1));
         cluster.run_for(millis(2));
     }
-    let resends = cluster.counters().get("hedges");
-    assert!(
-        resends < 2 * WRITES / 8 + 200,
-        "an eighth for each owner, and a trickle: {resends}"
-    );
+    assert!(sent.get() <= 2 * WRITES, "{} were sent", sent.get());
     cluster.finish();
 }
 

@@ -57,7 +57,7 @@ fn measure_messages(cluster: &mut Cluster) -> Rc<Cell<usize>> {
     let total = Rc::new(Cell::new(0));
     let meter = total.clone();
     cluster.watch(move |item| {
-        if !item.is_gossip() {
+        if !item.is_gossip() && !item.is_work() {
             total.set(total.get() + item.bytes());
         }
     });

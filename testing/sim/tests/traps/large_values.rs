@@ -119,13 +119,17 @@ fn large_writes_leave_room_in_a_slow_disks_buffer_and_are_not_refused_when_it_is
             .flat_map(|host| begin_puts(&mut cluster, host, 8)),
     );
     cluster.run_for(seconds(3));
-    let declined = cluster.counters().get("declined_buffer_full");
-    assert!(declined > 0);
+    let parked = |cluster: &Cluster| -> usize {
+        let nodes = cluster.hosts().filter_map(|host| cluster.node(host));
+        nodes.map(|node| node.status().parked_requests).sum()
+    };
+    let large = parked(&cluster);
+    assert!(large > 0);
     cluster.begin(0, &cart("small"), add("mug", 1));
     cluster.run_for(seconds(3));
     assert_eq!(
-        cluster.counters().get("declined_buffer_full"),
-        declined,
+        parked(&cluster),
+        large,
         "no large one again, nor the small one"
     );
 

@@ -1,5 +1,6 @@
 //! Saved means synced on W distinct nodes, and any W will do.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 use cartwheel_checker::{Read, Write};
@@ -103,9 +104,8 @@ fn so_do_the_last_two_of_a_hundred_and_fifty() {
 #[test]
 fn a_read_takes_one_round_trip_even_when_replicas_differ() {
     let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
-    cluster.isolate(&[a]);
+    cluster.hold(move |item| item.to == a && item.may_bring_write());
     cluster.save(b, &key, add("mug", 1));
-    cluster.mend_all();
     let began = cluster.now();
     assert_eq!(cluster.shows(a, &key), "1 mug");
     assert!(cluster.now() - began < millis(15));
@@ -117,7 +117,11 @@ fn with_a_data_center_out_a_lost_question_is_asked_again_within_the_latency_limi
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
     cluster.crash(c);
     (0..50).for_each(|_| _ = cluster.read(a, &key));
-    cluster.hold(move |item| item.to == b && item.traffic == Traffic::Request);
+    cluster.run_for(millis(50));
+    let is_lost = Cell::new(false);
+    cluster.hold(move |item| {
+        item.to == b && item.traffic == Traffic::Request && !is_lost.replace(true)
+    });
     let began = cluster.now();
     assert_eq!(cluster.shows(a, &key), "nothing");
     assert!(cluster.now() - began < millis(50));
@@ -217,6 +221,7 @@ fn reads_keep_away_from_an_owner_that_is_working_through_a_queue() {
     let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
     let read_from_b = move |item: &Item| item.to == b && item.asks_for_read();
     cluster.hold(move |item| item.from == b);
+    cluster.read(a, &key);
     cluster.run_for(seconds(3));
     // Old replies begin to come, and none yet to anything new.
     cluster

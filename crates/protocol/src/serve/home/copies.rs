@@ -2,9 +2,11 @@
 //!
 //! A write is **full** when W voters of one ring have it on disk. Any other is **short**, and needs W copies whose nodes have
 //! told every member that they hold it. A write waits for voters that are only late. It becomes short when they cannot
-//! make it full, or have had [`PATIENCE`](crate::timing::serve::PATIENCE) while others are prompt.
+//! make it full, or have had [`PATIENCE`] while others are prompt.
 //!
 //! Lateness adds no copy. A stand-in gets one only in the place of a node that is silent or stuck, or for a write that is short.
+
+use std::time::Duration;
 
 use cartwheel_ring::{NodeId, Owners};
 use smallvec::SmallVec;
@@ -15,7 +17,9 @@ use crate::serve::route::Route;
 use crate::serve::{Acknowledgement, Duty, Keeping, Peers, Standing, Turn, Voter, Wake};
 use crate::timing::ACKNOWLEDGEMENT_LIFE;
 use crate::timing::leases::UNCONFIRMED_TERM;
-use crate::timing::serve::ASK_AGAIN_AFTER;
+use crate::timing::serve::{
+    ALARM_AFTER, ASK_AGAIN_AFTER, HUNG_PATIENCE, LONG_ROUND_TRIP, PATIENCE,
+};
 
 pub(super) struct Copies {
     pub w: usize,
@@ -28,6 +32,8 @@ pub(super) struct Copies {
     /// gets it back from there before it votes again. Otherwise only confirmations that came as soon make it full.
     is_kept: bool,
     is_short: bool,
+    /// The home has failed to back it. That is final, since each change has every copy sent again.
+    is_unbacked: bool,
 }
 
 /// A node that has the write, or is to.
@@ -36,6 +42,7 @@ pub(super) struct Target {
     life: Life,
     /// What it was last sent, and in which round.
     pub sent: Option<(Keeping, u16)>,
+    sent_at: Time,
     /// It was unable, and is left alone until then.
     pub rests_until: Option<Time>,
     /// Its word that it has the write at least in memory, and when that came by the steady clock.
@@ -43,6 +50,7 @@ pub(super) struct Target {
     /// It is on its disk, and whether that was heard within [`ACKNOWLEDGEMENT_LIFE`].
     stored: Option<bool>,
     is_announced: bool,
+    has_rejected: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -57,10 +65,12 @@ impl Target {
             node,
             life: peers.life(node),
             sent: None,
+            sent_at: Time::default(),
             rests_until: None,
             word: None,
             stored: None,
             is_announced: false,
+            has_rejected: false,
         }
     }
 
@@ -69,7 +79,9 @@ impl Target {
     }
 
     pub fn standing(&self, peers: &Peers) -> Standing {
-        let at_best = if self.rests_until.is_some() {
+        let at_best = if self.has_rejected {
+            Standing::Silent
+        } else if self.rests_until.is_some() {
             Standing::Stuck
         } else {
             Standing::Prompt
@@ -77,8 +89,9 @@ impl Target {
         peers.standing(self.node, Duty::Storing).max(at_best)
     }
 
-    fn is_in_prospect(&self, peers: &Peers) -> bool {
-        self.has_stored() || self.standing(peers) <= Standing::Late
+    /// Whether nothing more is needed of it.
+    fn is_done(&self, is_short: bool) -> bool {
+        self.has_stored() && (self.is_announced || !is_short)
     }
 }
 
@@ -95,6 +108,7 @@ impl Copies {
             began: turn.real_now,
             is_kept: false,
             is_short: false,
+            is_unbacked: false,
         }
     }
 
@@ -120,8 +134,19 @@ impl Copies {
         }
     }
 
-    pub fn note_sent(&mut self, place: usize, keeping: Keeping, round: u16) {
+    pub fn rejected(&mut self, from: NodeId) {
+        if let Some(target) = self.target_mut(from) {
+            target.has_rejected = true;
+        }
+    }
+
+    pub fn is_rejected(&self) -> bool {
+        self.targets.iter().any(|it| it.has_rejected)
+    }
+
+    pub fn note_sent(&mut self, place: usize, keeping: Keeping, round: u16, now: Time) {
         let target = &mut self.targets[place];
+        target.sent_at = now;
         (target.sent, target.is_announced) = (Some((keeping, round)), false);
     }
 
@@ -195,7 +220,7 @@ impl Copies {
         };
         let is_backed = match keeping {
             Keeping::Holding { backer: Some(_) } => {
-                self.target(turn.me).is_some_and(|it| it.word.is_some())
+                self.is_backed(turn) && self.target(turn.me).is_some_and(|it| it.word.is_some())
             }
             _ => true,
         };
@@ -225,16 +250,20 @@ impl Copies {
         if !self.is_short {
             return Keeping::Plain;
         }
-        let backs = self.target(turn.me).is_some_and(|own| match &own.word {
-            Some((word, _)) => self.is_from_voter(turn.me, word),
-            None => own.standing(turn.peers) == Standing::Prompt,
-        });
         Keeping::Holding {
-            backer: backs.then_some(Voter {
+            backer: (!self.is_unbacked).then_some(Voter {
                 node: turn.me,
                 run: turn.run,
             }),
         }
+    }
+
+    fn is_backed(&self, turn: &Turn) -> bool {
+        self.owners.contains(&turn.me)
+            && self.target(turn.me).is_some_and(|own| match &own.word {
+                Some((word, _)) => self.is_from_voter(turn.me, word),
+                None => own.standing(turn.peers) == Standing::Prompt,
+            })
     }
 
     /// Whether so many of the owners that may vote stand at least this well that they can make it full.
@@ -253,7 +282,9 @@ impl Copies {
     }
 
     /// Decides whether a write that is not saved yet is short, and adds the nodes that it then needs.
-    pub fn press(&mut self, turn: &Turn, is_overdue: bool) {
+    pub fn press(&mut self, turn: &mut Turn, age: Duration) {
+        let is_impatient = age >= PATIENCE || !self.can_be_full(turn, Standing::Late);
+        let has_better_nodes = is_impatient && turn.peers.has_prompt(self.w, turn.view.present());
         let peers = &*turn.peers;
         for lessee in Vec::from_iter(self.leases_that_lack_it().map(|(node, _)| node)) {
             self.add(
@@ -262,37 +293,68 @@ impl Copies {
                 1,
             );
         }
-        if !is_overdue && !self.is_short && self.can_be_full(turn, Standing::Late) {
-            return;
+        self.is_short |=
+            has_better_nodes || (is_impatient && !self.can_be_full(turn, Standing::Stuck));
+        if has_better_nodes && age >= PATIENCE {
+            let is_prompt = |copies: &Self, node| match copies.target(node) {
+                Some(it) if it.is_announced => true,
+                Some(it) => {
+                    it.standing(peers) == Standing::Prompt
+                        && (it.has_stored() || turn.now - it.sent_at < LONG_ROUND_TRIP)
+                }
+                None => peers.standing(node, Duty::Storing) == Standing::Prompt,
+            };
+            _ = self.fall_back(turn, |it, node| {
+                is_prompt(it, node) && peers.was_alarmed(node, age)
+            }) || self.fall_back(turn, is_prompt);
+        } else if age >= HUNG_PATIENCE {
+            let works = |copies: &Self, node| {
+                peers.standing(node, Duty::Storing) != Standing::Silent
+                    && (copies
+                        .target(node)
+                        .is_some_and(|it| it.is_done(copies.is_short))
+                        || peers.has_stored_since(node, turn.now.saturating_sub(age / 2)))
+            };
+            if self.is_short || !self.owners.iter().all(|it| works(self, *it)) {
+                self.is_short |= self.fall_back(turn, works);
+            }
         }
-        let route = Route::through(turn, &self.owners);
-        let is_prompt = |node: &NodeId| match self.target(*node) {
-            Some(target) => target.is_announced || target.standing(peers) == Standing::Prompt,
-            None => peers.standing(*node, Duty::Storing) == Standing::Prompt,
-        };
-        let has_prompt_nodes = || route.all().filter(is_prompt).nth(self.w - 1).is_some();
-        let is_short =
-            self.is_short || !self.can_be_full(turn, Standing::Stuck) || has_prompt_nodes();
-        let missing = self
-            .w
-            .saturating_sub(self.targets.iter().filter(|it| is_prompt(&it.node)).count());
-        let is_new = |node: &NodeId| self.target(*node).is_none();
-        let needed = if is_short && is_overdue { missing } else { 0 };
-        let more = SmallVec::<[_; 3]>::from_iter(
-            route.others().filter(is_new).filter(is_prompt).take(needed),
-        );
-        self.is_short = is_short;
-        self.add(peers, more.into_iter(), needed);
+        self.is_unbacked |= self.is_short && !self.is_backed(turn);
     }
 
-    pub fn needs_the_stuck(&self, peers: &Peers) -> bool {
-        !self.is_short
-            || self
-                .targets
-                .iter()
-                .filter(|it| it.is_in_prospect(peers))
-                .count()
-                < self.w
+    /// Adds nodes until W of them suit. Says whether there are so many.
+    fn fall_back(&mut self, turn: &Turn, suits: impl Fn(&Self, NodeId) -> bool) -> bool {
+        let suiting = self.targets.iter().filter(|it| suits(self, it.node));
+        let missing = self.w.saturating_sub(suiting.count());
+        if missing == 0 {
+            return true;
+        }
+        let route = Route::through(turn, &self.owners);
+        let more = route
+            .others()
+            .filter(|it| self.target(*it).is_none() && suits(self, *it));
+        let more = SmallVec::<[_; 3]>::from_iter(more.take(missing));
+        let has_enough = more.len() == missing;
+        if has_enough {
+            self.add(turn.peers, more.into_iter(), missing);
+        }
+        has_enough
+    }
+
+    pub fn needs_the_stuck(&self, turn: &Turn) -> bool {
+        match self.is_short {
+            true => {
+                self.targets
+                    .iter()
+                    .filter(|it| it.is_announced || it.standing(turn.peers) <= Standing::Late)
+                    .count()
+                    < self.w
+            }
+            false => {
+                !self.can_be_full(turn, Standing::Late)
+                    || self.leases_that_lack_it().next().is_some()
+            }
+        }
     }
 
     /// Adds a stand-in for each node that is silent or stuck. Says whether W nodes may yet have the write.
@@ -301,7 +363,7 @@ impl Copies {
         let in_prospect = self
             .targets
             .iter()
-            .filter(|it| it.is_in_prospect(peers))
+            .filter(|it| it.is_done(self.is_short) || it.standing(peers) <= Standing::Late)
             .count();
         let missing = self.owners.len().max(self.w).saturating_sub(in_prospect);
         if missing == 0 {
@@ -315,8 +377,9 @@ impl Copies {
         };
         self.add(peers, at_worst(Standing::Late), missing);
         let lacking = |copies: &Self| {
-            let may_store =
-                |it: &&Target| it.has_stored() || it.standing(peers) != Standing::Silent;
+            let may_store = |it: &&Target| {
+                it.is_done(copies.is_short) || it.standing(peers) != Standing::Silent
+            };
             copies
                 .w
                 .saturating_sub(copies.targets.iter().filter(may_store).count())

@@ -105,9 +105,26 @@ impl Numbering {
         match self.choose_witness(turn, first) {
             Choice::Witness(witness) => witness != step.witness(),
             Choice::Wait => false,
-            Choice::Nobody => (self.stepping.iter().flat_map(|(_, offers)| offers))
-                .any(|(asker, _)| needs_no_other_node(&self.asks, turn, *asker)),
+            Choice::Nobody => {
+                self.number_alone(turn);
+                false
+            }
         }
+    }
+
+    /// Numbers those that need no other node without a witness, even if they are waiting for one's step.
+    fn number_alone(&mut self, turn: &mut Turn) {
+        let can_be_saved = |it: Asker| needs_no_other_node(&self.asks, turn, it);
+        let mut askers = Vec::from_iter(self.ready.extract_if(.., |it| can_be_saved(*it)));
+        let mut stepping = self.stepping.take();
+        if let Some((_, offers)) = &mut stepping {
+            for (asker, _) in offers.extract_if(.., |(it, _)| can_be_saved(*it)) {
+                self.offers.withdraw(asker);
+                askers.push(asker);
+            }
+        }
+        self.number(turn, askers, None);
+        self.stepping = stepping.filter(|(_, offers)| !offers.is_empty());
     }
 
     pub fn end_turn(&mut self, turn: &mut Turn) {
@@ -128,9 +145,7 @@ impl Numbering {
             Choice::Wait => self.is_blocked = true,
 
             Choice::Nobody => {
-                let can_be_saved = |it: &mut Asker| needs_no_other_node(&self.asks, turn, *it);
-                let askers = self.ready.extract_if(.., can_be_saved).collect();
-                self.number(turn, askers, None);
+                self.number_alone(turn);
                 self.is_blocked = true;
             }
         }

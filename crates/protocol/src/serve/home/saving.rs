@@ -9,20 +9,19 @@ use super::copies::{Copies, Saved};
 use super::records::RecordTally;
 use crate::message::Id;
 use crate::report::{ReportWanted, report};
+use crate::serve::peers::ORDINARY_BYTES;
 use crate::serve::route::{Route, is_delayed};
 use crate::serve::{
     CopyNews, Delta, Done, Duty, Findings, Item, Outcome, RecordsVerdict, Reply, Request, Save,
     Standing, Store, Stored, Tag, ToReplica, Turn, Waiter, Wake,
 };
-use crate::timing::serve::{PATIENCE, STAND_INS_PATIENCE};
+use crate::timing::serve::STAND_INS_PATIENCE;
 use crate::timing::write::MICROS_PER_BYTE;
 use crate::{Map, Reads, Time};
 
 /// Further entries are told to go elsewhere.
 const MAX_WRITES: usize = 1 << 17;
 const MAX_BYTES: usize = 256 << 20;
-/// No time is promised for a larger delta, so the voters get as long as it takes to send.
-const ORDINARY_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(in crate::serve) struct Saving {
@@ -46,8 +45,9 @@ struct Write {
     partition: Partition,
     delta: Delta,
     bytes: usize,
-    /// Its age counts from here, which for a large delta is when it can have been sent.
-    began: Time,
+    /// When it came, and how old it was then.
+    came: Time,
+    waited: Duration,
     /// When it first reached a home, on the clock that counts pauses.
     really_began: Time,
     copies: Copies,
@@ -92,8 +92,6 @@ impl Saving {
             (wanted, known)
         });
         let waited = waited.saturating_add(turn.peers.round_trip(entry) / 2);
-        let to_send =
-            Duration::from_micros((bytes.saturating_sub(ORDINARY_BYTES) * MICROS_PER_BYTE) as u64);
         let write = Write {
             entry: Some((entry, tag)),
             waiter: Waiter {
@@ -103,7 +101,8 @@ impl Saving {
             },
             partition,
             bytes,
-            began: (turn.now + to_send).saturating_sub(waited),
+            came: turn.now,
+            waited,
             really_began: turn.real_now.saturating_sub(waited),
             copies: Copies::new(turn, turn.view.ring().owners(partition), w),
             rounds: 0,
@@ -126,6 +125,7 @@ impl Saving {
             CopyNews::Merged(word) => write.copies.merged(turn, from, word, false),
             CopyNews::Stored(stored) => write.stored(turn, from, tag.round, *stored),
             CopyNews::Announced => write.copies.announced(from, tag.round),
+            CopyNews::Rejected => write.copies.rejected(from),
             CopyNews::Unable => write.copies.unable(from, turn.now),
         }
         self.go_on(turn, tag.id);
@@ -145,6 +145,7 @@ impl Saving {
     pub fn advance(&mut self, turn: &mut Turn, is_reviewing: bool) {
         if self.shared.wake.is_due(turn.now, is_reviewing) {
             let mut all = Vec::from_iter(self.writes.values().map(|it| it.waiter));
+            self.shared.wake.rest(all.len());
             all.sort_unstable();
             all.into_iter().for_each(|it| self.go_on(turn, it.id));
         }
@@ -214,6 +215,13 @@ impl Write {
         }
     }
 
+    /// A large delta is first given the time that it takes to send.
+    fn age(&self, now: Time) -> Duration {
+        let to_send = self.bytes.saturating_sub(ORDINARY_BYTES) * MICROS_PER_BYTE;
+        (self.waited.saturating_add(now - self.came))
+            .saturating_sub(Duration::from_micros(to_send as u64))
+    }
+
     /// Says whether there is more to do.
     fn advance(&mut self, turn: &mut Turn, shared: &mut Shared) -> bool {
         if self.entry.is_some() {
@@ -230,10 +238,13 @@ impl Write {
             }
         }
         let is_cut_off = !self.copies.make_up_numbers(turn);
+        if is_cut_off && self.copies.is_rejected() {
+            return self.give_back(turn);
+        }
         if let Some((entry, tag)) = self.entry
             && self.stranded < Some(is_cut_off)
             && (is_cut_off
-                || (turn.now - self.began >= STAND_INS_PATIENCE
+                || (self.age(turn.now) >= STAND_INS_PATIENCE
                     && !turn.peers.has_prompt(self.copies.w, turn.view.present())))
         {
             self.stranded = Some(is_cut_off);
@@ -268,14 +279,19 @@ impl Write {
     }
 
     fn press(&mut self, turn: &mut Turn, shared: &mut Shared) {
-        let age = turn.now - self.began;
+        let age = self.age(turn.now);
         if !self.copies.can_be_full(turn, Standing::Prompt) {
             Route::through(turn, &self.copies.owners).look_ahead(turn, self.copies.w);
         }
         if is_delayed(turn, &mut shared.wake, age) {
             Route::through(turn, &self.copies.owners).prepare(turn, self.copies.w, age);
         }
-        self.copies.press(turn, age >= PATIENCE);
+        // Large deltas wait for each other on a link, and no time is promised for them.
+        let is_only_queued = self.bytes > ORDINARY_BYTES
+            && self.copies.can_be_full(turn, Standing::Late)
+            && !(self.copies.owners.iter()).any(|it| turn.peers.is_clogged(*it, self.bytes));
+        self.copies
+            .press(turn, if is_only_queued { Duration::ZERO } else { age });
     }
 
     fn send(&mut self, turn: &mut Turn, wake: &mut Wake) {
@@ -294,7 +310,7 @@ impl Write {
                 Standing::Stuck => {
                     !is_saved
                         && (!turn.peers.owes(target.node, Duty::Storing)
-                            || self.copies.needs_the_stuck(turn.peers))
+                            || self.copies.needs_the_stuck(turn))
                 }
                 _ => true,
             };
@@ -327,7 +343,7 @@ impl Write {
                 .peers
                 .request(target.node, tag, self.waiter, self.bytes, store)
             {
-                self.copies.note_sent(place, keeping, self.rounds);
+                self.copies.note_sent(place, keeping, self.rounds, turn.now);
                 self.rounds = self.rounds.wrapping_add(1);
             }
         }

@@ -61,6 +61,10 @@ impl Debts {
         true
     }
 
+    pub fn has_stored_since(&self, since: Time) -> bool {
+        self.last_store.1 >= since
+    }
+
     pub fn owes(&self, duty: Duty) -> bool {
         !self.owed[duty as usize].is_empty()
     }

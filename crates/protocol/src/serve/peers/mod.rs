@@ -21,10 +21,14 @@ use self::holders::KnownHolders;
 use super::{Concern, CopyNews, Item, Reply, Request, State, Tag, ToReplica};
 use crate::message::Id;
 use crate::timing::serve::{
-    CATCHING_UP_MEMORY, GIVE_UP, GIVE_UP_IF_HEARD, LATE_ANSWER, LATE_WORK, LONG_ROUND_TRIP,
+    ALARM_AFTER, CATCHING_UP_MEMORY, GIVE_UP, GIVE_UP_IF_HEARD, HUNG_PATIENCE, LATE_ANSWER,
+    LATE_WORK, LONG_ROUND_TRIP,
 };
+use crate::timing::write::MICROS_PER_BYTE;
 use crate::{Map, Time, item};
 
+/// No time is promised for a value of over 64 KiB. This has room for the rest of its delta.
+pub(super) const ORDINARY_BYTES: usize = 68 << 10;
 /// What a request has beside its rows, at most.
 const REQUEST_OVERHEAD: usize = 100;
 /// Round trips that differ by less are mostly taken for equal, so that jitter does not change who is nearest.
@@ -36,10 +40,15 @@ pub(crate) struct Peers {
     me: NodeId,
     now: Time,
     has_slow_disk: bool,
+    /// With any peer. It may all have passed in this node's own queue, where the others' answers then wait too.
+    last_round_trip: Duration,
     records: Map<NodeId, Peer>,
     /// Those that owe a reply, or are not prompt at some duty.
     debtors: BTreeSet<NodeId>,
     silent: BTreeSet<NodeId>,
+    /// Those whose last answer was slow, and when they were last timed again.
+    laggards: BTreeSet<NodeId>,
+    retimed: Time,
     /// The members that have yet to answer the roll, and are not silent.
     unheard: BTreeSet<NodeId>,
     roll: Tag,
@@ -87,16 +96,16 @@ struct Peer {
     /// Its last round trip was [long](LONG_ROUND_TRIP).
     is_far: bool,
     silent_since: Time,
-    /// Until then it has only just become prompt again.
-    recovering_until: Time,
+    /// When it last became prompt again, or began another life.
+    recovered: Option<Time>,
     /// When a packet last came from it, and when one last answered this node's.
     heard: Time,
     answered: Time,
     /// When the packet that it last answered was sent.
     reached: Time,
     debts: Debts,
-    /// For the quick track and the bulk track.
-    blocked: [BTreeSet<Waiter>; 2],
+    /// By track.
+    blocked: [BTreeSet<Waiter>; Track::ALL.len()],
     /// Whether any request waits to see that it answers.
     is_probed: bool,
     next_probe: Time,
@@ -114,9 +123,12 @@ impl Peers {
             me,
             now,
             has_slow_disk: false,
+            last_round_trip: Duration::ZERO,
             records: Map::default(),
             debtors: BTreeSet::new(),
             silent: BTreeSet::new(),
+            laggards: BTreeSet::new(),
+            retimed: now,
             unheard: BTreeSet::new(),
             roll: Tag {
                 id: Id(0),
@@ -169,6 +181,33 @@ impl Peers {
         *self.prompt_members.insert(prompt) >= count
     }
 
+    fn has_been_steady(&self, node: NodeId, time: Duration) -> bool {
+        let recovered = self.records.get(&node).and_then(|peer| peer.recovered);
+        recovered.is_none_or(|at| self.now - at >= time)
+    }
+
+    /// Whether it was in reach when a write of this age raised its alarm. If not, it began to wait for the silent too late.
+    pub fn was_alarmed(&self, node: NodeId, age: Duration) -> bool {
+        self.has_been_steady(node, age.saturating_sub(2 * ALARM_AFTER))
+    }
+
+    pub fn has_stored_since(&self, node: NodeId, since: Time) -> bool {
+        self.records
+            .get(&node)
+            .is_some_and(|peer| peer.debts.has_stored_since(since))
+    }
+
+    /// Whether a request of this size would wait in a stream that is making no progress.
+    pub fn is_clogged(&self, node: NodeId, bytes: usize) -> bool {
+        let track = track_for(bytes + REQUEST_OVERHEAD);
+        let patience = match track {
+            Track::Quick => return false,
+            Track::Medium => LONG_ROUND_TRIP,
+            _ => HUNG_PATIENCE + Duration::from_micros((bytes * MICROS_PER_BYTE) as u64),
+        };
+        (self.channel.stalled_since(node, track)).is_some_and(|since| self.now - since >= patience)
+    }
+
     pub fn owes(&self, node: NodeId, duty: Duty) -> bool {
         self.records
             .get(&node)
@@ -204,7 +243,7 @@ impl Peers {
 
     /// Whether it has only just begun to answer again, or to do so promptly.
     pub fn is_recovering(&self, node: NodeId) -> bool {
-        (self.records.get(&node)).is_some_and(|it| self.now < it.recovering_until)
+        !self.has_been_steady(node, LATE_WORK)
     }
 
     /// Whether so many of the members answer promptly, and have for a while. Then a delay is not an overload, or the end of one.
@@ -226,8 +265,11 @@ impl Peers {
             } else {
                 GIVE_UP
             };
+            let own_delay = self
+                .last_round_trip
+                .saturating_sub(self.round_trip(node).max(LATE_WORK));
             match peer.link {
-                Standing::Silent => self.now - peer.silent_since < patience,
+                Standing::Silent => self.now - peer.silent_since < patience + 2 * own_delay,
                 _ => !peer.lacks_disk,
             }
         })
@@ -378,7 +420,7 @@ impl Peers {
 
     pub fn next_unblocked(&mut self) -> Option<Waiter> {
         while let Some(&node) = self.unblocked.last() {
-            for track in [Track::Quick, Track::Bulk] {
+            for track in Track::ALL {
                 if self.channel.credit(node, track) > 0
                     && let Some(waiter) = self.record(node).blocked[track as usize].pop_first()
                 {
@@ -421,19 +463,24 @@ impl Peers {
         let peer = self.record(from);
         let was_quiet = now - std::mem::replace(&mut peer.heard, now) >= LATE_WORK;
         if was_quiet && round_trip.is_some() && peer.link != Standing::Prompt {
-            peer.recovering_until = now + LATE_WORK;
+            peer.recovered = Some(now);
         }
         if let Some(took) = round_trip {
             (peer.answered, peer.reached) = (now, peer.reached.max(now.saturating_sub(took)));
             let is_far = now - peer.reached > LONG_ROUND_TRIP;
             let has_moved = std::mem::replace(&mut peer.is_far, is_far) != is_far;
             if has_moved && !is_far {
-                peer.recovering_until = now + LATE_WORK;
+                peer.recovered = Some(now);
             }
             let (was_probed, was_silent) = (
                 std::mem::take(&mut peer.is_probed),
                 peer.link == Standing::Silent,
             );
+            self.last_round_trip = took;
+            match took > LATE_WORK {
+                true => self.laggards.insert(from),
+                false => self.laggards.remove(&from),
+            };
             self.has_changed |= was_probed || has_moved;
             // It was only presumed to be, so the channel will not say that it is back.
             if was_silent && self.channel.verdict(from) == Verdict::Prompt {
@@ -479,7 +526,7 @@ impl Peers {
         let peer = self.record(node);
         let before = std::mem::replace(&mut peer.link, link);
         if before != link && link == Standing::Prompt {
-            peer.recovering_until = now + LATE_WORK;
+            peer.recovered = Some(now);
         }
         if before != Standing::Silent && link == Standing::Silent {
             peer.silent_since = now;
@@ -517,8 +564,9 @@ impl Peers {
     /// The peer has forgotten all that it was asked.
     fn begin_life(&mut self, node: NodeId) {
         self.lives.1.0 += 1;
-        let life = self.lives.1;
+        let (life, now) = (self.lives.1, self.now);
         let peer = self.record(node);
+        peer.recovered = Some(now);
         (peer.life, peer.debts, peer.run, peer.lacks_disk) = (life, Debts::default(), None, false);
         self.has_changed = true;
         self.call_again(node);
@@ -558,6 +606,7 @@ impl Peers {
     pub fn forget(&mut self, node: NodeId) {
         if node != self.me {
             self.strike_off_roll(node);
+            self.laggards.remove(&node);
             self.hang_up(node);
             self.channel.forget(node);
             self.holders.forget(node);
@@ -569,6 +618,7 @@ impl Peers {
     /// Judges the peers that owe replies. It takes no time for the others.
     pub fn tick(&mut self) {
         self.prompt_members = None;
+        self.time_laggards_again();
         self.debtors.retain(|node| {
             let debts = &mut self
                 .records
@@ -588,6 +638,8 @@ impl Peers {
 fn track_for(bytes: usize) -> Track {
     if bytes <= SMALL_ITEM_BYTES {
         Track::Quick
+    } else if bytes <= ORDINARY_BYTES {
+        Track::Medium
     } else {
         Track::Bulk
     }

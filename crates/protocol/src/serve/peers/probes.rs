@@ -90,8 +90,18 @@ impl Peers {
         true
     }
 
-    /// One silent peer is back, so a cut may have healed.
-    pub(super) fn recall_the_silent(&mut self) {
+    /// Work keeps away from a slow link, so nothing else would show that it has recovered.
+    pub(super) fn time_laggards_again(&mut self) {
+        if self.now - self.retimed >= 5 * pause_between_sweeps(Concern::Delay, self.laggards.len())
+        {
+            self.retimed = self.now;
+            self.laggards.retain(|it| !self.silent.contains(it));
+            self.laggards.iter().for_each(|it| self.channel.call(*it));
+        }
+    }
+
+    /// For when a cut may have healed, or a write needs it to have.
+    pub(in crate::serve) fn recall_the_silent(&mut self) {
         if self.now >= self.next_recall {
             self.next_recall = self.now + RECALL_PAUSE;
             self.silent.iter().for_each(|node| self.channel.call(*node));

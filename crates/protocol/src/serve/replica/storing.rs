@@ -48,7 +48,7 @@ impl Replica {
         }
         let Some(row) = parcel.open().filter(|_| turn.are_records_of(key, records)) else {
             turn.counters.declined_malformed += 1;
-            turn.peers.reply(from, tag, Reply::Copy(CopyNews::Unable));
+            turn.peers.reply(from, tag, Reply::Copy(CopyNews::Rejected));
             return Ok(());
         };
         // The delta follows once its records are on disk: `idempotency.rs` says why.

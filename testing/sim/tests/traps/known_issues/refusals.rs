@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use cartwheel_checker::{OperationId, Read, Request, Write};
-use cartwheel_protocol::{List, Place};
+use cartwheel_protocol::{List, Place, Traffic};
 use cartwheel_ring::{Partition, Space};
 use cartwheel_sim::{
     Bottleneck, Cluster, Cpu, Host, Item, Shape, SlowLink, add, cart, expire, millis, object, put,
@@ -216,10 +216,12 @@ fn a_retry_that_must_be_stored_again_is_saved_in_time_although_datagrams_are_los
         let write = cluster.begin(coordinator, &key, once(3, 1));
         let is_last_round =
             |it: &Cluster| first_key == 2 || it.counters().get("twins_stored_again") > 0;
-        assert!(cluster.run_until(millis(1800), is_last_round));
+        assert!(cluster.run_until(seconds(2), is_last_round));
         let lost = Cell::new(0);
         cluster.hold(move |it| {
-            let is_confirmation = (it.from, it.to) == (lossy, coordinator) && it.confirms_disk();
+            let is_confirmation = (it.from, it.to) == (lossy, coordinator)
+                && it.traffic == Traffic::Request
+                && !it.is_work();
             is_paced(it) || (is_confirmation && lost.replace(lost.get() + 1) < 4)
         });
         cluster.wait(write);

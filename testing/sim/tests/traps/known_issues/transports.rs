@@ -10,10 +10,11 @@ use super::refusals::assert_saved_in_time;
 use super::{A, B, C, cluster_of, shape};
 
 fn is_datagram(item: &Item) -> bool {
-    matches!(
-        item.traffic,
-        Traffic::Gossip | Traffic::Request | Traffic::Hedge
-    )
+    !item.is_work()
+        && matches!(
+            item.traffic,
+            Traffic::Gossip | Traffic::Request | Traffic::Hedge
+        )
 }
 
 /// Begins `count` writes, through each of `hosts` in turn.
