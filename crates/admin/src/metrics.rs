@@ -158,6 +158,7 @@ impl Page {
             ("held_partitions", "Partitions in which this node may hold degraded writes that the owners lack", status.held_partitions as u64),
             ("partitions_with_holders", "Partitions in which this node knows some member to hold such writes", status.partitions_with_holders as u64),
             ("open_offers", "Offers of dots whose writes have yet to end", status.open_offers as u64),
+            ("awaiting_turn", "Writes that wait at this node for their turn at a key", status.awaiting_turn as u64),
             ("writes_being_saved", "Writes that this node is saving as their home", status.writes_being_saved as u64),
             ("unconfirmed_records", "Writes whose idempotency records are not yet known to be safe on the owners", status.unconfirmed_records as u64),
             ("undelivered_partitions", "Partitions with idempotency records that this node must deliver", status.undelivered_partitions as u64),

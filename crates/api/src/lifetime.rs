@@ -70,6 +70,7 @@ mod tests {
             source: Default::default(),
             voters: Default::default(),
             passed_over_an_owner: false,
+            basis: None,
             moment,
         };
         let is_confirmed =

@@ -361,6 +361,7 @@ mod tests {
             records: Default::default(),
             voters: Default::default(),
             passed_over_an_owner: false,
+            basis: None,
         }
     }
 

@@ -38,6 +38,14 @@ counters! {
     writes,
     /// Writes saved degraded
     degraded_writes,
+    /// Redis edits that this node, as their home, had worked out again because another write had come since their read
+    edits_overtaken,
+    /// Redis edits that were merged although another write had come since their read, and so lost their turn
+    turns_lost,
+    /// Times that an edit kept others waiting for too long, and had to join the line again
+    holds_lapsed,
+    /// Times that a key had too many edits for them to take turns
+    keys_crowded,
     /// Writes, or convoys of them, that this node saved as their home on too few voters, so that their nodes became holders
     short_writes,
     /// Fallbacks that reads asked, because a mark named them

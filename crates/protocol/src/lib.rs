@@ -62,6 +62,7 @@ use cartwheel_ring::Map;
 use cartwheel_wire::time;
 
 pub use cartwheel_causal::Timestamp;
+pub use coordinator::{Basis, InTurn};
 pub use counters::Counters;
 pub use expiry::{
     Clocks, DEADLINE, Deadline, Evidence, Moment, RENEWAL_GRACE, falls_due, is_expiry_field,

@@ -110,6 +110,8 @@ impl Kind {
             | Self::HasWrites
             | Self::AskTime
             | Self::Time
+            | Self::Pass
+            | Self::Again
             | Self::Roll
             | Self::Present
             | Self::Sync

@@ -121,6 +121,8 @@ message_kinds! {
         Body::Serve(Item::Reply(_, Reply::Present { .. })) => Present: "present",
         Body::Serve(Item::Reply(_, Reply::Unable | Reply::Stranded { .. } | Reply::Copy(CopyNews::Unable | CopyNews::Rejected))) => Unable: "unable",
         Body::Serve(Item::Decline(..)) => Decline: "decline",
+        Body::Serve(Item::Pass(..)) => Pass: "pass",
+        Body::Serve(Item::Reply(_, Reply::Again(_))) => Again: "again",
         Body::Serve(Item::Alarm(_)) => Alarm: "alarm",
         Body::Serve(Item::RecordsVerdict(_)) => RecordsVerdict: "records verdict",
         Body::Request(ReplicaRequest::Mend(_)) => Mend: "mend",

@@ -11,7 +11,7 @@ use cartwheel_ring::{Key, NodeId};
 use serde::Serialize;
 use smallvec::SmallVec;
 
-use crate::{Evidence, List, Listed, Moment};
+use crate::{Basis, Evidence, InTurn, List, Listed, Moment};
 
 /// The driver's name for a request. Its top bit must not be set. Every request gets exactly one [`Reply`] with its ticket, unless it is abandoned.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -68,6 +68,8 @@ pub struct Read {
     /// is good only for its context: a write that must not be refused can at least replace what those copies hold.
     /// For the same reason a degraded answer takes in the copies of owners that are catching up.
     pub or_any_copy: bool,
+    /// Whether to fill in [`Found::basis`].
+    pub is_for_edit: bool,
     /// The tokens of writes that the answer must include, merged; empty for none.
     pub after: Row,
     /// Where an object's page starts: [`PageCursor::FIRST`], or an earlier page's `next`.
@@ -86,6 +88,7 @@ impl Read {
             strict: false,
             trusts_clocks: false,
             or_any_copy: false,
+            is_for_edit: false,
             after: Row::default(),
             page: PageCursor::FIRST,
             max_bytes: usize::MAX,
@@ -108,6 +111,7 @@ pub struct Write {
     pub report: bool,
     /// Refuse it if a field that it names is known to hold no number, or the key to hold only a string.
     pub needs_numbers: bool,
+    pub turn: Option<InTurn>,
     /// The driver fills it in, if the write [assigns](Self::assigns) anything and its client has left it at 0.
     pub timestamp: Timestamp,
 }
@@ -123,8 +127,15 @@ impl Write {
             idempotency_key: None,
             report: false,
             needs_numbers: false,
+            turn: None,
             timestamp: Timestamp::default(),
         }
+    }
+
+    /// Its job, if it has a turn and no changes.
+    pub(crate) fn ended_turn(&self) -> Option<u64> {
+        let is_empty = matches!(&self.edit, Edit::Cart(changes) if changes.is_empty());
+        self.turn.as_ref().filter(|_| is_empty).map(|it| it.job)
     }
 
     pub fn assigns(&self) -> bool {
@@ -192,6 +203,8 @@ pub struct Found {
     pub voters: SmallVec<[NodeId; 2]>,
     /// The answer is degraded, and an owner in reach showed no copy. It may show one to a read that takes [any](Read::or_any_copy).
     pub passed_over_an_owner: bool,
+    /// For [`Write::turn`], if it was asked for and the answer rests on a fit copy.
+    pub basis: Option<Basis>,
 }
 
 /// What a read's answer rests on. Only one that takes [any copy](Read::or_any_copy) settles for less than the first.
@@ -234,7 +247,7 @@ impl Found {
     }
 }
 
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 pub struct Saved {
     /// The write's dots, to be signed as its token.
     pub token: Row,

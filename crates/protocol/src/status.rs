@@ -64,6 +64,8 @@ pub struct Status {
     pub channel: cartwheel_channel::Gauges,
     /// Offers of dots whose writes have yet to end.
     pub open_offers: usize,
+    /// Writes that wait here for their turn at a key.
+    pub awaiting_turn: usize,
     /// Writes that this node is saving as their home.
     pub writes_being_saved: usize,
     /// Partitions in which this node may hold degraded writes that the owners lack.
@@ -158,6 +160,7 @@ pub(crate) fn of(
         awaiting_witness: load.awaiting_witness,
         channel: local.peers.channel.gauges(),
         outstanding_keys: load.outstanding_keys,
+        awaiting_turn: load.awaiting_turn,
         open_offers: load.open_offers,
         writes_being_saved: load.being_saved,
         held_partitions: load.held_partitions,

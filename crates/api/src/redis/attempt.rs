@@ -1,12 +1,14 @@
 //! What a job asks of the node: the read that its commands need, and the write that they come to.
 
-use std::ops::ControlFlow::Break;
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Instant;
 
 use cartwheel_commands::{
     Answer, Basis, Command, Footing, Job, Kind, Outcome, Reply, ReplyTooLarge, Run,
 };
-use cartwheel_protocol::{Edit, Found, Read, Refusal, Request, Source, Write};
+use cartwheel_protocol::{
+    self as node, Edit, Found, InTurn, Read, Refusal, Request, Source, Write,
+};
 use cartwheel_ring::Key;
 use cartwheel_runtime::clock;
 use tokio::task::yield_now;
@@ -45,6 +47,16 @@ impl<T: Into<Failure>> From<T> for Halt {
     }
 }
 
+/// An edit is overtaken once at most, unless its node is so slow that its turn lapses. After this it is merged as it is.
+const MOST_TIMES_OVERTAKEN: u8 = 3;
+
+/// A job's place in the line at its key's home.
+#[derive(Clone, Copy)]
+struct Place {
+    job: u64,
+    times_overtaken: u8,
+}
+
 /// One try at a job's read and write.
 #[derive(Clone, Copy)]
 pub struct Attempt<'a> {
@@ -65,13 +77,29 @@ impl Attempt<'_> {
             }
         }
         // The read's memory is for the first reply too, so a reply that is larger asks for a larger read.
-        let mut room = None;
+        let (mut room, mut newer, mut began) = (None, None, Instant::now());
+        let mut place = Place {
+            job: rand::random(),
+            times_overtaken: 0,
+        };
         loop {
-            let began = Instant::now();
-            let snapshot = self.read_in_order(room).await?;
+            let snapshot = match newer.take() {
+                Some(snapshot) => snapshot,
+                None => {
+                    began = Instant::now();
+                    self.read_in_order(room).await?
+                }
+            };
             let max_bytes = 2 * room.unwrap_or(SMALL_ROW_BYTES).max(snapshot.found.bytes());
             match self.work_out(&snapshot.found, max_bytes).await {
-                Ok(outcome) => return self.write(snapshot, outcome, began).await,
+                Ok(outcome) => match self.write(snapshot, outcome, began, place).await? {
+                    Break(ran) => return Ok(ran),
+                    Continue(snapshot) => {
+                        newer = snapshot;
+                        place.times_overtaken += 1;
+                        continue;
+                    }
+                },
                 Err(ReplyTooLarge) if max_bytes >= MAX_REPLY_BYTES => return Ok(self.too_large()),
                 Err(ReplyTooLarge) => room = Some((2 * max_bytes).min(MAX_REPLY_BYTES / 2)),
             }
@@ -130,6 +158,7 @@ impl Attempt<'_> {
             // A write that needs no copy waits for one no longer than a stock client does.
             trusts_clocks: least == Footing::Fragments,
             evidence: self.job.evidence(),
+            is_for_edit: self.job.kind() != Kind::Read,
             ..Read::of(self.key.clone())
         };
         if least == Footing::Quorum {
@@ -241,20 +270,41 @@ impl Attempt<'_> {
     }
 
     /// Writes the changes with the context of the row that they were worked out against, whose read `began` then.
+    /// If another write has come first, they are to be worked out again: against the row that this gives, or a new read.
     async fn write(
         self,
         Snapshot { found, permit }: Snapshot,
         outcome: Outcome,
         began: Instant,
-    ) -> Result<Ran, Halt> {
+        Place {
+            job,
+            times_overtaken,
+        }: Place,
+    ) -> Result<ControlFlow<Ran, Option<Snapshot>>, Halt> {
         let Outcome {
             changes,
             answers,
             replaced_versions,
         } = outcome;
         let client = self.execution.environment.client;
+        let basis = found
+            .basis
+            .clone()
+            .filter(|_| times_overtaken < MOST_TIMES_OVERTAKEN);
+        let turn = basis.map(|basis| InTurn { job, basis });
         let mut unsaved = None;
-        if !changes.is_empty() {
+        if changes.is_empty() && times_overtaken > 0 && turn.is_some() {
+            let pass = Write {
+                turn,
+                ..Write::of(self.key.clone(), Edit::Cart(changes))
+            };
+            _ = client
+                .call(
+                    &self.execution.environment.store.handle,
+                    Request::Write(pass),
+                )
+                .await;
+        } else if !changes.is_empty() {
             // The commands before the first that takes something away are still to be saved.
             if self.is_several() && client.presence.has_hung_up() {
                 return Err(Halt::TakeApart);
@@ -263,11 +313,21 @@ impl Attempt<'_> {
             may_write.map_err(|failure| self.halt(failure))?;
             let write = Write {
                 context: Some(found.undated_context()),
+                turn,
                 // Of concurrent values the latest is shown, and no one clock is to say which that is.
                 timestamp: found.moment.clocks.map(|it| it.latest).unwrap_or_default(),
                 ..Write::of(self.key.clone(), Edit::Cart(changes))
             };
-            let saved = store::saved(self.execution.save(self.key, Request::Write(write)).await);
+            let saved = match self.execution.save(self.key, Request::Write(write)).await {
+                Ok(node::Reply::Found(found)) => {
+                    return Ok(Continue(Some(Snapshot { found, permit })));
+                }
+                Ok(
+                    node::Reply::TooLarge { .. }
+                    | node::Reply::Refused(Refusal::OnlyDegraded | Refusal::Unavailable),
+                ) => return Ok(Continue(None)),
+                reply => store::saved(reply),
+            };
             match saved.map_err(|failure| self.halt(failure)) {
                 Ok(_) => client.limits.count_replaced_versions(replaced_versions),
                 Err(Halt::Failed(failure)) => unsaved = Some(failure),
@@ -276,12 +336,12 @@ impl Attempt<'_> {
         }
         // A short reply must not keep a large row's memory while it waits for earlier replies.
         let is_long = (answers[0].reply.as_ref()).is_ok_and(|it| it.len() > SMALL_ROW_BYTES);
-        Ok(Ran {
+        Ok(Break(Ran {
             permit: permit.filter(|_| is_long),
             is_renewed_late: answers.iter().any(|it| it.renews)
                 && check_renewal(&found, began.elapsed()).is_err(),
             answers,
             unsaved,
-        })
+        }))
     }
 }

@@ -148,6 +148,12 @@ impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
         self.send(Convoy::of_one(route, rider, now));
     }
 
+    /// The same, for a caller that takes the convoy on its way itself.
+    pub fn take_alone(&mut self, now: Time, route: Route, rider: Rider) -> Convoy<Route, Rider> {
+        self.send_alone(now, route, rider);
+        self.leaving.pop_back().expect("it has just been sent")
+    }
+
     /// Sends riders of an earlier convoy round again, at once. They have been waiting `since` then.
     pub fn send_again(
         &mut self,

@@ -50,6 +50,7 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
         source: crate::Source::FitCopy,
         voters: Default::default(),
         passed_over_an_owner: false,
+        basis: None,
         moment: Moment::default(),
         read_at: local.agreement.bound(local.own_clock()),
         records: Default::default(),

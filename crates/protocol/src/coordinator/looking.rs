@@ -147,6 +147,14 @@ impl Looks {
 
 impl Waiting {
     pub fn go_on(self, local: &Local, writes: &mut WriteConvoys) {
+        if self.writer.turn.is_some() {
+            return writes.send_again(
+                local.now,
+                &self.destination,
+                self.since,
+                [self.writer].into(),
+            );
+        }
         let weight = self.writer.weight();
         writes.join_since(local.now, self.since, self.destination, self.writer, weight);
     }

@@ -1,6 +1,7 @@
 //! What the node that a client reached makes of its request: the reads and writes that it takes, and the answer.
 //! [`serve`](crate::serve) takes those to other nodes.
 
+mod basis;
 mod convoy;
 mod expiring;
 mod inspect;
@@ -16,6 +17,7 @@ mod writers;
 
 use cartwheel_ring::{Key, NodeId};
 
+pub use self::basis::{Basis, InTurn};
 use self::expiring::Expiries;
 use self::list::Listing;
 use self::looking::Looks;
@@ -78,6 +80,8 @@ struct Desk {
     expiries: Expiries,
     recounts: Recounts,
     looks: Looks,
+    /// The edits that have been overtaken during the present event.
+    overtaken: Vec<Readers>,
     wake: Wake,
 }
 
@@ -122,6 +126,9 @@ impl Coordinator {
             }
             Request::Read(read) => {
                 Readers::join(local, &mut desk.read_convoys, Asker::Client(ticket), read)
+            }
+            Request::Write(write) if let Some(job) = write.ended_turn() => {
+                return write::pass(local, ticket, &write.key, Id(job));
             }
             Request::Write(write) => {
                 let waiting = Writer::start(local, &mut desk.write_convoys, ticket, write, came);
@@ -169,6 +176,9 @@ impl Coordinator {
 
     /// Whatever happens may send some on their way.
     fn start_convoys(&mut self, local: &mut Local) {
+        while let Some(readers) = self.desk.overtaken.pop() {
+            self.begin(local, |_, _| UnderWay::Read(readers.into()));
+        }
         let desk = &mut self.desk;
         desk.recounts.begin_reads(local, &mut desk.read_convoys);
         desk.looks.begin_reads(local, &mut desk.read_convoys);

@@ -6,6 +6,7 @@ use cartwheel_causal::{PageCursor, Row};
 use cartwheel_ring::Key;
 use smallvec::SmallVec;
 
+use super::basis::{Basis, Finished};
 use super::convoy::{Convoy, Convoys};
 use super::expiring::Expiries;
 use super::read::Reading;
@@ -26,6 +27,7 @@ pub(super) struct Question {
     pub strict: bool,
     trusts_clocks: bool,
     or_any_copy: bool,
+    is_for_edit: bool,
     page: PageCursor,
     evidence: Evidence,
     /// Empty but in a second attempt: see [`Readers::ask_instead`].
@@ -40,6 +42,7 @@ impl Question {
             strict: self.strict,
             trusts_clocks: self.trusts_clocks,
             or_any_copy: self.or_any_copy,
+            is_for_edit: self.is_for_edit,
             after,
             page: self.page.clone(),
             max_bytes,
@@ -136,6 +139,7 @@ impl Readers {
             strict,
             trusts_clocks,
             or_any_copy,
+            is_for_edit,
             after,
             page,
             max_bytes,
@@ -147,6 +151,7 @@ impl Readers {
             strict,
             trusts_clocks,
             or_any_copy,
+            is_for_edit,
             page,
             evidence,
             known_dead: Row::default(),
@@ -182,6 +187,28 @@ impl Readers {
             owners: mark_of_owners(local, &read.key),
             convoy,
             reading: Reading::new(local, id, read, known_dead),
+            ousted: local.view.ousted(),
+        }
+    }
+
+    /// Answers an edit that has been overtaken with its read again, and the copy that its home has now.
+    pub fn again(
+        local: &Local,
+        convoys: &mut ReadConvoys,
+        ticket: Ticket,
+        Basis(basis): &Basis,
+        page: crate::store::Page,
+    ) -> Self {
+        let reading = basis.reading.resumed(basis.was_degraded, page);
+        let reader = Reader {
+            asker: Asker::Client(ticket),
+            after: Row::default(),
+            max_bytes: reading.read.max_bytes,
+        };
+        Self {
+            owners: mark_of_owners(local, &reading.read.key),
+            convoy: convoys.take_alone(local.now, basis.question.clone(), reader),
+            reading,
             ousted: local.view.ousted(),
         }
     }
@@ -232,6 +259,16 @@ impl Readers {
             }
             // No sound replica sends such a page. The same question would get the same answer, for ever.
             outcome = Err(Refusal::Unavailable);
+        }
+        if let Ok(found) = &mut outcome
+            && self.convoy.route.is_for_edit
+            && found.source == crate::Source::FitCopy
+        {
+            found.basis = Some(Basis(std::sync::Arc::new(Finished {
+                question: self.convoy.route.clone(),
+                reading: self.reading.clone(),
+                was_degraded: found.degraded,
+            })));
         }
         if let Ok(found) = &mut outcome
             && (expiry::is_involved(&found.decoded) || self.convoy.route.evidence != Evidence::None)

@@ -6,10 +6,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cartwheel_ring::NodeId;
+use cartwheel_ring::{Key, NodeId};
 use smallvec::SmallVec;
 
 use super::convoy::Convoy;
+use super::readers::Readers;
 use super::recount::Recount;
 use super::size_check::{self, Doubted, SizeCheck};
 use super::writers::{self, Destination, Writer};
@@ -18,7 +19,7 @@ use crate::local::Local;
 use crate::message::Id;
 use crate::serve::{self, Done, Errand, Grant, Holder, Number, Offer, Save, Tag, Voter};
 use crate::timing::write::REFUSE_AFTER;
-use crate::{Laggards, Refusal, Reply, expiry};
+use crate::{Laggards, Refusal, Reply, Saved, Ticket, expiry};
 
 pub(super) struct Writing {
     convoy: Convoy<Destination, Writer>,
@@ -75,6 +76,24 @@ impl Writing {
                 self.answer(local, desk, *done);
                 return Progress::Done;
             }
+            serve::Reply::Again(page)
+                if let Some(Writer {
+                    ticket,
+                    turn: Some((_, basis)),
+                    ..
+                }) = self.convoy.riders.first()
+                    && self.errand.start_over(&mut local.peers, home, tag) =>
+            {
+                desk.write_convoys.arrived(local.now, &self.convoy);
+                desk.overtaken.push(Readers::again(
+                    local,
+                    &mut desk.read_convoys,
+                    *ticket,
+                    basis,
+                    page,
+                ));
+                return Progress::Done;
+            }
             serve::Reply::Stranded { copies, is_cut_off } => {
                 self.confirmed = self.confirmed.max(copies);
                 self.errand.stranded(home, tag, is_cut_off);
@@ -99,9 +118,11 @@ impl Writing {
         if riders.is_empty() {
             return self.end(local, desk);
         }
+        let claim = riders[0].turn.as_ref().map(|(claim, _)| claim.clone());
         let waiting = || riders.iter().filter(|writer| writer.needs_dots());
         if waiting().next().is_some() {
             let ask = || Number {
+                claim,
                 key: route.key.clone(),
                 writes: waiting().map(Writer::wanted).collect(),
                 with_dead: waiting().any(Writer::has_context),
@@ -115,6 +136,7 @@ impl Writing {
                 let (bytes, reported) = (delta.bytes(), writers::fields_to_report(riders));
                 (
                     Save {
+                        claim,
                         delta,
                         w: route.w,
                         reported,
@@ -296,7 +318,9 @@ impl Writing {
         let laggards = Laggards::new(owners.iter().copied().filter(|it| !has_reported(*it)));
 
         let (mut again, mut adds) = (SmallVec::new(), Vec::new());
-        for mut writer in convoy.riders.drain(..) {
+        // Each add is told the sum at its own turn.
+        let mut told = known.clone();
+        for (place, mut writer) in convoy.riders.drain(..).enumerate().rev() {
             writer.doubt_dead(&findings.not_dead);
             if writer.meet_twins(&twins, degraded) {
                 local.counters.twins_stored_again += 1;
@@ -304,7 +328,10 @@ impl Writing {
                 continue;
             }
             let (ticket, wants_report) = (writer.ticket, writer.report);
-            let saved = writer.saved(known.as_ref(), degraded, has_usual_w, laggards.clone());
+            let saved = writer.saved(told.as_ref(), degraded, has_usual_w, laggards.clone());
+            if wants_report && place > 0 {
+                told = told.map(|it| it.without(&saved.delta).into());
+            }
             local.counters.writes += 1;
             local.counters.degraded_writes += u64::from(saved.degraded);
             if is_in_doubt && wants_report {
@@ -328,4 +355,16 @@ impl Writing {
         }
         (desk.write_convoys).send_again(local.now, &convoy.route, convoy.since, again);
     }
+}
+
+/// Lets go of the key that an edit holds, which has come to no change.
+pub(super) fn pass(local: &mut Local, ticket: Ticket, key: &Key, job: Id) {
+    let owners = local
+        .view
+        .ring()
+        .owners_in(local.dc, local.partition_of(key));
+    for owner in owners {
+        local.peers.send(owner, serve::Item::Pass(key.clone(), job));
+    }
+    local.reply(ticket, Reply::Saved(Saved::default()));
 }

@@ -8,6 +8,7 @@ use cartwheel_causal::{Allocation, Change, Context, Dot, Field, Need, Plan, Row,
 use cartwheel_ring::{Domain, Key, Space};
 use smallvec::SmallVec;
 
+use super::basis::{Basis, InTurn};
 use super::convoy::Convoys;
 use super::expiring::own_ticket;
 use super::looking::Waiting;
@@ -15,7 +16,8 @@ use super::size_check::SizeCheck;
 use crate::expiry::{Escort, Look};
 use crate::idempotency::{self, IdempotencyId, IdempotencyRecord, KeyedRequest, Twins};
 use crate::local::Local;
-use crate::serve::{Delta, Wanted};
+use crate::message::Id;
+use crate::serve::{Claim, Delta, Wanted};
 use crate::store::{Digest, Parcel};
 use crate::{DEADLINE, Edit, Laggards, Saved, Ticket, Time, Write, expiry};
 
@@ -35,6 +37,8 @@ pub(super) struct Destination {
 pub(super) struct Writer {
     pub ticket: Ticket,
     pub report: bool,
+    /// An edit that takes its turn. It travels alone.
+    pub turn: Option<(Claim, Basis)>,
     pub needs_numbers: bool,
     /// If it may be retried, and has yet to hear whether it has twins.
     pub request: Option<KeyedRequest>,
@@ -82,6 +86,7 @@ impl Writer {
             needs_numbers,
             timestamp,
             has_old_context,
+            turn,
             ..
         } = write;
         let (mut plan, value) = match edit {
@@ -113,6 +118,16 @@ impl Writer {
             None => w,
         };
         let mut writer = Self::new(ticket, plan, context, timestamp);
+        writer.turn = turn.map(|InTurn { job, basis }| {
+            let copies = basis.0.reading.digests(&local.store);
+            (
+                Claim {
+                    job: Id(job),
+                    copies,
+                },
+                basis,
+            )
+        });
         // A write with no new dots is the same delta at every attempt, so it needs no record.
         writer.request = request.filter(|_| writer.needs_dots());
         writer.value_hash =
@@ -145,6 +160,7 @@ impl Writer {
         let mut writer = Self {
             ticket,
             report: false,
+            turn: None,
             needs_numbers: false,
             request: None,
             size_check,

@@ -69,7 +69,7 @@ pub(crate) struct Witness {
 }
 
 /// The evidence that one read has collected, from each node once.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Witnesses {
     /// How many machines must say a thing for it to be believed.
     needed: usize,

@@ -36,6 +36,8 @@ pub(crate) struct Errand {
     began: Time,
     has_left: bool,
     rounds: u16,
+    /// How often the delta has been sent.
+    saves: u16,
     /// Whose credit it waits for, and when that was last looked at.
     blocked_at: Option<(NodeId, Time)>,
 }
@@ -68,6 +70,7 @@ impl Errand {
             began: since,
             has_left: false,
             rounds: 0,
+            saves: 0,
             blocked_at: None,
         }
     }
@@ -118,9 +121,11 @@ impl Errand {
         });
         if let Some(home) = issuer.or_else(|| self.next_home(turn, bytes, Duty::Untimed)) {
             let waited = turn.now - self.began;
+            let claim = save.claim.clone().filter(|_| self.saves == 0);
             let request = || {
                 Request::Save(Box::new(Save {
                     waited,
+                    claim,
                     ..save.clone()
                 }))
             };
@@ -129,6 +134,22 @@ impl Errand {
                 wake.by(turn.now);
             }
         }
+    }
+
+    /// A home has an edit worked out again. Ends the errand and says so, unless the delta may be saved elsewhere.
+    pub fn start_over(&mut self, peers: &mut Peers, home: NodeId, tag: Tag) -> bool {
+        let is_last = self
+            .visits
+            .last()
+            .is_some_and(|it| (it.home, it.tag) == (home, tag));
+        let may = is_last && self.saves <= 1;
+        if may {
+            if let Some((issuer, offer)) = self.taken.take() {
+                peers.send(issuer, Item::Decline(offer, Outcome::SavedWithOtherDots));
+            }
+            self.end(peers, Some((home, tag)), false);
+        }
+        may
     }
 
     pub fn turned_down(&mut self, home: NodeId, tag: Tag) {
@@ -219,6 +240,7 @@ impl Errand {
         }
         self.rounds = self.rounds.wrapping_add(1);
         self.has_left = true;
+        self.saves = self.saves.saturating_add(is_save.into());
         self.visits.retain(|it| it.life == turn.peers.life(it.home));
         let (life, sent) = (turn.peers.life(home), turn.now);
         self.visits.push(Visit {

@@ -50,6 +50,8 @@ pub(crate) enum Item {
     Reply(Tag, Reply),
     /// From an entry to a home: "I need nothing more of you for this write."
     Decline(Tag, Outcome),
+    /// "The job that holds this key writes nothing."
+    Pass(Key, Id),
     /// "We may be cut off. Find out who is silent, before a write has to."
     Alarm(Concern),
     RecordsVerdict(RecordsVerdict),
@@ -104,6 +106,8 @@ pub(crate) enum ToReplica {
 pub(crate) enum Reply {
     Offer(Offer),
     Done(Box<Done>),
+    /// To an edit: "This is my copy now. Work it out again; the key is yours meanwhile."
+    Again(Page),
     /// The home has fewer than W nodes that are prompt, and so many have the write. It goes on trying.
     Stranded {
         copies: usize,
@@ -140,9 +144,19 @@ pub(crate) enum Outcome {
     Withdrawn,
 }
 
+/// An edit's claim to a turn at its key.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    /// The same each time that it is worked out.
+    pub job: Id,
+    /// The hashes of the copies that it was worked out from.
+    pub copies: SmallVec<[Digest; 2]>,
+}
+
 /// Asks for the dots of some writes to one key.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Number {
+    pub claim: Option<Claim>,
     pub key: Key,
     pub writes: Vec<Wanted>,
     pub with_dead: bool,
@@ -214,6 +228,8 @@ impl Delta {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Save {
+    /// Only the first home that is sent the delta gets it, since no later one could keep it from being saved.
+    pub claim: Option<Claim>,
     pub delta: Delta,
     pub w: usize,
     /// The fields whose quantities a client is to be told.

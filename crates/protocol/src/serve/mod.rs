@@ -8,7 +8,7 @@
 //! each peer, in [`peers`], and it changes only where work goes.
 //!
 //! - At the entry: [`errand`] chooses a write's home, and [`poll`] the nodes that a read asks.
-//! - [`home`] numbers and saves.
+//! - [`home`] gives turns, numbers and saves.
 //! - [`replica`] stores and shows rows, and [`holdings`] knows and announces what it holds.
 
 mod errand;
@@ -27,7 +27,7 @@ use cartwheel_ring::{Key, NodeId};
 
 pub(crate) use self::errand::Errand;
 use self::holdings::Holdings;
-use self::home::{Batches, Numbering, Saving};
+use self::home::{Batches, Numbering, Saving, Step, Turns};
 pub(crate) use self::items::*;
 pub(crate) use self::peers::{Duty, Holder, Life, Peers, Standing, Waiter};
 pub(crate) use self::poll::{Outlook, Poll};
@@ -40,6 +40,7 @@ use crate::message::Id;
 /// The node as a home and as a replica.
 #[derive(Default)]
 pub(crate) struct Serve {
+    turns: Turns,
     numbering: Numbering,
     batches: Batches,
     saving: Saving,
@@ -53,6 +54,7 @@ pub(crate) struct Load {
     pub awaiting_witness: usize,
     pub outstanding_keys: usize,
     pub open_offers: usize,
+    pub awaiting_turn: usize,
     pub being_saved: usize,
     pub held_partitions: usize,
 }
@@ -62,15 +64,19 @@ impl Serve {
     pub fn receive(&mut self, turn: &mut Turn, from: NodeId, item: Item) -> Option<(Tag, Reply)> {
         self.follow_disk(turn);
         match item {
-            Item::Request(tag, Request::Number(ask)) => self.numbering.ask(turn, from, tag, ask),
-            Item::Request(tag, Request::Save(save)) => {
-                (self.batches).add(turn, &mut self.saving, (from, tag), save)
+            Item::Request(tag, Request::Number(ask)) => {
+                self.admit(turn, (from, tag), Step::Number(ask))
             }
             Item::Request(tag, Request::Roll) => {
                 let mut all = turn.settings.layout.all_partitions();
                 let has_moved_in = all.any(|it| turn.partitions.of(it).has_moved_in());
                 turn.peers.reply(from, tag, Reply::Present { has_moved_in })
             }
+            Item::Request(tag, Request::Save(save)) => {
+                self.admit(turn, (from, tag), Step::Save(save))
+            }
+            Item::Pass(key, job) => self.turns.pass(from, key, job),
+
             Item::Request(tag, Request::Replica(request)) => {
                 (self.replica).receive(turn, &mut self.holdings, from, tag, request)
             }
@@ -99,6 +105,19 @@ impl Serve {
         None
     }
 
+    fn admit(&mut self, turn: &mut Turn, asker: (NodeId, Tag), step: Step) {
+        if let Some(step) = self.turns.admit(turn, asker, step) {
+            self.take_step(turn, asker, step);
+        }
+    }
+
+    fn take_step(&mut self, turn: &mut Turn, asker @ (entry, tag): (NodeId, Tag), step: Step) {
+        match step {
+            Step::Number(ask) => self.numbering.ask(turn, entry, tag, ask),
+            Step::Save(save) => self.batches.add(turn, &mut self.saving, asker, save),
+        }
+    }
+
     /// Acts on whatever has changed during an event. `is_reviewing` says that some peer's standing has.
     pub fn advance(&mut self, turn: &mut Turn, is_reviewing: bool) {
         self.follow_disk(turn);
@@ -114,6 +133,12 @@ impl Serve {
     /// Does once what all the events of a turn can share.
     pub fn end_turn(&mut self, turn: &mut Turn) {
         self.follow_disk(turn);
+        // A delta is merged as the node takes its own `Store`, and this is called again after that.
+        if self.batches.is_empty() && turn.peers.is_quiet() {
+            for (asker, step) in self.turns.take_next(turn) {
+                self.take_step(turn, asker, step);
+            }
+        }
         self.batches.end_turn(turn, &mut self.saving);
         self.numbering.end_turn(turn);
         self.holdings.announce(turn);
@@ -153,7 +178,7 @@ impl Serve {
 
     /// Stops saving. The entries must be able to tell, by the end of their sessions.
     pub fn forget_writes(&mut self) {
-        (self.batches, self.saving) = Default::default();
+        (self.turns, self.batches, self.saving) = Default::default();
     }
 
     /// The keys whose copies here have been found full of gaps.
@@ -166,7 +191,10 @@ impl Serve {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.saving.len() > 0 || self.numbering.waiting() > 0 || self.replica.is_busy()
+        self.saving.len() > 0
+            || self.turns.waiting() > 0
+            || self.numbering.waiting() > 0
+            || self.replica.is_busy()
     }
 
     pub fn load(&self) -> Load {
@@ -174,6 +202,7 @@ impl Serve {
             parked: self.replica.parked(),
             awaiting_witness: self.numbering.waiting() + self.replica.awaiting_time(),
             outstanding_keys: self.numbering.outstanding_keys(),
+            awaiting_turn: self.turns.waiting(),
             open_offers: self.numbering.open_offers(),
             being_saved: self.saving.len(),
             held_partitions: self.holdings.partitions(),

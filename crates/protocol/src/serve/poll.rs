@@ -18,6 +18,7 @@ use super::{Duty, Peers, Request, Standing, Tag, ToReplica, Turn, Vote, Voter, W
 use crate::message::Id;
 use crate::readiness::Readiness;
 
+#[derive(Clone)]
 pub(crate) struct Poll {
     waiter: Waiter,
     partitions: SmallVec<[Partition; 1]>,
@@ -31,6 +32,7 @@ pub(crate) struct Poll {
 }
 
 /// A node that the poll has turned to.
+#[derive(Clone)]
 struct Voice {
     node: NodeId,
     /// Its life when it was last asked, until it replies.

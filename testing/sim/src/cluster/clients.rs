@@ -23,8 +23,8 @@ use crate::ledger::Asked;
 use crate::seconds;
 
 const SIGNING_SECRET: [u8; 32] = [7; 32];
-/// The ticket of a listing. The history has no such operation, so a story judges the answer itself.
-const LISTING: u64 = 1 << 62;
+/// The tickets from here on are those of requests that the history has no operation for.
+const UNRECORDED: u64 = 1 << 62;
 
 #[derive(Default)]
 pub(super) struct Clients {
@@ -34,7 +34,8 @@ pub(super) struct Clients {
     ended: Vec<OperationId>,
     max_read_bytes: Option<usize>,
     take_any_copy: bool,
-    listing_reply: Option<Reply>,
+    unrecorded_replies: std::collections::BTreeMap<u64, Reply>,
+    unrecorded: u64,
     pub asks_for_clocks: bool,
     /// The operations that one of the exceptions in `exceptions.rs` excuses.
     pub excused: Vec<OperationId>,
@@ -120,13 +121,23 @@ impl Cluster {
 
     /// Makes a request that the history has no operation for, and waits for the answer. Nothing checks it but the story.
     pub fn ask_unrecorded(&mut self, host: Host, request: Request) -> Option<Reply> {
-        self.drive(host, |node, now| {
-            node.request(now, Ticket(LISTING), request)
+        let ticket = self.begin_unrecorded(host, request);
+        self.run_until(seconds(60), |it| {
+            it.clients.unrecorded_replies.contains_key(&ticket)
         });
-        self.run_until(seconds(60), |cluster| {
-            cluster.clients.listing_reply.is_some()
-        });
-        self.clients.listing_reply.take()
+        self.clients.unrecorded_replies.remove(&ticket)
+    }
+
+    /// The same without waiting. Gives the number that [`Self::take_unrecorded`] will have with the answer.
+    pub fn begin_unrecorded(&mut self, host: Host, request: Request) -> u64 {
+        self.clients.unrecorded += 1;
+        let ticket = UNRECORDED + self.clients.unrecorded;
+        self.drive(host, |node, now| node.request(now, Ticket(ticket), request));
+        ticket
+    }
+
+    pub fn take_unrecorded(&mut self) -> Option<(u64, Reply)> {
+        self.clients.unrecorded_replies.pop_first()
     }
 
     pub fn operation(&self, id: OperationId) -> &Operation {
@@ -263,6 +274,7 @@ impl Cluster {
                     .and_then(|id| call(id).next_page.clone())
                     .unwrap_or(PageCursor::FIRST);
                 Request::Read(Read {
+                    is_for_edit: false,
                     r: Some(read.r.into()),
                     strict: read.strict,
                     trusts_clocks: false,
@@ -315,10 +327,10 @@ impl Cluster {
             self.name(host),
             format!("{reply:?}")
         );
-        if id == LISTING {
+        if id >= UNRECORDED {
             return assert!(
-                self.clients.listing_reply.replace(reply).is_none(),
-                "a listing was answered twice"
+                self.clients.unrecorded_replies.insert(id, reply).is_none(),
+                "a request was answered twice"
             );
         }
         if std::mem::take(&mut self.clients.calls[id as usize].is_replayed) {

@@ -37,6 +37,7 @@ const PREVIOUS_OWNERS_ASKED: usize = 4;
 const CLOCKS_SOUGHT: usize = 16;
 
 /// A node that has answered.
+#[derive(Clone)]
 struct Answered {
     node: NodeId,
     /// Which of the read's copies it holds.
@@ -46,6 +47,7 @@ struct Answered {
 }
 
 /// One read, from its first question to its answer.
+#[derive(Clone)]
 pub(super) struct Reading {
     pub read: Read,
     /// The dead versions of an object that an earlier attempt learnt of.
@@ -77,6 +79,8 @@ pub(super) struct Reading {
     /// What a sweep could destroy when it began.
     clearance: Option<Box<Clearance>>,
     sharing: Sharing,
+    /// It has ended once, degraded or not, and is only to take in a later copy.
+    resumed: Option<bool>,
 }
 
 impl Reading {
@@ -107,6 +111,7 @@ impl Reading {
             agreed_before: local.agreement.time,
             clearance: None,
             sharing: Sharing::default(),
+            resumed: None,
         };
         // Any node has a clock, though it may have no copy.
         if reading.read.evidence != Evidence::None {
@@ -179,6 +184,32 @@ impl Reading {
             } else {
                 RECHECK
             };
+    }
+
+    /// This read, which has ended, with the copy that its edit's home has now. That has every write that has had its turn since.
+    pub fn resumed(&self, was_degraded: bool, page: Page) -> Self {
+        let mut reading = Self {
+            resumed: Some(was_degraded),
+            answered: SmallVec::new(),
+            ..self.clone()
+        };
+        for page in std::mem::take(&mut reading.copies)
+            .into_iter()
+            .chain([page])
+        {
+            if reading.make_room_for(&page) {
+                reading.add_copy(page);
+            }
+        }
+        reading
+    }
+
+    /// The hashes of the copies that it has found.
+    pub fn digests(&self, store: &crate::store::Store) -> SmallVec<[Digest; 2]> {
+        self.copies
+            .iter()
+            .map(|it| store.digest_of(&self.read.key, &it.row))
+            .collect()
     }
 
     /// To be called when the read ends.
@@ -292,6 +323,13 @@ impl Reading {
         repairs: &mut ReadRepairs,
         wake: &mut Wake,
     ) -> Option<Result<Found, Refusal>> {
+        if let Some(degraded) = self.resumed {
+            let voters = self.poll.voters().filter(|_| degraded).collect();
+            return Some(Ok(Found {
+                voters,
+                ..self.finish(local, repairs, degraded)
+            }));
+        }
         if self.sharing.has_begun() {
             return self.conclude(local, repairs, wake);
         }

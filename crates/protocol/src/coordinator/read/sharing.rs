@@ -32,6 +32,7 @@ use crate::timing::serve::ASK_AGAIN_AFTER;
 use crate::{Found, Refusal, Time};
 
 /// One request, to several nodes, of which some number must do as it asks.
+#[derive(Clone)]
 pub(super) struct Round {
     request: ToReplica,
     /// Of the request or its reply, whichever is larger.
@@ -42,6 +43,7 @@ pub(super) struct Round {
     needed: usize,
 }
 
+#[derive(Clone)]
 struct Awaited {
     node: NodeId,
     /// What it is sent in place of the round's request, and the size of that.
@@ -53,7 +55,7 @@ struct Awaited {
 }
 
 /// What a read has learnt from its second round.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Sharing {
     round: Option<Box<Round>>,
     /// The replicas that have been read again.

@@ -26,6 +26,8 @@ pub(in crate::serve) struct Batches {
     /// Those who wait for each batch.
     waiting: Map<Tag, Vec<Asker>>,
     batch_of: Map<Asker, Tag>,
+    /// The deltas of each batch that add to lines and are to be told the sums, in order.
+    adds: Map<Tag, Vec<(Asker, Row)>>,
 }
 
 impl Batches {
@@ -36,6 +38,11 @@ impl Batches {
             true => self.arrived.push((asker, save)),
             false => saving.begin(turn, asker.0, asker.1, save),
         }
+    }
+
+    /// Whether none has come in this turn.
+    pub fn is_empty(&self) -> bool {
+        self.arrived.is_empty()
     }
 
     pub fn end_turn(&mut self, turn: &mut Turn, saving: &mut Saving) {
@@ -49,9 +56,15 @@ impl Batches {
             );
             let first = (!others.is_empty()).then(|| row_of(turn, &save)).flatten();
             let (mut rows, mut askers) = (Vec::from_iter(first), Vec::new());
+            let mut adds = Vec::from_iter(
+                rows.iter()
+                    .filter(|_| !save.reported.is_empty())
+                    .map(|row| (asker, row.clone())),
+            );
             for (asker, other) in others {
                 match row_of(turn, &other).filter(|_| !rows.is_empty()) {
                     Some(row) => {
+                        adds.extend((!other.reported.is_empty()).then(|| (asker, row.clone())));
                         rows.push(row);
                         askers.push(asker);
                         join(&mut save, *other);
@@ -74,6 +87,7 @@ impl Batches {
             };
             self.batch_of.extend(askers.iter().map(|it| (*it, tag)));
             self.waiting.insert(tag, askers);
+            self.adds.insert(tag, adds);
             saving.begin(turn, turn.me, tag, save);
         }
     }
@@ -85,12 +99,32 @@ impl Batches {
         (from, batch): Asker,
         reply: &Reply,
     ) -> Option<Vec<Asker>> {
-        for &(entry, tag) in self.waiting.get(&batch).filter(|_| from == turn.me)? {
-            turn.peers.reply(entry, tag, reply.clone());
+        let askers = self.waiting.get(&batch).filter(|_| from == turn.me)?;
+        // Each add is told the sum at its own turn.
+        let (mut told, mut adds) = (reply.clone(), self.adds[&batch].iter().rev().peekable());
+        let mut replies = Map::default();
+        while let (Some((asker, row)), Reply::Done(done)) = (adds.next(), &mut told) {
+            replies.insert(*asker, Reply::Done(done.clone()));
+            let known = done
+                .findings
+                .known
+                .as_mut()
+                .filter(|_| adds.peek().is_some());
+            known
+                .into_iter()
+                .for_each(|known| *known = known.without(row));
+        }
+        for asker @ &(entry, tag) in askers {
+            turn.peers.reply(
+                entry,
+                tag,
+                replies.remove(asker).unwrap_or_else(|| reply.clone()),
+            );
         }
         if let Reply::Stranded { .. } = reply {
             return Some(Vec::new());
         }
+        self.adds.remove(&batch);
         let mut askers = self.waiting.remove(&batch)?;
         askers.retain(|it| self.batch_of.remove(it).is_some() && matches!(reply, Reply::Done(_)));
         Some(askers)
@@ -105,6 +139,7 @@ impl Batches {
             askers.retain(|it| *it != asker);
             if askers.is_empty() {
                 self.waiting.remove(&batch);
+                self.adds.remove(&batch);
                 saving.call_off(turn, turn.me, batch);
             }
         }
@@ -129,6 +164,7 @@ fn join(
     Save {
         delta,
         w: _,
+        claim: _,
         reported,
         waited,
     }: Save,

@@ -154,11 +154,20 @@ impl Copies {
         word.owners == Some(self.owners.digest()) && self.owners.contains(&from)
     }
 
-    /// Those that have it on disk.
-    pub fn voters(&self) -> impl Iterator<Item = Voter> {
-        self.voting().map(|(it, word)| Voter {
-            node: it.node,
-            run: word.run,
+    /// Those that have reported on it: the home, which does so at once, and the others that have it on disk.
+    pub fn voters(&self, home: NodeId) -> impl Iterator<Item = Voter> {
+        let reporters = self
+            .targets
+            .iter()
+            .filter(move |it| it.has_stored() || it.node == home);
+        reporters.filter_map(|&Target { node, ref word, .. }| {
+            let (word, _) = word
+                .as_ref()
+                .filter(|(word, _)| self.is_from_voter(node, word))?;
+            Some(Voter {
+                node,
+                run: word.run,
+            })
         })
     }
 

@@ -8,8 +8,10 @@ mod numbering;
 mod offers;
 mod records;
 mod saving;
+mod turns;
 mod witnesses;
 
 pub(super) use self::batches::Batches;
 pub(super) use self::numbering::Numbering;
 pub(super) use self::saving::Saving;
+pub(super) use self::turns::{Step, Turns};

@@ -67,6 +67,7 @@ impl Saving {
             w,
             reported,
             waited,
+            ..
         } = *save;
         if let Some(write) = self.writes.get_mut(&tag.id) {
             (write.entry, write.stranded) = (Some((entry, tag)), None);
@@ -352,12 +353,16 @@ impl Write {
     fn answer(&mut self, turn: &mut Turn, shared: &mut Shared, saved: Saved) {
         let (entry, tag) = self.entry.take().expect("it is answered once");
         let owners = &self.copies.targets[..self.copies.owners.len()];
+        let voters = smallvec::SmallVec::<[_; 3]>::from_iter(self.copies.voters(turn.me));
+        let has_reported = |node| voters.iter().any(|it| it.node == node);
         let done = Done {
             is_short: saved == Saved::Short,
-            voters: self.copies.voters().collect(),
-            has_passed_an_owner: owners
-                .iter()
-                .any(|it| !it.has_stored() && it.standing(turn.peers) != Standing::Silent),
+
+            has_passed_an_owner: owners.iter().any(|it| {
+                !(it.has_stored() || has_reported(it.node))
+                    && it.standing(turn.peers) != Standing::Silent
+            }),
+            voters,
             findings: self.findings.clone(),
             twins: self.records.twins().to_vec(),
         };

@@ -331,7 +331,8 @@ impl Peers {
         }
         let request = request();
         let duty = match (&request, track) {
-            (Request::Number(_), Track::Quick) => Duty::Numbering,
+            // An edit may wait for its turn.
+            (Request::Number(ask), Track::Quick) if ask.claim.is_none() => Duty::Numbering,
             (Request::Replica(ToReplica::Store(_) | ToReplica::Sync), Track::Quick) => {
                 Duty::Storing
             }
@@ -387,7 +388,7 @@ impl Peers {
             Reply::Stranded { .. } | Reply::Copy(CopyNews::Merged(_) | CopyNews::Announced) => &[],
             Reply::Copy(_) | Reply::Synced => &[Duty::Storing, Duty::Untimed],
             Reply::Offer(_) => &[Duty::Numbering, Duty::Untimed],
-            Reply::Done(_) => &[Duty::Untimed],
+            Reply::Done(_) | Reply::Again(_) => &[Duty::Untimed],
             Reply::Present { has_moved_in } => {
                 self.hear_present(from, tag, *has_moved_in);
                 &[Duty::Untimed]

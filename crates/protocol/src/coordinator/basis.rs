@@ -1,0 +1,34 @@
+//! The read that an edit was worked out from, kept in case the edit's home has something newer.
+
+use std::fmt;
+use std::sync::Arc;
+
+use super::read::Reading;
+use super::readers::Question;
+
+/// Comes with the answer to a read that is [for an edit](crate::Read::is_for_edit).
+#[derive(Clone)]
+pub struct Basis(pub(super) Arc<Finished>);
+
+pub(super) struct Finished {
+    pub question: Question,
+    pub reading: Reading,
+    pub was_degraded: bool,
+}
+
+/// Has a write take its turn among those to its key that reach this data center.
+///
+/// If another has come since the read, nothing is written, and the reply is that of a read which includes it. The key is then
+/// held for a moment: send the write that follows from that reply, with the same `job`. One with no changes only ends the turn.
+#[derive(Debug, Clone)]
+pub struct InTurn {
+    /// Random.
+    pub job: u64,
+    pub basis: Basis,
+}
+
+impl fmt::Debug for Basis {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Basis").finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,379 @@
+//! The commands for one key that reach one data center behave as on one Redis, through any node.
+//!
+//! These run the real commands, as the Redis door does, and search for an order in which one Redis gives the same replies.
+
+use std::collections::{BTreeMap, HashSet};
+use std::ops::ControlFlow::Break;
+
+use cartwheel_causal::Field;
+use cartwheel_commands::{Basis, Command, Footing, Job, Kind, Run, Step, View};
+use cartwheel_protocol::{Edit, Found, InTurn, Read, Reply, Request, Time, Timestamp, Write};
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, Shape, cart, millis, seconds};
+
+use self::Order::{Add, Delete, Get, Length, Remove, Set, SetIfAbsent};
+
+/// Each names the field with that number.
+#[derive(Debug, Clone, Copy)]
+enum Order {
+    Add(u8),
+    Set(u8, u32),
+    SetIfAbsent(u8, u32),
+    Remove(u8),
+    Delete,
+    Get(u8),
+    Length,
+}
+
+type Hash = BTreeMap<u8, u32>;
+
+impl Order {
+    fn step(self) -> Step {
+        let text = |value: u32| value.to_string().into();
+        match self {
+            Add(it) => Step::Add {
+                field: field(it),
+                quantity: 1,
+            },
+            Set(it, value) => Step::Set {
+                pairs: vec![(field(it), text(value))],
+                says_ok: false,
+            },
+            SetIfAbsent(it, value) => Step::SetIfAbsent {
+                field: field(it),
+                value: text(value),
+            },
+            Remove(it) => Step::Remove(vec![field(it)]),
+            Delete => Step::Delete,
+            Get(it) => Step::Show(View::One(field(it))),
+            Length => Step::Show(View::Length),
+        }
+    }
+
+    fn on_redis(self, hash: &mut Hash) -> String {
+        let number = match self {
+            Add(it) => *hash.entry(it).and_modify(|sum| *sum += 1).or_insert(1),
+            SetIfAbsent(it, _) if hash.contains_key(&it) => 0,
+            Set(it, value) | SetIfAbsent(it, value) => hash.insert(it, value).is_none().into(),
+            Remove(it) => hash.remove(&it).is_some().into(),
+            Delete => (!std::mem::take(hash).is_empty()).into(),
+            Length => hash.len() as u32,
+            Get(it) => {
+                let value = hash.get(&it).map(u32::to_string);
+                return value.map_or("$-1\r\n".into(), |it| format!("${}\r\n{it}\r\n", it.len()));
+            }
+        };
+        format!(":{number}\r\n")
+    }
+}
+
+fn field(number: u8) -> Field {
+    [b'a' + number][..].into()
+}
+
+/// One connection's commands, which run as one job.
+#[derive(Debug)]
+struct Call {
+    host: Host,
+    orders: Vec<Order>,
+    began: Time,
+    ended: Option<(Time, Vec<String>)>,
+    /// What it answers if its write is saved.
+    replies: Vec<String>,
+    has_read: bool,
+}
+
+struct Shop {
+    cluster: Cluster,
+    key: Key,
+    /// The nodes of one data center, with the key's owner first.
+    entries: Vec<Host>,
+    calls: Vec<Call>,
+    /// The call that each request is for.
+    asked: BTreeMap<u64, usize>,
+}
+
+impl Call {
+    fn job(&self) -> Job {
+        Job::of_part(self.orders.iter().map(|it| Command::of(it.step()))).unwrap()
+    }
+
+    fn work_out(&mut self, number: usize, key: &Key, found: &Found) -> Option<Write> {
+        let (row, moment, job) = (&*found.decoded, &found.moment, self.job());
+        let basis = Basis {
+            row,
+            moment,
+            footing: Footing::Quorum,
+            own_clock: Timestamp(0),
+            seed: 0,
+            max_reply_bytes: 1 << 20,
+        };
+        let mut run = Run::new(&job, basis);
+        let outcome = loop {
+            if let Break(outcome) = run.advance() {
+                break outcome.ok().unwrap();
+            }
+        };
+        let text =
+            |it: cartwheel_commands::Answer| String::from_utf8(it.reply.ok().unwrap()).unwrap();
+        self.replies = outcome.answers.into_iter().map(text).collect();
+        let holds_the_key = std::mem::replace(&mut self.has_read, true);
+        (holds_the_key || !outcome.changes.is_empty()).then(|| Write {
+            context: Some(found.undated_context()),
+            turn: found.basis.clone().map(|basis| InTurn {
+                job: number as u64,
+                basis,
+            }),
+            ..Write::of(key.clone(), Edit::Cart(outcome.changes))
+        })
+    }
+}
+
+impl Shop {
+    fn new() -> Self {
+        let cluster = Cluster::settled(
+            Shape {
+                watches_disks: false,
+                ..Shape::default()
+            },
+            1,
+        );
+        let mut shop = Self {
+            cluster,
+            key: cart("k"),
+            entries: Vec::new(),
+            calls: Vec::new(),
+            asked: BTreeMap::new(),
+        };
+        shop.turn_to("k");
+        shop
+    }
+
+    fn turn_to(&mut self, key: &str) {
+        (self.key, self.calls) = (cart(key), Vec::new());
+        self.entries = self
+            .cluster
+            .hosts()
+            .filter(|it| self.cluster.dc(*it) == 0)
+            .collect();
+        let owners = self.cluster.owners_at(self.entries[0], &self.key);
+        self.entries.sort_by_key(|it| !owners.contains(it));
+    }
+
+    fn send(&mut self, entry: usize, orders: &[Order]) {
+        let (host, key) = (self.entries[entry], self.key.clone());
+        let call = Call {
+            host,
+            orders: orders.into(),
+            began: self.cluster.now(),
+            ended: None,
+            replies: Vec::new(),
+            has_read: false,
+        };
+        let request = match call.job().as_adds().filter(|_| orders.len() == 1) {
+            Some(adds) => Request::Write(Write {
+                report: true,
+                ..Write::of(key, Edit::Cart(adds))
+            }),
+            None => Request::Read(Read {
+                is_for_edit: call.job().kind() != Kind::Read,
+                evidence: call.job().evidence(),
+                ..Read::of(key)
+            }),
+        };
+        self.asked.insert(
+            self.cluster.begin_unrecorded(host, request),
+            self.calls.len(),
+        );
+        self.calls.push(call);
+    }
+
+    fn run_for(&mut self, time: std::time::Duration) {
+        let until = self.cluster.now() + time;
+        while self.cluster.step(until) {
+            while let Some((ticket, reply)) = self.cluster.take_unrecorded() {
+                let number = self.asked.remove(&ticket).unwrap();
+                let call = &mut self.calls[number];
+                let write = match (reply, &call.orders[..]) {
+                    (Reply::Found(found), _) => call.work_out(number, &self.key, &found),
+                    (Reply::Saved(saved), &[Add(it)]) => {
+                        let sum = saved
+                            .known
+                            .unwrap()
+                            .line(&field(it))
+                            .and_then(|line| line.sum());
+                        call.replies = vec![format!(":{}\r\n", sum.unwrap_or_default())];
+                        None
+                    }
+                    (Reply::Saved(_), _) => None,
+                    (other, _) => panic!("{call:?} got {other:?}"),
+                };
+                match write {
+                    Some(write) => {
+                        _ = self.asked.insert(
+                            self.cluster
+                                .begin_unrecorded(call.host, Request::Write(write)),
+                            number,
+                        )
+                    }
+                    None => {
+                        call.ended = Some((self.cluster.now(), std::mem::take(&mut call.replies)))
+                    }
+                }
+            }
+        }
+    }
+
+    fn wait(&mut self) {
+        let began = self.cluster.now();
+        while !self.asked.is_empty() {
+            self.run_for(millis(10));
+            assert!(
+                self.cluster.now() - began < seconds(2),
+                "no answer: {:#?}",
+                self.calls
+            );
+        }
+    }
+
+    /// Also reads what is left.
+    fn assert_one_redis(&mut self) {
+        self.wait();
+        self.send(1, &[Get(0), Get(1), Length]);
+        self.wait();
+        let all = (1 << self.calls.len()) - 1;
+        assert!(
+            self.has_order(all, Hash::new(), &mut HashSet::new()),
+            "no order explains {:?}",
+            self.calls
+        );
+    }
+
+    fn has_order(&self, left: u64, hash: Hash, tried: &mut HashSet<(u64, Hash)>) -> bool {
+        let calls = || {
+            self.calls
+                .iter()
+                .enumerate()
+                .filter(|(number, _)| left >> number & 1 == 1)
+        };
+        let Some(first_end) = calls().map(|(_, it)| it.ended.as_ref().unwrap().0).min() else {
+            return true;
+        };
+        tried.insert((left, hash.clone()))
+            && calls()
+                .filter(|(_, it)| it.began <= first_end)
+                .any(|(number, call)| {
+                    let mut hash = hash.clone();
+                    let replies =
+                        Vec::from_iter(call.orders.iter().map(|it| it.on_redis(&mut hash)));
+                    replies == call.ended.as_ref().unwrap().1
+                        && self.has_order(left ^ 1 << number, hash, tried)
+                })
+    }
+
+    fn race(&mut self, seeds: std::ops::Range<u64>) {
+        for seed in seeds {
+            self.turn_to(&format!("k{seed}"));
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let longest_pause = rng.choice([0, 300, 3000, 30_000]).unwrap();
+            for _ in 0..12 {
+                let length = rng.choice([1, 1, 1, 2, 3]).unwrap();
+                let orders = Vec::from_iter((0..length).map(|_| {
+                    let (it, value) = (rng.u8(..2), 100 * rng.u32(1..100));
+                    rng.choice([
+                        Add(it),
+                        Add(it),
+                        Add(it),
+                        Set(it, value),
+                        SetIfAbsent(it, value),
+                        Remove(it),
+                        Delete,
+                        Get(it),
+                        Length,
+                    ])
+                    .unwrap()
+                }));
+                self.send(rng.usize(..3), &orders);
+                self.run_for(std::time::Duration::from_micros(rng.u64(..=longest_pause)));
+            }
+            self.assert_one_redis();
+        }
+        let counters = self.cluster.counters();
+        assert!(counters.get("edits_overtaken") > 100);
+        assert_eq!(counters.get("turns_lost"), 0);
+    }
+}
+
+#[test]
+fn commands_that_race_through_every_node_get_the_replies_of_one_redis() {
+    Shop::new().race(0..400);
+}
+
+#[test]
+fn so_they_do_in_a_data_center_that_is_cut_off() {
+    let mut shop = Shop::new();
+    shop.cluster.isolate(&shop.entries.clone());
+    for entry in 0..3 {
+        shop.send(entry, &[Set(0, 1)]);
+    }
+    shop.wait();
+    shop.race(400..600);
+}
+
+#[test]
+fn of_two_checkouts_at_once_only_one_gets_the_cart() {
+    let mut shop = Shop::new();
+    shop.send(0, &[Add(0)]);
+    shop.wait();
+    shop.send(1, &[Get(0), Delete]);
+    shop.send(2, &[Get(0), Delete]);
+    shop.assert_one_redis();
+}
+
+#[test]
+fn adds_that_are_saved_together_are_each_told_a_sum_of_their_own() {
+    let mut shop = Shop::new();
+    (0..60).for_each(|call| shop.send(call % 3, &[Add(0)]));
+    shop.assert_one_redis();
+    assert!(shop.cluster.counters().get("shared_writes") > 30);
+}
+
+#[test]
+fn an_entry_that_stalls_in_its_turn_delays_others_for_a_moment_and_breaks_no_order() {
+    let mut shop = Shop::new();
+    let slow = shop.entries[1];
+    shop.cluster
+        .hold(move |item| item.from == slow && item.saves_at_home());
+    shop.send(1, &[SetIfAbsent(0, 100)]);
+    shop.run_for(millis(5));
+    shop.send(2, &[SetIfAbsent(0, 200)]);
+    shop.run_for(millis(300));
+    assert_eq!(shop.calls[1].ended.as_ref().unwrap().1, [":1\r\n"]);
+    shop.cluster.release();
+    shop.assert_one_redis();
+    assert_eq!(shop.cluster.counters().get("holds_lapsed"), 1);
+}
+
+#[test]
+fn a_key_with_more_edits_than_can_take_turns_has_them_merged_in_time_and_counted() {
+    let mut shop = Shop::new();
+    let slow = shop.entries[1];
+    shop.cluster
+        .hold(move |item| item.from == slow && item.saves_at_home());
+    (1..=20).for_each(|value| shop.send(1, &[Set(0, value)]));
+    shop.run_for(millis(100));
+    (1..=20).for_each(|value| shop.send(2, &[Set(1, value)]));
+    shop.run_for(millis(900));
+    assert!(shop.calls[20..].iter().all(|it| it.ended.is_some()));
+    shop.cluster.release();
+    shop.wait();
+    assert_eq!(shop.cluster.counters().get("keys_crowded"), 1);
+    assert!(shop.cluster.counters().get("turns_lost") >= 20);
+
+    shop.run_for(seconds(5));
+    shop.send(0, &[Delete]);
+    shop.wait();
+    shop.calls.clear();
+    (1..=9).for_each(|value| shop.send(value as usize % 3, &[SetIfAbsent(0, value)]));
+    shop.assert_one_redis();
+}
