@@ -328,8 +328,9 @@ impl Writing {
                 continue;
             }
             let (ticket, wants_report) = (writer.ticket, writer.report);
+            let has_own_dots = writer.has_own_dots();
             let saved = writer.saved(told.as_ref(), degraded, has_usual_w, laggards.clone());
-            if wants_report && place > 0 {
+            if wants_report && has_own_dots && place > 0 {
                 told = told.map(|it| it.without(&saved.delta).into());
             }
             local.counters.writes += 1;

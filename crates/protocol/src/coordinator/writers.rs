@@ -234,6 +234,11 @@ impl Writer {
         !self.needs.is_empty()
     }
 
+    /// Whether no other attempt can share them.
+    pub fn has_own_dots(&self) -> bool {
+        self.request.or(self.stored_as).is_none()
+    }
+
     pub fn has_context(&self) -> bool {
         self.context.is_some()
     }

@@ -58,13 +58,13 @@ impl Batches {
             let (mut rows, mut askers) = (Vec::from_iter(first), Vec::new());
             let mut adds = Vec::from_iter(
                 rows.iter()
-                    .filter(|_| !save.reported.is_empty())
+                    .filter(|_| is_counted_add(&save))
                     .map(|row| (asker, row.clone())),
             );
             for (asker, other) in others {
                 match row_of(turn, &other).filter(|_| !rows.is_empty()) {
                     Some(row) => {
-                        adds.extend((!other.reported.is_empty()).then(|| (asker, row.clone())));
+                        adds.extend(is_counted_add(&other).then(|| (asker, row.clone())));
                         rows.push(row);
                         askers.push(asker);
                         join(&mut save, *other);
@@ -178,4 +178,11 @@ fn join(
     if !delta.issuers_dead.is_empty() {
         joint.issuers_dead = joint.issuers_dead.merge(&delta.issuers_dead);
     }
+}
+
+/// Whether it is to be told a sum, and shares its dots with no other attempt.
+fn is_counted_add(save: &Save) -> bool {
+    !save.reported.is_empty()
+        && save.delta.records.is_empty()
+        && save.delta.parcel.records.is_empty()
 }
