@@ -37,6 +37,14 @@ That was wrong: two at once counted as one, and one beside a checkout brought ba
 What is left is a first lowering on a copy that is behind. Of 4,663 such copies from the hostile histories, which lacked the last one to six writes, 41 ended below both the model and what format 4 had shown, the latter by up to 27.
 Of 4,683 with a gap, 11 did, and 45 ended above both, by up to 18. Format 4 had forgotten what would make them exact. Copies that agree stay as they were.
 
+**That conversion has since been deleted, and bare tickets stay bare.** We had blamed what format 4 forgot, but the conversion itself made the error, by fixing the excuses that one copy showed. We lowered 137 old rows by one, each unaware of one of 2,188 old removals:
+
+| The first lowering | Took more than one | Raised the line | Lowering on, down to nothing |
+|---|--:|--:|---|
+| Gives the bare tickets views | 385, up to 57 | 4 | Not tried |
+| Leaves them bare, and its tickets can use up excuses | 0 | 0 | 83 of 17,393 steps did not take just one |
+| **Leaves them bare, and has no say in the excuses** | 0 | 0 | All exact |
+
 ## Wrong guesses
 
 - **That 32 views make 32 lowerings exact.** With the 20 narrowest among them, the next to be joined had only about eleven after it.

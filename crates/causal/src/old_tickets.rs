@@ -1,40 +1,37 @@
 //! The tickets of disk format 4, which are bare: what they saw is in accounts (`account.rs`).
 //!
 //! No row is rewritten for an upgrade, so such a line is read by the rules that it was written under, and shows what it showed.
-//! Its next lowering gives those tickets their views. The accounts stay until the line is set or removed, since a copy that
-//! lacks that lowering still needs them.
+//! Its tickets stay bare until the line is set or removed. A view would fix which of them are excused, and that depends on
+//! removals which the writer's copy may lack.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use crate::account::{Entry, Joined};
 use crate::books::{Books, Group};
 use crate::dots::Dots;
 use crate::excuses::Fates;
-use crate::labels::{Kind, Label};
+use crate::labels::Label;
 use crate::row::Stage;
-use crate::view::View;
 use crate::{Row, Span};
 
 /// What the accounts of one line say.
 #[derive(Default)]
 pub(crate) struct Accounts {
     /// The live tickets that are bare. Of twins only the first is here.
-    tickets: Dots,
+    pub tickets: Dots,
     entries: Vec<Entry>,
     pub spent: Dots,
 }
 
 impl Accounts {
-    /// `relabelled` are the line's tickets that have views, about which an account has no say.
-    pub fn of(row: &Row, labels: &[Label], bare: Dots, relabelled: &Dots) -> Self {
+    pub fn of(row: &Row, labels: &[Label], bare: Dots) -> Self {
         let (mut entries, mut spent) = (Vec::new(), Vec::new());
         for label in labels {
             entries.extend(row.entries_of_account(*label));
             spent.extend(label.account().spent.spans());
         }
         for entry in &mut entries {
-            entry.tickets =
-                (row.first_twins(std::mem::take(&mut entry.tickets))).without(relabelled);
+            entry.tickets = row.first_twins(std::mem::take(&mut entry.tickets));
             entry.seen = row.first_twins(std::mem::take(&mut entry.seen));
             if let Some(Joined { assignments, .. }) = &mut entry.joined {
                 *assignments = row.with_twins(assignments);
@@ -57,7 +54,7 @@ impl Accounts {
 }
 
 impl Books<'_> {
-    /// The bare tickets that take nothing if this assignment is counted (`excuses.rs`).
+    /// The bare tickets that take nothing if this assignment is counted (`excuses.rs`). Later lowerings have no say in that, so each counts for just its amount.
     pub fn excused_beside(&self, counted: &Dots) -> Dots {
         let Accounts {
             tickets,
@@ -71,12 +68,6 @@ impl Books<'_> {
         let missed = |it: &Entry, dots: &Dots| !dots.without(&it.seen).is_empty();
         let was_set = joined.any(|it| self.assignments.iter().any(|(dots, _)| missed(it, dots)));
         let [ended, dead] = [Stage::Superseded, Stage::Dead].map(|it| self.row.dots_from(it));
-        let with_views = self.groups.iter().map(|group| Entry {
-            tickets: group.tickets.without(tickets),
-            seen: group.seen.clone(),
-            joined: None,
-        });
-        let with_views = Vec::from_iter(with_views.filter(|it| !it.tickets.is_empty()));
         let fates = Fates {
             // Lowerings superseded units too, but only with the tickets that took them. That excuses no other ticket.
             gone: if was_set {
@@ -85,11 +76,11 @@ impl Books<'_> {
                 dead
             },
             ended,
-            tickets: &(with_views.iter()).fold(tickets.clone(), |all, it| all.or(&it.tickets)),
+            tickets,
             units: &self.units,
             assignments: &self.assignments,
         };
-        fates.excuses(&[&entries[..], &with_views].concat(), counted)
+        fates.excuses(entries, counted)
     }
 }
 
@@ -107,56 +98,6 @@ impl Row {
             (assignments.chain([tickets, seen])).for_each(|it| self.follow_moves(label.field, it));
         }
         entries
-    }
-
-    /// The delta that gives views to the bare tickets of a line, and changes nothing that it shows. An excused ticket gets an
-    /// empty one.
-    pub(crate) fn giving_views(&self, field: &[u8]) -> Self {
-        if !self.labels.has(Kind::BareTickets) {
-            return Self::default();
-        }
-        let books = self.books(field);
-        let delta = |excused: Dots| {
-            let mut parts = vec![self.relabelling(field, &excused, &View::default())];
-            for Group {
-                tickets,
-                seen,
-                rank,
-                ..
-            } in books.accounts.groups()
-            {
-                parts.push(self.relabelling(
-                    field,
-                    &tickets.without(&excused),
-                    &View { rank, seen },
-                ));
-            }
-            Self::merge_all(&mut parts)
-        };
-        let sum = |row: &Self| row.line(field).and_then(|line| line.sum());
-        let outcome = |delta: &Self| sum(&self.merge(delta)).cmp(&sum(self));
-        let excused = books.excused_beside(&books.assigned());
-        let choices = (books.assignments.iter()).map(|(dots, _)| books.excused_beside(dots));
-        let choices = BTreeSet::from_iter(choices.chain([excused.clone()]));
-        if let Some(delta) = (choices.into_iter().map(delta)).find(|it| outcome(it).is_eq()) {
-            return delta;
-        }
-        // Concurrent sets have different excuses, and the line shows a mix of them. But each further excuse raises it by one
-        // at most, so some number of them leaves it as it is.
-        let others = books.accounts.tickets.without(&excused);
-        let excusing = |count: u64| {
-            let further = others.lowest(count.saturating_sub(excused.count()));
-            delta(excused.lowest(count).or(&further))
-        };
-        let (mut least, mut most) = (0, books.accounts.tickets.count());
-        while least < most {
-            let middle = least.midpoint(most);
-            match outcome(&excusing(middle)).is_lt() {
-                true => least = middle + 1,
-                false => most = middle,
-            }
-        }
-        excusing(least)
     }
 }
 

@@ -3,7 +3,7 @@
 mod cart;
 
 use base64::prelude::*;
-use cartwheel_causal::{Plan, Row, Value};
+use cartwheel_causal::{Dot, Plan, Row, Span, Value};
 
 use self::cart::{Cart, add, remove, set};
 
@@ -86,24 +86,73 @@ fn the_first_lowering_of_an_old_row_brings_nothing_back_after_a_checkout() {
     }
 }
 
-mod known_issues {
-    use super::*;
+/// The row after each of some removals that saw the beginning of one lane, and no lowering.
+fn after_old_removals(row: &Row) -> Vec<Row> {
+    let units = Vec::from_iter(row.without(&row.bookkeeping()).live_spans());
+    let removal = |(span, quarters): (&Span, u64)| {
+        let (lane, counter) = (
+            span.lane,
+            span.start + (span.units() * quarters).div_ceil(4),
+        );
+        let seen = |it: &Span| it.within(Dot { lane, counter: 0 }, Some(Dot { lane, counter }));
+        row.merge(&Row::killing(units.iter().filter_map(seen)))
+    };
+    Vec::from_iter(
+        units
+            .iter()
+            .flat_map(|span| [1, 2, 3, 4].map(|it| (span, it)))
+            .map(removal),
+    )
+}
 
-    /// Two copies of a line that has had over ten rises. The second lacks an old removal, for which the first excuses tickets.
-    /// The first shows 27 mugs, where a model that forgets nothing has 24.
-    #[test]
-    #[should_panic = "an old lowering takes a later add"]
-    fn the_first_lowering_of_an_old_row_on_a_copy_that_is_behind_takes_no_add() {
-        let [whole, behind] = [
+#[test]
+fn a_lowering_of_an_old_row_that_misses_a_removal_takes_no_more_than_its_amount() {
+    for (line, _, behind) in old_carts().filter(|it| it.1 > 0) {
+        for whole in after_old_removals(&behind.row) {
+            let (mut cart, before) = (Cart::default(), whole.quantity(b"mug"));
+            cart.row = whole;
+            lower(&mut cart, 5, &behind.row);
+            let after = cart.row.quantity(b"mug");
+            assert!(
+                (after..=after + 1).contains(&before),
+                "{before} became {after}: {line}"
+            );
+        }
+    }
+}
+
+#[test]
+fn an_old_row_is_lowered_to_nothing_one_by_one() {
+    for (line, _, old) in old_carts() {
+        for row in after_old_removals(&old.row)
+            .into_iter()
+            .step_by(5)
+            .chain([old.row])
+        {
+            let mut cart = Cart::default();
+            cart.row = row;
+            for left in (0..cart.row.quantity(b"mug")).rev() {
+                let seen = cart.row.clone();
+                lower(&mut cart, 5, &seen);
+                assert_eq!(cart.row.quantity(b"mug"), left, "{line}");
+            }
+        }
+    }
+}
+
+/// Two copies of a line that has had over ten rises. The second lacks an old removal, for which the first excuses tickets.
+/// The first shows 27 mugs, where a model that forgets nothing has 24.
+#[test]
+fn the_first_lowering_of_an_old_row_on_a_copy_that_is_behind_takes_no_add() {
+    let [whole, behind] = [
             "CBBtdWcDAQMCTAAABoDgqfqXt96bHgEB/v/qgrTkkPIwAQECARYYVAAAAAkRDBoxEDwAAAAJFj8wCRY6CRY4CRY6CRY6CRQ6CRY4CRQ6CkYoEgpEKBICAoDgqfqXt96bHgsQDAIBDggTBgEGAv7/6oK05JDyMCAEJgoBAxIBAQwB",
             "CBBtdWcDAQMCPwAAA4DgqfqXt96bHgH//+qCtOSQ8jADACoeEBAAAAAJEBggNgkUKAkUKAkUKAkWKgkWKAkWKgkWKgkUKgkWKAISgOCp+pe33pseFQwBEgEGCBoS///qgrTkkPIwCAQ+",
         ]
         .map(|it| Row::decode(&BASE64_STANDARD.decode(it).unwrap()).unwrap());
-        let mut cart = Cart::default();
-        cart.row = whole;
-        assert_eq!(cart.row.quantity(b"mug"), 27);
-        lower(&mut cart, 5, &behind);
-        let mugs = cart.row.quantity(b"mug");
-        assert!(mugs >= 23, "an old lowering takes a later add: {mugs}");
-    }
+    let mut cart = Cart::default();
+    cart.row = whole;
+    assert_eq!(cart.row.quantity(b"mug"), 27);
+    lower(&mut cart, 5, &behind);
+    let mugs = cart.row.quantity(b"mug");
+    assert!(mugs >= 26, "an old lowering takes a later add: {mugs}");
 }
