@@ -58,9 +58,23 @@ Only in the last row were writes degraded, 14% of them: with two owners away, a 
 - We meant to keep the command's number for an attempt. A repeated request could then have added a late node to a cut that the others had lifted. So the leader draws a new number for each cut.
 - We meant to keep the mark on copies that are finished late. A late copy of a timely cut fits the others, so it needs none. `restore` still heeds the mark in older backups.
 
+## Slow nodes go first
+
+With one of 33 nodes dead, backups passed while a fellow owner's packets were delayed by 0.3 s, and failed at 0.5 s. `207d5b7c` had passed at 1 s. Among 600 nodes one is always dead and one slow.
+
+The proof needs only a moment at which all barriers stand, and they need not rise together.
+
+| Option | Outcome |
+|---|---|
+| Give every node 1.2 s | Not built. Every write in the cluster would wait for the slowest link, and a dead leader would hold them for over 2 s |
+| Time a ping to each node before the cut | Not built. It saves one failed cut, and needs another order. It also stalls slow nodes whose copies are not needed |
+| **If a cut holds too little, its late nodes go first in the next** | Built. They have 1.2 s to answer, and only then do the others raise their barriers. Only the slow nodes' own disks wait long, and 1.5 s at most |
+
+On nine processes, one was dead and one had 0.5 s of delay each way, while 42 clients added to carts through the rest. Three backups of three had failed, and three of three now pass. The slowest write took 1.22 s, and 1.21 s with no backup.
+A leader that is slow itself finds everyone late, so all writes then wait for its round trip. That backup passed too, and its slowest write took 1.42 s.
+
 ## What is left
 
 A degraded write that only missing nodes had is lost, though a later write that built on it may be kept. The backup then says `writes_not_degraded`, and names them. The barrier has not been tried on more than 36 nodes.
 
-With one of 33 nodes dead, backups passed while a fellow owner's packets were delayed by 0.3 s, and failed at 0.5 s. That is a cost of the cut: `207d5b7c` passed at 1 s.
-After a join, six of six failed, since a new owner beside a dead one cannot vote.
+With one of 33 nodes dead, and after a join, six of six failed, since a new owner beside a dead one cannot vote.

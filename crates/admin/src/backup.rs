@@ -3,6 +3,7 @@
 //! 1. *Prepare.* Each node says where it votes, once all that those votes rest on is synced.
 //! 2. *Cut.* The node that leads has each raise a [`Barrier`], and then has them all lift it. Writes wait meanwhile, so the
 //!    command has no part in this. A node takes part only if it raised its barrier in time, and that still stood when told to lift.
+//!    Slow nodes go first, so that the others do not hold their writes while word travels to and from those.
 //! 3. *Copy.* Each node that took part moves its cut to its backup directory and checks it, at its own pace.
 //!
 //! A node that takes no part makes no copy, and is to the backup as a disk that the power cut destroyed.
@@ -35,8 +36,12 @@ pub const COVERAGE_FILE: &str = "coverage.txt";
 const SYNC_PATIENCE: Duration = Duration::from_secs(2);
 /// A node has this long to raise its barrier, and two round trips: enough for TCP to resend one packet.
 const CUT_PATIENCE: Duration = Duration::from_millis(350);
-/// A barrier lapses after twice the patience, which must be well before stock clients resend their writes, at two seconds.
+/// Its barrier lapses after twice the patience.
 const MOST_CUT_PATIENCE: Duration = Duration::from_millis(650);
+/// A node that goes first has this long.
+const SLOW_PATIENCE: Duration = Duration::from_millis(1200);
+/// Its barrier lapses after this long, which must be well before stock clients resend their writes, at two seconds.
+const MOST_LIFE: Duration = Duration::from_millis(1500);
 /// How long a cut waits to be given a name, and then for its disk.
 const COPY_PATIENCE: Duration = Duration::from_secs(60);
 /// A disk that hangs must not keep a node from obeying other orders.
@@ -103,19 +108,33 @@ impl Admin {
         Ok(synced.ok().transpose()?.map(|_| prepared))
     }
 
-    /// Has these members cut their disks as of one moment.
-    pub(crate) async fn lead_cut(self: Arc<Self>, members: Vec<NodeId>) -> Result<Cut, Stopped> {
+    /// Has these members cut their disks as of one moment. The `slow` ones raise their barriers first.
+    pub(crate) async fn lead_cut(
+        self: Arc<Self>,
+        slow: Vec<NodeId>,
+        prompt: Vec<NodeId>,
+    ) -> Result<Cut, Stopped> {
         // Drawn here, so that no repeated request can add a node to a cut that others have lifted. It fits any JSON parser.
         let cut = rand::random_range(1..1 << 53);
         let round_trip = (self.handle)
             .with_node(|node, _| node.longest_round_trip())
             .await?;
         let patience = MOST_CUT_PATIENCE.min(CUT_PATIENCE + 2 * round_trip);
-        let raise = Order::RaiseBarrier { cut, patience };
-        let mut raised = self
-            .call_only::<Holdings>(raise, &members, patience)
+        let raise = |life| Order::RaiseBarrier { cut, life };
+        let first = self
+            .call_only::<Holdings>(raise(MOST_LIFE), &slow, SLOW_PATIENCE)
             .await?;
+        let mut raised = self
+            .call_only(raise(2 * patience), &prompt, patience)
+            .await?;
+        let patience = if first.replies.is_empty() {
+            patience
+        } else {
+            SLOW_PATIENCE
+        };
+        raised.replies.extend(first.replies);
 
+        let members = [slow, prompt].concat();
         let is_late = |member: &NodeId| !raised.replies.contains_key(member);
         let late = members.iter().copied().filter(is_late).collect();
         let lift = Order::LiftBarrier { cut, late };
@@ -131,11 +150,10 @@ impl Admin {
     pub(crate) async fn raise_barrier(
         self: &Arc<Self>,
         cut: i64,
-        patience: Duration,
+        life: Duration,
     ) -> Result<Option<Holdings>, Stopped> {
         if self.backups.lock().unwrap().part_in(cut).is_none() {
-            let life = 2 * patience.min(MOST_CUT_PATIENCE);
-            let (barrier, pending) = self.handle.cut_disk(life).await?;
+            let (barrier, pending) = self.handle.cut_disk(life.min(MOST_LIFE)).await?;
             let mut backups = self.backups.lock().unwrap();
             if !backups.make_room() {
                 tracing::warn!("the node is still making so many backups that it begins no other");

@@ -103,14 +103,17 @@ pub(crate) async fn prepare_backup(
 
 /// Have members set their disks aside as of one moment, for a backup. Writes wait meanwhile, for about a round trip
 #[utoipa::path(post, path = "/v1/admin/cuts", tag = "admin",
-    request_body(content = Option<String>, content_type = "text/plain", description = "The members that are to take part, one to a line"),
+    request_body(content = Option<String>, content_type = "text/plain", description = "The members that are to take part, one to a line. Any after an empty line are slow, and are given longer"),
     responses((status = 200, description = "Who took part", body = Cut), Problem))]
 pub(crate) async fn cut(
     State(admin): State<Arc<Admin>>,
     names: String,
 ) -> Result<Json<Cut>, Problem> {
+    let mut names = names.lines();
+    let prompt = names.by_ref().take_while(|name| !name.is_empty());
+    let prompt = prompt.map(NodeId::of).collect();
     // In a task of its own, so that the barriers are lifted even if the client goes away.
-    let cut = tokio::spawn(admin.lead_cut(names.lines().map(NodeId::of).collect()));
+    let cut = tokio::spawn(admin.lead_cut(names.map(NodeId::of).collect(), prompt));
     Ok(Json(cut.await.map_err(|_| Stopped)??))
 }
 

@@ -37,7 +37,7 @@ pub(crate) enum Order {
     Retune(Retune),
     Votes,
     PrepareBackup,
-    RaiseBarrier { cut: i64, patience: Duration },
+    RaiseBarrier { cut: i64, life: Duration },
     LiftBarrier { cut: i64, late: Vec<NodeId> },
     Backup { cut: i64, name: String },
     NoteCoverage { cut: i64, text: String },
@@ -250,8 +250,8 @@ impl Admin {
             }
             Order::Votes => to_raw_value(&self.handle.with_node(|node, _| Votes::of(node)).await?),
             Order::PrepareBackup => to_raw_value(&self.prepare_backup().await?),
-            Order::RaiseBarrier { cut, patience } => {
-                to_raw_value(&self.raise_barrier(cut, patience).await?)
+            Order::RaiseBarrier { cut, life } => {
+                to_raw_value(&self.raise_barrier(cut, life).await?)
             }
             Order::LiftBarrier { cut, late } => to_raw_value(&self.lift_barrier(cut, &late)),
             Order::Backup { cut, name } => to_raw_value(&self.back_up(cut, name)),

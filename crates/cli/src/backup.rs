@@ -100,17 +100,27 @@ fn prepare(client: &Client, began: Instant) -> Result<Outcomes<Prepared>> {
 fn cut(client: &Client, shape: &api::Shape) -> Result<(i64, Vec<Witness>)> {
     let mut cuts_left = MOST_CUTS;
     let began = Instant::now();
+    // Those who were late for a cut that could not do without them.
+    let mut slow = HashSet::new();
     loop {
         let before = prepare(client, began)?;
         // Writes wait for each node that is asked, so ask none that has just been silent.
-        let names = Vec::from_iter(before.nodes.iter().map(|said| &*said.node)).join("\n");
+        let names = before.nodes.iter().map(|said| &*said.node);
+        let (late, prompt): (Vec<_>, Vec<_>) = names.partition(|name| slow.contains(*name));
+        let names = [prompt, vec![""], late].concat().join("\n");
         let cut: api::Cut = client.send("POST", "/v1/admin/cuts", &[], names.as_bytes())?;
         cuts_left -= 1;
         let witnesses = Witness::all(&before, &cut.members);
         let is_the_best = match Coverage::of(&witnesses, shape).covers {
             Covers::EveryWrite => true,
             Covers::WritesNotDegraded => !before.unreachable.is_empty(),
-            Covers::SomeWrites => false,
+            Covers::SomeWrites => {
+                let late = witnesses
+                    .iter()
+                    .filter(|it| it.before.is_some() && it.after.is_none());
+                slow.extend(late.map(|it| it.name.clone()));
+                false
+            }
         };
         if is_the_best || cuts_left == 0 {
             return Ok((cut.cut, witnesses));

@@ -234,6 +234,42 @@ fn a_node_that_hears_of_the_cut_late_makes_no_copy_and_fails_nothing() -> Result
 }
 
 #[test]
+fn a_backup_succeeds_with_one_owner_dead_and_another_slow() -> Result<()> {
+    let mut shop = Shop::open()?;
+    let key = shop.new_key(false)?;
+    let owners = shop.cluster.owners(&format!("carts/{key}"))?;
+    let mut keys = shop.fill()?;
+    let mut client = shop.cluster.client(&owners[2]);
+    client.add(&key, "mug", 1)?.json()?;
+    shop.cluster.kill(&owners[0])?;
+    shop.delay_orders_to(&owners[1..2], 800)?;
+
+    let is_over = AtomicBool::new(false);
+    let coverage = thread::scope(|threads| {
+        let shopper = threads.spawn(|| {
+            while !is_over.load(Relaxed) {
+                client.add(&key, "pen", 1)?.json()?;
+                thread::sleep(Duration::from_millis(20));
+            }
+            anyhow::Ok(())
+        });
+        let backup = cartwheel(&shop.cluster, "backup taken").json();
+        is_over.store(true, Relaxed);
+        shopper.join().expect("the shopper panicked").and(backup)
+    })?["coverage"]
+        .take();
+    assert_eq!(coverage["covers"], "writes_not_degraded");
+    assert_eq!(coverage["missing"], json!([owners[0]]));
+
+    shop.restore()?;
+    keys.push(key);
+    for key in &keys {
+        assert!(shop.has_mug(key)?, "{key}");
+    }
+    Ok(())
+}
+
+#[test]
 fn writes_go_on_if_the_leader_is_paused_in_a_cut_and_that_cut_is_void() -> Result<()> {
     // Only a pause that came too late is tried again. The first that is in time decides.
     for _ in 0..20 {
