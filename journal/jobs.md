@@ -22,9 +22,11 @@ Six nodes shared three cores, in a development build, with round trips of 12 to 
 | Processor time at the client's node for a lone `HINCRBY`; 3 runs | 48 µs (46 to 49) | 51 µs (48 to 53) |
 | And for a lone `HGETALL` | 18 µs (16 to 19) | 18 µs (18 to 19) |
 
-24 connections also sent random pipelines through a cut, a pause and a kill, beside 2,000 operations a second of the shop workload, and each reply was compared with a real Redis's.
-None of 134,000 differed, apart from errors of reads and five adds that got nil. The slowest pipeline took 2.1 s in one run and 4.3 s in another, against 6.1 s before. We did not trace the 4.3 s. Probably the owners
-had lagged before the cut, so that the node took them to be slow, and edits waited for them.
+24 connections also sent random pipelines through a cut, beside 2,000 or 4,000 operations a second of the shop workload, on an overloaded machine. Three of the six runs had a pause and a kill too. Each reply was compared with a real Redis's.
+None of 221,000 differed, apart from errors of reads, and 14 adds that got nil. One run without jobs had no nil.
+
+The slowest pipelines of those runs took 2.1, 2.1, 2.7, 4.3, 5.7 and 6.0 s, against 6.1 s without jobs. In the one slow run that we traced, a lone `HDEL` took 4.2 s, so one read can take that long: it waits for owners that
+had lagged before the cut, and may be only slow. Jobs do not mend that, and an add or `HSET` in a job with such an edit now waits with it.
 
 These were weighed and not built:
 
