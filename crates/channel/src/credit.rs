@@ -38,7 +38,7 @@ impl Credit {
     pub fn new(track: Track) -> Self {
         let widest = match track {
             Track::Quick => 256 << 10,
-            Track::Bulk | Track::Background => 4 << 20,
+            Track::Bulk | Track::Background | Track::Giant => 4 << 20,
         };
         Self {
             window: widest / 8,

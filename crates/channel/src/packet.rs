@@ -27,10 +27,12 @@ pub enum Track {
     /// For what a client waits for, and is large enough to delay others.
     Bulk,
     Background,
+    /// For a background item that may take minutes, or never get through a bad link.
+    Giant,
 }
 
 impl Track {
-    pub const ALL: [Self; 3] = [Self::Quick, Self::Bulk, Self::Background];
+    pub const ALL: [Self; 4] = [Self::Quick, Self::Bulk, Self::Background, Self::Giant];
 }
 
 /// How a packet is to travel. All but the first are streams, which keep their order unless they break.
@@ -41,16 +43,24 @@ pub enum Way {
     Stream,
     Bulk,
     Background,
+    Giant,
 }
 
 impl Way {
-    pub const ALL: [Self; 4] = [Self::Datagram, Self::Stream, Self::Bulk, Self::Background];
+    pub const ALL: [Self; 5] = [
+        Self::Datagram,
+        Self::Stream,
+        Self::Bulk,
+        Self::Background,
+        Self::Giant,
+    ];
 
     pub(crate) fn track(self) -> Track {
         match self {
             Self::Datagram | Self::Stream => Track::Quick,
             Self::Bulk => Track::Bulk,
             Self::Background => Track::Background,
+            Self::Giant => Track::Giant,
         }
     }
 }
@@ -179,6 +189,11 @@ impl Packet {
     /// Whether it carries a [step](crate::Channel::step).
     pub fn has_step(&self) -> bool {
         self.frames().iter().any(|frame| frame.is_step)
+    }
+
+    /// Whether it has neither an item nor a step.
+    pub fn is_empty(&self) -> bool {
+        self.frames().is_empty()
     }
 
     /// Whether it begins or denies a session.

@@ -7,8 +7,8 @@ use cartwheel_wire::Time;
 use crate::channel::Reverted;
 use crate::packet::{Answer, Echo, Way};
 use crate::timing::{
-    ACKNOWLEDGEMENT, FIRST_ROUND_TRIP, JITTER, KNOCK, KNOCK_IN_SILENCE, LATE, PROBE,
-    PROBE_IN_SILENCE, SILENT,
+    ACKNOWLEDGEMENT, BACKGROUND_PROBE, FIRST_ROUND_TRIP, JITTER, KNOCK, KNOCK_IN_SILENCE, LATE,
+    PROBE, PROBE_IN_SILENCE, SILENT,
 };
 
 /// How a peer is doing, best first. One that has been asked nothing is prompt.
@@ -35,6 +35,8 @@ struct Path {
     awaited: Time,
     echoed: Time,
     answered_at: Time,
+    /// How long the last answer took, queues included.
+    lag: Duration,
     /// Since when an answer has been awaited, and none has come.
     waiting_since: Option<Time>,
 }
@@ -93,6 +95,8 @@ impl Paths {
         }
         (path.echoed, path.answered_at) = (echo.stamp, now);
         let called = path.called.take_if(|called| *called <= echo.stamp);
+        // A peer that speaks after a lull echoes whatever came last, which may be from before this wait.
+        let is_old = path.waiting_since.is_some_and(|since| echo.stamp < since);
         // A welcome asks nothing, so its echo only times the link.
         let was_asked = path.waiting_since.is_some() || called.is_some_and(|it| it <= path.asked);
         if path.waiting_since.is_some() {
@@ -101,9 +105,10 @@ impl Paths {
             return Ok(None);
         }
         let took = (now - echo.stamp).saturating_sub(echo.held.into());
+        path.lag = took;
         // The two clocks run at different rates, so taking a long time on the peer's from this one's can leave too little.
         if Duration::from(echo.held) > 2 * ACKNOWLEDGEMENT {
-            return Ok(was_asked.then(|| took.max(self.round_trip())));
+            return Ok((was_asked && !is_old).then(|| took.max(self.round_trip())));
         }
         if way == self.quick_way() {
             // The first answer may have waited out a pause, so a long one needs as much proof as a link that has grown.
@@ -167,6 +172,11 @@ impl Paths {
         let pause = match (way, in_silence) {
             (Way::Datagram, None) => waited.min(PROBE).max(least),
             (Way::Datagram, Some(longest)) => (waited / 4).min(longest).max(least),
+            (Way::Background | Way::Giant, None) => {
+                // Probes would otherwise keep a thin stream full by themselves.
+                let least = (2 * path.lag.max(round_trip)).min(KNOCK_IN_SILENCE);
+                waited.clamp(KNOCK, BACKGROUND_PROBE).max(least)
+            }
             (_, None) => waited.clamp(KNOCK, PROBE_IN_SILENCE).max(2 * round_trip),
             (_, Some(_)) => waited.clamp(KNOCK, KNOCK_IN_SILENCE),
         };

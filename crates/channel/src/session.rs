@@ -33,7 +33,7 @@ impl Session {
             theirs,
             tracks: Default::default(),
             heard: Default::default(),
-            came_by: [Way::Datagram, Way::Bulk, Way::Background],
+            came_by: [Way::Datagram, Way::Bulk, Way::Background, Way::Giant],
         }
     }
 

@@ -33,3 +33,5 @@ pub const PROBE_SPACING: Duration = millis(2);
 pub const KNOCK: Duration = millis(400);
 /// The longest pause between probes on a stream. Each costs a dial while the peer is silent.
 pub const KNOCK_IN_SILENCE: Duration = millis(30_000);
+/// The longest between those on a background stream, until the peer is silent.
+pub const BACKGROUND_PROBE: Duration = millis(5000);

@@ -180,6 +180,12 @@ counters! {
     handoff_sent_bytes,
     /// Handoffs to the owners that had come back, while others were still away
     partial_handoffs,
+    /// Pulls that reached the head of their source's log
+    pulls,
+    /// Changed keys that sources listed for this node's pulls
+    keys_pulled,
+    /// Cursors that their source's log did not have, so that trees had to be compared
+    cursors_unknown,
     /// Rows fetched for catching up, moves and Merkle repair
     rows_fetched,
     /// Rows read through by background work, to compare them or to send them

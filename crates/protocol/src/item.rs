@@ -5,10 +5,13 @@
 
 use serde::{Deserialize, Serialize};
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+use crate::repair::RepairItem;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Item {
     /// "I have started, perhaps on an older copy of my disk, which lacks hints."
     Started,
+    Repair(RepairItem),
 }
 
 impl Item {
@@ -29,8 +32,8 @@ mod tests {
     #[test]
     fn a_later_release_may_add_fields_and_kinds() {
         let with_a_field = postcard::to_stdvec(&(Item::Started, "more")).unwrap();
-        assert_eq!(Item::decode(&with_a_field), Some(Item::Started));
+        assert!(matches!(Item::decode(&with_a_field), Some(Item::Started)));
         let of_another_kind = postcard::to_stdvec(&(1000_u32, "more")).unwrap();
-        assert_eq!(Item::decode(&of_another_kind), None);
+        assert!(Item::decode(&of_another_kind).is_none());
     }
 }

@@ -10,6 +10,7 @@
 //! - `coordinator`: takes a client's read or write to the replicas, and answers it.
 //! - `replica`: reads rows, issues dots and stores writes, for coordinators.
 //! - `gossip`: spreads the member list, and founds and leaves the cluster.
+//! - `repair`: pulls what other nodes have changed, by their logs.
 //! - `background`: catching up, Merkle repair, handoff and the sweep of expired carts.
 //!
 //! They share the following, which `local` holds, and which import no role.
@@ -48,6 +49,7 @@ mod output;
 mod pacing;
 mod parked;
 mod readiness;
+mod repair;
 mod replica;
 mod report;
 mod request;

@@ -430,12 +430,7 @@ impl Local {
         }
         self.store.begin_run();
         let outcome = step(self);
-        if outcome.is_err() {
-            self.store.hold_misses(hold, self.now);
-        }
-        if !hold.is_waiting() {
-            hold.release();
-        }
+        self.store.end_run(hold, outcome.is_err(), self.now);
         outcome
     }
 
@@ -609,8 +604,7 @@ impl Local {
 
     pub fn can_settle(&self, key: &Key) -> bool {
         let owners = self.owners_of(key);
-        owners.iter().filter(|it| self.is_reachable(**it)).count() > owners.len() / 2
-            && !self.store.is_settling_stuck(self.partition_of(key))
+        (self.store).can_settle(self.partition_of(key), &owners, &|it| self.is_reachable(it))
     }
 
     /// Merges a row that needs no values: a cart's, or one in which nothing is live.

@@ -8,6 +8,7 @@ use cartwheel_ring::Key;
 
 use crate::item::Item;
 use crate::message::{Body, HandoffStep, RepairMessage, ReplicaRequest};
+use crate::repair::RepairItem;
 use crate::{Kind, Message, Traffic};
 
 /// Something that a message does. It may do several of these, or none.
@@ -156,7 +157,12 @@ impl Meaning {
 /// A packet of the channel means what any of its items does. Any but a handshake may acknowledge a step.
 fn packet_means(packet: &Packet, meaning: Meaning) -> bool {
     let meanings = |item| match item {
-        Item::Started => [Meaning::AnnouncesStart],
+        Item::Started => &[Meaning::AnnouncesStart][..],
+        Item::Repair(RepairItem::Want(..)) => &[Meaning::PullsRows],
+        Item::Repair(RepairItem::Rows(_, rows)) if !rows.parcels.is_empty() => {
+            &[Meaning::AnswersPull, Meaning::CarriesRows]
+        }
+        Item::Repair(_) => &[],
     };
     match meaning {
         Meaning::AsksWitness => packet.has_step(),
@@ -178,8 +184,21 @@ impl Message {
     }
 
     /// The keys of the rows in a message that [carries rows](Meaning::CarriesRows). A deleted one may be nameless.
-    pub fn keys_of_rows(&self) -> impl Iterator<Item = &Key> {
+    pub fn keys_of_rows(&self) -> Vec<Key> {
+        let pulled: Vec<_>;
         let parcels = match &self.body {
+            Body::Channel(packet) => {
+                let parcels = |item| match item {
+                    Item::Repair(RepairItem::Rows(_, rows)) => rows.parcels,
+                    _ => Vec::new(),
+                };
+                pulled = packet
+                    .items()
+                    .filter_map(Item::decode)
+                    .flat_map(parcels)
+                    .collect();
+                &pulled[..]
+            }
             Body::Request(ReplicaRequest::Store(store)) => std::slice::from_ref(&store.delta),
             Body::Request(ReplicaRequest::Mend(parcel)) => std::slice::from_ref(parcel),
             Body::Background(RepairMessage::Fetched { load, .. }) => &load.parcels[..],
@@ -196,6 +215,6 @@ impl Message {
                 &[]
             }
         };
-        parcels.iter().map(|parcel| &parcel.key)
+        parcels.iter().map(|parcel| parcel.key.clone()).collect()
     }
 }

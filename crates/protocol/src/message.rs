@@ -28,7 +28,8 @@ use crate::readiness::{PartitionState, PreviousOwners, Readiness};
 use crate::report::ReportWanted;
 use crate::steps::Steps;
 use crate::store::{
-    Cursor, Description, Digest, HashRange, LargeRows, Lens, Loaded, Page, Parcel, Position, Print,
+    Commit, Cursor, Description, Digest, HashRange, LargeRows, Lens, Loaded, Page, Parcel,
+    Position, Print,
 };
 use crate::{Time, Traffic};
 
@@ -678,6 +679,8 @@ pub(crate) enum RepairMessage {
         marks: Vec<Mark>,
         /// Sorted. The partitions in which the asker has yet to get idempotency records that it needs in order to vote.
         owes_records: Vec<Partition>,
+        /// The last commit in the sender's log. A whole sync makes it the asker's cursor.
+        head: Option<Commit>,
     },
     Describe {
         id: Id,

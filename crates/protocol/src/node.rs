@@ -2,6 +2,7 @@
 
 mod channel;
 mod local_reads;
+mod repair;
 mod waking;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -23,6 +24,7 @@ use crate::marks::MarkMessage;
 use crate::message::{Body, RepairMessage, ReplicaRequest, ReplicaResponse};
 use crate::parked::{Parked, Waiting};
 use crate::readiness::Readiness;
+use crate::repair::Repair;
 use crate::replica::{self, Replica};
 use crate::store::{Hold, StoreUnavailable};
 use crate::time::millis;
@@ -48,6 +50,7 @@ pub struct Node {
     replica: Replica,
     gossip: Gossip,
     background: Background,
+    repair: Repair,
     parked: Parked,
     /// On the driver's clock.
     next_tick: Time,
@@ -74,6 +77,7 @@ impl Node {
             replica: Replica::default(),
             gossip: Gossip::new(&local),
             background: Background::default(),
+            repair: Repair::default(),
             parked: Parked::default(),
             local,
             next_tick: now,
@@ -168,6 +172,9 @@ impl Node {
             .sweep(local, self.coordinator.room_for_sweeps());
         self.coordinator.sweep(local, due);
         self.next_tick = now + (self.next_beat - local.now);
+        if is_beat || self.repair.is_busy() {
+            self.advance_repair();
+        }
         self.finish();
     }
 
@@ -210,7 +217,7 @@ impl Node {
         if matches!(self.gate, Gate::Closed) {
             None
         } else {
-            self.local.store.take_batch()
+            (self.local.store).take_batch(|| self.local.entropy.u64(..))
         }
     }
 
@@ -366,6 +373,11 @@ impl Node {
         self.layout().all_partitions().filter(votes)
     }
 
+    /// The last batch of which every other owner, as a voter, has all of the partition on disk. `None` unless this node votes.
+    pub fn everywhere_through(&self, partition: Partition) -> Option<u64> {
+        self.local.partitions.everywhere_through(partition)
+    }
+
     /// Whether a salvage may have missed rows that no other member has.
     pub fn has_holes(&self) -> bool {
         self.local.partitions.may_have_holes()
@@ -458,6 +470,7 @@ impl Node {
             self.coordinator.in_flight(),
             self.parked.len(),
             &self.background,
+            &self.repair,
         )
     }
 
@@ -495,6 +508,13 @@ impl Node {
     }
 
     fn route(&mut self, from: ReplyTo, body: Body) {
+        let body = match body {
+            // A peer that hears nothing goes on probing, so that is no sign that its link has come back.
+            Body::Channel(packet) if packet.is_empty() => {
+                return self.receive_packet(from.node, packet);
+            }
+            body => body,
+        };
         if self.is_read_too_soon(&body) {
             return self.hold_message(from, body);
         }
@@ -608,6 +628,7 @@ impl Node {
             }
         }
         self.background.resume(&mut self.local);
+        self.advance_busy_repair();
         self.local.store.drop_unheld_reads();
     }
 
@@ -656,7 +677,7 @@ impl Node {
             self.next_tick = self.next_tick.min(self.local.real_now + BUSY_TICK);
         } else if !self.local.leases.granted.is_empty() {
             self.next_tick = self.next_tick.min(self.local.real_now + GRANTORS_TICK);
-        } else if self.background.has_work_under_way() {
+        } else if self.background.has_work_under_way() || self.repair.is_busy() {
             self.next_tick = self.next_tick.min(self.local.real_now + WORKING_TICK);
         }
         self.pauses

@@ -9,6 +9,7 @@ use crate::Pacing;
 use crate::background::Background;
 use crate::local::Local;
 use crate::readiness::Ownership;
+use crate::repair::Repair;
 
 #[derive(Debug, Clone)]
 pub struct Status {
@@ -21,6 +22,8 @@ pub struct Status {
     /// There is such a row, or a member has started or lost its disk and this node has yet to sync from the other owners since.
     pub lacks_rows: bool,
     pub disk_works: bool,
+    /// Members that have yet to hear that this node has started.
+    pub members_untold: usize,
 
     /// Partitions that this node owns.
     pub owned_partitions: usize,
@@ -57,6 +60,8 @@ pub struct Status {
     pub held_reads: usize,
     pub unsynced_bytes: usize,
     pub cached_bytes: usize,
+    /// What the log of changed keys takes on disk.
+    pub change_log_bytes: u64,
     /// Keys with dots that this node has issued, and that its own row does not show.
     pub outstanding_keys: usize,
     /// Decisions about dots that wait for a witness, and acknowledgements that wait for a timekeeper.
@@ -118,6 +123,7 @@ pub(crate) fn of(
     requests_in_flight: usize,
     parked_requests: usize,
     background: &Background,
+    repair: &Repair,
 ) -> Status {
     let member = |(id, member): (_, &Arc<Member>)| MemberStatus {
         member: member.clone(),
@@ -129,8 +135,10 @@ pub(crate) fn of(
         members: local.view.members().present().map(member).collect(),
         founded: local.view.founded,
         settled: false,
-        lacks_rows: background.lacks_rows(local),
+        lacks_rows: background.lacks_rows(local)
+            || repair.lacks_rows(&local.store, &local.partitions, |it| local.is_reachable(it)),
         disk_works: local.store.is_open(),
+        members_untold: background.members_untold(),
         owned_partitions: 0,
         leased_partitions: 0,
         catching_up: local.partitions.catching_up().len(),
@@ -138,7 +146,7 @@ pub(crate) fn of(
         holed_partitions: local.partitions.held_up_by_holes().len(),
         moving_out: 0,
         hinted_partitions: 0,
-        syncing: background.syncing(),
+        syncing: background.syncing() + repair.pulling(),
         owned_rows: 0,
         moving_out_rows: 0,
         hints: 0,
@@ -150,6 +158,7 @@ pub(crate) fn of(
         held_reads: local.store.held_reads(),
         unsynced_bytes: local.store.unsynced_bytes(),
         cached_bytes: local.store.cached_bytes(),
+        change_log_bytes: local.store.change_log_bytes(),
         awaiting_witness: local.chains.held() + local.leases.timekeeper.withheld(),
         channel: local.channel.gauges(),
         outstanding_keys: local.chains.issuers().map(|it| it.outstanding_keys()).sum(),

@@ -378,6 +378,15 @@ pub(crate) mod background {
     use super::{Duration, health, is_rising, millis};
     use crate::backoff::Backoff;
 
+    /// Between the notices that make one peer pull.
+    pub const PULL_INTERVAL: Duration = millis(1000);
+    /// A peer that is late waits this much longer.
+    pub const PULL_IF_LATE: Duration = millis(5000);
+    /// Between the trimmings of the log. Each deletes a range, of which a disk takes only a few a minute.
+    pub const TRIM_INTERVAL: Duration = millis(20_000);
+    /// A row that has only just changed is fetched if it still differs after this.
+    pub const IN_FLIGHT: Duration = millis(150);
+
     /// When a request is overdue, at the soonest, by how often it has been lost.
     pub const OVERDUE: Backoff = Backoff {
         first: millis(600),

@@ -322,9 +322,12 @@ fn status_and_pacing_reach_every_node_through_any_one() -> Result<()> {
 
 #[test]
 fn repair_returns_once_the_owners_agree() -> Result<()> {
-    // With no fallback and no repair due, nothing else would mend the west.
+    // With no fallback and no repair due, only pulls would mend the west, and the cap keeps those to many seconds.
     let mut cluster = Cluster::start(Spec {
-        node_args: vec!["--repair-interval=1000000000".into()],
+        node_args: vec![
+            "--repair-interval=1000000000".into(),
+            "--link-cap=4000".into(),
+        ],
         ..spec(1)
     })?;
     cluster.cut_off(&["west-1"])?;

@@ -104,8 +104,13 @@ impl Peer {
 
     fn next_probe(&self, way: Way, pause_in_silence: Duration) -> Option<Time> {
         let (paths, track) = (&self.paths, self.track(way.track()));
+        // No client waits for background work, and probes at the usual pace would fill a thin link.
+        let are_idle = |tracks: [Track; 2]| tracks.iter().all(|it| self.track(*it).is_idle());
+        let is_urgent = self.is_watched
+            || !are_idle([Track::Quick, Track::Bulk])
+            || are_idle([Track::Background, Track::Giant]);
         let again = || {
-            let longest = match self.is_wanted {
+            let longest = match self.is_wanted && is_urgent {
                 true => PROBE,
                 false => pause_in_silence,
             };
@@ -119,10 +124,10 @@ impl Peer {
             Some(again())
         } else if is_quick {
             let is_busy = self.is_watched || !self.tracks.iter().all(Outbound::is_idle);
-            is_busy.then(|| match self.session {
-                Some(_) => paths.next_check(way),
-                None => Time::default(),
-            })
+            match self.session {
+                Some(_) => (is_busy && is_urgent).then(|| paths.next_check(way)),
+                None => is_busy.then(Time::default),
+            }
         } else if way == Way::Stream {
             paths.knock_at().map(|knock| knock.max(again()))
         } else {
@@ -190,6 +195,7 @@ impl Peer {
                 Track::Quick => self.paths.quick_way(),
                 Track::Bulk => Way::Bulk,
                 Track::Background => Way::Background,
+                Track::Giant => Way::Giant,
             };
             let mut bytes = 0;
             let fitting = rest.iter().take_while(|(number, _)| {

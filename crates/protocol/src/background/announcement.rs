@@ -63,6 +63,10 @@ impl Announcement {
         }
     }
 
+    pub fn untold(&self) -> usize {
+        self.untold.len()
+    }
+
     /// Whether a member in reach has yet to hear.
     pub fn is_owed(&self, local: &Local) -> bool {
         self.untold.keys().any(|node| !local.is_down(*node))

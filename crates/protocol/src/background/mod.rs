@@ -27,11 +27,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use self::{
-    announcement::Announcement, catch_up::CatchUp, handoffs::Handoffs,
-    record_delivery::RecordDelivery, repair::Repair, settling::Settling, sweep::Sweeper,
-    syncs::Syncs,
+    announcement::Announcement,
+    catch_up::CatchUp,
+    handoffs::Handoffs,
+    record_delivery::RecordDelivery,
+    repair::Repair,
+    settling::Settling,
+    sweep::Sweeper,
+    syncs::{Purpose, Syncs},
 };
-use cartwheel_ring::{Key, NodeId};
+use cartwheel_ring::{Key, NodeId, Partition};
 
 use crate::Time;
 use crate::local::{Local, ReplyTo};
@@ -243,6 +248,16 @@ impl Background {
         }
     }
 
+    /// Compares trees with a peer, so that the sorted `partitions` can be pulled from it afterwards.
+    pub fn sync_for_cursors(&mut self, local: &mut Local, peer: NodeId, partitions: &[Partition]) {
+        let is_free = |it: &Self, purpose| it.syncs.can_start(peer, purpose);
+        if self.is_ready(local) && is_free(self, Purpose::Cursor) && is_free(self, Purpose::CatchUp)
+        {
+            self.syncs
+                .start(local, peer, Purpose::Cursor, 0, partitions);
+        }
+    }
+
     pub fn start_repair(&mut self) {
         self.repair.start_now();
     }
@@ -276,6 +291,10 @@ impl Background {
     /// Whether a member in reach has yet to hear that this node has started.
     pub fn owes_announcement(&self, local: &Local) -> bool {
         self.announcement.is_owed(local)
+    }
+
+    pub fn members_untold(&self) -> usize {
+        self.announcement.untold()
     }
 
     pub fn has_work_under_way(&self) -> bool {

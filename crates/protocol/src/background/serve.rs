@@ -115,6 +115,7 @@ pub(super) fn compare(
             roots,
             marks,
             owes_records,
+            head: local.store.head(),
         },
     );
 }

@@ -21,7 +21,7 @@ use crate::membership::reconcile;
 use crate::message::{Id, RepairMessage};
 use crate::readiness::{PartitionState, PreviousOwners, Readiness};
 use crate::steps::Steps;
-use crate::store::{Digest, HashRange, Lens, Print};
+use crate::store::{Commit, Digest, HashRange, Lens, Print};
 use crate::timing::ACKNOWLEDGEMENT_LIFE;
 use crate::{Map, Time, Traffic};
 
@@ -49,6 +49,8 @@ pub(super) enum Purpose {
     Lease,
     /// For a round of [settling](super::settling).
     Settling,
+    /// So that [pulls](crate::repair) have a cursor to begin from.
+    Cursor,
 }
 
 /// What a peer says of itself and a partition, when it is asked to compare.
@@ -78,6 +80,16 @@ pub(super) struct Synced {
     pub testimony: Testimony,
     /// The epoch that the sync began in, if the peer held the same member list.
     pub epoch: Option<u64>,
+    /// The cursor that it earns, and the batch that was filling here when it began.
+    pub cursor: Option<(Commit, u64)>,
+}
+
+impl Synced {
+    fn set_cursor(&self, local: &mut Local) {
+        if let Some((commit, since)) = self.cursor {
+            (local.store).set_cursor(self.peer, self.partition, commit, since);
+        }
+    }
 }
 
 struct Comparison {
@@ -87,6 +99,9 @@ struct Comparison {
     epoch: Option<u64>,
     members: Digest,
     lens: Lens,
+    since: u64,
+    /// Of the peer's log, once it has replied.
+    head: Option<Commit>,
     /// With the roots that were sent.
     partitions: Vec<(Partition, Digest)>,
     pending: PendingRequest,
@@ -156,7 +171,7 @@ impl Syncs {
         let wants_marks = match purpose {
             Purpose::CatchUp => partitions.iter().any(is_behind),
             Purpose::Lease => true,
-            Purpose::Inquiry | Purpose::Repair | Purpose::Settling => false,
+            Purpose::Inquiry | Purpose::Cursor | Purpose::Repair | Purpose::Settling => false,
         };
         let wants_records = matches!(purpose, Purpose::CatchUp | Purpose::Inquiry)
             && partitions.iter().any(is_behind);
@@ -176,7 +191,11 @@ impl Syncs {
             .map(|&partition| (partition, local.store.root(partition)))
             .collect();
         let lens = match purpose {
-            Purpose::CatchUp | Purpose::Inquiry | Purpose::Lease | Purpose::Settling => Lens::Whole,
+            Purpose::CatchUp
+            | Purpose::Inquiry
+            | Purpose::Lease
+            | Purpose::Cursor
+            | Purpose::Settling => Lens::Whole,
             Purpose::Repair => Lens::Short {
                 salt: local.rng.u8(..),
             },
@@ -204,6 +223,8 @@ impl Syncs {
                 epoch: Some(epoch),
                 members: local.view.digest(),
                 lens,
+                since: local.store.filling_batch(),
+                head: None,
                 partitions,
                 pending,
             },
@@ -225,6 +246,7 @@ impl Syncs {
                 is_inquiry: false,
                 testimony: Testimony::default(),
                 epoch: None,
+                cursor: None,
             };
             self.queues[1].push_front((
                 Job {
@@ -249,6 +271,7 @@ impl Syncs {
                 previous_owners,
                 roots,
                 owes_records,
+                head,
                 ..
             } => {
                 if self
@@ -258,6 +281,7 @@ impl Syncs {
                     && let Some(mut comparison) = self.comparisons.remove(&id)
                 {
                     comparison.pending.answered(local);
+                    comparison.head = head;
                     // No vote rests on an inquiry, so it need not wait for a fence.
                     comparison.epoch = comparison
                         .epoch
@@ -336,7 +360,12 @@ impl Syncs {
                 is_inquiry: purpose == Purpose::Inquiry,
                 testimony,
                 epoch,
+                cursor: (comparison.head.map(|head| (head, comparison.since)))
+                    .filter(|_| lens == Lens::Whole && purpose != Purpose::Inquiry),
             };
+            if root == sent || root == Print::EMPTY {
+                synced.set_cursor(local);
+            }
             // A replica that has yet to sync is fetching everything anyway.
             let is_fit = PartitionState::is_open_to_rows;
             match purpose {
@@ -348,6 +377,7 @@ impl Syncs {
                 Purpose::CatchUp if root == sent || root == Print::EMPTY => {
                     self.finished.push(synced)
                 }
+                Purpose::Cursor if root == sent || root == Print::EMPTY => {}
                 Purpose::Lease | Purpose::Settling if epoch.is_none() => {}
                 Purpose::Lease if theirs.readiness < Readiness::Quorum => {}
                 Purpose::Settling
@@ -360,7 +390,7 @@ impl Syncs {
                     self.settled.push(synced)
                 }
                 Purpose::Repair if root == sent || !is_fit(theirs) || !is_fit(own) => {}
-                Purpose::CatchUp | Purpose::Lease | Purpose::Settling
+                Purpose::CatchUp | Purpose::Lease | Purpose::Cursor | Purpose::Settling
                     if self.awaits_large_rows(purpose, &synced) => {}
                 _ => {
                     *self.open.entry((peer, purpose)).or_default() += 1;
@@ -605,6 +635,9 @@ impl Syncs {
 
     fn end(&mut self, local: &mut Local, job: Job, step: Step) {
         local.counters.syncs_abandoned += u64::from(step != Step::Finished);
+        if step == Step::Finished {
+            job.synced.set_cursor(local);
+        }
         match job.purpose {
             Some(Purpose::CatchUp) if step == Step::Finished => self.finished.push(job.synced),
             Some(Purpose::Settling) if step == Step::Finished => self.settled.push(job.synced),

@@ -26,9 +26,13 @@ impl Node {
             chains::answered(local, from, took);
         }
         while let Some(delivery) = self.local.channel.take(self.local.now) {
-            for item in delivery.items().filter_map(Item::decode) {
-                match item {
-                    Item::Started => self.background.hear_of_start(&mut self.local),
+            for bytes in delivery.items() {
+                match Item::decode(bytes) {
+                    Some(Item::Started) => self.background.hear_of_start(&mut self.local),
+                    Some(Item::Repair(item)) => {
+                        self.receive_repair(delivery.from, item, bytes.len())
+                    }
+                    None => {}
                 }
             }
         }
@@ -70,6 +74,6 @@ fn traffic(way: Way) -> Traffic {
         Way::Datagram => Traffic::Request,
         Way::Stream => Traffic::Ordered,
         Way::Bulk => Traffic::Bulk,
-        Way::Background => Traffic::Background,
+        Way::Background | Way::Giant => Traffic::Background,
     }
 }

@@ -26,6 +26,8 @@ const OVERTAKING: Duration = millis(100);
 /// The transport's framing and one packet's headers, and the share that the headers of further packets add.
 const FRAMING_BYTES: usize = 80;
 const BYTES_PER_HEADER_BYTE: usize = 27;
+/// The envelope, and the channel's own header.
+const PACKET_BYTES: usize = 90;
 
 #[derive(Clone, Default)]
 struct Link {
@@ -129,6 +131,11 @@ impl Links {
             .get_mut(dc)
             .filter(|_| dc != self.own_dc && self.share.is_some())
     }
+}
+
+/// What an item of this size takes on the wire, with its acknowledgement.
+pub(crate) fn on_channel(bytes: usize) -> i64 {
+    (2 * (FRAMING_BYTES + PACKET_BYTES) + bytes + bytes / BYTES_PER_HEADER_BYTE) as i64
 }
 
 /// No fewer than it takes on the wire.

@@ -12,6 +12,7 @@
 //!
 //! `background/catch_up` gathers the facts for the rule, and does what it says.
 
+mod everywhere;
 mod holes;
 #[cfg(test)]
 mod model;
@@ -21,6 +22,7 @@ pub(crate) mod rule;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::everywhere::Reach;
 pub(crate) use self::holes::{CopyNote, Wholeness};
 pub(crate) use self::partitions::PartitionStates;
 pub(crate) use self::previous_owners::{GuideRun, PreviousOwners, Seats};

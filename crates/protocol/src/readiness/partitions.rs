@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cartwheel_ring::{Layout, NodeId, Partition, Ring};
 
+use super::everywhere::Everywhere;
 use super::holes::Holes;
 use super::previous_owners::PreviousOwnerLists;
 use super::{
@@ -25,6 +26,7 @@ pub(crate) struct PartitionStates {
     holes: Holes,
     /// The partitions in which only holes have kept this node from voting.
     held_up: BTreeSet<Partition>,
+    pub everywhere: Everywhere,
 }
 
 impl PartitionStates {
@@ -39,6 +41,7 @@ impl PartitionStates {
             previous_owners: PreviousOwnerLists::default(),
             holes: Holes::default(),
             held_up: BTreeSet::new(),
+            everywhere: Everywhere::default(),
         }
     }
 
@@ -66,6 +69,7 @@ impl PartitionStates {
     /// Takes up and gives up partitions as a new ring says.
     pub fn follow(&mut self, view: &View, dc: usize, me: NodeId, store: &mut Store) {
         let ring = view.ring();
+        self.everywhere = Everywhere::default();
         self.previous_owners
             .follow_member_list(|node| view.is_present(node));
         for partition in (0..self.all.len() as u16).map(Partition) {
@@ -201,6 +205,7 @@ impl PartitionStates {
 
     /// As at a start: no copy is read until it has caught up.
     pub fn distrust(&mut self) {
+        self.everywhere = Everywhere::default();
         self.previous_owners = PreviousOwnerLists::default();
         for (partition, state) in (0..).map(Partition).zip(&mut self.all) {
             (state.readiness, state.has_synced) = (Readiness::WriteOnly, false);
@@ -220,6 +225,13 @@ impl PartitionStates {
 
     pub fn of(&self, partition: Partition) -> PartitionState {
         self.all[partition.index()]
+    }
+
+    /// The last batch of this run such that every other owner, voting under the same ring, has on disk all that this node had
+    /// of the partition in it. `None` unless this node votes. It goes back when a session ends or the member list changes.
+    pub fn everywhere_through(&self, partition: Partition) -> Option<u64> {
+        let votes = self.of(partition).readiness == Readiness::Quorum;
+        self.everywhere.through(partition).filter(|_| votes)
     }
 
     /// Whether a partition that a peer named exists.

@@ -2,12 +2,14 @@
 //!
 //! ```text
 //! 'a'                                          1, until the leaves that an audit grew are all stored
+//! 'c' place:8                                  a commit in the log of changed keys
 //! 'd' due:8 partition:2 hash:12                a cart that falls due then, and the owner's note of it
 //! 'e'                                          when the disk was last salvaged or moved, if it had deadlines then
 //! 'f'                                          1, once the cluster is known to be founded
 //! 'g'                                          the disk's age, which tells the generation of idempotency records
 //! 'h' partition:2                              in what role this node has held idempotency records there
 //! 'i' generation:4 partition:2 id:16           the records under one idempotency key
+//! 'k' node:8                                   this node's cursors in that one's log
 //! 'l' partition:2 leaf:1                       a Merkle leaf: digest:8 rows:4
 //! 'm' node:8                                   a member record
 //! 'n'                                          the sequence number of the next 'u' (u64)
@@ -34,6 +36,7 @@ use super::dormant::Shelf;
 use crate::idempotency::IdempotencyId;
 
 pub const AUDITING: &[u8] = b"a";
+pub const COMMITS: u8 = b'c';
 pub const DEADLINES: u8 = b'd';
 pub const SALVAGED: &[u8] = b"e";
 pub const FOUNDED: &[u8] = b"f";
@@ -42,6 +45,7 @@ pub const AGE: &[u8] = b"g";
 pub const NOTHING: &[u8] = b"-";
 pub const HOLDINGS: u8 = b'h';
 pub const RECORDS: u8 = b'i';
+pub const CURSORS: u8 = b'k';
 pub const LEAVES: u8 = b'l';
 pub const MEMBERS: u8 = b'm';
 pub const NEXT_SEQUENCE: &[u8] = b"n";
@@ -173,6 +177,14 @@ pub fn ownership(partition: Partition) -> Bytes {
 
 pub fn copy_note(partition: Partition) -> Bytes {
     join(COPY_NOTES, &[&partition.0.to_be_bytes()])
+}
+
+pub fn commit(place: u64) -> Bytes {
+    join(COMMITS, &[&place.to_be_bytes()])
+}
+
+pub fn cursors(peer: NodeId) -> Bytes {
+    join(CURSORS, &[&peer.0.to_be_bytes()])
 }
 
 pub fn member(id: NodeId) -> Bytes {

@@ -108,6 +108,8 @@ impl Store {
         self.restore_age()?;
         self.restore_undelivered()?;
         self.restore_deadlines(is_salvaged)?;
+        self.restore_changes(is_salvaged)?;
+        self.restore_cursors(is_salvaged)?;
 
         let mut members = Members::default();
         self.staging.scan_all(layout::MEMBERS, |_, record| {

@@ -307,6 +307,11 @@ impl WriteBuffer {
         }
     }
 
+    pub fn synced_batch(&self) -> Option<u64> {
+        self.number
+            .checked_sub(1 + u64::from(self.in_flight.is_some()))
+    }
+
     pub fn is_durable(&self, batch: u64) -> bool {
         batch + u64::from(self.in_flight.is_some()) < self.number
     }

@@ -54,6 +54,6 @@ fn a_row_is_not_let_go_before_a_batch_has_taken_it() {
         store.release(&key, digest).unwrap().is_none(),
         "it was let go unsynced"
     );
-    store.take_batch().unwrap();
+    store.take_batch(|| 0).unwrap();
     assert!(store.release(&key, digest).unwrap().is_some());
 }

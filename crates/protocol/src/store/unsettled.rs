@@ -178,8 +178,14 @@ impl Store {
         entries.into_iter().flatten().flat_map(|(_, it)| it)
     }
 
-    pub fn is_settling_stuck(&self, partition: Partition) -> bool {
-        self.undelivered.unsettled.stuck.contains(&partition)
+    pub fn can_settle(
+        &self,
+        partition: Partition,
+        owners: &[NodeId],
+        is_reachable: &dyn Fn(NodeId) -> bool,
+    ) -> bool {
+        owners.iter().filter(|it| is_reachable(**it)).count() > owners.len() / 2
+            && !self.undelivered.unsettled.stuck.contains(&partition)
     }
 
     /// How many records are listed, and how many partitions have some that are not.

@@ -76,7 +76,7 @@ impl Item {
     pub fn carries_rows_of(&self, key: &Key) -> bool {
         let nameless = self.layout.nameless(key);
         let has_it = self.perhaps().carries_rows()
-            && (self.message.keys_of_rows()).any(|it| it == key || *it == nameless);
+            && (self.message.keys_of_rows().iter()).any(|it| it == key || *it == nameless);
         self.answer(Sought::Other("rows of that key"), has_it)
     }
 

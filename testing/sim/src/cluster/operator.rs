@@ -166,6 +166,14 @@ impl Cluster {
         awaited.expect("it has joined, and has a disk").len()
     }
 
+    /// The same, leaving out one peer.
+    pub fn peers_awaited_but(&mut self, host: Host, peer: Host, within: Duration) -> usize {
+        let peer = self.machines[peer].member.id();
+        let awaited = self.drive(host, |node, now| node.settle(now, within));
+        let awaited = awaited.expect("it has joined, and has a disk");
+        awaited.keys().filter(|it| **it != peer).count()
+    }
+
     pub(super) fn order(&mut self, host: Host, standing: Standing, via: Host) -> bool {
         let name = self.machines[host].member.name.clone();
         let had_its_name = self.has_its_name(host);

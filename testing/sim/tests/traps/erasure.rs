@@ -27,6 +27,8 @@ fn a_deleted_or_expired_cart_leaves_at_most_forty_bytes_and_no_name() {
     let read = cluster.read_time(a, &expired);
     cluster.save(a, &expired, expire(read, Some(millis(100))));
     cluster.finish();
+    // Until the log of changed keys has been trimmed.
+    cluster.run_for(seconds(60));
 
     for (host, key) in hosts
         .into_iter()

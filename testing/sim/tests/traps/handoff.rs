@@ -356,7 +356,7 @@ fn a_replica_that_is_behind_is_walked_by_one_peer_at_a_time() {
         write_to_all(&mut cluster);
         cluster.isolate(&[behind]);
         write_to_all(&mut cluster);
-        let walked = cluster.count(|item| item.is(Kind::Describe));
+        let walked = cluster.count_if_any(|item| item.is(Kind::Describe));
         cluster.finish();
         assert!(
             walked.get() <= PARTITIONS.into(),

@@ -132,7 +132,7 @@ fn a_copy_that_gets_half_the_writes_asks_for_the_whole_row() {
     let mut most = 0;
     for number in 0..300 {
         // It is not sent again, either.
-        cluster.hold(move |item| item.to == c && item.carries_write());
+        cluster.hold(move |item| item.to == c && (item.carries_write() || item.is_background()));
         cluster.save(a, &key, add("mug", 1));
         let first = cluster
             .take_held()

@@ -151,6 +151,8 @@ fn a_busy_line_of_a_large_cart_costs_a_few_bytes_an_add_and_reports_its_quantity
         "an add sent {} bytes",
         total.get() / 200
     );
+    // Until the log of changed keys has been trimmed.
+    cluster.run_for(seconds(60));
     assert!(
         cluster.entry_sizes(owner).len() < entries + 20,
         "the adds left an entry each"
@@ -192,7 +194,8 @@ fn a_read_mends_an_owner_that_lacks_some_of_a_large_cart() {
     let strangers = cluster.strangers(&key);
     let stranger = strangers[0];
     cluster.hold(move |item| {
-        (item.to == behind || strangers.contains(&item.to)) && item.carries_write()
+        (item.to == behind || strangers.contains(&item.to))
+            && (item.carries_write() || item.is_background())
     });
     cluster.save(a, &key, adding(0..100));
     cluster.run_for(seconds(5));

@@ -56,6 +56,7 @@ fn a_burst_of_large_puts_is_sent_once_and_degrades_nothing() {
         ..Shape::default()
     };
     let mut cluster = Cluster::settled(shape, 0);
+    cluster.hold(|item| item.is_background());
     throttle(&mut cluster, 0);
     let sent = count_large(&mut cluster, Meaning::CarriesWrite);
     let writes = begin_puts(&mut cluster, 0, 90);

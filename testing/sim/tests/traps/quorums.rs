@@ -218,11 +218,10 @@ fn reads_keep_away_from_an_owner_that_is_working_through_a_queue() {
     let read_from_b = move |item: &Item| item.to == b && item.asks_for_read();
     cluster.hold(move |item| item.from == b);
     cluster.run_for(seconds(3));
+    let old = cluster.take_held();
+    cluster.run_for(millis(100));
     // Old replies begin to come, and none yet to anything new.
-    cluster
-        .take_held()
-        .into_iter()
-        .for_each(|item| cluster.deliver(item));
+    old.into_iter().for_each(|item| cluster.deliver(item));
     cluster.hold_if_any(move |item| item.from == b || read_from_b(item));
     assert_eq!(cluster.shows(a, &key), "nothing");
     assert!(!cluster.held().iter().any(read_from_b));

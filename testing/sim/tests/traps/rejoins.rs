@@ -10,7 +10,7 @@ use cartwheel_sim::{Cluster, Host, Item, Kind, Shape, add, cart, millis, seconds
 
 /// A cluster whose data centers are large enough to be found down as a whole, and the hosts of the last one.
 fn twenty_four() -> (Cluster, Vec<Host>) {
-    let cluster = Cluster::settled(
+    let mut cluster = Cluster::settled(
         Shape {
             nodes_per_dc: 8,
             partitions: 64,
@@ -18,6 +18,8 @@ fn twenty_four() -> (Cluster, Vec<Host>) {
         },
         0,
     );
+    // The first pulls.
+    cluster.run_for(seconds(3));
     let last = cluster
         .hosts()
         .filter(|host| cluster.dc(*host) == 2)

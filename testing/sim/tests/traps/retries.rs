@@ -216,7 +216,7 @@ fn no_reader_sees_an_attempt_whose_only_record_a_crash_can_erase() {
 fn a_wiped_owner_does_not_vouch_for_having_met_no_twin() {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
     cluster.run_for(seconds(70 * 60));
-    cluster.hold(move |item| item.to == c && item.carries_write());
+    cluster.hold(move |item| item.to == c && item.may_bring_write());
     cluster.save(a, &key, add_once("mug"));
     cluster.run_for(seconds(5));
     cluster.take_held();
@@ -326,7 +326,7 @@ fn nor_does_it_for_an_attempt_that_waited_most_of_an_hour_at_a_paused_node() {
     cluster.pause(paused);
     let first = cluster.begin(paused, &key, add_once("mug"));
     cluster.run_for(seconds(5));
-    cluster.hold(move |item| item.to == c && item.carries_write());
+    cluster.hold(move |item| item.to == c && item.may_bring_write());
     cluster.save(a, &key, add_once("mug"));
     cluster.run_for(seconds(5));
     cluster.take_held();

@@ -52,8 +52,8 @@ fn an_owner_waits_until_it_has_what_only_another_owner_and_a_dead_fallback_had()
     cluster.mend_all();
     for step in 0.. {
         assert!(step < 1000, "the round did not end");
-        // The dead one owns other partitions together with this one.
-        if cluster.peers_awaited(b, millis(11 * step)) <= 1 {
+        // The dead one may own other partitions together with this one.
+        if cluster.peers_awaited_but(b, fallback, millis(11 * step)) == 0 {
             break;
         }
         cluster.run_for(millis(10));
@@ -74,6 +74,7 @@ fn lose_the_only_hints(lose: impl Fn(&mut Cluster, Host, Snapshot)) {
     save_apart(&mut cluster, &[fallback, owner], &key);
     cluster.crash(fallback);
     cluster.run_for(seconds(20));
+    cluster.hold(move |item| item.from == owner && item.carries_rows());
     cluster.mend_all();
     cluster.run_for(seconds(20));
     assert_eq!(cluster.holders(&key).len(), 2);
@@ -82,13 +83,17 @@ fn lose_the_only_hints(lose: impl Fn(&mut Cluster, Host, Snapshot)) {
     assert_owners_have_it_once_settled(&mut cluster, &key);
 }
 
+/// The rows of the one owner that has the write are being held.
 fn assert_owners_have_it_once_settled(cluster: &mut Cluster, key: &Key) {
     let is_settled = |cluster: &Cluster| {
         let nodes = Vec::from_iter(cluster.hosts().filter_map(|host| cluster.node(host)));
         let digest = nodes[0].members().digest();
         (nodes.iter()).all(|node| node.status().settled && node.members().digest() == digest)
     };
-    assert!(cluster.run_until(seconds(120), is_settled));
+    if !cluster.run_until(seconds(30), is_settled) {
+        cluster.release();
+        assert!(cluster.run_until(seconds(120), is_settled));
+    }
     let holders = cluster.holders(key);
     assert!(
         cluster.owners(key).iter().all(|it| holders.contains(it)),
@@ -143,7 +148,9 @@ fn owners_are_not_settled_until_they_have_a_write_that_only_an_owner_that_was_mo
         }
         cluster.run_for(seconds(2));
         let owner = arrive(&mut cluster);
-        cluster.hold(move |item| item.to == owner && item.is_background() && item.carries_rows());
+        cluster.hold(move |item| {
+            [item.from, item.to].contains(&owner) && item.is_background() && item.carries_rows()
+        });
         cluster.run_for(seconds(20));
 
         let is_its_own = |key: &Key| cluster.owners_at(owner, key).contains(&owner);
@@ -160,7 +167,10 @@ fn owners_are_not_settled_until_they_have_a_write_that_only_an_owner_that_was_mo
         cluster.wipe(fallback);
         cluster.start(fallback);
         cluster.run_for(seconds(30));
-        cluster.release();
+        cluster.hold(move |item| item.from == owner && item.carries_rows());
+        for item in cluster.take_held().into_iter().filter(|it| it.to == owner) {
+            cluster.deliver(item);
+        }
         assert_owners_have_it_once_settled(&mut cluster, &key);
     }
 }

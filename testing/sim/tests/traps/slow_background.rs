@@ -303,7 +303,7 @@ fn a_start_is_announced_for_good_across_a_link_that_gossip_fills() {
     cluster.run_for(seconds(60));
     let before = told.get();
     for host in &near[..2] {
-        let waiting = cluster.node(*host).unwrap().status().channel.outbound_bytes;
+        let waiting = cluster.node(*host).unwrap().status().members_untold;
         assert_eq!(waiting, 0, "a member has yet to be told");
     }
     cluster.run_for(seconds(60));

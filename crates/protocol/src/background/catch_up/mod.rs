@@ -476,6 +476,7 @@ impl CatchUp {
             is_inquiry,
             testimony,
             epoch,
+            ..
         } in finished
         {
             let counts = epoch == Some(self.epoch);

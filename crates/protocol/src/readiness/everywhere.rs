@@ -1,0 +1,36 @@
+//! How much of this node's copy of each partition every other owner has on disk. `repair` keeps it up to date.
+
+use cartwheel_ring::Partition;
+
+use crate::Map;
+
+/// How much of this node's copy a peer has.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Reach {
+    Nothing,
+    /// All that it had in the batch with this number.
+    Through(u64),
+    /// All that it had in [`Everywhere::synced`].
+    All,
+}
+
+#[derive(Default)]
+pub(crate) struct Everywhere {
+    reaches: Map<Partition, Reach>,
+    /// The last batch whose changes have been taken into account.
+    pub synced: Option<u64>,
+}
+
+impl Everywhere {
+    pub fn set(&mut self, partition: Partition, reach: Reach) {
+        self.reaches.insert(partition, reach);
+    }
+
+    pub fn through(&self, partition: Partition) -> Option<u64> {
+        match self.reaches.get(&partition)? {
+            Reach::Nothing => None,
+            Reach::Through(batch) => Some(*batch),
+            Reach::All => self.synced,
+        }
+    }
+}

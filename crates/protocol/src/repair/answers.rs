@@ -1,0 +1,122 @@
+//! A source's answers. They keep no state, and can be worked out again after a cold read.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use cartwheel_causal::{Dot, Row};
+use cartwheel_ring::{Key, KeyHash, Partition};
+
+use super::Turn;
+use super::items::{News, Pull, Rows, Want};
+use crate::store::{
+    Digest, LARGE_ROW_BYTES, LOAD_BYTES, LargeRows, MAX_CARRIED, RowId, Store, StoreUnavailable,
+    read_all,
+};
+
+/// What a key and its digest take on the wire.
+const LISTED_BYTES: usize = 20;
+/// A page ends after so many changes, however few of them were asked for.
+const MAX_CHANGES_READ: usize = 32_768;
+
+pub(super) fn news(
+    store: &mut Store,
+    partitions: u16,
+    pull: &Pull,
+) -> Result<News, StoreUnavailable> {
+    let are_known = read_all(pull.cursors.iter().map(|(it, _)| store.has_commit(*it)))?;
+    let (mut since, mut unknown) = (vec![u64::MAX; partitions.into()], Vec::new());
+    for ((commit, steps), is_known) in pull.cursors.iter().zip(are_known) {
+        let named = steps.partitions().take_while(|it| it.0 < partitions);
+        match is_known {
+            true => named.for_each(|it| since[it.index()] = commit.place),
+            false => unknown.push((*commit, steps.clone())),
+        }
+    }
+    let oldest = since.iter().copied().min().unwrap_or(u64::MAX);
+    let (mut changed, mut through, mut read) = (BTreeMap::new(), store.head(), 0);
+    if let Some(head) = through.take_if(|head| oldest < head.place) {
+        let most = pull.most_bytes.min(LOAD_BYTES) / LISTED_BYTES;
+        store.scan_commits(oldest + 1, |commit, changes| {
+            for (row, digest) in changes {
+                read += 1;
+                if (since.get(row.partition.index())).is_some_and(|it| *it < commit.place) {
+                    changed.insert(row, digest);
+                }
+            }
+            through = Some(commit);
+            match commit == head || changed.len() >= most || read >= MAX_CHANGES_READ {
+                true => ControlFlow::Break(()),
+                false => ControlFlow::Continue(()),
+            }
+        })?;
+    }
+    Ok(News {
+        changed: by_partition(&Vec::from_iter(changed)),
+        unknown,
+        through,
+        is_last: through == store.head(),
+    })
+}
+
+fn by_partition(sorted: &[(RowId, Digest)]) -> Vec<(Partition, Vec<(KeyHash, Digest)>)> {
+    let group = |rows: &[(RowId, Digest)]| {
+        let hashes = rows.iter().map(|(row, digest)| (row.hash, *digest));
+        (rows[0].0.partition, hashes.collect())
+    };
+    let groups = sorted.chunk_by(|a, b| a.0.partition == b.0.partition);
+    groups.map(group).collect()
+}
+
+pub(super) fn rows(turn: &mut Turn, want: &Want) -> Result<Rows, StoreUnavailable> {
+    let most_bytes = want.most_bytes.clamp(1, LOAD_BYTES);
+    let (mut rows, mut bytes, mut outcome) = (Rows::default(), 0, Ok(()));
+    for (index, &(row, theirs)) in want.rows.iter().enumerate() {
+        let from = want.from.filter(|_| index == 0).unwrap_or(Dot::FIRST);
+        // It goes on past a cold row, so that all of those are waited for together.
+        match add_row(turn, &mut rows, row, theirs, from, want.large_rows) {
+            Ok(added) => bytes += added,
+            Err(error) => outcome = Err(error),
+        }
+        rows.done += usize::from(rows.rest.is_none());
+        if bytes >= most_bytes || rows.rest.is_some() {
+            break;
+        }
+    }
+    rows.is_strained = turn.pacer.is_strained();
+    outcome.map(|()| rows)
+}
+
+/// Says how many bytes of work that was.
+fn add_row(
+    turn: &mut Turn,
+    rows: &mut Rows,
+    row: RowId,
+    theirs: Digest,
+    from: Dot,
+    large_rows: LargeRows,
+) -> Result<usize, StoreUnavailable> {
+    let key = turn.key_of(row);
+    if [theirs, Digest::EMPTY].contains(&turn.store.digest(&key)?) {
+        return Ok(0);
+    }
+    let bytes = turn.store.encoded_row(&key)?.len();
+    let is_passed_over = large_rows == LargeRows::PassOver && bytes > LARGE_ROW_BYTES;
+    if is_passed_over || must_await_records(turn, &key, row.partition) {
+        rows.put_off.push(row);
+        return Ok(bytes);
+    }
+    let key = turn.store.with_name(&key)?;
+    let parcel;
+    (parcel, rows.rest) = turn.store.parcel(&key, from)?;
+    let bytes = parcel.bytes();
+    rows.parcels.push(parcel);
+    Ok(bytes)
+}
+
+/// Whether a key has more unsettled records than can go with its row. The row does not wait while they cannot be settled,
+/// since a saved write would then stay on too few disks.
+fn must_await_records(turn: &Turn, key: &Key, partition: Partition) -> bool {
+    let unsettled = turn.store.unsettled(key, &Row::default(), MAX_CARRIED);
+    let owners = || turn.view.ring().owners(partition);
+    unsettled.is_partial && (turn.store).can_settle(partition, &owners(), turn.is_reachable)
+}

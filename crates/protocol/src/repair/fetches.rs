@@ -1,0 +1,196 @@
+//! Getting the rows that differ from one source, and holding them until the node has merged them.
+
+use std::collections::VecDeque;
+
+use cartwheel_causal::{Dot, Row};
+use cartwheel_disk::Urgency;
+use cartwheel_ring::NodeId;
+
+use super::Turn;
+use super::items::{RepairItem, Rows, Want};
+use super::line::Line;
+use crate::message::Id;
+use crate::pacing::pacer::cost;
+use crate::store::{Digest, Hold, LargeRows, Parcel, RowId, read_all};
+use crate::timing::background::STALLED_AFTER;
+use crate::{Map, Time};
+
+/// What is set aside for a row before its size is known.
+const LIKELY_ROW_BYTES: usize = 256;
+/// Enough for 50,000 carts a second over a round trip of 28 ms.
+const MAX_REQUESTS: usize = 8;
+
+/// Who has been asked for each row, and when. Other sources are not asked for it meanwhile, so it crosses the wire once.
+pub(super) type Claims = Map<RowId, (NodeId, Time)>;
+
+/// A row that this node may lack something of.
+#[derive(Clone, Copy)]
+pub(super) struct Wanted {
+    pub row: RowId,
+    /// What the source has listed. A row with this digest need not be fetched.
+    pub listed: Option<Digest>,
+    pub from: Option<Dot>,
+}
+
+impl Wanted {
+    /// A busy row has changed again by the time that it is listed.
+    pub fn has_been_here(&self, turn: &Turn) -> bool {
+        (self.listed).is_some_and(|digest| turn.store.has_lately_had(self.row, digest))
+    }
+}
+
+struct Request {
+    id: Id,
+    rows: Vec<Wanted>,
+    set_aside: i64,
+}
+
+/// Rows that have come, for the node to merge and take out.
+pub(crate) struct Load {
+    pub rows: Vec<(Parcel, Row)>,
+    pub hold: Hold,
+}
+
+pub(super) struct Fetches {
+    large_rows: LargeRows,
+    pub wanted: VecDeque<Wanted>,
+    requests: Vec<Request>,
+    /// How many rows the last reply had room for, if not for all.
+    fitting: Option<usize>,
+    pub load: Load,
+    hold: Hold,
+}
+
+/// The source has sent a row that makes no sense.
+pub(super) struct Unsound;
+
+impl Fetches {
+    pub fn new(large_rows: LargeRows) -> Self {
+        Self {
+            large_rows,
+            wanted: VecDeque::new(),
+            requests: Vec::new(),
+            fitting: None,
+            load: Load {
+                rows: Vec::new(),
+                hold: Hold::new(Urgency::Background),
+            },
+            hold: Hold::new(Urgency::Background),
+        }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.wanted.is_empty() && self.requests.is_empty() && self.load.rows.is_empty()
+    }
+
+    pub fn advance(&mut self, turn: &mut Turn, line: &mut Line, claims: &mut Claims) {
+        let most_bytes = line.largest_load(turn);
+        let likely = most_bytes.div_ceil(LIKELY_ROW_BYTES);
+        let count = self.fitting.map_or(likely, |it| likely.min(2 * it)).max(1);
+        let mut unseen = self.wanted.len();
+        while unseen > 0
+            && self.requests.len() < MAX_REQUESTS
+            && self.load.rows.is_empty()
+            && turn.store.has_room()
+            && turn.pacer.has_credit()
+        {
+            let next = self.wanted.iter().take(count.min(unseen));
+            let Ok(own) = turn.attempt(&mut self.hold, |turn| {
+                read_all(next.map(|it| turn.digest(it.row)))
+            }) else {
+                return;
+            };
+            unseen -= own.len();
+            let mut asked = Vec::new();
+            for own in own {
+                let wanted = self.wanted.pop_front().expect("it was just read");
+                let is_claimed = claims.get(&wanted.row).is_some_and(|&(peer, since)| {
+                    peer != line.peer && turn.now - since < STALLED_AFTER && !(turn.is_down)(peer)
+                });
+                match wanted.listed == Some(own) || wanted.has_been_here(turn) {
+                    true => {}
+                    false if is_claimed => self.wanted.push_back(wanted),
+                    false if wanted.from.is_some() && !asked.is_empty() => {
+                        self.wanted.push_back(wanted)
+                    }
+                    false => asked.push((wanted, own)),
+                }
+            }
+            if !asked.is_empty() && !self.ask(turn, line, claims, &asked, most_bytes) {
+                (asked.iter().rev()).for_each(|(it, _)| self.wanted.push_front(*it));
+                return;
+            }
+        }
+    }
+
+    fn ask(
+        &mut self,
+        turn: &mut Turn,
+        line: &mut Line,
+        claims: &mut Claims,
+        asked: &[(Wanted, Digest)],
+        most_bytes: usize,
+    ) -> bool {
+        let want = Want {
+            rows: asked.iter().map(|(it, own)| (it.row, *own)).collect(),
+            from: asked[0].0.from,
+            most_bytes,
+            large_rows: self.large_rows,
+        };
+        let set_aside = match self.fitting {
+            Some(_) => most_bytes,
+            None => most_bytes.min(LIKELY_ROW_BYTES * asked.len()),
+        } as i64;
+        let Some(id) = line.ask(turn, set_aside, |id| RepairItem::Want(id, want)) else {
+            return false;
+        };
+        turn.pacer.spend(set_aside);
+        let rows = Vec::from_iter(asked.iter().map(|(it, _)| *it));
+        claims.extend(rows.iter().map(|it| (it.row, (line.peer, turn.now))));
+        self.requests.push(Request {
+            id,
+            rows,
+            set_aside,
+        });
+        true
+    }
+
+    pub fn awaits(&self, id: Id) -> bool {
+        self.requests.iter().any(|it| it.id == id)
+    }
+
+    /// Returns the rows that the source has put off.
+    pub fn receive(
+        &mut self,
+        turn: &mut Turn,
+        line: &Line,
+        claims: &mut Claims,
+        id: Id,
+        mut rows: Rows,
+    ) -> Result<Vec<RowId>, Unsound> {
+        let request = self.requests.extract_if(.., |it| it.id == id).next();
+        let mut request = request.ok_or(Unsound)?;
+        line.refund(turn, request.set_aside);
+        (turn.pacer).spend_on_load(cost::of_keeping(&rows.parcels) - request.set_aside);
+        if rows.is_strained {
+            turn.pacer.peer_is_strained();
+        }
+        for wanted in &request.rows {
+            claims.remove(&wanted.row);
+        }
+        (rows.put_off).retain(|row| request.rows.iter().any(|it| it.row == *row));
+
+        let left = request.rows.get_mut(rows.done..).ok_or(Unsound)?;
+        self.fitting = (!left.is_empty()).then_some(rows.done);
+        if let Some(next) = left.first_mut() {
+            next.from = rows.rest;
+        }
+        left.iter().rev().for_each(|it| self.wanted.push_front(*it));
+        for parcel in rows.parcels {
+            turn.counters.fetched_bytes += parcel.bytes() as u64;
+            let row = parcel.open().ok_or(Unsound)?;
+            self.load.rows.push((parcel, row));
+        }
+        Ok(rows.put_off)
+    }
+}

@@ -1,0 +1,93 @@
+//! What a source and a puller say to each other.
+
+use cartwheel_causal::Dot;
+use cartwheel_ring::{KeyHash, Partition};
+use serde::{Deserialize, Serialize};
+
+use crate::message::Id;
+use crate::steps::Steps;
+use crate::store::{Commit, Digest, LargeRows, Parcel, RowId};
+
+/// A reply repeats the id of its request.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum RepairItem {
+    Notice(Id, Notice),
+    Pull(Id, Pull),
+    News(Id, News),
+    Want(Id, Want),
+    Rows(Id, Rows),
+    /// Answers a notice.
+    Release(Id, Release),
+    /// "I no longer trust the disk that I spoke of." It does to pulls what the end of the session would.
+    Reset,
+}
+
+/// "Pull these from me."
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Notice {
+    pub partitions: Steps,
+    pub members: Digest,
+    /// The sum of the digests of their owners. If that is the same at both ends, the member lists need not be.
+    pub owners: u32,
+}
+
+/// "What has changed since these cursors?"
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Pull {
+    pub cursors: Vec<(Commit, Steps)>,
+    pub most_bytes: usize,
+}
+
+/// A page of the log.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct News {
+    /// Each row once, with the last digest that it had in the page.
+    pub changed: Vec<(Partition, Vec<(KeyHash, Digest)>)>,
+    /// The cursors that the log does not have. Nothing is listed for those.
+    pub unknown: Vec<(Commit, Steps)>,
+    /// The page's last commit.
+    pub through: Option<Commit>,
+    pub is_last: bool,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Want {
+    /// Each with the digest that the puller's own has.
+    pub rows: Vec<(RowId, Digest)>,
+    /// Where the first begins, if it is an object of which some pages have come.
+    pub from: Option<Dot>,
+    /// The reply ends with the row that takes it past this size.
+    pub most_bytes: usize,
+    pub large_rows: LargeRows,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Rows {
+    /// None for a row that is the same at both ends, or that the source has dropped.
+    pub parcels: Vec<Parcel>,
+    /// So many of the wanted rows have been dealt with, and the next goes on from this dot.
+    pub done: usize,
+    pub rest: Option<Dot>,
+    /// Those of them that are large, or wait for their idempotency records.
+    pub put_off: Vec<RowId>,
+    /// The source's own requests are running late, so the puller should ease off.
+    pub is_strained: bool,
+}
+
+/// "As far as I am concerned, you may let go of what you had when you sent the notice."
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Release {
+    /// For the notice's partitions, as runs. Any beyond the last are behind.
+    pub standings: Vec<(Standing, u16)>,
+    /// Rows that the sender lacks all the same.
+    pub except: Vec<RowId>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Standing {
+    Behind,
+    /// It is all on the puller's disk.
+    Kept,
+    /// And the puller votes.
+    KeptByVoter,
+}

@@ -1,0 +1,79 @@
+//! The way to one peer: the channel, under the cap of their link.
+
+use cartwheel_channel::{Channel, Fate, Position, Track};
+use cartwheel_ring::NodeId;
+
+use super::Turn;
+use super::items::RepairItem;
+use crate::Time;
+use crate::item::Item;
+use crate::message::Id;
+use crate::pacing::links::on_channel;
+use crate::store::LARGE_ROW_BYTES;
+
+pub(super) struct Line {
+    pub peer: NodeId,
+    /// The first item of the session that all the peer's state is about.
+    first_sent: Option<Position>,
+    /// Since when the link's cap has held a request back.
+    held_back: Option<Time>,
+}
+
+impl Line {
+    pub fn new(peer: NodeId) -> Self {
+        Self {
+            peer,
+            first_sent: None,
+            held_back: None,
+        }
+    }
+
+    pub fn has_ended(&self, channel: &Channel) -> bool {
+        (self.first_sent).is_some_and(|sent| channel.fate(sent) == Fate::Void)
+    }
+
+    pub fn largest_load(&self, turn: &Turn) -> usize {
+        turn.links.largest_load(turn.view.dc_of(self.peer))
+    }
+
+    /// Sends a request, if the link has room for it and for a reply of the size that is `set_aside`. A peer that seems down gets
+    /// none, so that nothing piles up for a rejoin.
+    pub fn ask(
+        &mut self,
+        turn: &mut Turn,
+        set_aside: i64,
+        request: impl FnOnce(Id) -> RepairItem,
+    ) -> Option<Id> {
+        if (turn.is_away)(self.peer) {
+            return None;
+        }
+        let id = Id(turn.entropy.u64(..));
+        let item = Item::Repair(request(id)).encode();
+        let since = *self.held_back.get_or_insert(turn.now);
+        let price = on_channel(item.len()) + set_aside;
+        (turn.links.admit(turn.view.dc_of(self.peer), since, price)).then(|| {
+            self.held_back = None;
+            self.push(turn.channel, &item);
+            id
+        })
+    }
+
+    /// The reply has come, and has been paid for.
+    pub fn refund(&self, turn: &mut Turn, set_aside: i64) {
+        turn.links.pay(turn.view.dc_of(self.peer), -set_aside);
+    }
+
+    /// Its receiver pays for it.
+    pub fn reply(&mut self, channel: &mut Channel, reply: RepairItem) {
+        self.push(channel, &Item::Repair(reply).encode());
+    }
+
+    fn push(&mut self, channel: &mut Channel, item: &[u8]) {
+        let track = match item.len() > LARGE_ROW_BYTES {
+            true => Track::Giant,
+            false => Track::Background,
+        };
+        let sent = channel.send(self.peer, track, item);
+        self.first_sent.get_or_insert(sent);
+    }
+}

@@ -1,0 +1,286 @@
+//! Pulls: how rows reach the nodes that missed them, at a cost in proportion to what was missed.
+//!
+//! ```text
+//! source                      puller
+//! Notice   ->                          at most once a second, and only if the puller may lack something
+//!                         <-  Pull     its cursors in the source's log
+//! News     ->                          the keys that have changed since, and their digests
+//!                         <-  Want     those that still differ a moment later
+//! Rows     ->
+//!                         <-  Release  once all that is on its disk
+//! ```
+//!
+//! One exchange covers all the partitions that the two share, and the puller sets its pace. It all travels on the channel, so
+//! nothing is timed or sent again. When a session ends, so does everything that was under way or confirmed in it, except the
+//! cursors. A partition with no cursor gets one from a sync of Merkle trees.
+//!
+//! `source` and `answers` are one end, and `puller` and `fetches` the other.
+
+mod answers;
+mod fetches;
+mod items;
+mod line;
+mod puller;
+mod source;
+
+use std::collections::BTreeMap;
+
+use cartwheel_channel::Channel;
+use cartwheel_disk::Urgency;
+use cartwheel_ring::{Key, Layout, NodeId, Partition};
+
+use self::fetches::Claims;
+pub(crate) use self::fetches::Load;
+pub(crate) use self::items::RepairItem;
+use self::items::{Pull, Want};
+use self::{line::Line, puller::Puller, source::Source};
+use crate::membership::View;
+use crate::message::Id;
+use crate::pacing::links::on_channel;
+use crate::pacing::{Links, Pacer};
+use crate::readiness::PartitionStates;
+use crate::store::{Digest, Hold, RowId, Store, StoreUnavailable};
+use crate::timing::background::PULL_INTERVAL;
+use crate::{Counters, Time};
+
+/// A sound peer has far fewer requests waiting for this node's device.
+const MAX_UNANSWERED: usize = 64;
+
+/// All that pulls may touch.
+pub(crate) struct Turn<'a> {
+    pub me: NodeId,
+    pub now: Time,
+    /// The life of the disk.
+    pub run: Id,
+    pub layout: &'a Layout,
+    pub view: &'a View,
+    pub is_late: &'a dyn Fn(NodeId) -> bool,
+    pub is_down: &'a dyn Fn(NodeId) -> bool,
+    /// Whether a peer is down, and not only slow.
+    pub is_away: &'a dyn Fn(NodeId) -> bool,
+    pub is_reachable: &'a dyn Fn(NodeId) -> bool,
+    pub store: &'a mut Store,
+    pub partitions: &'a mut PartitionStates,
+    pub channel: &'a mut Channel,
+    pub pacer: &'a mut Pacer,
+    pub links: &'a mut Links,
+    pub counters: &'a mut Counters,
+    pub entropy: &'a mut fastrand::Rng,
+}
+
+impl Turn<'_> {
+    fn key_of(&self, row: RowId) -> Key {
+        self.layout.key_at(row.partition, row.hash)
+    }
+
+    fn digest(&mut self, row: RowId) -> Result<Digest, StoreUnavailable> {
+        self.store.digest(&self.key_of(row))
+    }
+
+    /// Whether this node pulls the partition. An owner that has not synced with anyone yet is about to fetch the same rows.
+    fn keeps(&self, partition: Partition) -> bool {
+        self.partitions.of(partition).is_open_to_rows()
+    }
+
+    /// Runs a step that reads the store, under the rule of `store/cold.rs`.
+    fn attempt<T>(
+        &mut self,
+        hold: &mut Hold,
+        step: impl FnOnce(&mut Self) -> Result<T, StoreUnavailable>,
+    ) -> Result<T, StoreUnavailable> {
+        if hold.is_waiting() {
+            return Err(StoreUnavailable);
+        }
+        self.store.begin_run();
+        let outcome = step(self);
+        self.store.end_run(hold, outcome.is_err(), self.now);
+        outcome
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Repair {
+    /// The life of the disk and the member list that all the rest is about.
+    basis: Option<(Id, Digest)>,
+    source: Source,
+    peers: BTreeMap<NodeId, Peer>,
+    claims: Claims,
+    is_busy: bool,
+}
+
+/// All that ends with a session.
+struct Peer {
+    line: Line,
+    puller: Puller,
+    unanswered: Vec<(Id, Question, Hold)>,
+    /// When it last spoke, owed nothing or was called.
+    checked: Time,
+}
+
+enum Question {
+    Pull(Pull),
+    Want(Want),
+}
+
+impl Repair {
+    /// `bytes` is the item's size. Merge the [loads](Self::loads) next, and then [advance](Self::advance).
+    pub fn receive(&mut self, turn: &mut Turn, from: NodeId, item: RepairItem, bytes: usize) {
+        self.follow(turn);
+        let has_ended = |peer: &Peer| peer.line.has_ended(turn.channel);
+        if matches!(item, RepairItem::Reset) || self.peers.get(&from).is_some_and(has_ended) {
+            self.forget(turn, from);
+        }
+        let peer = (self.peers.entry(from)).or_insert_with(|| Peer::new(from, turn.now));
+        peer.checked = turn.now;
+        if let RepairItem::Notice(..) | RepairItem::Pull(..) | RepairItem::Want(..) = item {
+            if !turn.store.is_open() || peer.unanswered.len() >= MAX_UNANSWERED {
+                peer.line.reply(turn.channel, RepairItem::Reset);
+                return self.forget(turn, from);
+            }
+        } else {
+            turn.links.pay(turn.view.dc_of(from), on_channel(bytes));
+        }
+        let (line, hold) = (&mut peer.line, Hold::new(Urgency::Background));
+        match item {
+            RepairItem::Notice(id, notice) => peer.puller.noticed(id, notice),
+            RepairItem::Pull(id, pull) => peer.unanswered.push((id, Question::Pull(pull), hold)),
+            RepairItem::News(id, news) => peer.puller.take_news(turn, line, id, news),
+            RepairItem::Want(id, want) => peer.unanswered.push((id, Question::Want(want), hold)),
+            RepairItem::Rows(id, rows) => {
+                (peer.puller).take_rows(turn, line, &mut self.claims, id, rows)
+            }
+            RepairItem::Release(id, release) => self.source.released(turn, from, id, &release),
+            RepairItem::Reset => {}
+        }
+    }
+
+    /// The rows that have come, by source. No cursor passes one until it has been taken out.
+    pub fn loads(&mut self) -> impl Iterator<Item = (NodeId, &mut Load)> {
+        let peers = self.peers.iter_mut();
+        let all = peers.flat_map(|(id, peer)| peer.puller.loads().map(|load| (*id, load)));
+        all.filter(|(_, load)| !load.rows.is_empty())
+    }
+
+    /// Does whatever can be done now. Call it at each beat, and while it [is busy](Self::is_busy) at each tick and read.
+    pub fn advance(&mut self, turn: &mut Turn) {
+        self.follow(turn);
+        self.is_busy = false;
+        if !turn.store.is_open() {
+            return;
+        }
+        let ended = (self.peers.iter()).filter(|(_, it)| it.line.has_ended(turn.channel));
+        for peer in Vec::from_iter(ended.map(|(id, _)| *id)) {
+            self.forget(turn, peer);
+        }
+        self.source.follow_disk(turn);
+        self.source.trim_log(turn);
+        // An empty disk's first few acquaintances are not the owners, though they may look it.
+        let is_founded = turn.view.founded;
+        for id in self.source.due(turn).into_iter().filter(|_| is_founded) {
+            let peer = (self.peers.entry(id)).or_insert_with(|| Peer::new(id, turn.now));
+            self.source.notify(turn, &mut peer.line);
+            self.is_busy |= !self.source.awaits(id);
+        }
+        for (&id, peer) in &mut self.peers {
+            peer.answer(turn);
+            peer.puller.advance(turn, &mut peer.line, &mut self.claims);
+            let is_working = !peer.puller.is_idle() || !peer.unanswered.is_empty();
+            if !is_working && !self.source.awaits(id) || (turn.is_away)(id) {
+                peer.checked = turn.now;
+                continue;
+            }
+            self.is_busy |= is_working;
+            // A peer can take a request and then lose the session, which only a probe would show.
+            if turn.now - peer.checked >= 2 * PULL_INTERVAL && !(turn.is_late)(id) {
+                peer.checked = turn.now;
+                turn.channel.call(id);
+            }
+        }
+    }
+
+    /// How many pulls have rows to fetch.
+    pub fn pulling(&self) -> usize {
+        self.peers
+            .values()
+            .filter(|it| it.puller.is_behind())
+            .count()
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.is_busy
+    }
+
+    /// The sorted partitions that must be synced by tree before they can be pulled from each source.
+    pub fn take_without_cursor(&mut self) -> impl Iterator<Item = (NodeId, Vec<Partition>)> {
+        let all = self.peers.iter_mut();
+        all.filter(|(_, peer)| !peer.puller.without_cursor.is_empty())
+            .map(|(id, peer)| {
+                peer.puller.without_cursor.sort_unstable();
+                (*id, std::mem::take(&mut peer.puller.without_cursor))
+            })
+    }
+
+    /// Whether a row that this node is to keep has been put off, by a source that is in reach.
+    pub fn lacks_rows(
+        &self,
+        store: &Store,
+        partitions: &PartitionStates,
+        is_reachable: impl Fn(NodeId) -> bool,
+    ) -> bool {
+        let sources = self.peers.keys().filter(|it| is_reachable(**it));
+        (sources.flat_map(|it| store.put_off(*it))).any(|it| partitions.of(it.partition).is_owner)
+    }
+
+    fn follow(&mut self, turn: &mut Turn) {
+        let basis = (turn.run, turn.view.digest());
+        match self.basis.replace(basis) {
+            Some(before) if before == basis => return,
+            Some((run, _)) if run == turn.run => {
+                for peer in self.peers.values_mut() {
+                    peer.puller.follow_ring(turn, &mut peer.line);
+                }
+            }
+            _ => {
+                for (id, mut peer) in std::mem::take(&mut self.peers) {
+                    if turn.channel.session(id).is_some() {
+                        peer.line.reply(turn.channel, RepairItem::Reset);
+                    }
+                }
+            }
+        }
+        self.claims = Claims::default();
+        turn.store.retain_cursors(|peer| turn.view.is_present(peer));
+        self.source = Source::new(turn);
+        self.source.publish_all(turn);
+    }
+
+    fn forget(&mut self, turn: &mut Turn, peer: NodeId) {
+        self.peers.remove(&peer);
+        self.claims.retain(|_, (asked, _)| *asked != peer);
+        self.source.forget(turn, peer);
+    }
+}
+
+impl Peer {
+    fn new(id: NodeId, now: Time) -> Self {
+        Self {
+            line: Line::new(id),
+            puller: Puller::default(),
+            unanswered: Vec::new(),
+            checked: now,
+        }
+    }
+
+    fn answer(&mut self, turn: &mut Turn) {
+        self.unanswered.retain_mut(|(id, question, hold)| {
+            let answer = turn.attempt(hold, |turn| match question {
+                Question::Pull(pull) => answers::news(turn.store, turn.layout.partitions, pull)
+                    .map(|news| RepairItem::News(*id, news)),
+                Question::Want(want) => {
+                    answers::rows(turn, want).map(|rows| RepairItem::Rows(*id, rows))
+                }
+            });
+            answer.map(|it| self.line.reply(turn.channel, it)).is_err()
+        });
+    }
+}
