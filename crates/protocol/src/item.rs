@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::repair::RepairItem;
 use crate::serve;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -13,6 +14,7 @@ pub(crate) enum Item {
     Started,
     State(serve::State),
     Serve(serve::Item),
+    Repair(RepairItem),
 }
 
 impl Item {

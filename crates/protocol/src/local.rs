@@ -516,8 +516,7 @@ impl Local {
 
     pub fn can_settle(&self, key: &Key) -> bool {
         let owners = self.owners_of(key);
-        owners.iter().filter(|it| self.is_reachable(**it)).count() > owners.len() / 2
-            && !self.store.is_settling_stuck(self.partition_of(key))
+        (self.store).can_settle(self.partition_of(key), &owners, &|it| self.is_reachable(it))
     }
 
     pub fn partition_of(&self, key: &Key) -> Partition {

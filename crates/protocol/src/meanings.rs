@@ -8,6 +8,7 @@ use cartwheel_ring::Key;
 
 use crate::item::Item;
 use crate::message::{Body, HandoffStep, RepairMessage, ReplicaRequest};
+use crate::repair::RepairItem;
 use crate::serve;
 use crate::{Kind, Message, Traffic};
 
@@ -157,14 +158,20 @@ impl Meaning {
 /// A packet of the channel means what any of its items does, apart from those that are [work](crate::Work). Any but a handshake may acknowledge a step.
 fn packet_means(packet: &Packet, meaning: Meaning) -> bool {
     let meanings = |item| match item {
-        Item::Started => Some(Meaning::AnnouncesStart),
-        Item::State(state) => (!state.holdings.is_empty()).then_some(Meaning::AnnouncesHolder),
-        Item::Serve(_) => None,
+        Item::Started => &[Meaning::AnnouncesStart][..],
+        Item::Repair(RepairItem::Want(..)) => &[Meaning::PullsRows],
+        Item::Repair(RepairItem::Rows(_, rows)) if !rows.parcels.is_empty() => {
+            &[Meaning::AnswersPull, Meaning::CarriesRows]
+        }
+        Item::State(state) if !state.holdings.is_empty() => &[Meaning::AnnouncesHolder],
+        Item::Repair(_) | Item::State(_) | Item::Serve(_) => &[],
     };
     match meaning {
         Meaning::AsksWitness => packet.has_step(),
         Meaning::WitnessesStep => !packet.is_handshake(),
-        _ => (packet.items().filter_map(Item::decode)).any(|item| meanings(item) == Some(meaning)),
+        _ => {
+            (packet.items().filter_map(Item::decode)).any(|item| meanings(item).contains(&meaning))
+        }
     }
 }
 
@@ -195,8 +202,21 @@ impl Message {
     }
 
     /// The keys of the rows in a message that [carries rows](Meaning::CarriesRows). A deleted one may be nameless.
-    pub fn keys_of_rows(&self) -> impl Iterator<Item = &Key> {
+    pub fn keys_of_rows(&self) -> Vec<Key> {
+        let pulled: Vec<_>;
         let parcels = match &self.body {
+            Body::Channel(packet) => {
+                let parcels = |item| match item {
+                    Item::Repair(RepairItem::Rows(_, rows)) => rows.parcels,
+                    _ => Vec::new(),
+                };
+                pulled = packet
+                    .items()
+                    .filter_map(Item::decode)
+                    .flat_map(parcels)
+                    .collect();
+                &pulled[..]
+            }
             Body::Serve(serve::Item::Request(
                 _,
                 serve::Request::Replica(serve::ToReplica::Store(store)),
@@ -216,6 +236,6 @@ impl Message {
                 &[]
             }
         };
-        parcels.iter().map(|parcel| &parcel.key)
+        parcels.iter().map(|parcel| parcel.key.clone()).collect()
     }
 }

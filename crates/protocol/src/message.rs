@@ -26,7 +26,8 @@ use crate::readiness::{PartitionState, PreviousOwners, Readiness};
 use crate::serve::{CopyNews, Item, Reply, Request, ToReplica};
 use crate::steps::Steps;
 use crate::store::{
-    Cursor, Description, Digest, HashRange, LargeRows, Lens, Loaded, Parcel, Position, Print,
+    Commit, Cursor, Description, Digest, HashRange, LargeRows, Lens, Loaded, Parcel, Position,
+    Print,
 };
 
 pub const WIRE_VERSION: u8 = 10;
@@ -317,6 +318,8 @@ pub(crate) enum RepairMessage {
 
         /// Sorted. The partitions in which the asker has yet to get idempotency records that it needs in order to vote.
         owes_records: Vec<Partition>,
+        /// The last commit in the sender's log. A whole sync makes it the asker's cursor.
+        head: Option<Commit>,
     },
     Describe {
         id: Id,

@@ -112,6 +112,7 @@ pub(super) fn compare(
             roots,
 
             owes_records,
+            head: local.store.head(),
         },
     );
 }

@@ -83,10 +83,12 @@ impl Node {
             Track::Quick => Traffic::Request,
             Track::Medium => Traffic::Ordered,
             Track::Bulk => Traffic::Bulk,
-            Track::Background => Traffic::Background,
+            Track::Background | Track::Giant => Traffic::Background,
         };
-        for item in delivery.items().filter_map(Item::decode) {
+        let decode = |bytes: &[u8]| Some((Item::decode(bytes)?, bytes.len()));
+        for (item, bytes) in delivery.items().filter_map(decode) {
             match item {
+                Item::Repair(item) => self.receive_repair(from, item, bytes),
                 Item::Started => self.background.hear_of_start(&mut self.local),
                 Item::State(state) => {
                     // What it said under its last state must not be read under this one.
@@ -161,6 +163,6 @@ fn traffic(way: Way) -> Traffic {
         Way::Datagram => Traffic::Request,
         Way::Stream | Way::Medium => Traffic::Ordered,
         Way::Bulk | Way::Spare => Traffic::Bulk,
-        Way::Background => Traffic::Background,
+        Way::Background | Way::Giant => Traffic::Background,
     }
 }
