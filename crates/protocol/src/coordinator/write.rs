@@ -302,12 +302,14 @@ impl Writing {
             .peers
             .holders
             .of(local.partition_of(&convoy.route.key));
-        let may_miss_a_holder = (self.holders.as_ref()).is_none_or(|first| {
-            !first
-                .iter()
-                .chain(holders)
-                .all(|it| it.is_covered_by(&voters))
-        });
+        // In a silent holder's place, a read would only ask every owner.
+        let is_heard = |it: &Holder| {
+            it.is_covered_by(&voters)
+                || (!has_passed_an_owner && local.peers.link(it.node) == serve::Standing::Silent)
+        };
+        let may_miss_a_holder = findings.known.is_some()
+            && (self.holders.as_ref())
+                .is_none_or(|first| !first.iter().chain(holders).all(is_heard));
         let known = findings.known.map(Arc::new);
         let may_lack_units = (has_usual_w && degraded) || known.is_none();
         let is_disputed = known

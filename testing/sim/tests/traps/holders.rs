@@ -156,6 +156,20 @@ fn the_third_owner_is_heard_in_place_of_holders_that_have_lost_their_disks() {
 }
 
 #[test]
+fn an_owner_that_has_been_handed_a_write_is_heard_in_place_of_its_dead_holders() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    let fallbacks = neighbours(&cluster, c);
+    save_on_the_small_side(&mut cluster, &fallbacks, &key);
+    cluster.hold_if_any(move |item| item.to != c && item.carries_rows());
+    cluster.mend_all();
+    cluster.run_for(seconds(2));
+    assert!(cluster.run_until(seconds(60), |it| it.holders(&key).contains(&c)));
+    fallbacks.into_iter().for_each(|it| cluster.crash(it));
+    assert_eq!(read_strictly(&mut cluster, a, &key, 2), "1 mug");
+}
+
+#[test]
 fn holders_that_restart_are_found() {
     let key = cart("k");
     let (mut cluster, [a, ..]) = nine(&key);
@@ -484,6 +498,19 @@ fn an_add_is_told_of_the_units_that_only_fallbacks_have() {
     cluster.finish();
 }
 
+/// No read could tell it more, and one would wait for an owner to turn up.
+#[test]
+fn an_add_with_no_owner_in_reach_is_answered_as_soon_as_it_is_saved() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    let fallbacks = neighbours(&cluster, a);
+    save_on_the_small_side(&mut cluster, &fallbacks, &key);
+    let began = cluster.now();
+    cluster.save(fallbacks[0], &key, add("mug", 1));
+    let took = cluster.now() - began;
+    assert!(took < millis(50), "it took {took:?}");
+}
+
 /// The owners report before the handoff, and their reports arrive when the holders are holders no more.
 #[test]
 fn an_add_is_told_of_the_units_that_are_handed_over_while_it_is_under_way() {
@@ -747,8 +774,7 @@ fn an_owner_does_not_answer_for_stand_ins_that_have_since_saved_a_write_without_
     assert_eq!(read_strictly(&mut cluster, a, &key, 2), "2 mug");
 }
 
-/// The context has the mug as a dead dot, from a removal that is on one owner alone. So the second removal is only a burial, and
-/// a mark's dots have no names by which to tell that it ends the mug.
+/// The context has the mug as a dead dot, from a removal that is on one owner alone. So the second removal is only a burial.
 #[test]
 fn a_strict_read_finds_a_degraded_removal_of_an_item_that_its_context_took_for_gone() {
     let key = cart("k");
@@ -846,12 +872,12 @@ fn a_member_that_confirms_no_announcement_is_sent_few() {
     for number in 0..250 {
         cluster.save(c, &beside(&key, number), add("mug", 1));
     }
-    let is_mark = move |item: &Item| item.announces_holder() && (item.from, item.to) == (c, a);
-    cluster.hold(move |item| is_mark(item) || item.may_bring_rows());
+    let is_word = move |item: &Item| item.announces_holder() && (item.from, item.to) == (c, a);
+    cluster.hold(move |item| is_word(item) || item.may_bring_rows());
     heal(&mut cluster);
     cluster.take_held();
     cluster.run_for(seconds(4));
-    let sent = cluster.held().iter().filter(|it| is_mark(it)).count();
+    let sent = cluster.held().iter().filter(|it| is_word(it)).count();
     assert!((1..=21).contains(&sent), "{sent} messages");
     cluster.finish();
 }
