@@ -8,11 +8,12 @@
 use std::sync::Arc;
 
 use cartwheel_causal::Row;
-use cartwheel_ring::Key;
+use cartwheel_ring::{Key, NodeId};
 
 use super::expiring::own_ticket;
 use super::readers::{Asker, ReadConvoys, Readers};
 use crate::local::Local;
+use crate::serve::Standing;
 use crate::timing::write::RECOUNT_UNTIL_AGE;
 use crate::{Map, Read, Reply, Saved, Ticket, Time};
 
@@ -44,9 +45,14 @@ impl Recounts {
 
     pub fn begin_reads(&mut self, local: &mut Local, convoys: &mut ReadConvoys) {
         for recount in std::mem::take(&mut self.arriving) {
+            self.adds += recount.adds.len();
+            let is_silent = |owner: &NodeId| local.peers.link(*owner) == Standing::Silent;
+            if local.owners_of(&recount.key).iter().all(is_silent) {
+                self.answer(local, recount, None);
+                continue;
+            }
             local.counters.recounts += 1;
             let (ticket, read) = (own_ticket(local), Read::of(recount.key.clone()));
-            self.adds += recount.adds.len();
             self.reading.insert(ticket, recount);
             Readers::join(local, convoys, Asker::Client(ticket), read);
         }

@@ -41,6 +41,7 @@ impl Writing {
             convoy.since,
             local.partition_of(&convoy.route.key),
             convoy.route.w,
+            convoy.riders.first().and_then(|it| it.saved_by),
         );
         let holders = local
             .peers
@@ -73,6 +74,7 @@ impl Writing {
             serve::Reply::Done(done) if self.save.is_some() => {
                 (self.errand).end(&mut local.peers, Some((home, tag)), done.twins.is_empty());
                 desk.write_convoys.arrived(local.now, &self.convoy);
+                (self.convoy.riders.iter_mut()).for_each(|it| it.saved_by = Some(home));
                 self.answer(local, desk, *done);
                 return Progress::Done;
             }

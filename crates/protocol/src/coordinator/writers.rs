@@ -65,6 +65,8 @@ pub(super) struct Writer {
     pub escort: Option<Box<Writer>>,
     /// The writer whose escort this is.
     pub escorts: Option<Ticket>,
+    /// The home that has saved it once already, and so knows which nodes are prompt.
+    pub saved_by: Option<cartwheel_ring::NodeId>,
 }
 
 impl Writer {
@@ -180,6 +182,7 @@ impl Writer {
             stored_as: None,
             escort: None,
             escorts: None,
+            saved_by: None,
         };
         writer.make_delta_without_dots();
         writer

@@ -32,6 +32,8 @@ pub(crate) struct Errand {
     visits: SmallVec<[Visit; 2]>,
     /// The home whose offer was taken, and its tag.
     taken: Option<(NodeId, Tag)>,
+    /// Where it was saved before, if it is going round again.
+    last_home: Option<NodeId>,
     /// Its age counts from here. That leaves out any wait for a prompt home's credit, which is only overload.
     began: Time,
     has_left: bool,
@@ -56,7 +58,13 @@ struct Visit {
 }
 
 impl Errand {
-    pub fn new(id: Id, since: Time, partition: Partition, w: usize) -> Self {
+    pub fn new(
+        id: Id,
+        since: Time,
+        partition: Partition,
+        w: usize,
+        last_home: Option<NodeId>,
+    ) -> Self {
         Self {
             waiter: Waiter {
                 since,
@@ -67,6 +75,7 @@ impl Errand {
             w,
             visits: SmallVec::new(),
             taken: None,
+            last_home,
             began: since,
             has_left: false,
             rounds: 0,
@@ -113,7 +122,7 @@ impl Errand {
     pub fn save(&mut self, turn: &mut Turn, wake: &mut Wake, bytes: usize, save: &Save) {
         self.grow_older(turn, wake);
         let is_first = self.visits.iter().all(|it| !it.is_save);
-        let issuer = self.taken.map(|(home, _)| home);
+        let issuer = self.taken.map(|(home, _)| home).or(self.last_home);
         let issuer = issuer.filter(|it| {
             is_first
                 && (turn.peers.link(*it) == Standing::Prompt

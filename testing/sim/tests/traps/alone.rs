@@ -29,9 +29,8 @@ fn a_node_that_was_idle_while_it_was_cut_off_refuses_its_first_write_in_time() {
     }
 }
 
-/// A known issue. It hears one peer, so it has not asked the others, and this write needs three.
+/// It hears one peer, and this write needs three.
 #[test]
-#[should_panic = "its client has had to send it again"]
 fn two_nodes_that_were_idle_while_they_were_cut_off_refuse_their_first_write_in_time() {
     let (key, mut cluster) = (cart("k"), cluster_of(40));
     cluster.isolate(&[LONER, LONER + 3]);

@@ -295,26 +295,38 @@ fn stalled_writes_are_dropped_once_their_clients_have_gone() {
     cluster.finish();
 }
 
+/// Dots that such a write has asked for stay a gap, so it is kept while there is room.
 #[test]
-fn so_are_writes_that_still_wait_for_their_dots() {
+fn so_are_writes_that_still_wait_for_their_dots_once_the_node_is_full() {
     let key = cart("k");
-    let (mut cluster, [a, ..]) = nine(&key);
-    let [writer, _] = neighbours(&cluster, a);
-    // That makes the cart hot, so its writes wait for the owners.
-    for _ in 0..40 {
-        cluster.begin(writer, &key, add("mug", 1));
-        cluster.run_for(millis(15));
-    }
-    cluster.run_for(millis(100));
-    cluster.hold(|item| item.grants_dots());
+    let shape = Shape {
+        audit: false,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    let writer = cluster.strangers(&key)[0];
+    cluster.isolate(&[writer]);
     let gone = cluster.begin(writer, &key, add("mug", 1));
     cluster.run_for(seconds(3));
     cluster.give_up(gone);
     cluster.abandon_requests(writer);
+    assert_eq!(cluster.counters().get("requests_abandoned"), 0);
+
+    while !cluster.node(writer).unwrap().is_backlogged() {
+        cluster.submit(
+            writer,
+            &cart("other"),
+            Request::Read(Read {
+                r: 2,
+                ..Read::default()
+            }),
+        );
+    }
+    cluster.abandon_requests(writer);
     assert_eq!(cluster.counters().get("requests_abandoned"), 1);
-    cluster.release();
-    cluster.finish();
-    assert_eq!(cluster.shows(a, &key), "40 mug");
+    cluster.mend_all();
+    cluster.run_for(seconds(3));
+    assert_eq!(cluster.shows(writer, &key), "nothing");
 }
 
 #[test]
@@ -631,5 +643,43 @@ fn answers_to_probes_do_not_crowd_a_slow_disks_acknowledgement_off_a_thin_link()
     );
     assert!(cluster.run_until(seconds(20), |cluster| cluster.outcome(write).is_some()));
     assert_ne!(cluster.says(write), "refused");
+    cluster.finish();
+}
+
+/// Every node that the write goes to answers, so only its age can raise the alarm.
+#[test]
+fn hung_owners_and_a_dead_stranger_are_waited_for_together() {
+    let shape = Shape {
+        nodes_per_dc: 8,
+        round_trips: [40, 60, 80].map(millis),
+        ..Shape::default()
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+    [b, c]
+        .into_iter()
+        .for_each(|owner| cluster.hang_disk(owner));
+    let mut strangers = cluster.strangers(&key).into_iter();
+    cluster.crash(
+        strangers
+            .find(|it| cluster.dc(*it) == cluster.dc(c))
+            .unwrap(),
+    );
+    save_in_time(&mut cluster, a, &key);
+    cluster.finish();
+}
+
+#[test]
+fn a_write_does_not_wait_for_a_node_that_has_started_meanwhile_to_find_the_dead() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    [b, c, neighbours(&cluster, c)[0]]
+        .into_iter()
+        .for_each(|host| cluster.crash(host));
+    let write = cluster.begin(a, &key, add("mug", 1));
+    cluster.run_for(millis(800));
+    [b, c].into_iter().for_each(|owner| cluster.start(owner));
+    cluster.run_for(millis(1200));
+    assert_eq!(cluster.says(write), "saved (degraded)");
     cluster.finish();
 }

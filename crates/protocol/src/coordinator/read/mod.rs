@@ -24,7 +24,7 @@ use crate::message::Id;
 use crate::readiness::Readiness;
 use crate::serve::{self, Ask, Duty, Peers, Poll, Standing, ToReplica, Vote, Wake};
 use crate::store::{Digest, Page, PageStart, Parcel};
-use crate::timing::read::{DEGRADE_AFTER, RECHECK};
+use crate::timing::read::{DEGRADE_AFTER, RECHECK, TOKEN_PATIENCE};
 use crate::timing::serve::{ASK_AGAIN_AFTER, LATE_ANSWER};
 use crate::{Found, Moment, Read, Reads, Refusal, Source, Time};
 
@@ -342,7 +342,12 @@ impl Reading {
             local.counters.leased_reads += u64::from(quorum::is_leased(&tally));
             return self.conclude(local, repairs, wake);
         }
-        if self.poll.is_idle() && local.now >= self.next_round {
+        // A token's write may reach the near owners before the far ones can answer.
+        let awaits_token = tally.has_copy && !tally.has_tokens && tally.age < TOKEN_PATIENCE;
+        if awaits_token {
+            wake.by(self.next_round);
+        }
+        if (self.poll.is_idle() || awaits_token) && local.now >= self.next_round {
             self.poll.repeat(!tally.has_tokens);
         }
         self.ask(local, &mut tally);

@@ -96,6 +96,8 @@ struct Peer {
     /// Its last round trip was [long](LONG_ROUND_TRIP).
     is_far: bool,
     silent_since: Time,
+    /// When it was last heard after a long time. It may be back behind a slow link.
+    returned: Time,
     /// When it last became prompt again, or began another life.
     recovered: Option<Time>,
     /// When a packet last came from it, and when one last answered this node's.
@@ -269,7 +271,9 @@ impl Peers {
                 .last_round_trip
                 .saturating_sub(self.round_trip(node).max(LATE_WORK));
             match peer.link {
-                Standing::Silent => self.now - peer.silent_since < patience + 2 * own_delay,
+                Standing::Silent => {
+                    self.now - peer.silent_since.max(peer.returned) < patience + 2 * own_delay
+                }
                 _ => !peer.lacks_disk,
             }
         })
@@ -462,7 +466,11 @@ impl Peers {
     pub fn note_message(&mut self, from: NodeId, round_trip: Option<Duration>) {
         let now = self.now;
         let peer = self.record(from);
-        let was_quiet = now - std::mem::replace(&mut peer.heard, now) >= LATE_WORK;
+        let quiet_for = now - std::mem::replace(&mut peer.heard, now);
+        let was_quiet = quiet_for >= LATE_WORK;
+        if quiet_for >= GIVE_UP {
+            peer.returned = now;
+        }
         if was_quiet && round_trip.is_some() && peer.link != Standing::Prompt {
             peer.recovered = Some(now);
         }

@@ -18,12 +18,14 @@ use cartwheel_checker::{Read, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, add, seconds};
 
+pub use self::refusals::{assert_saved_in_time, write_as_peers_return};
+
 pub const A: Host = 0;
 pub const B: Host = 1;
 pub const C: Host = 2;
 
 /// The ledger is off, so that a story runs on to what a shopper would see.
-fn shape(nodes_per_dc: usize) -> Shape {
+pub fn shape(nodes_per_dc: usize) -> Shape {
     Shape {
         nodes_per_dc,
         audit: false,
@@ -57,7 +59,7 @@ pub fn on_every_owner(item: &str) -> Write {
     }
 }
 
-fn add_once(item: &str) -> Write {
+pub fn add_once(item: &str) -> Write {
     Write {
         idempotency_key: Some(1),
         ..add(item, 1)

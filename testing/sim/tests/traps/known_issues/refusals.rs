@@ -1,17 +1,13 @@
 //! A write is refused or waits, or a node never comes to vote, although enough nodes are in reach.
 
-use std::cell::Cell;
 use std::time::Duration;
 
-use cartwheel_checker::{OperationId, Read, Request, Write};
-use cartwheel_protocol::{List, Place, Traffic};
-use cartwheel_ring::{Partition, Space};
+use cartwheel_checker::{OperationId, Write};
 use cartwheel_sim::{
-    Bottleneck, Cluster, Cpu, Host, Item, Shape, SlowLink, add, cart, expire, millis, object, put,
-    seconds,
+    Bottleneck, Cluster, Cpu, Shape, SlowLink, add, cart, expire, millis, object, put, seconds,
 };
 
-use super::{A, B, C, add_once, answer_to, at_snapshot, cluster_of, read_strictly, shape};
+use super::{A, B, C, answer_to, at_snapshot, cluster_of, read_strictly, shape};
 use crate::cart_bound_for;
 
 /// No message is lost.
@@ -109,7 +105,7 @@ fn a_node_that_takes_its_name_at_a_new_address_saves_a_write_in_time() {
 }
 
 /// The peers are back, behind a round trip of 4 s. The same write is saved over that link if they were never away.
-fn write_as_peers_return(leave: fn(&mut Cluster), come_back: fn(&mut Cluster)) {
+pub fn write_as_peers_return(leave: fn(&mut Cluster), come_back: fn(&mut Cluster)) {
     let [control, answer] = [false, true].map(|were_away| {
         let mut cluster = cluster_of(1);
         if were_away {
@@ -137,15 +133,6 @@ fn a_write_just_after_a_heal_waits_for_a_slow_link() {
     write_as_peers_return(|cluster| _ = cluster.isolate(&[A]), Cluster::mend_all);
 }
 
-#[test]
-#[should_panic = "the peers were back and had no time to answer"]
-fn a_write_just_after_its_peers_start_waits_for_a_slow_link() {
-    write_as_peers_return(
-        |cluster| [B, C].into_iter().for_each(|peer| cluster.crash(peer)),
-        |cluster| [B, C].into_iter().for_each(|peer| cluster.start(peer)),
-    );
-}
-
 /// After each step the node checks with its peers, and waits for those that have just been cut off. The write gets no further meanwhile.
 #[test]
 #[should_panic = "the write took over 2 s"]
@@ -164,72 +151,6 @@ fn a_write_is_saved_in_time_although_the_clock_steps_again_and_again_in_a_new_cu
         cluster.jump_clock(coordinator, seconds(30));
     }
     assert_saved_in_time(&mut cluster, write);
-}
-
-/// A hears the other owners, so it takes them to be behind a full link. `DEL` and `HDEL` begin with such a read.
-#[test]
-#[should_panic = "the read before a removal took"]
-fn the_read_before_a_removal_is_prompt_behind_a_cut_that_goes_one_way() {
-    let (key, mut cluster) = (cart("k"), cluster_of(3));
-    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
-    cluster.save(a, &key, add("mug", 1));
-    let is_far = |host: &usize| [b, c].map(|it| cluster.dc(it)).contains(&cluster.dc(*host));
-    let (far, near): (Vec<_>, Vec<_>) = cluster.hosts().partition(is_far);
-    cluster.cut(&near, &far);
-    cluster.run_for(seconds(1));
-    let began = cluster.now();
-    assert_eq!(cluster.shows(a, &key), "1 mug (degraded)");
-    let took = cluster.now() - began;
-    assert!(took < seconds(2), "the read before a removal took {took:?}");
-}
-
-/// The owners are slow, so the first round takes 1.2 s. A write that has no twin gets over the same four lost datagrams in time.
-#[test]
-#[should_panic = "the retry took over 2 s"]
-fn a_retry_that_must_be_stored_again_is_saved_in_time_although_datagrams_are_lost() {
-    let [control, retry] = [2, 1].map(|first_key| {
-        let shape = Shape {
-            round_trips: [40, 60, 80].map(millis),
-            ..shape(3)
-        };
-        let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
-        let once = |w, idempotency_key| Write {
-            w,
-            idempotency_key: Some(idempotency_key),
-            ..add("mug", 1)
-        };
-        let strangers = cluster.strangers(&key);
-        let (coordinator, lossy, first) = (strangers[0], strangers[1], strangers[5]);
-        let is_paced = |it: &Item| it.is_background();
-        cluster.isolate(&[first]);
-        cluster.save(first, &key, once(1, first_key));
-        cluster.hold(is_paced);
-        cluster.mend_all();
-        cluster.run_for(seconds(2));
-        let link = SlowLink {
-            delay: seconds(2),
-            ..SlowLink::default()
-        };
-        cluster.slow_links_of(&[coordinator, lossy, first], link);
-
-        let began = cluster.now();
-        let write = cluster.begin(coordinator, &key, once(3, 1));
-        let is_last_round =
-            |it: &Cluster| first_key == 2 || it.counters().get("twins_stored_again") > 0;
-        assert!(cluster.run_until(seconds(2), is_last_round));
-        let lost = Cell::new(0);
-        cluster.hold(move |it| {
-            let is_confirmation = (it.from, it.to) == (lossy, coordinator)
-                && it.traffic == Traffic::Request
-                && !it.is_work();
-            is_paced(it) || (is_confirmation && lost.replace(lost.get() + 1) < 4)
-        });
-        cluster.wait(write);
-        assert!(cluster.says(write).starts_with("saved"));
-        cluster.now() - began
-    });
-    assert!(control <= seconds(2), "{control:?}");
-    assert!(retry <= seconds(2), "the retry took over 2 s: {retry:?}");
 }
 
 /// Large values keep the link busy for minutes. Its queue is so short that it drops every datagram meanwhile, and a sweep needs pongs.
@@ -318,114 +239,33 @@ fn a_pause_costs_a_read_only_a_round_trip_although_an_owner_dies_meanwhile() {
     );
 }
 
-/// Makes the links of `A` thin, with a short queue. Each of `uploaders` then keeps them full for minutes.
-fn fill_links(cluster: &mut Cluster, uploaders: &[Host]) {
+/// The write must wait for that member, or a strict read there would miss it.
+#[test]
+#[should_panic = "the write took over 2 s"]
+fn a_degraded_write_is_saved_in_time_although_a_member_is_very_slow() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
     let link = SlowLink {
-        bottleneck: Some(Bottleneck {
-            bytes_per_second: 16_000,
-            queue: millis(20),
-        }),
+        delay: millis(1500),
+        creep: seconds(10),
         ..SlowLink::default()
     };
-    cluster.slow_links_of(&[A], link);
-    for &host in uploaders {
-        let photo = Write {
-            w: 3,
-            ..put(None, &format!("large{host}"))
-        };
-        cluster.begin(host, &object(&format!("photo{host}")), photo);
-    }
-    cluster.run_for(seconds(5));
+    cluster.slow_links_of(&crate::neighbours(&cluster, c)[..1], link);
+    cluster.run_for(seconds(40));
+    [b, c].into_iter().for_each(|owner| cluster.crash(owner));
+    let write = cluster.begin(a, &key, add("mug", 1));
+    assert_saved_in_time(&mut cluster, write);
 }
 
-/// The simulator waits a minute for a listing.
 #[test]
-#[should_panic = "was answered with None"]
-fn a_listing_is_answered_although_streams_leave_no_room_for_datagrams() {
-    let (key, mut cluster) = (cart("k"), cluster_of(1));
-    cluster.save(A, &key, add("mug", 1));
-    fill_links(&mut cluster, &[A, B, C]);
-    let partition = cluster.layout().partition_of(&key);
-    let list = List {
-        space: Space::Cart,
-        from: Place::start_of(partition),
-        until: Partition(partition.0 + 1),
-        limit: 10,
-        strict: true,
-    };
-    assert_eq!(cluster.list(A, list).unwrap().keys.len(), 1);
-}
-
-/// Only the reader's node has the add and its idempotency record, so the read must share them with another owner.
-#[test]
-#[should_panic = "the second round got no answer"]
-fn a_read_ends_its_second_round_although_streams_leave_no_room_for_datagrams() {
-    let read_after = |has_add: bool, uploaders: &[Host]| {
-        let (key, mut cluster) = (cart("k"), cluster_of(1));
-        let is_photo = |item: &Item| item.bytes() > 1000;
-        cluster.hold_if_any(move |item| item.may_bring_rows() && !is_photo(item));
-        if has_add {
-            cluster.save(
-                A,
-                &key,
-                Write {
-                    w: 1,
-                    ..add_once("mug")
-                },
-            );
-        }
-        fill_links(&mut cluster, uploaders);
-        let read = Read {
-            r: 2,
-            strict: true,
-            ..Read::default()
-        };
-        let read = cluster.submit(A, &key, Request::Read(read));
-        cluster.run_until(seconds(60), |it| it.outcome(read).is_some());
-        cluster.says(read)
-    };
-    assert_eq!(read_after(true, &[]), "1 mug");
-    assert_eq!(read_after(false, &[A, B, C]), "nothing");
-    assert_eq!(
-        read_after(true, &[A, B, C]),
-        "1 mug",
-        "the second round got no answer"
-    );
-}
-
-/// The peers have started within what looks like a pause of 45 days, so the node catches up. Only those processors count
-/// that are fast enough without the jump.
-#[test]
-#[should_panic = "the jump made a write late"]
-fn a_starved_node_saves_writes_in_time_after_a_jump_of_its_clock() {
-    let slowest_write = |per_event: Duration, has_jump: bool| {
-        let mut cluster = cluster_of(3);
-        cluster.hosts().for_each(|host| cluster.restart(host));
-        cluster.settle();
-        cluster.starve(
-            A,
-            Cpu {
-                per_event,
-                ..Cpu::default()
-            },
-        );
-        cluster.run_for(seconds(5));
-        if has_jump {
-            cluster.jump_clock(A, seconds(45 * 86_400));
-        }
-        let times = (0..50).map(|number| {
-            cluster.run_for(millis(100));
-            let began = cluster.now();
-            cluster.save(A, &cart(&(number % 7).to_string()), add("mug", 1));
-            cluster.now() - began
-        });
-        times.max().unwrap()
-    };
-    for per_event in (7..=12).map(millis) {
-        let [usual, took] = [false, true].map(|has_jump| slowest_write(per_event, has_jump));
-        assert!(
-            usual > seconds(2) || took <= seconds(2),
-            "the jump made a write late: {took:?}, against {usual:?}"
-        );
-    }
+#[should_panic = "the write took over 2 s"]
+fn a_degraded_write_is_saved_in_time_although_a_further_member_dies_meanwhile() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+    let [further, _] = crate::neighbours(&cluster, c);
+    [b, c].into_iter().for_each(|owner| cluster.crash(owner));
+    let write = cluster.begin(a, &key, add("mug", 1));
+    cluster.run_for(seconds(1));
+    cluster.crash(further);
+    assert_saved_in_time(&mut cluster, write);
 }

@@ -6,8 +6,7 @@ use cartwheel_checker::OperationId;
 use cartwheel_protocol::Traffic;
 use cartwheel_sim::{Cluster, Host, Item, Shape, add, cart, millis, seconds};
 
-use super::refusals::assert_saved_in_time;
-use super::{A, B, C, cluster_of, shape};
+use super::{A, B, C, shape};
 
 fn is_datagram(item: &Item) -> bool {
     !item.is_work()
@@ -81,16 +80,5 @@ fn writes_are_saved_after_a_heal_although_a_clock_jumped_many_times_in_the_cut()
             !refuses_after_a_heal(seed, 8),
             "a node took late messages for a revert"
         );
-    }
-}
-
-#[test]
-#[should_panic = "the write took over 2 s"]
-fn writes_are_saved_in_time_although_only_streams_get_through() {
-    let mut cluster = cluster_of(3);
-    cluster.hold(is_datagram);
-    let hosts = Vec::from_iter(cluster.hosts());
-    for write in write_steadily(&mut cluster, &hosts, 100, millis(100)) {
-        assert_saved_in_time(&mut cluster, write);
     }
 }

@@ -1,0 +1,219 @@
+//! Requests are answered over links that lose one direction, or all datagrams, and by nodes that are short of time.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use cartwheel_checker::{Read, Request, Write};
+use cartwheel_protocol::{List, Place, Traffic};
+use cartwheel_ring::{Partition, Space};
+use cartwheel_sim::{
+    Bottleneck, Cluster, Cpu, Host, Item, Shape, SlowLink, add, cart, millis, object, put, seconds,
+};
+
+use crate::known_issues::{
+    A, B, C, add_once, assert_saved_in_time, cluster_of, shape, write_as_peers_return,
+};
+
+/// A hears the other owners. `DEL` and `HDEL` begin with such a read.
+#[test]
+fn the_read_before_a_removal_is_prompt_behind_a_cut_that_goes_one_way() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+    cluster.save(a, &key, add("mug", 1));
+    let is_far = |host: &usize| [b, c].map(|it| cluster.dc(it)).contains(&cluster.dc(*host));
+    let (far, near): (Vec<_>, Vec<_>) = cluster.hosts().partition(is_far);
+    cluster.cut(&near, &far);
+    cluster.run_for(seconds(1));
+    let began = cluster.now();
+    assert_eq!(cluster.shows(a, &key), "1 mug (degraded)");
+    let took = cluster.now() - began;
+    assert!(took < seconds(2), "the read before a removal took {took:?}");
+}
+
+/// The owners are slow, so the first round takes 1.2 s. A write that has no twin gets over the same four lost datagrams in time.
+#[test]
+fn a_retry_that_must_be_stored_again_is_saved_in_time_although_datagrams_are_lost() {
+    let [control, retry] = [2, 1].map(|first_key| {
+        let shape = Shape {
+            round_trips: [40, 60, 80].map(millis),
+            ..shape(3)
+        };
+        let (key, mut cluster) = (object("k"), Cluster::settled(shape, 0));
+        let once = |w, idempotency_key| Write {
+            w,
+            idempotency_key: Some(idempotency_key),
+            ..put(None, "mug")
+        };
+        let strangers = cluster.strangers(&key);
+        let (coordinator, lossy, first) = (strangers[0], strangers[1], strangers[5]);
+        // Nothing takes the first attempt to another node.
+        let is_paced = move |it: &Item| {
+            it.is_background() || (it.from == first && it.perhaps().carries_write())
+        };
+        cluster.isolate(&[first]);
+        cluster.save(first, &key, once(1, first_key));
+        cluster.hold(is_paced);
+        cluster.mend_all();
+        cluster.run_for(seconds(2));
+        let link = SlowLink {
+            delay: seconds(2),
+            ..SlowLink::default()
+        };
+        cluster.slow_links_of(&[coordinator, lossy, first], link);
+
+        let began = cluster.now();
+        let write = cluster.begin(coordinator, &key, once(3, 1));
+        let is_last_round =
+            |it: &Cluster| first_key == 2 || it.counters().get("twins_stored_again") > 0;
+        assert!(cluster.run_until(seconds(2), is_last_round));
+        let lost = Cell::new(0);
+        cluster.hold(move |it| {
+            let is_confirmation = (it.from, it.to) == (lossy, coordinator)
+                && it.traffic == Traffic::Request
+                && !it.is_work();
+            is_paced(it) || (is_confirmation && lost.replace(lost.get() + 1) < 4)
+        });
+        cluster.wait(write);
+        assert!(cluster.says(write).starts_with("saved"));
+        cluster.now() - began
+    });
+    assert!(control <= seconds(2), "{control:?}");
+    assert!(retry <= seconds(2), "the retry took over 2 s: {retry:?}");
+}
+
+/// Makes the links of `A` thin, with a short queue. Each of `uploaders` then keeps them full for minutes.
+fn fill_links(cluster: &mut Cluster, uploaders: &[Host]) {
+    let link = SlowLink {
+        bottleneck: Some(Bottleneck {
+            bytes_per_second: 16_000,
+            queue: millis(20),
+        }),
+        ..SlowLink::default()
+    };
+    cluster.slow_links_of(&[A], link);
+    for &host in uploaders {
+        let photo = Write {
+            w: 3,
+            ..put(None, &format!("large{host}"))
+        };
+        cluster.begin(host, &object(&format!("photo{host}")), photo);
+    }
+    cluster.run_for(seconds(5));
+}
+
+/// The simulator waits a minute for a listing.
+#[test]
+fn a_listing_is_answered_although_streams_leave_no_room_for_datagrams() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(A, &key, add("mug", 1));
+    fill_links(&mut cluster, &[A, B, C]);
+    let partition = cluster.layout().partition_of(&key);
+    let list = List {
+        space: Space::Cart,
+        from: Place::start_of(partition),
+        until: Partition(partition.0 + 1),
+        limit: 10,
+        strict: true,
+    };
+    assert_eq!(cluster.list(A, list).unwrap().keys.len(), 1);
+}
+
+/// Only the reader's node has the add and its idempotency record, so the read must share them with another owner.
+#[test]
+fn a_read_ends_its_second_round_although_streams_leave_no_room_for_datagrams() {
+    let read_after = |has_add: bool, uploaders: &[Host]| {
+        let (key, mut cluster) = (cart("k"), cluster_of(1));
+        let is_photo = |item: &Item| item.bytes() > 1000;
+        cluster.hold_if_any(move |item| item.may_bring_rows() && !is_photo(item));
+        if has_add {
+            cluster.save(
+                A,
+                &key,
+                Write {
+                    w: 1,
+                    ..add_once("mug")
+                },
+            );
+        }
+        fill_links(&mut cluster, uploaders);
+        let read = Read {
+            r: 2,
+            strict: true,
+            ..Read::default()
+        };
+        let read = cluster.submit(A, &key, Request::Read(read));
+        cluster.run_until(seconds(60), |it| it.outcome(read).is_some());
+        cluster.says(read)
+    };
+    assert_eq!(read_after(true, &[]), "1 mug");
+    assert_eq!(read_after(false, &[A, B, C]), "nothing");
+    assert_eq!(
+        read_after(true, &[A, B, C]),
+        "1 mug",
+        "the second round got no answer"
+    );
+}
+
+/// The peers have started within what looks like a pause of 45 days, so the node catches up. Only those processors count
+/// that are fast enough without the jump.
+#[test]
+fn a_starved_node_saves_writes_in_time_after_a_jump_of_its_clock() {
+    let slowest_write = |per_event: Duration, has_jump: bool| {
+        let mut cluster = cluster_of(3);
+        cluster.hosts().for_each(|host| cluster.restart(host));
+        cluster.settle();
+        cluster.starve(
+            A,
+            Cpu {
+                per_event,
+                ..Cpu::default()
+            },
+        );
+        cluster.run_for(seconds(5));
+        if has_jump {
+            cluster.jump_clock(A, seconds(45 * 86_400));
+        }
+        let times = (0..50).map(|number| {
+            cluster.run_for(millis(100));
+            let began = cluster.now();
+            cluster.save(A, &cart(&(number % 7).to_string()), add("mug", 1));
+            cluster.now() - began
+        });
+        times.max().unwrap()
+    };
+    for per_event in (7..=12).map(millis) {
+        let [usual, took] = [false, true].map(|has_jump| slowest_write(per_event, has_jump));
+        assert!(
+            usual > seconds(2) || took <= seconds(2),
+            "the jump made a write late: {took:?}, against {usual:?}"
+        );
+    }
+}
+
+#[test]
+fn writes_are_saved_in_time_although_only_streams_get_through() {
+    let mut cluster = cluster_of(3);
+    cluster.hold(|it| {
+        !it.is_work()
+            && !matches!(
+                it.traffic,
+                Traffic::Ordered | Traffic::Bulk | Traffic::Background
+            )
+    });
+    let writes = Vec::from_iter((0..100).map(|number| {
+        let write = cluster.begin(number % 9, &cart(&number.to_string()), add("mug", 1));
+        cluster.run_for(millis(100));
+        write
+    }));
+    for write in writes {
+        assert_saved_in_time(&mut cluster, write);
+    }
+}
+
+#[test]
+fn a_write_just_after_its_peers_start_waits_for_a_slow_link() {
+    write_as_peers_return(
+        |cluster| [B, C].into_iter().for_each(|peer| cluster.crash(peer)),
+        |cluster| [B, C].into_iter().for_each(|peer| cluster.start(peer)),
+    );
+}
