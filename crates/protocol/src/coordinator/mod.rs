@@ -2,6 +2,7 @@
 //! [`serve`](crate::serve) takes those to other nodes.
 
 mod basis;
+mod busy_keys;
 mod convoy;
 mod expiring;
 mod inspect;
@@ -18,6 +19,7 @@ mod writers;
 use cartwheel_ring::{Key, NodeId};
 
 pub use self::basis::{Basis, InTurn};
+use self::busy_keys::BusyKeys;
 use self::expiring::Expiries;
 use self::list::Listing;
 use self::looking::Looks;
@@ -75,6 +77,7 @@ enum UnderWay {
 struct Desk {
     read_convoys: ReadConvoys,
     write_convoys: WriteConvoys,
+    busy_keys: BusyKeys,
     repairs: ReadRepairs,
     size_checks: SizeChecks,
     expiries: Expiries,

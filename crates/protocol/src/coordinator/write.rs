@@ -67,6 +67,7 @@ impl Writing {
         match reply {
             serve::Reply::Offer(offer) if self.can_use(&offer.grants) => {
                 if self.errand.take_offer(home, tag) {
+                    desk.busy_keys.note(&self.convoy.route.key, &offer);
                     self.take(local, desk, home, offer);
                 }
             }
@@ -131,6 +132,7 @@ impl Writing {
                 w: route.w,
             };
             let bytes = waiting().map(Writer::bytes_wanted).sum();
+            self.errand.is_for_busy_key = desk.busy_keys.contains(&route.key);
             (self.errand).number(&mut local.turn(), &mut desk.wake, only, bytes, ask);
         } else {
             let (save, bytes) = self.save.get_or_insert_with(|| {

@@ -123,7 +123,7 @@ impl Node {
             Judgement::ReceiverWasReverted | Judgement::ReceiverWasOutlived => {
                 self.found_reverted(from.node)
             }
-            // Only a request can bring dots that its sender has issued twice. Any answer tells the sender.
+            // A row that it mends with may have dots that were issued twice. The channel guards writes in the same way.
             Judgement::Repeated if matches!(body, Body::Request(_)) => {
                 self.local.counters.messages_repeated += 1;
                 return self

@@ -26,6 +26,8 @@ use crate::timing::serve::{LATE_ANSWER, OWNERS_PATIENCE, PATIENCE, STAND_INS_PAT
 use crate::timing::write::ANSWER_WITHIN;
 
 pub(crate) struct Errand {
+    /// Such a write waits longer for a home that it has asked for dots. Only those that follow it go elsewhere at once.
+    pub is_for_busy_key: bool,
     waiter: Waiter,
     partition: Partition,
     w: usize,
@@ -66,6 +68,7 @@ impl Errand {
         last_home: Option<NodeId>,
     ) -> Self {
         Self {
+            is_for_busy_key: false,
             waiter: Waiter {
                 since,
                 id,
@@ -293,7 +296,17 @@ impl Errand {
             .visits
             .last()
             .filter(|it| it.standing != Standing::Silent && it.life == peers.life(it.home));
-        !present.is_some_and(|it| peers.is_recovering(it.home))
+        let is_owed_patience = |it: &Visit| {
+            let since = if peers.has_answered_since(it.home, it.sent + LATE_ANSWER) {
+                it.sent
+            } else {
+                self.began
+            };
+            self.is_for_busy_key
+                && turn.now - since < OWNERS_PATIENCE
+                && peers.standing(it.home, Duty::Numbering) != Standing::Silent
+        };
+        !present.is_some_and(|it| peers.is_recovering(it.home) || is_owed_patience(it))
             && (turn.view.ring().owners(self.partition).contains(&home)
                 || peers.has_steady(self.w, turn.view.present(), self.began))
     }

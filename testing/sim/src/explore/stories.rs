@@ -44,8 +44,14 @@ impl Cast {
 
 pub const STORIES: [Story; 3] = [
     Story {
-        name: "dots come too late, are returned, and are allocated again",
-        watches: &[Kind::Number, Kind::Dots, Kind::Decline, Kind::Store],
+        name: "dots come too late, are declined, and are buried",
+        watches: &[
+            Kind::Number,
+            Kind::Dots,
+            Kind::Decline,
+            Kind::Save,
+            Kind::Store,
+        ],
         watches_if_any: &[],
         scene: |cluster, cast| {
             cluster.pause(cast.owner);
@@ -84,6 +90,8 @@ pub const STORIES: [Story; 3] = [
         scene: |cluster, cast| {
             cluster.isolate(&[cast.owner, cast.far_owner]);
             cluster.save(cast.other, &cast.key, add("mug", 1));
+            // Or the write itself would reach the owners when they are back.
+            cluster.restart(cast.other);
             cluster.run_for(seconds(2));
         },
         begin: |cluster, _| cluster.mend_all(),

@@ -150,7 +150,7 @@ fn a_read_that_finds_two_puts_with_one_dot_loses_neither() {
         cluster.isolate(&[C]);
         cluster.save(A, &key, put(None, after));
         cluster.run_for(seconds(5));
-        cluster.hold(|item| item.answers_pull());
+        cluster.hold(|item| item.answers_pull() || item.perhaps().carries_write());
         cluster.mend_all();
         cluster.run_for(seconds(1));
         cluster.read_with(

@@ -197,3 +197,24 @@ fn a_node_whose_disk_fails_during_its_own_allocation_takes_a_new_actor() {
     cluster.finish();
     assert_eq!(cluster.shows(1, &key), "2 mug");
 }
+
+#[test]
+fn an_entry_that_cannot_read_its_row_numbers_a_write_that_no_other_home_will() {
+    let shape = Shape {
+        cache_bytes: 0,
+        ..Shape::default()
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    let owner = cluster.owners(&key)[0];
+    for key in [&key, &crate::beside(&key, 1)] {
+        cluster.save(owner, key, add("mug", 1));
+    }
+    cluster.run_for(seconds(1));
+    cluster.hang_reads(owner);
+    cluster.hold(|item| item.grants_dots());
+    let write = cluster.begin(owner, &key, add("mug", 1));
+    cluster.run_for(seconds(2));
+    assert!(cluster.says(write).starts_with("saved"));
+    cluster.finish();
+    assert_eq!(cluster.shows(owner, &key), "2 mug");
+}

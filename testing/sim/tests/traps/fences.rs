@@ -296,9 +296,18 @@ fn peers_take_nothing_from_a_node_that_they_know_to_be_replaced() {
     cluster.hold(move |item| item.to == a);
     let successor = cluster.replace(a);
     run_until_settled(&mut cluster, successor);
-    cluster.begin(a, &key, add("mug", 1));
+    // It hears no witness, so any other write would get no dots.
+    cluster.begin(
+        a,
+        &key,
+        Write {
+            w: 1,
+            ..add("mug", 1)
+        },
+    );
     cluster.run_for(seconds(1));
-    assert_eq!(cluster.holders(&key), []);
+    assert_eq!(cluster.holders(&key), [a]);
+    assert!(cluster.counters().get("messages_fenced") > 0);
     cluster.finish();
 }
 

@@ -231,6 +231,7 @@ fn a_lost_request_to_an_owner_lets_no_keyed_write_into_a_full_cart() {
     cluster.hold(|item| item.asks_for_dots());
     let write = cluster.begin(0, &key, keyed(add("ink", 1)));
     assert!(cluster.run_until(seconds(1), |cluster| !cluster.held().is_empty()));
+    cluster.run_for(millis(300));
     cluster.take_held();
     cluster.release();
     cluster.wait(write);
@@ -315,8 +316,9 @@ fn cluster_with_real_limit(nodes_per_dc: usize) -> Cluster {
 #[test]
 fn writes_that_are_made_at_once_take_a_cart_only_a_little_past_its_limit() {
     let (key, mut cluster) = (cart("k"), cluster_with_real_limit(2));
-    cluster.hold(|item| item.carries_write());
-    let begin = |number| cluster.begin(number as Host % 6, &key, large_add(number));
+    cluster.hold(|item| item.saves_at_home() || item.perhaps().carries_write());
+    let strangers = cluster.strangers(&key);
+    let begin = |number| cluster.begin(strangers[number as usize % 3], &key, large_add(number));
     let writes = Vec::from_iter((0..60).map(begin));
     cluster.run_for(millis(300));
     cluster.release();

@@ -331,31 +331,58 @@ fn a_home_that_is_not_heard_numbers_one_write_and_holds_back_the_rest() {
 }
 
 /// Every unused dot splits a run for as long as its line stays, and that of a keyed write does so for good.
-#[test]
-fn a_hot_cart_stays_small_while_its_home_or_its_witness_keeps_stalling() {
-    for (is_keyed, is_cut) in [(false, false), (true, false), (false, true), (true, true)] {
+fn assert_stays_small_through(fault: impl Fn(&mut Cluster, Host)) {
+    for is_keyed in [false, true] {
         let mut hot = HotCart::in_cluster_of(3);
         hot.is_keyed = is_keyed;
         let [second, third] = neighbours(&hot.cluster, hot.owners[0]);
         for round in 0..24 {
-            let host = [hot.owners[0], second, third][round % 3];
-            match is_cut {
-                true => _ = hot.cluster.isolate(&[host]),
-                false => hot.cluster.pause(host),
-            }
+            fault(&mut hot.cluster, [hot.owners[0], second, third][round % 3]);
             hot.write_for([70, 120, 250, 600][round % 4]);
             hot.cluster.heal();
             hot.write_for(300);
         }
         hot.cluster.run_for(seconds(20));
-        let (row, case) = (hot.row(), format!("keyed: {is_keyed}, cut: {is_cut}"));
-        let (bytes, actors) = (row.encode().len(), row.actor_count());
-
-        assert!(
-            actors <= 9 && bytes < 1024,
-            "{case}: {bytes} bytes, from {actors} actors"
-        );
+        let (bytes, actors) = (hot.row().encode().len(), hot.row().actor_count());
+        let figures = format!("{bytes} bytes, from {actors} actors; keyed: {is_keyed}");
+        println!("{figures}");
+        assert!(actors <= 9 && bytes < 1024, "{figures}");
     }
+}
+
+#[test]
+fn a_hot_cart_stays_small_while_its_home_and_its_witnesses_keep_pausing() {
+    assert_stays_small_through(Cluster::pause);
+}
+
+#[test]
+fn a_hot_cart_stays_small_while_its_home_and_its_witnesses_flap() {
+    assert_stays_small_through(|cluster, host| _ = cluster.isolate(&[host]));
+}
+
+/// A slow home has made its offer by the time that it hears that the write has left.
+#[test]
+fn a_hot_cart_stays_small_while_its_home_and_its_witnesses_keep_slowing() {
+    assert_stays_small_through(|cluster, host| {
+        let link = SlowLink {
+            delay: millis(80),
+            ..SlowLink::default()
+        };
+        cluster.slow_links_of(&[host], link);
+    });
+}
+
+#[test]
+fn a_write_to_a_hot_cart_waits_for_a_slow_home_that_it_has_asked() {
+    let mut hot = HotCart::in_cluster_of(3);
+    let link = SlowLink {
+        delay: millis(80),
+        ..SlowLink::default()
+    };
+    hot.cluster.slow_links_of(&[hot.owners[0]], link);
+    hot.write_for(1000);
+    hot.cluster.run_for(seconds(1));
+    assert_eq!(hot.cluster.counters().get("allocations_voided"), 0);
 }
 
 /// Each read of a cart asks every fallback that holds one of its degraded writes, and each of those sends a row.

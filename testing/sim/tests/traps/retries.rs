@@ -287,28 +287,39 @@ fn the_record_of_a_write_at_w_3_outlives_two_disks() {
 fn two_reports_that_are_seconds_apart_are_no_majority() {
     let key = cart("k");
     let (mut cluster, [a, b, c]) = nine(&key);
-    cluster.hang_disk(b);
+    let [home, _] = neighbours(&cluster, b);
+    cluster.hang_disk(home);
     let before = cluster.snapshot(a);
-    cluster.hold(move |item| item.to != a && item.carries_write());
-    let first = cluster.begin(b, &key, add_once("mug"));
-    cluster.run_for(millis(100));
-    cluster.hold(|item| item.carries_write() || item.perhaps().saves_at_home());
+    // No other node takes the write on, so its entry becomes its home.
+    let is_for_a_home = |item: &Item| item.asks_for_dots() || item.perhaps().saves_at_home();
+    cluster.hold(move |item| is_for_a_home(item) || (item.to != a && item.carries_write()));
+    let first = cluster.begin(home, &key, add_once("mug"));
+    assert!(cluster.run_until(millis(1900), |cluster| cluster.holders(&key) == [a]));
+    cluster.run_for(millis(20));
+    cluster.hold(move |item| is_for_a_home(item) || item.carries_write());
     cluster.roll_back(before);
     cluster.start(a);
     cluster.run_for(seconds(8));
-    cluster.mend_disk(b);
-    let is_for_others = move |item: &Item| [a, c].contains(&item.to);
+    let is_kept_back = move |item: &Item| {
+        is_for_a_home(item)
+            || item.perhaps().hands_off()
+            || ([a, c].contains(&item.to) && item.carries_write())
+    };
     let late = cluster
         .take_held()
         .into_iter()
-        .filter(|it| !is_for_others(it));
+        .filter(|it| !is_kept_back(it));
     late.for_each(|item| cluster.deliver(item));
-    cluster.hold(move |item| {
-        is_for_others(item) && (item.carries_write() || item.perhaps().saves_at_home())
-    });
+
+    cluster.hold_if_any(is_kept_back);
     cluster.wait(first);
     cluster.run_for(seconds(10));
     cluster.take_held();
+    // They would deliver the record.
+    cluster
+        .strangers(&key)
+        .into_iter()
+        .for_each(|it| cluster.wipe(it));
 
     cluster.hold(move |item| ![a, c].contains(&item.to) && item.carries_write());
     cluster.save(c, &key, add_once("mug"));

@@ -1,0 +1,31 @@
+//! The keys that an entry has seen to take very many writes. Their rows cannot afford unused dots, so their writes are
+//! slower to leave a home.
+
+use cartwheel_ring::Key;
+
+use crate::Map;
+use crate::serve::{Grant, Offer};
+
+/// A key is busy if one lane has had so many dots. A large quantity may pass for that, which costs only time in a fault.
+const BUSY_DOTS: u64 = 32;
+/// With this many, all are forgotten. One that is still busy is back with its next offer.
+const MAX_KEYS: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct BusyKeys(Map<Key, ()>);
+
+impl BusyKeys {
+    pub fn note(&mut self, key: &Key, offer: &Offer) {
+        let is_far_along = |grant: &Grant| matches!(grant, Grant::Dots(dots) if dots.spans.iter().any(|it| it.start >= BUSY_DOTS));
+        if offer.grants.iter().any(is_far_along) && !self.contains(key) {
+            if self.0.len() >= MAX_KEYS {
+                self.0.clear();
+            }
+            self.0.insert(key.clone(), ());
+        }
+    }
+
+    pub fn contains(&self, key: &Key) -> bool {
+        self.0.contains_key(key)
+    }
+}
