@@ -17,7 +17,7 @@
 //!    the item back. (`replica/mod.rs`)
 //! 5. Dots never travel ahead of their record. It is **unsettled** on a node until that node knows it to be on a majority of
 //!    voting owners, and has their aliases. Until then it goes wherever the row goes (`store/unsettled.rs`, `Local::keep`), and
-//!    a read that meets it takes it to a majority before it answers. (`coordinator/read/sharing.rs`) If an owner still lacks it, it
+//!    a read that meets it takes it to a majority before it answers. (`serve/read/sharing.rs`) If an owner still lacks it, it
 //!    goes with the row for a while longer, for the sake of degraded reads. (`store/recent.rs`)
 //! 6. A new owner does not vote until its predecessor has delivered all its records. (`background/catch_up`)
 //! 7. Nor does any owner that is catching up vote until the others have sent it the records that some owner may lack, since it

@@ -3,8 +3,8 @@
 use std::fmt;
 use std::sync::Arc;
 
-use super::read::Reading;
 use super::readers::Question;
+use crate::serve::Reading;
 
 /// Comes with the answer to a read that is [for an edit](crate::Read::is_for_edit).
 #[derive(Clone)]

@@ -5,9 +5,9 @@
 use cartwheel_causal::Row;
 use cartwheel_ring::Space;
 
-use super::read::quorum::{self, Tally};
 use crate::local::Local;
 use crate::membership::Backing;
+use crate::serve::quorum::{self, Tally};
 use crate::{Evidence, Found, Moment, Read, expiry};
 
 /// The answer, if the read is of a cart that is in memory and has no deadline, and the node's leases make up its quorum.

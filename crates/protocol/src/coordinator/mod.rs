@@ -5,13 +5,11 @@ mod basis;
 mod busy_keys;
 mod convoy;
 mod expiring;
-mod inspect;
 mod leased_read;
-mod list;
 mod looking;
-mod read;
 mod readers;
 mod recount;
+mod repairs;
 mod size_check;
 mod write;
 mod writers;
@@ -21,16 +19,17 @@ use cartwheel_ring::{Key, NodeId};
 pub use self::basis::{Basis, InTurn};
 use self::busy_keys::BusyKeys;
 use self::expiring::Expiries;
-use self::list::Listing;
 use self::looking::Looks;
 use self::readers::{Asker, ReadConvoys, Readers};
 use self::recount::Recounts;
 use self::size_check::SizeChecks;
 use self::writers::{WriteConvoys, Writer};
-use self::{inspect::Inspection, read::ReadRepairs, write::Writing};
+use self::{repairs::ReadRepairs, write::Writing};
 use crate::local::Local;
+use crate::membership::Backing;
 use crate::message::Id;
-use crate::serve::{self, Tag, Wake};
+use crate::serve::quorum::Support;
+use crate::serve::{self, Inspection, Listing, Tag, Wake};
 use crate::{List, Map, Read, Reply, Request, Ticket, Time};
 
 /// Whether a request still needs its coordinator.
@@ -68,8 +67,8 @@ pub(crate) struct Coordinator {
 enum UnderWay {
     Read(Box<Readers>),
     Write(Box<Writing>),
-    Inspection(Box<Inspection>),
-    Listing(Box<Listing>),
+    Inspection(Ticket, Box<Inspection>),
+    Listing(Ticket, Box<Listing>),
 }
 
 /// Where requests wait between their reads and writes.
@@ -93,8 +92,14 @@ impl UnderWay {
         match self {
             Self::Read(readers) => readers.advance(local, desk),
             Self::Write(writing) => writing.advance(local, desk),
-            Self::Inspection(inspection) => inspection.advance(local, &mut desk.wake),
-            Self::Listing(listing) => listing.advance(local, &mut desk.wake),
+            Self::Inspection(ticket, inspection) => {
+                let reply = inspection.advance(&mut local.turn(), &mut desk.wake);
+                conclude(local, *ticket, reply)
+            }
+            Self::Listing(ticket, listing) => {
+                let reply = advance_listing(local, listing, &mut desk.wake);
+                conclude(local, *ticket, reply)
+            }
         }
     }
 
@@ -107,15 +112,47 @@ impl UnderWay {
         reply: serve::Reply,
     ) -> Progress {
         match self {
-            Self::Read(readers) => readers.reading.hear(local, from, tag.round, reply),
+            Self::Read(readers) => readers
+                .reading
+                .hear(&mut local.turn(), from, tag.round, reply),
             Self::Write(writing) => return writing.hear(local, desk, from, tag, reply),
-            Self::Inspection(inspection) => inspection.hear(from, reply),
-            Self::Listing(listing) => {
-                return listing.hear(local, &mut desk.wake, from, tag.round, reply);
-            }
+            Self::Inspection(_, inspection) => inspection.hear(from, reply),
+            Self::Listing(_, listing) => listing.hear(local.now, from, tag.round, reply),
         }
         self.advance(local, desk)
     }
+}
+
+fn conclude(local: &mut Local, ticket: Ticket, reply: Option<Reply>) -> Progress {
+    let Some(reply) = reply else {
+        return Progress::UnderWay;
+    };
+    local.reply(ticket, reply);
+    Progress::Done
+}
+
+/// For a request to these owners that `began` then. It asks the panel if need be.
+fn support(local: &mut Local, owners: &[NodeId], began: Time) -> Support {
+    let backing = local.backing(owners, began);
+    let owners_are_most = backing != Backing::Enough && local.panel.is_mostly(owners);
+    Support {
+        backing,
+        owners_are_most,
+    }
+}
+
+fn advance_listing(local: &mut Local, listing: &mut Listing, wake: &mut Wake) -> Option<Reply> {
+    let advanced = (listing.take_due().into_iter()).try_for_each(|(group, owners, began)| {
+        let support = support(local, &owners, began);
+        listing.advance(&mut local.turn(), group, support, wake)
+    });
+    let reply = match advanced {
+        Ok(()) => Reply::Listed(listing.outcome(&local.turn())?),
+        Err(refusal) => Reply::Refused(refusal),
+    };
+    listing.end(&mut local.peers);
+    local.counters.listings += u64::from(advanced.is_ok());
+    Some(reply)
 }
 
 impl Coordinator {
@@ -149,7 +186,10 @@ impl Coordinator {
                     ..Read::of(key)
                 };
                 self.begin(local, |local, id| {
-                    UnderWay::Inspection(Inspection::new(local, id, ticket, read, is_local).into())
+                    UnderWay::Inspection(
+                        ticket,
+                        Inspection::new(&mut local.turn(), id, read, is_local).into(),
+                    )
                 });
             }
             Request::List(list) => self.early_listings.push((ticket, list)),
@@ -197,7 +237,7 @@ impl Coordinator {
             }
             while let Some((ticket, list)) = self.early_listings.pop() {
                 self.begin(local, |local, id| {
-                    UnderWay::Listing(Listing::new(local, id, ticket, list).into())
+                    UnderWay::Listing(ticket, Listing::new(&mut local.turn(), id, list).into())
                 });
             }
         }
@@ -271,10 +311,12 @@ impl Coordinator {
             let progress = match request {
                 UnderWay::Read(read) => read.abandon(local, &mut self.desk.read_convoys, unwanted),
                 UnderWay::Write(write) => write.abandon(local, &mut self.desk, unwanted),
-                UnderWay::Listing(listing) if unwanted.includes(Some(listing.ticket)) => {
-                    listing.abandon(local)
+                UnderWay::Listing(ticket, listing) if unwanted.includes(Some(*ticket)) => {
+                    listing.end(&mut local.peers);
+                    local.abandon(*ticket);
+                    Progress::Done
                 }
-                UnderWay::Listing(_) | UnderWay::Inspection(_) => Progress::UnderWay,
+                UnderWay::Listing(..) | UnderWay::Inspection(..) => Progress::UnderWay,
             };
             progress == Progress::UnderWay
         });

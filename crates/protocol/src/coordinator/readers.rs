@@ -9,13 +9,13 @@ use smallvec::SmallVec;
 use super::basis::{Basis, Finished};
 use super::convoy::{Convoy, Convoys};
 use super::expiring::Expiries;
-use super::read::Reading;
 use super::size_check::SizeChecks;
-use super::{Desk, Progress, Unwanted};
+use super::{Desk, Progress, Unwanted, support};
 use crate::expiry::{self, Verdict};
 use crate::local::Local;
 use crate::message::Id;
-use crate::{Evidence, Found, Read, Refusal, Reply, Ticket};
+use crate::serve::Reading;
+use crate::{Evidence, Found, Read, Refusal, Reply, Ticket, Time};
 
 pub(super) type ReadConvoys = Convoys<Question, Reader>;
 
@@ -183,10 +183,12 @@ impl Readers {
             .max()
             .unwrap_or_default();
         let read = convoy.route.read(after, max_bytes);
+        let clearance = (read.evidence == Evidence::Sweep)
+            .then(|| local.clearance(&local.owners_of(&read.key)));
         Self {
             owners: mark_of_owners(local, &read.key),
             convoy,
-            reading: Reading::new(local, id, read, known_dead),
+            reading: Reading::new(&mut local.turn(), id, read, known_dead, clearance),
             ousted: local.view.ousted(),
         }
     }
@@ -237,9 +239,17 @@ impl Readers {
             self.ask_instead(local, convoys, self.convoy.route.clone());
             return Progress::Done;
         }
-        let Some(mut outcome) = self.reading.advance(local, repairs, wake) else {
+        let (owners, began) = self.reading.subject();
+        let support = support(local, owners, began);
+        let Some(mut outcome) = self.reading.advance(&mut local.turn(), support, wake) else {
             return Progress::UnderWay;
         };
+        if let Some(repair) = self.reading.repair.take() {
+            repairs.schedule(local, *repair);
+        }
+        if outcome.as_ref().is_ok_and(|found| !found.degraded) {
+            self.note_delay(local, began);
+        }
         self.arrive(local, convoys);
         if let Ok(found) = &outcome
             && found.values.is_empty()
@@ -274,7 +284,7 @@ impl Readers {
             && (expiry::is_involved(&found.decoded) || self.convoy.route.evidence != Evidence::None)
         {
             let (question, readers) = (&self.convoy.route, &mut self.convoy.riders);
-            match self.reading.judge_expiry(local, found) {
+            match self.reading.judge_expiry(&local.turn(), found) {
                 Verdict::Show(row, moment) => found.show(row, moment),
                 Verdict::ReadAgain => {
                     return Expiries::read_again(local, convoys, question, take(readers));
@@ -294,6 +304,18 @@ impl Readers {
             outcome,
         );
         Progress::Done
+    }
+
+    /// Tells the pacer how much longer the read took than the farthest of its sources explains. A detour is no sign of load,
+    /// and a slower pace would prolong it.
+    fn note_delay(&self, local: &mut Local, began: Time) {
+        let sources = self.reading.direct_sources(local.me);
+        let distances = sources.map(|it| local.detector.distance(local.view.dc_of(it)));
+        if let Some(least) = distances.max() {
+            local
+                .pacer
+                .observe((local.now - began).saturating_sub(least));
+        }
     }
 
     /// A lone reader gets its tokens back, in case it has to read again.

@@ -7,17 +7,20 @@
 //! Everything here travels on the channel, so nothing is sent twice in a session. What is known of a fault is kept for
 //! each peer, in [`peers`], and it changes only where work goes.
 //!
-//! - At the entry: [`errand`] chooses a write's home, and [`poll`] the nodes that a read asks.
+//! - At the entry: [`errand`] chooses a write's home, and [`poll`] the nodes that a [`read`], a [`listing`] or an [`inspection`] asks.
 //! - [`home`] gives turns, numbers and saves.
 //! - [`replica`] stores and shows rows, and [`holdings`] knows and announces what it holds.
 
 mod errand;
 mod holdings;
 mod home;
+mod inspection;
 mod items;
 mod keeping;
+mod listing;
 mod peers;
 mod poll;
+mod read;
 mod replica;
 mod route;
 mod turn;
@@ -28,9 +31,12 @@ use cartwheel_ring::{Key, NodeId};
 pub(crate) use self::errand::Errand;
 use self::holdings::Holdings;
 use self::home::{Batches, Numbering, Saving, Step, Turns};
+pub(crate) use self::inspection::Inspection;
 pub(crate) use self::items::*;
+pub(crate) use self::listing::Listing;
 pub(crate) use self::peers::{Duty, Holder, Life, Peers, Standing, Waiter};
 pub(crate) use self::poll::{Outlook, Poll};
+pub(crate) use self::read::{Reading, Repair, quorum};
 use self::replica::Replica;
 pub(crate) use self::turn::Turn;
 pub(crate) use self::wake::Wake;

@@ -4,7 +4,7 @@ use cartwheel_causal::Timestamp;
 use cartwheel_ring::{Key, NodeId, Owners, Partition};
 
 use super::Peers;
-use crate::expiry::WallClock;
+use crate::expiry::{Agreement, WallClock};
 use crate::identity::Contacts;
 use crate::leases::Leases;
 use crate::membership::View;
@@ -13,7 +13,7 @@ use crate::readiness::{PartitionStates, Readiness};
 use crate::store::{Hold, Store, StoreUnavailable};
 use crate::{Counters, Settings, Time};
 
-/// Borrowed for one step. The data path changes rows, leases and what is owed between peers, and only reads the rest.
+/// Borrowed for one step. The data path changes rows, leases, the agreed time and what is owed between peers, and only reads the rest.
 pub(crate) struct Turn<'a> {
     pub me: NodeId,
     pub dc: usize,
@@ -24,8 +24,8 @@ pub(crate) struct Turn<'a> {
     pub real_now: Time,
     pub steady_now: Time,
     pub wall_clock: &'a WallClock,
-    /// The time that two clocks are known to have reached.
-    pub agreed_time: Timestamp,
+    /// A check for a memory snapshot has yet to end, so its own copies answer no read.
+    pub may_be_reverted: bool,
     /// Most of the cluster is out of reach, so the owners may have been ousted unawares.
     pub is_cut_off: bool,
     /// It has been ready for so long that it has every idempotency record that a retry could need.
@@ -37,6 +37,7 @@ pub(crate) struct Turn<'a> {
     pub store: &'a mut Store,
     pub partitions: &'a mut PartitionStates,
     pub leases: &'a mut Leases,
+    pub agreement: &'a mut Agreement,
     pub peers: &'a mut Peers,
     pub counters: &'a mut Counters,
     pub entropy: &'a mut fastrand::Rng,

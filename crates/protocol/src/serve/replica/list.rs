@@ -75,7 +75,7 @@ fn collect_keys(
     partitions: &[Partition],
     readiness: Readiness,
 ) -> Result<KeysHeld, StoreUnavailable> {
-    let now = turn.own_clock().max(turn.agreed_time);
+    let now = turn.own_clock().max(turn.agreement.time);
     let mut rows_left = usize::from(request.limit).clamp(1, List::MAX_LIMIT);
     let (mut held, mut all_scanned) = (
         KeysHeld {

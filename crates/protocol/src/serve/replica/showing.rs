@@ -1,4 +1,4 @@
-//! A replica's part in a read, and in the second round that `coordinator/read/sharing.rs` explains.
+//! A replica's part in a read, and in the second round that `serve/read/sharing.rs` explains.
 
 use cartwheel_causal::{Dot, Row};
 use cartwheel_ring::{Key, Partition};

@@ -14,7 +14,7 @@ use crate::{Found, Moment, Read, Source};
 /// An object's page ends where the shortest of theirs does. Up to there, a version that is live in the
 /// merge is live on some replica and within that replica's page, so its value is at hand. If all
 /// of one replica's page is dead in the merge, the answer may have a `next` and no version.
-pub(in crate::coordinator) fn answer(
+pub(in crate::serve) fn answer(
     read: &Read,
     whole: Arc<Row>,
     encoded: Bytes,

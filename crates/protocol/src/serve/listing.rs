@@ -12,29 +12,25 @@ use std::collections::BTreeMap;
 
 use cartwheel_ring::{Key, NodeId, Owners, Partition};
 
-use super::Progress;
-use super::read::quorum::{self, Tally, Verdict};
-use crate::local::Local;
+use super::read::quorum::{self, Support, Tally, Verdict};
 use crate::membership::Backing;
 use crate::message::{Id, KeysHeld, ListRequest, LiveKey};
 use crate::readiness::Readiness;
-use crate::serve::{self, Poll, ToReplica, Wake};
+use crate::serve::{self, Peers, Poll, ToReplica, Turn, Wake};
 use crate::timing::serve::ASK_AGAIN_AFTER;
-use crate::{List, Listed, ListedKey, Map, Place, Refusal, Reply, Ticket, Time};
+use crate::{List, Listed, ListedKey, Map, Place, Refusal, Time};
 
 /// A group may look at twice its share of the page's limit, and this many rows more. So a group that happens to have
 /// many keys seldom ends the page early.
 const SPARE_ROWS: usize = 16;
 
 /// One page, from its first question to its answer.
-pub(super) struct Listing {
-    pub ticket: Ticket,
+pub(crate) struct Listing {
     limit: usize,
     is_strict: bool,
     /// Where the page ends if no owner stops sooner.
     end: Place,
     began: Time,
-
     groups: Vec<Group>,
 }
 
@@ -45,12 +41,13 @@ struct Group {
     /// Each node's latest.
     answers: BTreeMap<NodeId, KeysHeld>,
     next_round: Time,
+    has_news: bool,
     is_complete: bool,
     is_degraded: bool,
 }
 
 impl Listing {
-    pub fn new(local: &mut Local, id: Id, ticket: Ticket, list: List) -> Self {
+    pub fn new(turn: &mut Turn, id: Id, list: List) -> Self {
         let List {
             space,
             from,
@@ -62,14 +59,14 @@ impl Listing {
         let until = until
             .0
             .min(first.saturating_add(List::MAX_PARTITIONS))
-            .min(local.settings.layout.partitions);
+            .min(turn.settings.layout.partitions);
         let (mut groups, mut by_digest) = (
             Vec::<(Owners, Vec<Partition>)>::new(),
             Map::<u32, usize>::default(),
         );
         let mut end = Place::start_of(Partition(until)).max(from);
         for partition in (first..until).map(Partition) {
-            let owners = local.view.ring().owners(partition);
+            let owners = turn.view.ring().owners(partition);
             let at = *by_digest.entry(owners.digest()).or_insert(groups.len());
             if at == groups.len() {
                 groups.push((owners, Vec::new()));
@@ -92,44 +89,39 @@ impl Listing {
                 is_to_holder: false,
             };
             Group {
-                poll: Poll::new(&local.turn(), id, owners, &request.partitions),
+                poll: Poll::new(turn, id, owners, &request.partitions),
                 request,
                 answers: BTreeMap::new(),
-                next_round: local.now,
+                next_round: turn.now,
+                has_news: false,
                 is_complete: false,
                 is_degraded: false,
             }
         };
         let groups = groups.into_iter().map(group).collect();
         Self {
-            ticket,
             limit,
             is_strict: strict,
             end,
-            began: local.now,
-
+            began: turn.now,
             groups,
         }
     }
 
-    pub fn hear(
-        &mut self,
-        local: &mut Local,
-        wake: &mut Wake,
-        from: NodeId,
-        round: u16,
-        reply: serve::Reply,
-    ) -> Progress {
+    pub fn hear(&mut self, now: Time, from: NodeId, round: u16, reply: serve::Reply) {
         let mut under_way = self
             .groups
             .iter_mut()
             .filter(|it| !it.is_complete && it.poll.has_turned_to(from));
         let serve::Reply::Listed(vote, response) = reply else {
-            under_way.for_each(|group| _ = group.poll.hear(from, round, None));
-            return self.advance(local, wake);
+            for group in under_way {
+                group.poll.hear(from, round, None);
+                group.has_news = true;
+            }
+            return;
         };
         let Some(group) = under_way.find(|it| it.request.owners == response.owners) else {
-            return Progress::UnderWay;
+            return;
         };
         // A reply that covers nothing would have the client ask for the same page for ever.
         let held = response
@@ -140,43 +132,40 @@ impl Listing {
         if readiness == group.poll.readiness(from) {
             group.answers.extend(held.map(|held| (from, held)));
         }
-        group.next_round = local.now + ASK_AGAIN_AFTER;
-        let outcome = group.advance(local, wake, self.began, self.is_strict);
-        self.conclude(local, outcome)
+        (group.next_round, group.has_news) = (now + ASK_AGAIN_AFTER, true);
     }
 
-    pub fn abandon(&self, local: &mut Local) -> Progress {
-        self.groups
-            .iter()
-            .for_each(|it| it.poll.end(&mut local.peers));
-        local.abandon(self.ticket);
-        Progress::Done
+    /// The groups to advance: those that have just heard something, or if none has, all that are under way. With each, its owners and when it began.
+    pub fn take_due(&mut self) -> Vec<(usize, Owners, Time)> {
+        let are_all_due = !self.groups.iter().any(|it| it.has_news);
+        let groups = self.groups.iter_mut().enumerate();
+        Vec::from_iter(groups.filter_map(|(place, it)| {
+            let is_due = (std::mem::take(&mut it.has_news) || are_all_due) && !it.is_complete;
+            is_due.then(|| (place, it.poll.owners.clone(), self.began))
+        }))
     }
 
-    pub fn advance(&mut self, local: &mut Local, wake: &mut Wake) -> Progress {
-        let mut under_way = self.groups.iter_mut().filter(|group| !group.is_complete);
-        let outcome =
-            under_way.try_for_each(|group| group.advance(local, wake, self.began, self.is_strict));
-        self.conclude(local, outcome)
+    pub fn advance(
+        &mut self,
+        turn: &mut Turn,
+        group: usize,
+        support: Support,
+        wake: &mut Wake,
+    ) -> Result<(), Refusal> {
+        self.groups[group].advance(turn, support, wake, self.began, self.is_strict)
     }
 
-    fn conclude(&mut self, local: &mut Local, outcome: Result<(), Refusal>) -> Progress {
-        let reply = match outcome {
-            Ok(()) if self.groups.iter().any(|group| !group.is_complete) => {
-                return Progress::UnderWay;
-            }
-            Ok(()) => Reply::Listed(self.page(local)),
-            Err(refusal) => Reply::Refused(refusal),
-        };
-        self.groups
-            .iter()
-            .for_each(|it| it.poll.end(&mut local.peers));
-        local.counters.listings += u64::from(outcome.is_ok());
-        local.reply(self.ticket, reply);
-        Progress::Done
+    /// The page, once every group is complete.
+    pub fn outcome(&self, turn: &Turn) -> Option<Listed> {
+        (self.groups.iter().all(|it| it.is_complete)).then(|| self.page(turn))
     }
 
-    fn page(&self, local: &Local) -> Listed {
+    /// To be called when the listing ends.
+    pub fn end(&self, peers: &mut Peers) {
+        self.groups.iter().for_each(|it| it.poll.end(peers));
+    }
+
+    fn page(&self, turn: &Turn) -> Listed {
         let answers = || self.groups.iter().flat_map(Group::answers);
         let mut next = answers()
             .filter_map(|held| held.rest)
@@ -198,7 +187,7 @@ impl Listing {
                     key_type: copies[0].key_type.filter(|_| all_agree),
                 };
                 by_place
-                    .entry(Place::of(&local.settings.layout, key))
+                    .entry(Place::of(&turn.settings.layout, key))
                     .or_default()
                     .push(listed);
             }
@@ -226,22 +215,25 @@ impl Group {
 
     fn advance(
         &mut self,
-        local: &mut Local,
+        turn: &mut Turn,
+        Support {
+            backing,
+            owners_are_most,
+        }: Support,
         wake: &mut Wake,
         began: Time,
         is_strict: bool,
     ) -> Result<(), Refusal> {
         let poll = &mut self.poll;
-        poll.follow_holders(&local.turn());
-        let backing = local.backing(&poll.owners, began);
+        poll.follow_holders(turn);
         let mut tally = Tally {
             lacks_backing: backing != Backing::Enough,
-            owners_are_most: local.panel.is_mostly(&poll.owners),
-            awaits_holders: poll.awaits_holders(&local.peers),
-            r: local.settings.r,
+            owners_are_most,
+            awaits_holders: poll.awaits_holders(turn.peers),
+            r: turn.settings.r,
             owners: poll.owners.len(),
             is_strict,
-            age: local.now - began,
+            age: turn.now - began,
             votes: poll.voters().count(),
             has_tokens: true,
             ..Tally::default()
@@ -259,11 +251,11 @@ impl Group {
             return Ok(());
         }
         // Owners that follow the new ring will never vote under the old one. The client asks again.
-        if local.view.ring().owners(self.request.partitions[0]) != poll.owners {
+        if turn.view.ring().owners(self.request.partitions[0]) != poll.owners {
             return Err(Refusal::Unavailable);
         }
-        if poll.is_idle() && local.now >= self.next_round {
-            self.next_round = local.now + ASK_AGAIN_AFTER;
+        if poll.is_idle() && turn.now >= self.next_round {
+            self.next_round = turn.now + ASK_AGAIN_AFTER;
             poll.repeat(false);
         }
         let question = |is_to_holder| {
@@ -272,10 +264,10 @@ impl Group {
                 ..self.request.clone()
             })
         };
-        tally.outlook = poll.ask(&mut local.turn(), quorum::owners_wanted(&tally), question);
+        tally.outlook = poll.ask(turn, quorum::owners_wanted(&tally), question);
         tally.awaits_backing = quorum::awaits_backing(&tally, backing);
         match quorum::verdict(&tally) {
-            Verdict::Wait => wake.by(local.now + ASK_AGAIN_AFTER),
+            Verdict::Wait => wake.by(turn.now + ASK_AGAIN_AFTER),
             Verdict::Refused(refusal) => return Err(refusal),
             Verdict::Answer | Verdict::Degraded | Verdict::AnyCopy => {
                 (self.is_complete, self.is_degraded) = (true, true)

@@ -17,12 +17,11 @@ use cartwheel_causal::Row;
 use cartwheel_ring::{NodeId, Space};
 use smallvec::SmallVec;
 
-use super::{ReadRepairs, Reading, unwanted};
+use super::{Reading, unwanted};
 use crate::idempotency::{self, IdempotencyRecord};
-use crate::local::Local;
 use crate::readiness::Readiness;
 use crate::serve::{
-    self, Duty, Life, Peers, Request, Shared, Standing, Tag, ToReplica, Waiter, Wake,
+    self, Duty, Life, Peers, Request, Shared, Standing, Tag, ToReplica, Turn, Waiter, Wake,
 };
 use crate::store::{MAX_RECENT_CARRIED, Page, Parcel};
 use crate::timing::read::{
@@ -86,12 +85,11 @@ impl Reading {
     /// Goes on with a read that has its quorum. Returns the outcome, once there is one.
     pub(super) fn conclude(
         &mut self,
-        local: &mut Local,
-        repairs: &mut ReadRepairs,
+        turn: &mut Turn,
         wake: &mut Wake,
     ) -> Option<Result<Found, Refusal>> {
         if self.sharing.is_degraded {
-            return self.conclude_degraded(local, repairs, wake);
+            return self.conclude_degraded(turn, wake);
         }
         let round = match self.sharing.round.take() {
             Some(round) if round.needed > 0 => Some(round),
@@ -99,61 +97,60 @@ impl Reading {
                 self.sharing.shared = Some(parcel.records.clone());
                 None
             }
-            _ => self.next_round(local).map(Box::new),
+            _ => self.next_round(turn).map(Box::new),
         };
         let Some(mut round) = round else {
             self.sharing.shared.get_or_insert_default();
-            return Some(Ok(self.finish(local, repairs, false)));
+            return Some(Ok(self.finish(turn, false)));
         };
-        if self.must_give_up(local, &round) {
-            local.counters.reads_not_shared += 1;
+        if self.must_give_up(turn, &round) {
+            turn.counters.reads_not_shared += 1;
             return match self.read.strict {
                 true => Some(Err(Refusal::OnlyDegraded)),
-                false => self.conclude_degraded(local, repairs, wake),
+                false => self.conclude_degraded(turn, wake),
             };
         }
-        round.send_due(&mut local.peers, self.poll.waiter(), local.now);
+        round.send_due(turn.peers, self.poll.waiter(), turn.now);
         self.sharing.round = Some(round);
-        wake.by(local.now + ASK_AGAIN_AFTER);
+        wake.by(turn.now + ASK_AGAIN_AFTER);
         None
     }
 
     /// Goes on with a read that has settled for a degraded answer.
     pub(super) fn conclude_degraded(
         &mut self,
-        local: &mut Local,
-        repairs: &mut ReadRepairs,
+        turn: &mut Turn,
         wake: &mut Wake,
     ) -> Option<Result<Found, Refusal>> {
         self.sharing.is_degraded = true;
         let round = match self.sharing.round.take() {
-            Some(round) if self.is_worth_waiting_for(local, &round) => Some(round),
+            Some(round) if self.is_worth_waiting_for(turn, &round) => Some(round),
             Some(round) if matches!(round.request, ToReplica::Share(_)) => None,
-            Some(_) => self.round_among_answerers(local),
-            None => (self.reread_answerers(local)).or_else(|| self.round_among_answerers(local)),
+            Some(_) => self.round_among_answerers(turn),
+            None => (self.reread_answerers(turn)).or_else(|| self.round_among_answerers(turn)),
         };
         let Some(mut round) = round.filter(|it| !it.awaited.is_empty()) else {
-            return Some(Ok(self.finish(local, repairs, true)));
+            return Some(Ok(self.finish(turn, true)));
         };
-        round.send_due(&mut local.peers, self.poll.waiter(), local.now);
+        round.send_due(turn.peers, self.poll.waiter(), turn.now);
         self.sharing.round = Some(round);
-        wake.by(local.now + ASK_AGAIN_AFTER);
+        wake.by(turn.now + ASK_AGAIN_AFTER);
         None
     }
 
     /// For a degraded read. One that takes any copy has a write waiting behind it.
-    fn is_worth_waiting_for(&self, local: &Local, round: &Round) -> bool {
-        let is_hopeful = |it: &Awaited| it.is_prompt(&local.peers);
+    fn is_worth_waiting_for(&self, turn: &Turn, round: &Round) -> bool {
+        let is_hopeful = |it: &Awaited| it.is_prompt(turn.peers);
         let patience = match !self.read.or_any_copy && round.awaited.iter().any(is_hopeful) {
             true => DEGRADE_AFTER,
             false => SHARING_PATIENCE,
         };
-        !round.awaited.is_empty() && local.now - round.began < patience
+        !round.awaited.is_empty() && turn.now - round.began < patience
     }
 
     /// Asks for the records of the dots that some owner's copy lacks. Fallbacks have few of a cart's dots, so to go by theirs too
     /// would fetch every record of an outage at each read.
-    fn reread_answerers(&self, local: &Local) -> Option<Box<Round>> {
+    fn reread_answerers(&self, turn: &Turn) -> Option<Box<Round>> {
         let hides_some = |page: &Page| page.unsettled.is_partial || page.recent.is_partial;
         if !self.copies.iter().any(hides_some) || self.copies.len() == 1 || self.read.or_any_copy {
             return None;
@@ -161,14 +158,14 @@ impl Reading {
         let shown = self.shown();
         let whole = || shown.iter().filter(|it| !it.is_hint);
         let common = seen_by(whole().count(), whole().map(|it| it.row.seen()));
-        let round = self.reread_round(local, &shown, &common, hides_some)?;
+        let round = self.reread_round(turn, &shown, &common, hides_some)?;
         (!round.awaited.is_empty()).then(|| Box::new(round))
     }
 
     /// Reads again the replicas that may be hiding records of dots beyond `common`, if any may.
     fn reread_round(
         &self,
-        local: &Local,
+        turn: &Turn,
         shown: &[Shown],
         common: &Row,
         hides_some: impl Fn(&Page) -> bool,
@@ -185,10 +182,10 @@ impl Reading {
             unwanted: unwanted(&self.read, &self.known_dead),
             common: common.clone(),
         };
-        Some(Round::new(local, request, bytes, nodes, hiding.len()))
+        Some(Round::new(turn, request, bytes, nodes, hiding.len()))
     }
 
-    fn round_among_answerers(&self, local: &Local) -> Option<Box<Round>> {
+    fn round_among_answerers(&self, turn: &Turn) -> Option<Box<Round>> {
         let records = self.all_records();
         if records.is_empty() || self.copies.len() == 1 {
             return None;
@@ -207,7 +204,7 @@ impl Reading {
         let (bytes, needed) = (parcel.bytes(), nodes.len());
         let request = ToReplica::Share(parcel);
         Some(Box::new(Round::new(
-            local,
+            turn,
             request,
             bytes,
             nodes.into_iter(),
@@ -216,18 +213,18 @@ impl Reading {
     }
 
     /// As in the first round, a read waits for nodes that are only slow, and a strict one for any that may be.
-    fn must_give_up(&self, local: &Local, round: &Round) -> bool {
+    fn must_give_up(&self, turn: &Turn, round: &Round) -> bool {
         let waits_for_the_silent = self.read.strict && !self.read.trusts_clocks;
         let is_hopeful = |it: &&Awaited| {
-            local.peers.may_yet_serve(it.node)
-                && (waits_for_the_silent || local.peers.link(it.node) != Standing::Silent)
-                && (it.rests_until.is_none() || local.now - round.began < READINESS_PATIENCE)
+            turn.peers.may_yet_serve(it.node)
+                && (waits_for_the_silent || turn.peers.link(it.node) != Standing::Silent)
+                && (it.rests_until.is_none() || turn.now - round.began < READINESS_PATIENCE)
         };
         round.awaited.iter().filter(is_hopeful).count() < round.needed
-            || (!self.read.strict && local.now - round.began >= SLOW_REPLY_PATIENCE)
+            || (!self.read.strict && turn.now - round.began >= SLOW_REPLY_PATIENCE)
     }
 
-    fn next_round(&self, local: &mut Local) -> Option<Round> {
+    fn next_round(&self, turn: &mut Turn) -> Option<Round> {
         let may_be_in_part = self.copies.len() > 1 && self.read.key.space() == Space::Cart;
         if !may_be_in_part && self.copies.iter().all(|page| page.unsettled.is_none()) {
             return None;
@@ -238,14 +235,14 @@ impl Reading {
         let common = seen_by(majority, voters().map(|it| it.row.seen()));
 
         let hides_unsettled = |page: &Page| page.unsettled.is_partial;
-        if let Some(round) = self.reread_round(local, &shown, &common, hides_unsettled) {
+        if let Some(round) = self.reread_round(turn, &shown, &common, hides_unsettled) {
             return Some(round);
         }
 
         let mut records = self.unsettled_records();
         records.retain(|record| !record.is_wholly_seen_by(&common));
         // A read that asked for fewer than W copies has chosen to rely on fewer.
-        let w = local.settings.w.min(shown.len());
+        let w = turn.settings.w.min(shown.len());
         let is_in_part = may_be_in_part && {
             let (dead, rows) = (merged.dead(), || shown.iter().map(|it| &it.row));
             let is_on_w = |dots: &Row, copies: &mut dyn Iterator<Item = Row>| {
@@ -283,9 +280,9 @@ impl Reading {
         };
         let bytes = parcel.bytes();
         let others = self.poll.owners.iter().filter(|it| !holders.contains(it));
-        local.counters.reads_shared += 1;
+        turn.counters.reads_shared += 1;
         let mut round = Round::new(
-            local,
+            turn,
             ToReplica::Share(parcel),
             bytes,
             others.copied(),
@@ -350,7 +347,7 @@ impl Reading {
 
     pub(super) fn hear_in_sharing(
         &mut self,
-        local: &Local,
+        turn: &Turn,
         from: NodeId,
         tag: u16,
         reply: serve::Reply,
@@ -362,15 +359,15 @@ impl Reading {
             serve::Reply::Shared(Shared { owners, aliases }) => {
                 // An owner that does not vote may still lack the records of its predecessor.
                 let counts = self.sharing.is_degraded || owners == Some(self.poll.owners.digest());
-                round.replied(local.now, from, counts);
+                round.replied(turn.now, from, counts);
                 self.sharing.aliases = self.sharing.aliases.merge(&aliases);
             }
             serve::Reply::Reread(page) if let Ok(row) = Row::decode(&page.row) => {
-                if round.replied(local.now, from, true) && self.make_room_for(&page) {
+                if round.replied(turn.now, from, true) && self.make_room_for(&page) {
                     self.reread(from, &row, page);
                 }
             }
-            _ => _ = round.replied(local.now, from, false),
+            _ => _ = round.replied(turn.now, from, false),
         }
     }
 
@@ -401,7 +398,7 @@ impl Awaited {
 
 impl Round {
     fn new(
-        local: &Local,
+        turn: &Turn,
         request: ToReplica,
         bytes: usize,
         nodes: impl Iterator<Item = NodeId>,
@@ -416,7 +413,7 @@ impl Round {
         Self {
             request,
             bytes,
-            began: local.now,
+            began: turn.now,
             awaited: awaited.collect(),
             needed,
         }

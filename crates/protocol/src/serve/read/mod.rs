@@ -4,32 +4,29 @@
 //! in a few bytes and one that differs replies with its row. Either way it is one round trip.
 
 mod page;
-pub(super) mod quorum;
-mod repair;
+pub(crate) mod quorum;
 mod sharing;
 
 use std::sync::Arc;
 
 use cartwheel_causal::{Row, Timestamp};
-use cartwheel_ring::{NodeId, Space};
+use cartwheel_ring::{NodeId, Owners, Space};
 use smallvec::SmallVec;
 
-use self::quorum::{Tally, Verdict};
+use self::quorum::{Support, Tally, Verdict};
 use self::sharing::Sharing;
-use crate::expiry::{self, Clearance, Evidence, Findings, Witness, Witnesses};
+use crate::expiry::{self, Clearance, Evidence, Findings, Machine, Witness, Witnesses};
 use crate::idempotency;
-use crate::local::Local;
 use crate::membership::Backing;
 use crate::message::Id;
 use crate::readiness::Readiness;
-use crate::serve::{self, Ask, Duty, Peers, Poll, Standing, ToReplica, Vote, Wake};
+use crate::serve::{self, Ask, Duty, Peers, Poll, Standing, ToReplica, Turn, Vote, Wake};
 use crate::store::{Digest, Page, PageStart, Parcel};
 use crate::timing::read::{DEGRADE_AFTER, RECHECK, TOKEN_PATIENCE};
 use crate::timing::serve::{ASK_AGAIN_AFTER, LATE_ANSWER};
 use crate::{Found, Moment, Read, Reads, Refusal, Source, Time};
 
 pub(super) use self::page::answer;
-pub(super) use self::repair::ReadRepairs;
 
 /// How far down each data center's preference list to look for a previous owner.
 const PREVIOUS_OWNERS_ASKED: usize = 4;
@@ -46,9 +43,16 @@ struct Answered {
     hints: Option<usize>,
 }
 
+/// The merged row, and the owners that lacked some of it.
+#[derive(Clone)]
+pub(crate) struct Repair {
+    pub parcel: Parcel,
+    pub behind: SmallVec<[NodeId; 2]>,
+}
+
 /// One read, from its first question to its answer.
 #[derive(Clone)]
-pub(super) struct Reading {
+pub(crate) struct Reading {
     pub read: Read,
     /// The dead versions of an object that an earlier attempt learnt of.
     known_dead: Row,
@@ -79,22 +83,31 @@ pub(super) struct Reading {
     /// What a sweep could destroy when it began.
     clearance: Option<Box<Clearance>>,
     sharing: Sharing,
+    /// Once it has ended, for its caller to see to.
+    pub repair: Option<Box<Repair>>,
     /// It has ended once, degraded or not, and is only to take in a later copy.
     resumed: Option<bool>,
 }
 
 impl Reading {
-    pub fn new(local: &mut Local, id: Id, read: Read, known_dead: Row) -> Self {
-        let now = local.now;
-        let partition = local.partition_of(&read.key);
+    /// Only a sweep needs a `clearance`.
+    pub fn new(
+        turn: &mut Turn,
+        id: Id,
+        read: Read,
+        known_dead: Row,
+        clearance: Option<Clearance>,
+    ) -> Self {
+        let now = turn.now;
+        let partition = turn.partition_of(&read.key);
         let (owners, state) = (
-            local.view.ring().owners(partition),
-            local.partitions.of(partition),
+            turn.view.ring().owners(partition),
+            turn.partitions.of(partition),
         );
         let mut reading = Self {
             read,
             known_dead,
-            poll: Poll::new(&local.turn(), id, owners, &[partition]),
+            poll: Poll::new(turn, id, owners, &[partition]),
             began: now,
             next_round: now,
             answered: SmallVec::new(),
@@ -108,23 +121,20 @@ impl Reading {
             leased_votes: 0,
             has_sought_previous_owners: false,
             witnesses: Witnesses::default(),
-            agreed_before: local.agreement.time,
-            clearance: None,
+            agreed_before: turn.agreement.time,
+            clearance: clearance.map(Box::new),
+            repair: None,
             sharing: Sharing::default(),
             resumed: None,
         };
         // Any node has a clock, though it may have no copy.
         if reading.read.evidence != Evidence::None {
-            let (clock, run, notes) = (local.own_clock(), local.run, Vec::new());
-            reading.witnesses = Witnesses::needing(local.clocks_needed());
-            reading.witnessed(
-                local,
-                local.me,
-                Some(Box::new(Witness { clock, run, notes })),
-            );
-        }
-        if reading.read.evidence == Evidence::Sweep {
-            reading.clearance = Some(Box::new(local.clearance(&reading.poll.owners)));
+            let (clock, run, notes) = (turn.own_clock(), turn.run, Vec::new());
+            reading.witnesses = Witnesses::needing(expiry::clocks_needed(
+                turn.view,
+                turn.settings.layout.replicas(),
+            ));
+            reading.witnessed(turn, turn.me, Some(Box::new(Witness { clock, run, notes })));
         }
         let start = PageStart {
             from: reading.read.page.from,
@@ -133,25 +143,23 @@ impl Reading {
         // A copy that is cold is asked for later, like any other owner's.
         if state.is_owner
             && state.readiness > Readiness::WriteOnly
-            && local.late_check.is_none()
-            && !local.store.has_unsynced_expiry(&reading.read.key)
-            && let Ok(page) = local.store.page(&reading.read.key, start)
+            && !turn.may_be_reverted
+            && !turn.store.has_unsynced_expiry(&reading.read.key)
+            && let Ok(page) = turn.store.page(&reading.read.key, start)
             && reading.make_room_for(&page)
-            && let Ok(row) = local.store.decode(&reading.read.key, &page.row)
-            && let Ok(witness) = local
-                .turn()
-                .witness(&reading.read.key, reading.read.evidence)
+            && let Ok(row) = turn.store.decode(&reading.read.key, &page.row)
+            && let Ok(witness) = turn.witness(&reading.read.key, reading.read.evidence)
         {
-            reading.witnessed(local, local.me, witness);
+            reading.witnessed(turn, turn.me, witness);
             reading.merged = Some(row);
-            let vote = local.turn().vote(partition);
-            reading.count(local.me, 0, &vote);
+            let vote = turn.vote(partition);
+            reading.count(turn.me, 0, &vote);
             reading.answered.push(Answered {
-                node: local.me,
+                node: turn.me,
                 copy: Some(0),
                 hints: None,
             });
-            reading.own = Some(local.store.digest_of(&reading.read.key, &page.row));
+            reading.own = Some(turn.store.digest_of(&reading.read.key, &page.row));
             reading.copies.push(page);
         }
         reading
@@ -165,20 +173,20 @@ impl Reading {
         self.too_large.is_none()
     }
 
-    pub fn hear(&mut self, local: &mut Local, from: NodeId, round: u16, reply: serve::Reply) {
+    pub fn hear(&mut self, turn: &mut Turn, from: NodeId, round: u16, reply: serve::Reply) {
         match reply {
-            _ if self.sharing.has_begun() => self.hear_in_sharing(local, from, round, reply),
+            _ if self.sharing.has_begun() => self.hear_in_sharing(turn, from, round, reply),
             serve::Reply::Answer {
                 vote,
                 page,
                 witness,
             } if self.poll.has_turned_to(from) => {
-                self.witnessed(local, from, witness);
-                self.found(local, from, round, &vote, page);
+                self.witnessed(turn, from, witness);
+                self.found(turn, from, round, &vote, page);
             }
             _ => _ = self.poll.hear(from, round, None),
         }
-        self.next_round = local.now
+        self.next_round = turn.now
             + if self.has_tokens() {
                 ASK_AGAIN_AFTER
             } else {
@@ -220,7 +228,7 @@ impl Reading {
 
     fn found(
         &mut self,
-        local: &mut Local,
+        turn: &mut Turn,
         node: NodeId,
         round: u16,
         vote: &Vote,
@@ -245,7 +253,7 @@ impl Reading {
             self.unfit_source = Source::OldDisk;
         }
         if vote.readiness < Readiness::Quorum && self.poll.owners.contains(&node) {
-            local.peers.found_catching_up(node);
+            turn.peers.found_catching_up(node);
         }
         self.count(node, round, vote);
         // A holder's copy adds to the owners' copies, and is no answer by itself.
@@ -277,9 +285,9 @@ impl Reading {
         Some(self.copies.len() - 1)
     }
 
-    pub fn witnessed(&mut self, local: &Local, from: NodeId, witness: Option<Box<Witness>>) {
+    pub fn witnessed(&mut self, turn: &Turn, from: NodeId, witness: Option<Box<Witness>>) {
         if let Some(witness) = witness
-            && let Some(machine) = local.machine_of(from)
+            && let Some(machine) = Machine::of(turn.view.members(), from)
         {
             self.witnesses.add(from, machine, witness);
         }
@@ -295,7 +303,7 @@ impl Reading {
     }
 
     /// What is to be done about the deadline, if any, in what the read has found.
-    pub fn judge_expiry(&self, local: &Local, found: &Found) -> expiry::Verdict {
+    pub fn judge_expiry(&self, turn: &Turn, found: &Found) -> expiry::Verdict {
         let differing = self.copies.iter().filter(|_| self.copies.len() > 1);
         let copies: Vec<Row> = differing
             .filter_map(|copy| Row::decode(&copy.row).ok())
@@ -306,10 +314,10 @@ impl Reading {
             copies: &copies,
             is_degraded: found.degraded,
             is_majority: votes > self.poll.owners.len() / 2,
-            missed_a_holder: local.settings.reads == Reads::Local && votes < self.poll.owners.len(),
+            missed_a_holder: turn.settings.reads == Reads::Local && votes < self.poll.owners.len(),
             evidence: self.read.evidence,
             witnesses: &self.witnesses,
-            own_clock: local.own_clock(),
+            own_clock: turn.own_clock(),
             agreed_before: self.agreed_before,
             clocks: found.moment.clocks,
             horizon: self.horizon().unwrap_or_default(),
@@ -319,54 +327,54 @@ impl Reading {
     /// Returns the outcome, once there is one.
     pub fn advance(
         &mut self,
-        local: &mut Local,
-        repairs: &mut ReadRepairs,
+        turn: &mut Turn,
+        support: Support,
         wake: &mut Wake,
     ) -> Option<Result<Found, Refusal>> {
         if let Some(degraded) = self.resumed {
             let voters = self.poll.voters().filter(|_| degraded).collect();
             return Some(Ok(Found {
                 voters,
-                ..self.finish(local, repairs, degraded)
+                ..self.finish(turn, degraded)
             }));
         }
         if self.sharing.has_begun() {
-            return self.conclude(local, repairs, wake);
+            return self.conclude(turn, wake);
         }
-        self.poll.follow_holders(&local.turn());
-        let mut tally = self.tally(local);
-        let backing = local.backing(&self.poll.owners, self.began);
+        self.poll.follow_holders(turn);
+        let mut tally = self.tally(turn);
+        let backing = support.backing;
         tally.lacks_backing = backing != Backing::Enough;
-        tally.owners_are_most = tally.lacks_backing && local.panel.is_mostly(&self.poll.owners);
+        tally.owners_are_most = support.owners_are_most;
         if quorum::is_complete(&tally) {
-            local.counters.leased_reads += u64::from(quorum::is_leased(&tally));
-            return self.conclude(local, repairs, wake);
+            turn.counters.leased_reads += u64::from(quorum::is_leased(&tally));
+            return self.conclude(turn, wake);
         }
         // A token's write may reach the near owners before the far ones can answer.
         let awaits_token = tally.has_copy && !tally.has_tokens && tally.age < TOKEN_PATIENCE;
         if awaits_token {
             wake.by(self.next_round);
         }
-        if (self.poll.is_idle() || awaits_token) && local.now >= self.next_round {
+        if (self.poll.is_idle() || awaits_token) && turn.now >= self.next_round {
             self.poll.repeat(!tally.has_tokens);
         }
-        self.ask(local, &mut tally);
+        self.ask(turn, &mut tally);
         // Owners beyond a new cut fall silent only when it is too late to seek a clock.
         let is_waiting_long =
             !tally.outlook.expects_reply || (tally.has_copy && tally.age >= 2 * LATE_ANSWER);
         if !tally.has_copy && !tally.outlook.expects_first_reply && !self.has_sought_previous_owners
         {
-            self.add_previous_owners(local);
-            self.ask(local, &mut tally);
-        } else if is_waiting_long && self.wants_clock(local) {
-            self.add_clock(local);
-            self.ask(local, &mut tally);
+            self.add_previous_owners(turn);
+            self.ask(turn, &mut tally);
+        } else if is_waiting_long && self.wants_clock(turn) {
+            self.add_clock(turn);
+            self.ask(turn, &mut tally);
         }
         tally.awaits_backing = quorum::awaits_backing(&tally, backing);
         match quorum::verdict(&tally) {
             Verdict::Wait => {}
-            Verdict::Answer => return self.conclude(local, repairs, wake),
-            Verdict::Degraded => return self.conclude_degraded(local, repairs, wake),
+            Verdict::Answer => return self.conclude(turn, wake),
+            Verdict::Degraded => return self.conclude_degraded(turn, wake),
             Verdict::AnyCopy => {
                 let merged = self.merged.take().unwrap_or_default();
                 self.merged = Some(
@@ -379,7 +387,7 @@ impl Reading {
                 } else {
                     self.unfit_source
                 };
-                let found = self.finish(local, repairs, true);
+                let found = self.finish(turn, true);
                 return Some(Ok(Found { source, ..found }));
             }
             Verdict::Refused(refusal) => return Some(Err(refusal)),
@@ -390,18 +398,18 @@ impl Reading {
             true => DEGRADE_AFTER,
             false => ASK_AGAIN_AFTER,
         };
-        wake.by(local.now + pause);
+        wake.by(turn.now + pause);
         None
     }
 
-    fn ask(&mut self, local: &mut Local, tally: &mut Tally) {
-        let votes = if self.counts_on_lease(local, tally) {
+    fn ask(&mut self, turn: &mut Turn, tally: &mut Tally) {
+        let votes = if self.counts_on_lease(turn, tally) {
             1
         } else {
             quorum::owners_wanted(tally)
         };
         let (read, have, known_dead) = (&self.read, self.own, &self.known_dead);
-        tally.outlook = self.poll.ask(&mut local.turn(), votes, |is_holder| {
+        tally.outlook = self.poll.ask(turn, votes, |is_holder| {
             ToReplica::Ask(Ask {
                 key: read.key.clone(),
                 page: read.page.from,
@@ -419,39 +427,39 @@ impl Reading {
     }
 
     /// What has come so far. It says nothing yet of the replies that are awaited.
-    fn tally(&self, local: &Local) -> Tally {
+    fn tally(&self, turn: &Turn) -> Tally {
         Tally {
-            r: self.read.r.unwrap_or(local.settings.r),
+            r: self.read.r.unwrap_or(turn.settings.r),
             owners: self.poll.owners.len(),
             is_strict: self.read.strict,
             trusts_clocks: self.read.trusts_clocks,
             takes_any_copy: self.read.or_any_copy,
-            age: local.now - self.began,
+            age: turn.now - self.began,
             votes: self.poll.voters().count(),
             has_vouched_vote: self.has_vouched_vote,
             leased_votes: self.leased_votes,
             needs_evidence: self.read.evidence != Evidence::None,
             has_copy: self.answered.iter().any(|asked| asked.copy.is_some()),
-            awaits_holders: self.poll.awaits_holders(&local.peers),
+            awaits_holders: self.poll.awaits_holders(turn.peers),
             has_tokens: self.has_tokens(),
-            wants_witness: self.wants_clock(local) || self.wants_note(local),
+            wants_witness: self.wants_clock(turn) || self.wants_note(turn),
             ..Tally::default()
         }
     }
 
     /// Whether the read goes by the time, and has no two clocks that settle it.
-    fn wants_clock(&self, local: &Local) -> bool {
-        let age = local.now - self.began;
+    fn wants_clock(&self, turn: &Turn) -> bool {
+        let age = turn.now - self.began;
         self.read.evidence != Evidence::None
             && (self.witnesses.clocks(age)).is_none_or(|clocks| !clocks.are_close(age))
     }
 
-    fn wants_note(&self, local: &Local) -> bool {
+    fn wants_note(&self, turn: &Turn) -> bool {
         self.read.evidence != Evidence::None
             && (self
                 .merged
                 .as_ref()
-                .zip(self.witnesses.clocks(local.now - self.began)))
+                .zip(self.witnesses.clocks(turn.now - self.began)))
             .is_some_and(|(row, clocks)| {
                 expiry::wants_another_witness(row, &self.witnesses, clocks)
             })
@@ -459,23 +467,23 @@ impl Reading {
 
     /// Whether to ask only the owner in this data center, which is expected to answer under a lease.
     /// If it has none, little time is lost.
-    fn counts_on_lease(&self, local: &Local, tally: &Tally) -> bool {
+    fn counts_on_lease(&self, turn: &Turn, tally: &Tally) -> bool {
         let is_near = |it: &NodeId| {
-            local.view.dc_of(*it) == local.dc
-                && local.peers.standing(*it, Duty::Reading) == Standing::Prompt
+            turn.view.dc_of(*it) == turn.dc
+                && turn.peers.standing(*it, Duty::Reading) == Standing::Prompt
         };
-        local.settings.reads == Reads::Local
+        turn.settings.reads == Reads::Local
             && quorum::may_use_leases(tally)
             && (self.poll.owners.iter()).all(|it| !self.poll.has_replied(*it))
             && self.poll.owners.iter().any(is_near)
     }
 
     /// When every owner of a partition is new at once, only those they took over from can answer.
-    fn add_previous_owners(&mut self, local: &Local) {
+    fn add_previous_owners(&mut self, turn: &Turn) {
         self.has_sought_previous_owners = true;
-        let (partition, ring) = (local.partition_of(&self.read.key), local.view.ring());
-        let depth = local.settings.layout.replicas_per_dc + PREVIOUS_OWNERS_ASKED;
-        for dc in 0..local.settings.layout.datacenters.len() {
+        let (partition, ring) = (turn.partition_of(&self.read.key), turn.view.ring());
+        let depth = turn.settings.layout.replicas_per_dc + PREVIOUS_OWNERS_ASKED;
+        for dc in 0..turn.settings.layout.datacenters.len() {
             for node in ring.preference_list(dc, partition).take(depth) {
                 if !self.poll.has_turned_to(node) {
                     self.poll.add(node);
@@ -485,20 +493,25 @@ impl Reading {
     }
 
     /// The owners have not settled the time, so the nearest member on another machine is asked.
-    fn add_clock(&mut self, local: &Local) {
-        let standing = |node: &NodeId| local.peers.standing(*node, Duty::Reading);
-        let (partition, ring) = (local.partition_of(&self.read.key), local.view.ring());
-        let likely = (0..local.settings.layout.datacenters.len())
+    fn add_clock(&mut self, turn: &Turn) {
+        let standing = |node: &NodeId| turn.peers.standing(*node, Duty::Reading);
+        let (partition, ring) = (turn.partition_of(&self.read.key), turn.view.ring());
+        let likely = (0..turn.settings.layout.datacenters.len())
             .flat_map(|dc| ring.preference_list(dc, partition).take(CLOCKS_SOUGHT));
         let is_of_use = |node: &NodeId| {
             standing(node) != Standing::Silent
                 && !self.poll.has_replied(*node)
-                && (local.machine_of(*node)).is_some_and(|it| !self.witnesses.has_heard(it))
+                && Machine::of(turn.view.members(), *node)
+                    .is_some_and(|it| !self.witnesses.has_heard(it))
         };
-        let best = likely
-            .filter(is_of_use)
-            .min_by_key(|node| (standing(node), local.distance(*node)));
-        if let Some(node) = best.filter(|_| local.now - self.began < DEGRADE_AFTER) {
+        let best = likely.filter(is_of_use).min_by_key(|node| {
+            (
+                standing(node),
+                turn.view.dc_of(*node) != turn.dc,
+                turn.peers.distance(*node),
+            )
+        });
+        if let Some(node) = best.filter(|_| turn.now - self.began < DEGRADE_AFTER) {
             self.poll.add(node);
         }
     }
@@ -516,7 +529,7 @@ impl Reading {
         }
     }
 
-    fn finish(&mut self, local: &mut Local, repairs: &mut ReadRepairs, degraded: bool) -> Found {
+    fn finish(&mut self, turn: &mut Turn, degraded: bool) -> Found {
         let mut merged = self.merged.take().unwrap_or_default();
         let news = self.known_dead.merge(&self.new_aliases());
         if !news.is_empty() {
@@ -528,9 +541,9 @@ impl Reading {
         };
         let (mut found, values) = answer(&self.read, merged, whole.clone(), &self.copies, degraded);
         if self.read.key.space() == Space::Cart {
-            let age = (local.now - self.began).as_millis() as u64;
+            let age = (turn.now - self.began).as_millis() as u64;
             found.read_at =
-                (local.agreement).bound(Timestamp(local.own_clock().0.saturating_sub(age)));
+                (turn.agreement).bound(Timestamp(turn.own_clock().0.saturating_sub(age)));
         }
         // Even those that this read has shared may be on one disk, and otherwise only in memory.
         found.records = idempotency::for_context(&self.unsettled_records(), &found.decoded);
@@ -544,11 +557,11 @@ impl Reading {
                 .collect();
         }
         if self.read.evidence != Evidence::None {
-            let clocks = self.witnesses.clocks(local.now - self.began);
+            let clocks = self.witnesses.clocks(turn.now - self.began);
             found.moment = Moment::at(clocks);
             clocks
                 .into_iter()
-                .for_each(|clocks| local.agreement.update(clocks));
+                .for_each(|clocks| turn.agreement.update(clocks));
         }
         // An owner that may not answer shows no copy, and a reader may be its only way to the others' writes.
         let may_lack_it =
@@ -574,30 +587,27 @@ impl Reading {
                 recent: self.recent_for_repair(&records),
                 records,
             };
-            repairs.schedule(
-                local,
-                parcel,
-                behind.filter(|node| self.poll.owners.contains(node)),
-            );
+            let behind = behind
+                .filter(|node| self.poll.owners.contains(node))
+                .collect();
+            self.repair = Some(Box::new(Repair { parcel, behind }));
         }
         if degraded && self.read.key.space() == Space::Cart {
             self.add_unfit_copies(&mut found);
         }
-
-        // Against the farthest of those that answered: it cannot have been quicker than that. A detour around owners that
-        // are catching up is no sign of load, and a slower pace would prolong it.
-        let others = || self.answered.iter().filter(|it| it.node != local.me);
-        if !degraded
-            && others().all(|it| it.copy.is_some())
-            && let Some(least) = others()
-                .map(|it| local.detector.distance(local.view.dc_of(it.node)))
-                .max()
-        {
-            local
-                .pacer
-                .observe((local.now - self.began).saturating_sub(least));
-        }
         found
+    }
+
+    /// The owners that it polls, and when it began.
+    pub fn subject(&self) -> (&Owners, Time) {
+        (&self.poll.owners, self.began)
+    }
+
+    /// The other nodes that answered, unless the read made a detour around owners that are catching up.
+    pub fn direct_sources(&self, me: NodeId) -> impl Iterator<Item = NodeId> {
+        let others = self.answered.iter().filter(move |it| it.node != me);
+        let is_direct = others.clone().all(|it| it.copy.is_some());
+        others.filter(move |_| is_direct).map(|it| it.node)
     }
 }
 

@@ -6,20 +6,17 @@ use std::time::Duration;
 use cartwheel_causal::Row;
 use cartwheel_ring::NodeId;
 
-use super::Progress;
 use super::read::answer;
-use crate::local::Local;
 use crate::message::Id;
 use crate::readiness::Readiness;
-use crate::serve::{self, Ask, Poll, ToReplica, Wake};
+use crate::serve::{self, Ask, Poll, ToReplica, Turn, Wake};
 use crate::store::Page;
 use crate::time::millis;
-use crate::{Evidence, Inspected, Read, Reply, Ticket, Time};
+use crate::{Evidence, Inspected, Read, Reply, Time};
 
 const PATIENCE: Duration = millis(3000);
 
-pub(super) struct Inspection {
-    ticket: Ticket,
+pub(crate) struct Inspection {
     read: Read,
     began: Time,
     poll: Poll,
@@ -29,23 +26,22 @@ pub(super) struct Inspection {
 }
 
 impl Inspection {
-    pub fn new(local: &mut Local, id: Id, ticket: Ticket, read: Read, is_local: bool) -> Self {
-        let owners = local.owners_of(&read.key);
+    pub fn new(turn: &mut Turn, id: Id, read: Read, is_local: bool) -> Self {
+        let owners = turn.view.ring().owners(turn.partition_of(&read.key));
         let nodes = if is_local {
-            vec![local.me]
+            vec![turn.me]
         } else {
             owners.to_vec()
         };
-        let mut poll = Poll::new(&local.turn(), id, owners, &[]);
+        let mut poll = Poll::new(turn, id, owners, &[]);
         nodes.iter().for_each(|node| poll.add(*node));
         let owners = nodes
             .into_iter()
             .map(|node| Inspected { node, copy: None })
             .collect();
         Self {
-            ticket,
             read,
-            began: local.now,
+            began: turn.now,
             poll,
             owners,
             too_large: None,
@@ -83,7 +79,8 @@ impl Inspection {
         });
     }
 
-    pub fn advance(&mut self, local: &mut Local, wake: &mut Wake) -> Progress {
+    /// Returns the reply, once there is one.
+    pub fn advance(&mut self, turn: &mut Turn, wake: &mut Wake) -> Option<Reply> {
         let (key, page) = (&self.read.key, self.read.page.from);
         let question = |_| {
             ToReplica::Ask(Ask {
@@ -100,16 +97,14 @@ impl Inspection {
                 read: Box::new(self.read.clone()),
                 bytes,
             }
-        } else if self.poll.ask(&mut local.turn(), 0, question).expects_reply
-            && local.now - self.began < PATIENCE
+        } else if self.poll.ask(turn, 0, question).expects_reply && turn.now - self.began < PATIENCE
         {
             wake.by(self.began + PATIENCE);
-            return Progress::UnderWay;
+            return None;
         } else {
             Reply::Inspected(std::mem::take(&mut self.owners))
         };
-        self.poll.end(&mut local.peers);
-        local.reply(self.ticket, reply);
-        Progress::Done
+        self.poll.end(turn.peers);
+        Some(reply)
     }
 }

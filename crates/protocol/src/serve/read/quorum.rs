@@ -49,6 +49,13 @@ pub(crate) struct Tally {
     pub awaits_backing: bool,
 }
 
+/// What the rest of the cluster says of a quorum's owners, as `membership/panel.rs` explains.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Support {
+    pub backing: Backing,
+    pub owners_are_most: bool,
+}
+
 /// What to tell the client.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Verdict {

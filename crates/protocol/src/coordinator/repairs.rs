@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 
 use crate::local::Local;
 use crate::message::ReplicaRequest;
+use crate::serve::Repair;
 use crate::store::Parcel;
 use crate::time::millis;
 use crate::{Map, Time, Traffic};
@@ -23,14 +24,14 @@ const DELAY_PER_MEMBER: Duration = millis(3);
 const MAX_WAITING: usize = 4096;
 const MAX_WAITING_BYTES: usize = 16 << 20;
 
-struct Repair {
+struct Waiting {
     due: Time,
     parcel: Parcel,
 }
 
 #[derive(Default)]
-pub(in crate::coordinator) struct ReadRepairs {
-    due: VecDeque<Repair>,
+pub(super) struct ReadRepairs {
+    due: VecDeque<Waiting>,
     behind: Map<Key, SmallVec<[NodeId; 2]>>,
     bytes: usize,
 }
@@ -39,8 +40,10 @@ impl ReadRepairs {
     pub fn schedule(
         &mut self,
         local: &mut Local,
-        merged: Parcel,
-        behind: impl Iterator<Item = NodeId>,
+        Repair {
+            parcel: merged,
+            behind,
+        }: Repair,
     ) {
         if self.behind.contains_key(&merged.key) {
             return;
@@ -50,16 +53,16 @@ impl ReadRepairs {
             return;
         }
         self.bytes += merged.bytes();
-        self.behind.insert(merged.key.clone(), behind.collect());
+        self.behind.insert(merged.key.clone(), behind);
         let delay = DELAY.max(DELAY_PER_MEMBER * local.view.present().len() as u32);
-        self.due.push_back(Repair {
+        self.due.push_back(Waiting {
             due: local.now + delay,
             parcel: merged,
         });
     }
 
     pub fn send_due(&mut self, local: &mut Local) {
-        while let Some(Repair { parcel, .. }) =
+        while let Some(Waiting { parcel, .. }) =
             self.due.pop_front_if(|repair| repair.due <= local.now)
         {
             self.bytes -= parcel.bytes();
