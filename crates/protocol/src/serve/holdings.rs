@@ -9,16 +9,16 @@
 
 use std::collections::BTreeMap;
 
-use cartwheel_channel::{Fate, Position};
+use cartwheel_channel::{Fate, Position, SILENT};
 use cartwheel_ring::{NodeId, Partition};
 
 use super::{Holding, Standing, State, Turn, Version, Voter};
-use crate::Map;
 use crate::item::Item;
 use crate::message::Id;
 use crate::readiness::Ownership;
 use crate::steps::Steps;
 use crate::store::Digest;
+use crate::{Map, Time};
 
 /// Beyond this many they become one, with no backer.
 const MAX_EPISODES: usize = 64;
@@ -35,6 +35,8 @@ pub(super) struct Holdings {
     published: (Version, Digest),
     /// Every member has acknowledged this one, or is silent.
     announced: Version,
+    /// Until the node has the cluster's member list: when it will take its seeds for silent.
+    awaits_list_until: Option<Time>,
     /// The members that lack the published version.
     untold: BTreeMap<NodeId, Telling>,
 }
@@ -63,7 +65,9 @@ impl Holdings {
         if self.run.is_some_and(|(run, _)| run == turn.run) {
             return false;
         }
-        self.run = Some((turn.run, turn.has_disk()));
+        if self.run.replace((turn.run, turn.has_disk())).is_none() {
+            self.awaits_list_until = Some(turn.now + SILENT);
+        }
         self.episodes.clear();
         self.version += 1;
         let noted = turn.store.held_partitions().map(<[_]>::to_vec);
@@ -215,7 +219,7 @@ impl Holdings {
             for &node in turn.view.present().iter().filter(|it| **it != turn.me) {
                 if is_news || !turn.peers.channel.has_sent_state(node) {
                     let telling = Telling {
-                        acknowledged: earlier,
+                        acknowledged: self.announced,
                         under_way: None,
                     };
                     self.untold.entry(node).or_insert(telling);
@@ -252,7 +256,11 @@ impl Holdings {
                 telling.under_way = Some((peers.channel.step(node), version));
             }
         }
-        if has_changed && self.announced < version {
+        let has_list = turn.view.founded && self.published.1 == turn.view.digest();
+        has_changed |= (self.awaits_list_until)
+            .take_if(|until| has_list || turn.now >= *until)
+            .is_some();
+        if has_changed && self.announced < version && self.awaits_list_until.is_none() {
             let awaited = self
                 .untold
                 .iter()

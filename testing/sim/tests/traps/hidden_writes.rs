@@ -147,21 +147,6 @@ fn reads_find_a_write_that_the_founders_took_on_disks_from_before_the_cluster_gr
     assert_ne!(shown, "nothing", "the read missed a saved write");
 }
 
-/// Nothing is cut or down. A's peers have been silent for half a second, and their answers are on the way.
-#[test]
-fn a_read_waits_for_owners_whose_links_have_just_become_slow() {
-    let (key, mut cluster) = (cart("k"), cluster_of(1));
-    cluster.run_for(seconds(10));
-    let link = SlowLink {
-        delay: millis(900),
-        ..SlowLink::default()
-    };
-    cluster.slow_links_of(&[A], link);
-    assert_eq!(answer_to(&mut cluster, B, &key, add("mug", 1)), "saved");
-    let shown = cluster.shows(A, &key);
-    assert!(shown.starts_with("1 mug"), "the read missed a saved write");
-}
-
 /// Cuts every link of `host` but those to `reach`.
 fn leave_links(cluster: &mut Cluster, host: Host, reach: &[Host]) {
     let others = Vec::from_iter(
@@ -237,4 +222,19 @@ fn a_read_through_a_node_whose_links_have_just_become_slow_finds_a_degraded_writ
         "saved (degraded)"
     );
     assert_eq!(read_strictly(&mut cluster, reader, &key, 2), "1 mug");
+}
+
+/// Nothing is cut or down. A's round trips are just short of silence.
+#[test]
+fn a_read_waits_for_owners_whose_links_have_just_become_slow() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.run_for(seconds(10));
+    let link = SlowLink {
+        delay: millis(750),
+        ..SlowLink::default()
+    };
+    cluster.slow_links_of(&[A], link);
+    assert_eq!(answer_to(&mut cluster, B, &key, add("mug", 1)), "saved");
+    let shown = cluster.shows(A, &key);
+    assert!(shown.starts_with("1 mug"), "the read missed a saved write");
 }

@@ -125,7 +125,10 @@ fn a_read_under_a_lease_finds_a_write_that_only_fallbacks_have() {
     }
     cluster.hold(|item| item.may_bring_rows());
     heal(&mut cluster);
-    assert_eq!(cluster.shows(a, &key), "1 mug");
+    for _ in 0..10 {
+        assert_eq!(cluster.shows(a, &key), "1 mug");
+        cluster.run_for(millis(500));
+    }
     cluster.finish();
 }
 
@@ -302,7 +305,7 @@ fn a_read_behind_a_slow_link_waits_for_the_owner_that_it_asks_again() {
             ..strictly(2)
         };
         let read = cluster.submit(reader, &key, Request::Read(read));
-        cluster.run_for(delay + millis(100));
+
         cluster.release();
         cluster.wait(read);
         assert_eq!(cluster.says(read), "1 mug", "{delay:?}");
@@ -475,6 +478,7 @@ fn a_degraded_write_waits_until_a_slow_member_has_heard_of_its_holders() {
         ..SlowLink::default()
     };
     cluster.slow_link(&fallbacks, &[reader], link);
+    cluster.submit(fallbacks[0], &key, Request::Read(plainly(3)));
     cluster.run_for(seconds(10));
     assert_eq!(
         answer_to(&mut cluster, fallbacks[0], &key, add("mug", 1)),

@@ -544,7 +544,7 @@ fn new_owners_vote_although_their_guides_have_restarted_and_a_stranger_is_dead()
 fn reads_find_the_writes_that_two_joiners_took_while_they_knew_only_each_other() {
     let (mut cluster, [a, b, c]) = three();
     let new = [cluster.join(0), cluster.join(0)];
-    // Repair and handoffs are slow, so only marks can lead a read to the writes.
+    // Repair and handoffs are slow, so only the holders' word can lead a read to the writes.
     let is_paced = |it: &Item| it.is_background();
     cluster.hold(move |it| new.contains(&it.from) != new.contains(&it.to));
     cluster.run_for(millis(10));

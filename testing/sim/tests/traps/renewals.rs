@@ -186,7 +186,7 @@ fn renewals_that_follow_each_other_on_fallbacks_hold_together() {
 fn a_fallback_that_is_in_reach_is_waited_for_until_it_has_handed_its_renewal_over() {
     let key = cart("k");
     let (mut cluster, a, ..) = renewal_on_fallbacks(&key);
-    cluster.hold(|item| item.is(Kind::Give));
+    cluster.hold(|item| item.carries_rows());
     cluster.mend_all();
     cluster.run_for(seconds(60));
     cluster.release();

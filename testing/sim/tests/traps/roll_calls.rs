@@ -59,9 +59,15 @@ fn the_first_read_after_a_pause_finds_a_degraded_write_that_was_saved_meanwhile(
     }
 }
 
-/// The holders told its last run, and are silent as it starts. Their sessions then end before they have answered.
+/// The holders told its last run, and may be silent as it starts. Their sessions then end before they have answered.
 #[test]
-fn a_holder_that_was_silent_at_the_roll_call_is_asked_until_it_has_answered() {
+fn a_holder_is_called_by_the_roll_until_it_has_answered() {
+    [millis(0), seconds(5)]
+        .into_iter()
+        .for_each(lose_a_roll_call);
+}
+
+fn lose_a_roll_call(silence: std::time::Duration) {
     let key = cart("k");
     let (mut cluster, fallbacks, reader) = fallbacks_and_reader(&key);
     save_in_a_cut(&mut cluster, &fallbacks, &key);
@@ -69,7 +75,7 @@ fn a_holder_that_was_silent_at_the_roll_call_is_asked_until_it_has_answered() {
     cluster.run_for(seconds(5));
     cluster.cut(&[reader], &fallbacks);
     cluster.restart(reader);
-    cluster.run_for(seconds(5));
+    cluster.run_for(silence);
     cluster.hold(|item| item.is(Kind::Roll) || item.perhaps().may_bring_rows());
     cluster.mend_all();
     cluster.run_for(seconds(2));

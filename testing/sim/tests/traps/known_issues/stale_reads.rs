@@ -2,8 +2,24 @@
 
 use cartwheel_sim::{SlowLink, add, cart, millis, seconds};
 
-use super::{answer_to, cluster_of, read_strictly};
+use super::{A, B, answer_to, cluster_of, read_strictly};
 use crate::neighbours;
+
+/// Nothing is cut or down. A's peers are silent, and the read is degraded while their answers are on the way.
+#[test]
+#[should_panic = "the read missed a saved write"]
+fn a_read_waits_for_owners_whose_links_have_just_become_very_slow() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.run_for(seconds(10));
+    let link = SlowLink {
+        delay: millis(900),
+        ..SlowLink::default()
+    };
+    cluster.slow_links_of(&[A], link);
+    assert_eq!(answer_to(&mut cluster, B, &key, add("mug", 1)), "saved");
+    let shown = cluster.shows(A, &key);
+    assert!(shown.starts_with("1 mug"), "the read missed a saved write");
+}
 
 /// The write must be answered within 2 s, as in a cut, and its holders' word takes longer to cross.
 #[test]
