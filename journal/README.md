@@ -36,6 +36,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Fixed deadlines](deadlines.md): after six bugs in which slow nodes blocked writes, lateness now only brings in more nodes.
 - [Health and the retry budget](health-and-budget.md): limits for each sender added up to storms, so every retry and ping is now paid for by receiver.
 - [Rejoins](rejoins.md): pinging a data center that was cut off broke every link to it, so it is now left alone.
+- [Dots at the home](dots-at-the-home.md): when unused dots may be buried, and how a hot cart comes to leave few of them.
 - [Hot carts](hot-carts.md): coordinators wait for a slow issuer, where all 600 used to number their own writes.
 
 ## Membership, catching up and repair
@@ -49,7 +50,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Previous owners](previous-owners.md): a voter tells a newcomer whom to catch up from, so that a dead stranger holds nobody up.
 - [Incarnations](incarnations.md) (partly superseded): peers detect a process that was paused, put back to a snapshot or replaced.
 - [A silent peer shows nothing](silent-peers.md): a pause costs a round trip whoever is down, and any disk can take its name from a silent holder.
-- [The coordinator stores its own copy last](own-copy-last.md): a reverted node has nothing to undo, which closed three ways to lose a write.
+- [The coordinator stores its own copy last](own-copy-last.md) (superseded): a reverted node has nothing to undo, which closed three ways to lose a write.
 - [Reads that stay in their data center](leases.md): owners lease their votes to each other, and a write waits for every holder or has its lease revoked.
 - [What a backup covers](backup-coverage.md): a backup counts the nodes that may have let it down, where it used to fail if there were any.
 - [A backup is a power cut](backup-cut.md): one barrier in the disk's writer replaced the holds for merges and handoffs, which could not cover a shop's own moves.

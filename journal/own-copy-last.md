@@ -1,6 +1,6 @@
 # The coordinator stores its own copy last
 
-*2027-01-05. Status: current. It replaces the undoing of writes that [incarnations](incarnations.md#reverts) describes.*
+*2027-01-05. Status: superseded by [dots at the home](dots-at-the-home.md#the-defence-that-went). It replaced the undoing of writes that [incarnations](incarnations.md#reverts) describes.*
 
 **Decision.** A coordinator does not put a write on its own disk until it has sent the write to another node, and that node has answered it.
 A node that finds that it has been put back to a snapshot then has nothing to undo, and the code that undid writes is gone. It was last at `e889645`.

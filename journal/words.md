@@ -43,7 +43,7 @@
 | **Mirrors** | Nodes in different data centers that have the same number, and so own the same partitions. |
 | **Incarnation** | Which process a member's name stands for. A later incarnation *replaces* every earlier one. |
 | **Revert**, **witness** | A revert puts a running machine back to a memory snapshot. A witness is a peer that has heard from the node since the snapshot, and so can show it that it was reverted. |
-| **Chain**, **step** | A node makes sure of one witness by keeping a chain of steps in its session with a near member. It gives out, uses or returns dots only after that witness has acknowledged a step. |
+| **Series**, **step** | A home offers or buries dots only after a near member, its witness, has acknowledged a later step in their session. The dots that one witness vouches for are a series, which replaced the *chain*. |
 | **Channel**, **session**, **track** | The channel delivers items between two nodes in order and once, for as long as their session lasts. Large and background items have tracks of their own. |
 | **Deadline**, **sweep** | A cart's deadline is the time at which it expires. From then on its lines are *hidden*, until the sweep *destroys* them. |
 | **Horizon** | The time up to which every saved renewal has reached its owners. Only deadlines before it are swept. |

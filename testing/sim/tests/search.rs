@@ -19,7 +19,7 @@ fn two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
         "twins_aliased",
         "twins_stored_again",
         "records_delivered",
-        "allocations_returned",
+        "homes_left",
         "partial_handoffs",
         "rows_salvaged",
         "shared_reads",
@@ -138,7 +138,7 @@ fn machines_that_are_reverted_at_any_moment_issue_no_dot_twice() {
     for path in [
         "machine reverted in mid-request",
         "single_use_actors",
-        "grants_unwitnessed",
+        "writes_numbered_again",
     ] {
         assert!(
             report.runs_reaching(path) >= 20,

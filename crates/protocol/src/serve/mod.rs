@@ -102,6 +102,7 @@ impl Serve {
                 }
             }
             Item::Decline(tag, outcome) => {
+                self.turns.withdraw((from, tag));
                 self.numbering.close(turn, from, tag, outcome);
                 self.batches.call_off(turn, &mut self.saving, (from, tag));
             }

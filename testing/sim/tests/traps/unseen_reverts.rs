@@ -440,7 +440,11 @@ fn the_writes_that_wait_share_one_step() {
 
 /// Saves a mug, and then puts back the cart's first owner and every other machine of its data center, among them its
 /// witness. `meanwhile` comes just before that.
-fn revert_a_data_center(key: &Key, revert: Revert, meanwhile: impl Fn(&mut Cluster)) -> Cluster {
+pub fn revert_a_data_center(
+    key: &Key,
+    revert: Revert,
+    meanwhile: impl Fn(&mut Cluster),
+) -> Cluster {
     let mut cluster = at_snapshot(key, 3);
     let owner = cluster.owners(key)[0];
     cluster.save(owner, key, on_every_owner("mug"));

@@ -130,6 +130,15 @@ impl Turns {
         None
     }
 
+    /// The entry has gone elsewhere. Dots that were numbered after its last word would be a gap for good.
+    pub fn withdraw(&mut self, asker: Asker) {
+        for line in self.lines.values_mut() {
+            let waited = line.edits.len();
+            (line.edits).retain(|(it, step, _)| *it != asker || matches!(step, Step::Save(_)));
+            self.waiting -= waited - line.edits.len();
+        }
+    }
+
     /// The edit has come to no change.
     pub fn pass(&mut self, entry: NodeId, key: Key, job: Id) {
         if let Some(line) = self.lines.get_mut(&key) {

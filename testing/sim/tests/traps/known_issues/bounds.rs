@@ -194,3 +194,27 @@ fn an_overload_in_which_nodes_give_up_on_each_other_does_not_grow_a_hot_cart() {
         "the hot cart has grown for good: {bytes} bytes, from {actors} actors"
     );
 }
+
+/// Its first dots cannot be declared dead, since a twin would die with them.
+#[test]
+#[should_panic = "the row has a gap for good"]
+fn a_keyed_write_that_fails_over_leaves_no_gap() {
+    let key = cart("k");
+    let (mut cluster, [home, ..]) = crate::nine(&key);
+    let [entry, _] = crate::neighbours(&cluster, home);
+    let add_once = |number| Write {
+        idempotency_key: Some(number),
+        ..add("mug", 1)
+    };
+    cluster.save(home, &key, add_once(0));
+    cluster.hold(move |item| item.from == home && item.grants_dots());
+    cluster.save(entry, &key, add_once(1));
+    cluster.release();
+    cluster.save(home, &key, add_once(2));
+    cluster.finish();
+    assert_eq!(
+        cluster.stored(home, &key).gaps(),
+        0,
+        "the row has a gap for good"
+    );
+}
