@@ -199,10 +199,10 @@ impl Page {
     fn clients(&mut self, admin: &Admin) {
         let reading = admin.clients.read();
         self.gauge(
-            "cartwheel_admission_limit",
-            "Requests taken on at once; it falls under overload",
+            "cartwheel_requests_waiting",
+            "Requests that wait for the node to take them on, as they do under overload",
         )
-        .is(admin.handle.admission_limit());
+        .is(admin.handle.waiting_requests());
         self.gauge(
             "cartwheel_client_connections",
             "Open connections that have shown a token, or need none",
@@ -284,18 +284,20 @@ impl Page {
     }
 
     fn messages(&mut self, messages_sent: &MessagesSent) {
+        // Many kinds travel only inside the channel's packets.
+        let kinds = || messages_sent.iter().filter(|sent| sent.messages > 0);
         self.counter(
             "cartwheel_messages_sent_total",
-            "Messages sent to peers, by kind",
+            "Messages sent to peers, by kind. Reads and writes share those of the kind channel",
         );
-        for sent in messages_sent.iter() {
+        for sent in kinds() {
             self.with(&[("kind", sent.kind)], sent.messages);
         }
         self.counter(
             "cartwheel_messages_sent_bytes_total",
             "Bytes of those messages, without headers",
         );
-        for sent in messages_sent.iter() {
+        for sent in kinds() {
             self.with(&[("kind", sent.kind)], sent.bytes);
         }
     }

@@ -41,10 +41,6 @@ const BUSY_TICK: Duration = millis(2);
 const WORKING_TICK: Duration = millis(20);
 const BEAT: Duration = millis(100);
 
-/// The driver keeps recent requests to `max_in_flight`. The node holds this many times that, so that those which wait for
-/// something slow leave room for the others.
-const STALLED_ALLOWANCE: usize = 4;
-
 pub struct Node {
     local: Local,
     coordinator: Coordinator,
@@ -301,11 +297,23 @@ impl Node {
         self.local.store.is_durable(batch)
     }
 
-    /// Whether the driver should hold new requests back for now. It must keep delivering messages.
-    pub fn is_backlogged(&self) -> bool {
-        matches!(self.gate, Gate::Checking(_))
-            || (matches!(self.gate, Gate::Contesting(_)) && !self.local.name.is_ousted())
-            || self.coordinator.in_flight() >= STALLED_ALLOWANCE * self.local.settings.max_in_flight
+    /// How many more requests the node can take just now. The driver must keep delivering messages even if that is none.
+    pub fn room(&self) -> usize {
+        match self.gate {
+            Gate::Checking(_) => 0,
+            Gate::Contesting(_) if !self.local.name.is_ousted() => 0,
+            _ => (self.local.settings.max_in_flight).saturating_sub(self.coordinator.in_flight()),
+        }
+    }
+
+    /// How many requests wait for the credit of peers that answer promptly. Only overload makes those many.
+    pub fn awaiting_credit(&self) -> usize {
+        self.local.peers.awaiting_credit()
+    }
+
+    /// Whether every member has said what it holds, or is silent. Reads wait until then, after a start or a pause.
+    pub fn has_heard_all(&self) -> bool {
+        self.local.peers.has_heard_all()
     }
 
     /// Nothing is refused for being slow, so requests that wait for a hung disk could fill the node for good, and those of an
@@ -313,17 +321,10 @@ impl Node {
     pub fn abandon(&mut self, now: Time, has_gone: &dyn Fn(Ticket) -> bool) {
         self.begin(now);
         if self.gate.is_open() {
-            let is_full = self.is_backlogged();
+            let is_full = self.room() == 0;
             (self.coordinator).abandon(&mut self.local, Unwanted { has_gone, is_full });
         }
         self.finish();
-    }
-
-    /// Whether enough peers reply promptly to save a write without the others. Slow requests are then a sign of
-    /// something that limps, and not of overload, which slows every reply.
-    pub fn has_prompt_quorum(&self) -> bool {
-        let others = self.local.settings.w.max(2) - 1;
-        self.local.detector.has_prompt_peers(others, self.local.now)
     }
 
     /// The round trip to the farthest data center that has replied, when nothing is queued.

@@ -40,7 +40,7 @@ pub struct Settings {
     /// A write may not grow a cart beyond this [size](cartwheel_causal::Row::cart_bytes). Nodes need not agree on it:
     /// a write is refused only if it passes the limits of both its issuer and its coordinator.
     pub max_cart_bytes: usize,
-    /// The most recent requests to have under way. With four times this of any age, the node says that it is backlogged.
+    /// The most requests to have under way. Those that wait for a cut to show take up room for 1.7 s.
     pub max_in_flight: usize,
     /// How often each pair of replicas compares its Merkle trees.
     pub repair_interval: Duration,
@@ -83,7 +83,7 @@ impl Settings {
             is_executor: false,
             cache_bytes: 128 << 20,
             max_cart_bytes: DEFAULT_MAX_CART_BYTES,
-            max_in_flight: 4096,
+            max_in_flight: 32_768,
             repair_interval: Duration::from_secs(10),
             long_memory: LONG_MEMORY,
             pacing: Pacing::default(),

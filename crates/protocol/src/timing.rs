@@ -238,8 +238,6 @@ pub(crate) mod health {
     pub const GIVE_UP_SILENCE: Duration = millis(4800);
     /// Or for this long, if its own requests still arrive. Then the link is cut one way, or is slow one way.
     pub const GIVE_UP_UNANSWERED: Duration = millis(8800);
-    /// A peer that has not replied for this long is not known to be prompt.
-    pub const PROMPTNESS_LIFE: Duration = millis(10_000);
     /// A longer round trip is taken for this.
     pub const LONGEST_ROUND_TRIP: Duration = millis(60_000);
 

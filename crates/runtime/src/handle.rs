@@ -1,7 +1,7 @@
 //! How everything else in the process reaches the node.
 
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -37,7 +37,6 @@ struct Shared {
     asides: Mutex<Option<mpsc::Receiver<Aside>>>,
     stopping: watch::Sender<bool>,
     meter: Mutex<Meter>,
-    admission_limit: AtomicUsize,
     is_name_contested: AtomicBool,
     is_rejected: AtomicBool,
     /// As of the end of the driver's last poll.
@@ -108,7 +107,7 @@ impl Room<'_> {
     }
 }
 
-/// The reply to a request that has been submitted. Dropping it does not call the request off.
+/// The reply to a request that has been submitted. If this is dropped, a request that has to wait may be given up.
 pub struct Pending(oneshot::Receiver<Reply>);
 
 impl Future for Pending {
@@ -135,7 +134,6 @@ impl Handle {
             asides: Mutex::new(Some(from_asides)),
             stopping: watch::Sender::new(false),
             meter: Mutex::default(),
-            admission_limit: AtomicUsize::default(),
             is_name_contested: AtomicBool::default(),
             is_rejected: AtomicBool::default(),
             pauses: Mutex::new(pauses),
@@ -218,13 +216,9 @@ impl Handle {
         self.0.meter.lock().unwrap()
     }
 
-    /// How many requests the node takes on at once just now. It falls while the cluster is overloaded.
-    pub fn admission_limit(&self) -> usize {
-        self.0.admission_limit.load(Relaxed)
-    }
-
-    pub(crate) fn show_admission_limit(&self, limit: usize) {
-        self.0.admission_limit.store(limit, Relaxed);
+    /// How many requests wait for the node to take them on. Beyond a bound their senders wait instead.
+    pub fn waiting_requests(&self) -> usize {
+        MAX_WAITING_REQUESTS - self.0.requests.capacity()
     }
 
     /// Whether requests are waiting for the node to find out if another process holds its name.

@@ -98,8 +98,8 @@ pub struct Memory {
     /// For recent writes; a second buffer fills while one is written out
     #[arg(long, value_name = "MIB", default_value_t = 32, value_parser = mebibytes())]
     write_buffer_mib: u64,
-    /// With this many recent requests under way, or fewer under overload, further ones wait their turn
-    #[arg(long, value_name = "COUNT", default_value_t = 4096, value_parser = value_parser!(u32).range(1..))]
+    /// With this many requests under way, or fewer under overload, further ones wait their turn
+    #[arg(long, value_name = "COUNT", default_value_t = 32_768, value_parser = value_parser!(u32).range(1..))]
     max_in_flight: u32,
 }
 

@@ -267,7 +267,7 @@ async fn serve(
     let serving = async move {
         tokio::select! {
             () = handle.stopping() => Ok(()),
-            () = name_is_settled(&handle) => listeners.serve(handle.clone(), admin).await,
+            () = can_answer_at_once(&handle) => listeners.serve(handle.clone(), admin).await,
         }
     };
     driver.run_until(tokio::spawn(serving)).await??;
@@ -283,13 +283,15 @@ async fn serve(
 }
 
 /// While a node finds out whether another process has its name, it holds requests for so long that clients send them again.
-/// So it lets no client in until then. On an empty disk it must hear from a seed to know.
-async fn name_is_settled(handle: &Handle) {
+/// So it lets no client in until then. On an empty disk it must hear from a seed to know. Reads would likewise wait until
+/// every member has said what it holds, or is silent.
+async fn can_answer_at_once(handle: &Handle) {
     let began = Instant::now();
     loop {
         let has_waited = began.elapsed() >= SEED_PATIENCE;
-        let is_settled = handle
-            .with_node(move |node, _| node.rival().is_none() && (node.is_founded() || has_waited));
+        let is_settled = handle.with_node(move |node, _| {
+            node.rival().is_none() && (node.is_founded() || has_waited) && node.has_heard_all()
+        });
         if is_settled.await.unwrap_or(true) {
             return;
         }

@@ -24,7 +24,7 @@ use self::round_trips::Estimate;
 pub(crate) use self::round_trips::Wait;
 use crate::timing::health::{
     CATCHING_UP_MEMORY, GIVE_UP_SILENCE, IN_TIME, KNOCK_PAUSE, LAG, LONGEST_PING_PAUSE,
-    LONGEST_ROUND_TRIP, PROMPTNESS_LIFE,
+    LONGEST_ROUND_TRIP,
 };
 use crate::{Map, Time};
 
@@ -305,23 +305,6 @@ impl FailureDetector {
             == count
     }
 
-    /// Whether the replies of `count` peers have lately taken little more than their links explain, however long those
-    /// are, and so have those of at least half the peers that were timed. Among hundreds, a few are prompt by chance.
-    pub fn has_prompt_peers(&self, count: usize, now: Time) -> bool {
-        let (mut timed, mut prompt) = (0, 0);
-        for peer in self.peers.values() {
-            let round_trip = peer.estimates[Wait::Network as usize].mean();
-            if peer.last_timed > now.saturating_sub(PROMPTNESS_LIFE)
-                && !is_unreachable(peer, &self.datacenters, now)
-            {
-                timed += 1;
-                prompt +=
-                    usize::from(!peer.is_lagging && round_trip <= self.distance(peer.dc) + LAG);
-            }
-        }
-        prompt >= count && 2 * prompt >= timed
-    }
-
     /// How long to wait for a reply before trying something else as well.
     pub fn timeout(&self, node: NodeId, wait: Wait) -> Duration {
         self.peers
@@ -431,25 +414,6 @@ mod tests {
             assert!(distance.contains(&detector.distance(0).as_millis()));
             assert_eq!(detector.health(node, || 0, now), health);
         }
-    }
-
-    #[test]
-    fn a_few_prompt_peers_among_many_slow_ones_do_not_hide_an_overload() {
-        let (mut detector, now) = (
-            FailureDetector::new(NodeId(0), 1),
-            Time::default() + PROMPTNESS_LIFE,
-        );
-        let mut answer = |peers: std::ops::Range<u64>, took| {
-            for node in peers.map(NodeId) {
-                detector.asked(node, 0, now);
-                detector.received(node, 0, true, now);
-                detector.timed(node, Wait::Network, millis(took), now);
-            }
-            detector.has_prompt_peers(1, now)
-        };
-        assert!(answer(1..4, 1));
-        assert!(answer(4..7, 500), "half of them limp");
-        assert!(!answer(7..100, 500));
     }
 
     #[test]

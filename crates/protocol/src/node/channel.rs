@@ -60,6 +60,21 @@ impl Node {
         self.finish();
     }
 
+    pub fn has_work(&self) -> bool {
+        self.gate.is_open() && (!self.work.is_empty() || self.local.peers.channel.has_deliveries())
+    }
+
+    /// Takes and does all the work of one frame, which is the least that a turn may do. Says how many pieces that was.
+    pub fn work_through_frame(&mut self, now: Time) -> usize {
+        let (mut next, mut pieces) = (self.take_work(now), 0);
+        while let Some(work) = next {
+            self.work(now, work);
+            pieces += 1;
+            next = self.work.pop_front_if(|_| self.gate.is_open());
+        }
+        pieces
+    }
+
     /// Ends the session with a peer, which then says again whatever still matters. Call it if any of its work was dropped.
     pub fn hang_up(&mut self, now: Time, peer: NodeId) {
         self.begin(now);

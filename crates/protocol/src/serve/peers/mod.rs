@@ -423,6 +423,13 @@ impl Peers {
         }
     }
 
+    /// How many requests wait for peers that answer promptly. A peer whose credit is used up owes replies.
+    pub fn awaiting_credit(&self) -> usize {
+        let debtors = self.debtors.iter().map(|it| &self.records[it]);
+        let prompt = debtors.filter(|it| it.link == Standing::Prompt);
+        prompt.flat_map(|it| &it.blocked).map(BTreeSet::len).sum()
+    }
+
     pub fn next_unblocked(&mut self) -> Option<Waiter> {
         while let Some(&node) = self.unblocked.last() {
             for track in Track::ALL {
