@@ -9,6 +9,8 @@ use crate::time::millis;
 const SHORTEST_PAUSE: Duration = millis(5);
 /// Nor more often than this allows for each. So that takes a small share of the processor, however many a cut has stalled.
 const PAUSE_PER_REQUEST: Duration = Duration::from_micros(10);
+/// A starved node takes longer over them, and then rests for so many times as long as it took.
+const REST_PER_LOOK: u32 = 8;
 
 /// The earliest time at which some request has more to do, even if nothing happens.
 #[derive(Default)]
@@ -16,6 +18,8 @@ pub(crate) struct Wake {
     at: Option<Time>,
     last: Time,
     rests_until: Time,
+    /// The next event shows how long the last look can have taken.
+    is_untimed: bool,
 }
 
 impl Wake {
@@ -28,10 +32,15 @@ impl Wake {
     pub fn rest(&mut self, requests: usize) {
         const FREE: usize = 100;
         self.rests_until = self.last + PAUSE_PER_REQUEST * requests.saturating_sub(FREE) as u32;
+        self.is_untimed = true;
     }
 
     /// If it says so, look at every request, and have each name its time again.
     pub fn is_due(&mut self, now: Time, is_reviewing: bool) -> bool {
+        if now > self.last && std::mem::take(&mut self.is_untimed) {
+            let took = now.min(self.rests_until) - self.last;
+            self.rests_until = self.rests_until.max(now + took * REST_PER_LOOK);
+        }
         if is_reviewing {
             self.at = Some(now);
         }
