@@ -306,7 +306,7 @@ impl Node {
         }
     }
 
-    /// How many requests wait for the credit of peers that answer promptly. Only overload makes those many.
+    /// How many requests wait for the credit of peers that are answering. Only overload makes those many.
     pub fn awaiting_credit(&self) -> usize {
         self.local.peers.awaiting_credit()
     }

@@ -22,7 +22,7 @@ use super::{Concern, CopyNews, Item, Reply, Request, State, Tag, ToReplica};
 use crate::message::Id;
 use crate::timing::serve::{
     ALARM_AFTER, CATCHING_UP_MEMORY, GIVE_UP, GIVE_UP_IF_HEARD, HUNG_PATIENCE, LATE_ANSWER,
-    LATE_WORK, LONG_ROUND_TRIP,
+    LATE_WORK, LONG_ROUND_TRIP, PROBE_PAUSE,
 };
 use crate::timing::write::MICROS_PER_BYTE;
 use crate::{Map, Time, item};
@@ -423,11 +423,14 @@ impl Peers {
         }
     }
 
-    /// How many requests wait for peers that answer promptly. A peer whose credit is used up owes replies.
+    /// How many requests wait for peers that are answering. A peer whose credit is used up owes replies.
     pub fn awaiting_credit(&self) -> usize {
         let debtors = self.debtors.iter().map(|it| &self.records[it]);
-        let prompt = debtors.filter(|it| it.link == Standing::Prompt);
-        prompt.flat_map(|it| &it.blocked).map(BTreeSet::len).sum()
+        let answering = debtors.filter(|it| self.now - it.answered < 2 * PROBE_PAUSE);
+        answering
+            .flat_map(|it| &it.blocked)
+            .map(BTreeSet::len)
+            .sum()
     }
 
     pub fn next_unblocked(&mut self) -> Option<Waiter> {
