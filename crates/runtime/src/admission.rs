@@ -86,3 +86,116 @@ impl Admission {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// A node with twenty requests a millisecond at its door.
+    struct Trial {
+        admission: Admission,
+        now: Time,
+        inside: VecDeque<Time>,
+        /// Further ones wait for credit.
+        credit: usize,
+        admitted: usize,
+    }
+
+    impl Trial {
+        fn with_credit_for(credit: usize) -> Self {
+            Self {
+                admission: Admission::new(),
+                now: Time::default(),
+                inside: VecDeque::new(),
+                credit,
+                admitted: 0,
+            }
+        }
+
+        /// Serves so many each millisecond, none sooner than `least`. Gives the longest latency.
+        fn run(&mut self, millis: u32, per_milli: usize, least: Duration) -> Duration {
+            let mut longest = Duration::ZERO;
+            self.admitted = 0;
+            for _ in 0..millis {
+                self.now += MS;
+                self.admission.review(self.now, || 20 * MS);
+                for _ in 0..per_milli {
+                    if let Some(since) = self.inside.pop_front_if(|it| self.now - *it >= least) {
+                        self.admission.answered(self.now - since);
+                        longest = longest.max(self.now - since);
+                    }
+                }
+                let room = self.admission.room(Load {
+                    awaiting_credit: self.inside.len().saturating_sub(self.credit),
+                    under_way: self.inside.len(),
+                    ..Load::default()
+                });
+                self.inside.extend(vec![self.now; room.min(20)]);
+                self.admitted += room.min(20);
+            }
+            longest
+        }
+    }
+
+    #[test]
+    fn an_overload_waits_at_the_door_until_it_ends() {
+        let mut trial = Trial::with_credit_for(100);
+        trial.run(1000, 2, 20 * MS);
+        let longest = trial.run(5000, 2, 20 * MS);
+        assert!(longest < 230 * MS, "{longest:?}");
+        assert!(trial.admitted > 9800, "{} of 10,000", trial.admitted);
+        trial.credit = usize::MAX;
+        trial.run(300, 100, 20 * MS);
+        trial.run(1000, 100, 20 * MS);
+        assert_eq!(trial.admitted, 20_000);
+    }
+
+    #[test]
+    fn requests_that_wait_for_credit_are_never_forgotten() {
+        let mut trial = Trial::with_credit_for(100);
+        trial.run(10_000, 0, 20 * MS);
+        assert_eq!(trial.admitted, 100 + MOST_AWAITING_CREDIT);
+    }
+
+    #[test]
+    fn requests_that_wait_for_a_cut_or_a_slow_disk_keep_no_others_out() {
+        for wait in [300, 700, 1750] {
+            let mut trial = Trial::with_credit_for(usize::MAX);
+            trial.run(10_000, 100, wait * MS);
+            assert_eq!(trial.admitted, 200_000);
+        }
+    }
+
+    #[test]
+    fn nor_do_they_for_long_if_the_cut_comes_in_an_overload() {
+        let mut trial = Trial::with_credit_for(100);
+        trial.run(2000, 2, 20 * MS);
+        trial.credit = usize::MAX;
+        trial.run(500, 2, 1750 * MS);
+        assert!(trial.admitted >= 1000, "{}", trial.admitted);
+    }
+
+    #[test]
+    fn a_busy_peer_that_delays_no_answer_closes_no_door() {
+        let mut trial = Trial::with_credit_for(300);
+        trial.run(5000, 100, 30 * MS);
+        assert_eq!(trial.admitted, 100_000);
+    }
+
+    #[test]
+    fn a_node_that_is_behind_gives_its_own_clients_a_share_of_its_work() {
+        let behind = |pieces_worked| Load {
+            pieces_worked,
+            is_behind: true,
+            ..Load::default()
+        };
+        assert_eq!(
+            [1, 400].map(|it| Admission::new().room(behind(it))),
+            [1, 25]
+        );
+    }
+}

@@ -3,6 +3,7 @@
 mod carts;
 mod catching_up;
 mod disks;
+mod door;
 mod durability;
 mod erasure;
 mod failing_reads;

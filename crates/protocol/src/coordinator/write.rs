@@ -48,7 +48,7 @@ impl Writing {
             .holders
             .of(local.partition_of(&convoy.route.key));
         Self {
-            holders: local.peers.has_heard_all().then(|| holders.to_vec()),
+            holders: local.peers.has_heard_all().then_some(holders),
             convoy,
             errand,
             save: None,
@@ -313,7 +313,7 @@ impl Writing {
         };
         let may_miss_a_holder = findings.known.is_some()
             && (self.holders.as_ref())
-                .is_none_or(|first| !first.iter().chain(holders).all(is_heard));
+                .is_none_or(|first| !first.iter().chain(&holders).all(is_heard));
         let known = findings.known.map(Arc::new);
         let may_lack_units = (has_usual_w && degraded) || known.is_none();
         let is_disputed = known

@@ -91,7 +91,7 @@ impl Poll {
                 && !self.has_turned_to(holder.node)
                 && turn.view.is_present(holder.node)
             {
-                self.holders.push(*holder);
+                self.holders.push(holder);
             }
         }
     }

@@ -51,3 +51,25 @@ impl Wake {
         is_due
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn looks_take_a_small_share_of_a_nodes_time_even_if_it_is_starved() {
+        for micros_each in [1, 5, 20] {
+            let (mut wake, mut now, mut looking) =
+                (Wake::default(), Time::default(), Duration::ZERO);
+            while now < Time::default() + millis(10_000) {
+                if wake.is_due(now, true) {
+                    wake.rest(1000);
+                    looking += millis(micros_each);
+                    now += millis(micros_each);
+                }
+                now += Duration::from_micros(10);
+            }
+            assert!(looking < millis(2500), "{looking:?} at {micros_each} µs");
+        }
+    }
+}

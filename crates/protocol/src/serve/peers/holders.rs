@@ -7,6 +7,7 @@ use crate::Map;
 use crate::message::Id;
 use crate::readiness::Readiness;
 use crate::serve::{Holding, Version, Vote, Voter};
+use crate::steps::Steps;
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Holder {
@@ -16,11 +17,17 @@ pub(crate) struct Holder {
     said_in: (Id, Version),
 }
 
+/// Names one holding of one member.
+type Serial = u64;
+
 /// It has each member's last word, however long that member has been silent since.
 #[derive(Default)]
 pub(crate) struct KnownHolders {
-    by_member: Map<NodeId, Vec<Holding>>,
-    by_partition: Map<Partition, SmallVec<[Holder; 3]>>,
+    by_member: Map<NodeId, Vec<(Steps, Serial)>>,
+    /// A holding can have thousands of partitions, so this changes only as one begins or ends, and not with each state.
+    by_partition: Map<Partition, SmallVec<[Serial; 3]>>,
+    holders: Map<Serial, Holder>,
+    last_serial: Serial,
 }
 
 impl Holder {
@@ -37,10 +44,9 @@ impl Holder {
 }
 
 impl KnownHolders {
-    pub fn of(&self, partition: Partition) -> &[Holder] {
-        self.by_partition
-            .get(&partition)
-            .map_or(&[], |holders| holders)
+    pub fn of(&self, partition: Partition) -> Vec<Holder> {
+        let serials = self.by_partition.get(&partition).into_iter().flatten();
+        serials.map(|it| self.holders[it]).collect()
     }
 
     /// How many partitions have any.
@@ -49,29 +55,47 @@ impl KnownHolders {
     }
 
     pub(super) fn replace(&mut self, node: NodeId, said_in: (Id, Version), holdings: Vec<Holding>) {
-        self.forget(node);
-        for holding in &holdings {
-            let holder = Holder {
-                node,
-                backer: holding.backer,
-                said_in,
+        let mut earlier = self.by_member.remove(&node).unwrap_or_default();
+        for Holding { partitions, backer } in holdings {
+            let serial = match earlier.iter().position(|(it, _)| *it == partitions) {
+                Some(place) => earlier.swap_remove(place).1,
+                None => self.begin(&partitions),
             };
-            for partition in holding.partitions.partitions() {
-                self.by_partition.entry(partition).or_default().push(holder);
-            }
+            self.holders.insert(
+                serial,
+                Holder {
+                    node,
+                    backer,
+                    said_in,
+                },
+            );
+            (self.by_member.entry(node).or_default()).push((partitions, serial));
         }
-        if !holdings.is_empty() {
-            self.by_member.insert(node, holdings);
-        }
+        self.end(earlier);
     }
 
     pub(super) fn forget(&mut self, node: NodeId) {
         let earlier = self.by_member.remove(&node).unwrap_or_default();
-        for partition in earlier.iter().flat_map(|it| it.partitions.partitions()) {
-            let holders = self.by_partition.entry(partition).or_default();
-            holders.retain(|holder| holder.node != node);
-            if holders.is_empty() {
-                self.by_partition.remove(&partition);
+        self.end(earlier);
+    }
+
+    fn begin(&mut self, partitions: &Steps) -> Serial {
+        self.last_serial += 1;
+        for partition in partitions.partitions() {
+            (self.by_partition.entry(partition).or_default()).push(self.last_serial);
+        }
+        self.last_serial
+    }
+
+    fn end(&mut self, holdings: Vec<(Steps, Serial)>) {
+        for (partitions, serial) in holdings {
+            self.holders.remove(&serial);
+            for partition in partitions.partitions() {
+                let serials = self.by_partition.entry(partition).or_default();
+                serials.retain(|it| *it != serial);
+                if serials.is_empty() {
+                    self.by_partition.remove(&partition);
+                }
             }
         }
     }
