@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use crate::resp::Redis;
 use crate::{BINARY, NODE, assert_has};
 
-/// Nine nodes, some keys that have the same owners, and a connection to a node that is none of them.
+/// A cluster, some keys that have the same owners, and a connection to a node that is none of them.
 struct Stage {
     cluster: Cluster,
     keys: Vec<usize>,
@@ -20,8 +20,12 @@ struct Stage {
 
 impl Stage {
     fn new() -> Result<Self> {
+        Self::of(3)
+    }
+
+    fn of(nodes_per_dc: usize) -> Result<Self> {
         let cluster = Cluster::start(Spec {
-            nodes_per_dc: 3,
+            nodes_per_dc,
             ..Spec::new(BINARY)
         })?;
         let owners = cluster.owners("carts/0")?;
@@ -86,8 +90,27 @@ impl Stage {
         Ok(())
     }
 
-    /// The owners come back, and the fallbacks that have the writes stop. Of so many carts, some have no copy on the coordinator.
+    fn has_hints(&self, node: &str) -> bool {
+        let hints = self.cluster.client(node).metric("cartwheel_hints", &[]);
+        hints.unwrap() > 0.0
+    }
+
+    /// With the owners cut off, connects anew to a node that does not stand in for them.
+    fn avoid_the_stand_ins(&mut self) -> Result<()> {
+        let spare = self.keys.pop().expect("one key in five has those owners");
+        self.redis.call(&format!("HINCRBY {spare} mug 1"))?;
+        self.fallbacks.push(self.door.clone());
+        let near = self.fallbacks.iter().filter(|it| it.starts_with("east"));
+        self.door = near.min_by_key(|it| self.has_hints(it)).unwrap().clone();
+        self.fallbacks.retain(|it| *it != self.door);
+        self.redis = Redis::connect(self.cluster.node(&self.door).redis_addr)?;
+        Ok(())
+    }
+
+    /// The owners come back, and the fallbacks that have the writes stop. With most of the cluster down no quorum would be trusted.
     fn lose_the_fallbacks(&mut self) -> Result<()> {
+        let holders = self.fallbacks.iter().filter(|it| self.has_hints(it));
+        self.fallbacks = holders.take(7).cloned().collect();
         self.cluster.kill_all(&self.fallbacks)?;
         self.cluster.heal()
     }
@@ -106,8 +129,9 @@ impl Stage {
 
 #[test]
 fn a_connections_del_removes_what_it_has_just_added() -> Result<()> {
-    let mut stage = Stage::new()?;
+    let mut stage = Stage::of(5)?;
     stage.cluster.cut_off(&stage.owners)?;
+    stage.avoid_the_stand_ins()?;
     // With no owner in reach the add is saved, and the quantity is not known.
     stage.expect("HINCRBY # mug 1", "$-1")?;
     stage.lose_the_fallbacks()?;
