@@ -48,7 +48,7 @@ counters! {
     keys_crowded,
     /// Writes, or convoys of them, that this node saved as their home on too few voters, so that their nodes became holders
     short_writes,
-    /// Fallbacks that reads asked, because a mark named them
+    /// Fallbacks that reads asked, because they had said that they held degraded writes
     holders_asked,
     /// Times that this node became a holder, and told every member
     episodes,
@@ -94,7 +94,7 @@ counters! {
     homes_left,
     /// Sweeps over the members, begun because a write could not find W nodes
     searches,
-    /// Stalled requests dropped from a backlogged node, because their clients had gone
+    /// Waiting requests that were dropped, because their clients had gone
     requests_abandoned,
     /// Rows sent to a replica that a read found behind
     read_repairs,

@@ -57,8 +57,6 @@ pub enum Destination {
 pub enum Traffic {
     Gossip,
     Request,
-    /// A second try at a request that is late. It should not queue behind the first.
-    Hedge,
     /// Too large for a datagram, or following something that is. It travels in order, on a stream.
     Ordered,
     /// The same for what is large enough to delay others, on a stream of its own.

@@ -20,9 +20,6 @@ use crate::stream::{Connection, FULL_FRAME_BYTES, Records};
 
 /// A stream with more than this waiting is full.
 pub(crate) const MAX_BACKLOG_BYTES: usize = 32 << 20;
-/// A hedge is a second try, and its sender will make a third. So on a stream where one has waited for this long,
-/// further ones are refused: the copies would pile up faster than they leave.
-const LONGEST_HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// A datagram that lacks no more than this of the full size is padded, so that the next can join its train.
 const MAX_PADDING_BYTES: usize = 350;
 /// A node that is reading a stream, and has sent no datagram for this long, sends one. The stream may have filled the
@@ -218,16 +215,6 @@ impl Link {
         message: &[u8],
         outlet: &mut Outlet,
     ) -> Result<(), Failure> {
-        if traffic == Traffic::Hedge
-            && self
-                .connection(Channel::Foreground, outlet)
-                .queues()
-                .delay(traffic)
-                >= LONGEST_HEDGE_DELAY
-        {
-            outlet.control().count_dropped(Dropped::QueueFull);
-            return Ok(());
-        }
         let frame = &mut self.frames[traffic as usize];
         frame.reserve(MAX_PREFIX_BYTES + 1 + message.len());
         parcel::append(frame, traffic, message);

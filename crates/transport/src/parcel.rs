@@ -16,8 +16,6 @@ pub(crate) const PADDING: u8 = 0xff;
 pub enum Traffic {
     Gossip,
     Request,
-    /// A second try at a request, or the reply to one. A stream that is behind refuses these.
-    Hedge,
     Background,
     /// Operators' orders and questions about the whole cluster, which no protocol sees.
     Admin,
@@ -32,7 +30,6 @@ impl Traffic {
         [
             "gossip",
             "request",
-            "hedge",
             "background",
             "admin",
             "ordered",
@@ -42,15 +39,14 @@ impl Traffic {
 
     /// Whether even its small messages go by stream, for the order or for the congestion control.
     pub fn needs_stream(self) -> bool {
-        !matches!(self, Self::Gossip | Self::Request | Self::Hedge)
+        !matches!(self, Self::Gossip | Self::Request)
     }
 }
 
 /// The classes of traffic, in the order of their numbers on the wire.
-pub(crate) const CLASSES: [Traffic; 7] = [
+pub(crate) const CLASSES: [Traffic; 6] = [
     Traffic::Gossip,
     Traffic::Request,
-    Traffic::Hedge,
     Traffic::Background,
     Traffic::Admin,
     Traffic::Ordered,

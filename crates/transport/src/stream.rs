@@ -32,7 +32,7 @@ use tokio::net::tcp::WriteHalf;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::task::AbortHandle;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use crate::control::{Control, Gauge, Share};
 use crate::giant::{FrameMemory, unless_giant};
@@ -152,7 +152,6 @@ struct Queue {
 
 struct Queued {
     parcel: Vec<u8>,
-    since: Instant,
     _share: Share,
 }
 
@@ -242,11 +241,7 @@ impl Queues {
         let queue = &mut self.by_class[traffic as usize];
         queue.bytes += parcel.capacity();
         let _share = control.share_of_queues(parcel.capacity());
-        queue.frames.push_back(Queued {
-            parcel,
-            since: Instant::now(),
-            _share,
-        });
+        queue.frames.push_back(Queued { parcel, _share });
     }
 
     /// Not counting giants.
@@ -263,14 +258,6 @@ impl Queues {
                 .frames
                 .front()
                 .map_or(0, |first| first.parcel.capacity())
-    }
-
-    /// How long a class's first frame has been waiting.
-    pub fn delay(&self, traffic: Traffic) -> Duration {
-        self.by_class[traffic as usize]
-            .frames
-            .front()
-            .map_or(Duration::ZERO, |first| first.since.elapsed())
     }
 
     /// Appends the next record to `out`, if there is anything to send.

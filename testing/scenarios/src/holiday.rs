@@ -106,16 +106,9 @@ pub fn run(Args { fault, load, stage }: &Args) -> Result<()> {
             (sent(&last) - sent(&first)) / report.tally.counts.measured as f64
         )
     };
-    let traffic = [
-        "request",
-        "hedge",
-        "ordered",
-        "bulk",
-        "background",
-        "gossip",
-    ]
-    .map(per_operation)
-    .join(", ");
+    let traffic = ["request", "ordered", "bulk", "background", "gossip"]
+        .map(per_operation)
+        .join(", ");
     println!("bytes between data centers for each operation: {traffic}");
     println!(
         "largest node: {:.0} MiB resident\n\n{report}",

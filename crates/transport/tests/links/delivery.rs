@@ -26,7 +26,6 @@ async fn messages_of_every_size_and_class_arrive_whole() {
     for traffic in [
         Traffic::Gossip,
         Traffic::Request,
-        Traffic::Hedge,
         Traffic::Background,
         Traffic::Bulk,
     ] {
@@ -87,23 +86,18 @@ async fn small_messages_of_all_classes_share_a_packet_and_each_class_is_counted(
     a.send(b.id, Traffic::Gossip, b"");
     a.run_with(&mut b, |b| b.received.len() == 1).await;
     let packets = a.packets_sent();
+    let control = a.control().clone();
+    let sent = |traffic| {
+        let mut all = control.sent().filter(|it| it.dc == "east");
+        let sent = all.find(|it| it.traffic == traffic).unwrap();
+        (sent.packets, sent.bytes)
+    };
+    let gossip = sent(Traffic::Gossip);
     (0..9).for_each(|_| a.send(b.id, Traffic::Request, &[7; 100]));
-    a.send(b.id, Traffic::Hedge, &[7; 100]);
+    a.send(b.id, Traffic::Gossip, &[7; 100]);
     a.run_with(&mut b, |b| b.received.len() == 11).await;
-    let sent = a
-        .control()
-        .sent()
-        .filter(|sent| sent.bytes > 0 && sent.traffic != Traffic::Gossip);
-    let sent: Vec<_> = sent
-        .map(|sent| (sent.traffic, sent.dc, sent.packets, sent.bytes))
-        .collect();
-    assert_eq!(
-        sent,
-        [
-            (Traffic::Request, "east", 1, 28 + 42 + 9 * 102),
-            (Traffic::Hedge, "east", 0, 102)
-        ]
-    );
+    assert_eq!(sent(Traffic::Request), (1, 28 + 42 + 9 * 102));
+    assert_eq!(sent(Traffic::Gossip), (gossip.0, gossip.1 + 102));
     assert_eq!(a.packets_sent(), packets + 1);
 }
 

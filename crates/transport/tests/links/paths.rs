@@ -129,15 +129,7 @@ async fn a_request_over_a_narrow_path_is_answered_within_two_seconds() {
                     tries < PAUSES.len(),
                     "no answer where {largest_datagram} bytes pass: {is_narrow:?}"
                 );
-                a.send(
-                    b.id,
-                    if tries == 0 {
-                        Traffic::Request
-                    } else {
-                        Traffic::Hedge
-                    },
-                    &message,
-                );
+                a.send(b.id, Traffic::Request, &message);
                 let next_try = Instant::now() + Duration::from_millis(PAUSES[tries]);
                 while a.received.is_empty() && Instant::now() < next_try {
                     a.turn().await;

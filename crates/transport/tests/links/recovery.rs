@@ -186,26 +186,22 @@ async fn all_peers_together_pin_bounded_memory() {
 }
 
 #[tokio::test]
-async fn a_stalled_stream_holds_up_no_datagram_and_refuses_hedges_and_pins_bounded_memory_until_it_is_given_up()
- {
+async fn a_stalled_stream_holds_up_no_datagram_and_pins_bounded_memory_until_it_is_given_up() {
     let (mut a, mut b) = pair().await;
     a.reaches(&mut b).await;
     // The connection stalls in the relay, which still records the datagrams that reach it.
     b.way().is_cut = true;
-    (0..25).for_each(|_| a.send(b.id, Traffic::Hedge, &[0; 1 << 20]));
-    while a.control().dropped(Dropped::QueueFull) == 0 {
-        assert_eq!(a.resets, []);
-        a.send(b.id, Traffic::Hedge, &[0; 2000]);
-        a.turn().await;
-    }
+    (0..25).for_each(|_| a.send(b.id, Traffic::Request, &[0; 1 << 20]));
+    a.turn().await;
+    assert_eq!(a.resets, []);
     let datagrams = b.way().datagrams.len();
-    a.send(b.id, Traffic::Hedge, b"quick");
+    a.send(b.id, Traffic::Request, b"quick");
     a.run_with(&mut b, |b| b.way().datagrams.len() > datagrams)
         .await;
 
-    let hedges_bytes = a.control().queued_bytes();
+    let requests_bytes = a.control().queued_bytes();
     (0..100).for_each(|_| a.send(b.id, Traffic::Bulk, &[0; 1 << 20]));
-    assert!(a.control().queued_bytes() - hedges_bytes < 35 << 20);
+    assert!(a.control().queued_bytes() - requests_bytes < 35 << 20);
     b.run_with(&mut a, |a| a.resets == [2]).await;
     assert!(a.control().queued_bytes() < 2 << 20);
 }

@@ -22,8 +22,6 @@ use crate::millis;
 /// What sealing and framing add to a message.
 const ENVELOPE_BYTES: usize = 48;
 const LARGEST_DATAGRAM_BYTES: usize = 1400;
-/// A stream on which hedges have been waiting for this long refuses further ones.
-const LONGEST_HEDGE_DELAY: Duration = millis(1000);
 /// A stream with this much waiting drops further messages.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// TCP sends a lost packet again after this and a round trip.
@@ -79,14 +77,13 @@ struct Stream {
     /// When the window that is under way will have been sent. Any other [`Event::WindowSent`] is stale.
     window_ends: Option<Time>,
     last_arrival: Time,
-    backlogged_since: Time,
     /// These two matter only with an uplink.
     is_dialled: bool,
     losses_in_a_row: u32,
 }
 
 fn may_be_datagram(traffic: Traffic) -> bool {
-    matches!(traffic, Traffic::Gossip | Traffic::Request | Traffic::Hedge)
+    matches!(traffic, Traffic::Gossip | Traffic::Request)
 }
 
 impl Cluster {
@@ -154,23 +151,12 @@ impl Cluster {
                     sent_bytes: 0,
                     window_ends: None,
                     last_arrival: Time::default(),
-                    backlogged_since: Time::default(),
                     is_dialled: false,
                     losses_in_a_row: 0,
                 });
                 streams.len() - 1
             });
         &mut streams[index]
-    }
-
-    /// How long a stream has had messages waiting.
-    fn backlogged(&mut self, from: Host, to: Host, traffic: Traffic) -> Duration {
-        let now = self.now;
-        let stream = self.stream(from, to, traffic);
-        if stream.queue.is_empty() {
-            stream.backlogged_since = now;
-        }
-        now - stream.backlogged_since
     }
 
     /// One datagram of `bytes`. All its contents arrive together, or are lost together.
@@ -241,10 +227,6 @@ impl Cluster {
         let Packet {
             from, to, traffic, ..
         } = packet;
-        if traffic == Traffic::Hedge && self.backlogged(from, to, traffic) >= LONGEST_HEDGE_DELAY {
-            self.lose(from, to, &packet, "stream behind");
-            return false;
-        }
         if self.network.is_cut(from, to) {
             self.lose(from, to, &packet, "cut");
             return false;

@@ -62,8 +62,7 @@ fn a_hot_cart_that_is_behind_is_sent_few_messages_however_many_requests_wait() {
 #[test]
 fn one_slow_convoy_holds_the_next_back_though_few_are_under_way() {
     let (key, (mut cluster, [a, ..])) = (cart("k"), three());
-    cluster
-        .hold(|item| item.answers_read() || item.asks_for_read() && item.traffic == Traffic::Hedge);
+    cluster.hold(|item| item.answers_read());
     let slow = begin_read(&mut cluster, a, &key, Read::default());
     cluster.run_for(millis(20));
     let its_answer = cluster

@@ -39,7 +39,7 @@ const KEPT: &[(&str, &str, &[&str])] = &[
         "cartwheel_request_duration_seconds_bucket",
         &[r#"kind="read""#, r#"le="0.05""#],
     ),
-    ("hedges", "cartwheel_hedges_total", &[]),
+    ("homes_left", "cartwheel_homes_left_total", &[]),
     ("batches", "cartwheel_batches_total", &[]),
     ("packets", "cartwheel_peer_sent_packets_total", &[]),
     (

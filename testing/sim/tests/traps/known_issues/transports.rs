@@ -9,11 +9,7 @@ use cartwheel_sim::{Cluster, Host, Item, Shape, add, cart, millis, seconds};
 use super::{A, B, C, shape};
 
 fn is_datagram(item: &Item) -> bool {
-    !item.is_work()
-        && matches!(
-            item.traffic,
-            Traffic::Gossip | Traffic::Request | Traffic::Hedge
-        )
+    !item.is_work() && matches!(item.traffic, Traffic::Gossip | Traffic::Request)
 }
 
 /// Begins `count` writes, through each of `hosts` in turn.
