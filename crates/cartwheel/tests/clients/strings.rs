@@ -1,22 +1,25 @@
 //! Strings, where Redis has nothing to compare with: concurrent writes, the other door, and memory.
 
 use anyhow::Result;
+use cartwheel_harness::{Cluster, Spec};
 use serde_json::json;
 
 use crate::resp::{Redis, frame};
-use crate::{NODE, assert_has, one_node, redis, three_nodes};
+use crate::{BINARY, NODE, assert_has, one_node, redis};
 
 const REPLACED: &str = "cartwheel_string_versions_replaced_total";
 
 #[test]
 fn concurrent_writes_are_all_kept_until_a_set_replaces_and_counts_them() -> Result<()> {
-    let mut cluster = three_nodes()?;
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        ..Spec::new(BINARY)
+    })?;
     let (mut east, mut west) = (
         redis(&cluster)?,
         Redis::connect(cluster.node("west-1").redis_addr)?,
     );
-    // West is alone, so its writes are stored but not confirmed.
-    cluster.cut_off(&["west-1"])?;
+    cluster.cut_off(&cluster.names_in("west"))?;
     east.pipeline(&["SET twice 5", "SET both text"])?;
     west.pipeline(&["SET twice 2", "HSET both mug 1"])?;
     cluster.heal()?;

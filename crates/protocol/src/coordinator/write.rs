@@ -265,8 +265,9 @@ impl Writing {
     pub fn abandon(&mut self, local: &mut Local, desk: &mut Desk, unwanted: Unwanted) -> Progress {
         // An escort is wanted for as long as its writer is.
         let is_wanted = |it: &Writer| !unwanted.includes(it.escorts.or(Some(it.ticket)));
-        // Dots that it has asked for would be a gap for good.
-        let may_leave_a_gap = self.save.is_none() && !unwanted.is_full;
+        // Dots that it has asked for would be a gap for good. This node numbers no more writes while its own have stalled.
+        let may_leave_a_gap =
+            self.save.is_none() && !unwanted.is_full && !self.errand.has_been_only_to(local.me);
         let must_go_on =
             self.errand.has_left() && (may_leave_a_gap || !self.convoy.is_stalled(local.now));
         if must_go_on || self.convoy.riders.iter().any(is_wanted) {

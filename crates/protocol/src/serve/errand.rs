@@ -87,6 +87,10 @@ impl Errand {
         }
     }
 
+    pub fn has_been_only_to(&self, home: NodeId) -> bool {
+        self.visits.iter().all(|it| it.home == home)
+    }
+
     pub fn has_left(&self) -> bool {
         self.has_left
     }

@@ -312,7 +312,7 @@ fn so_are_writes_that_still_wait_for_their_dots_once_the_node_is_full() {
     cluster.abandon_requests(writer);
     assert_eq!(cluster.counters().get("requests_abandoned"), 0);
 
-    while !cluster.node(writer).unwrap().is_backlogged() {
+    while cluster.node(writer).unwrap().room() > 0 {
         cluster.submit(
             writer,
             &cart("other"),
