@@ -8,7 +8,7 @@ In the first run of the story `hung-reads` (seed 410201, at `a316d8b`), 44 of 96
 
 ## Cause
 
-A read asks the two nearest owners. An owner whose disk hangs still answers pings, so it stays the nearest. To ask the third owner is then a hedge, which [the budget](../crates/protocol/src/budget.rs) must pay for.
+A read asks the two nearest owners. An owner whose disk hangs still answers pings, so it stays the nearest. To ask the third owner is then a hedge, which the budget must pay for.
 That earns an eighth of a hedge for each request, and a few more each second. The earlier tests made one read at a time, which it could afford.
 
 ## Fix

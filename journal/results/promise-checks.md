@@ -929,7 +929,7 @@ The recorder as it was first written found nothing avoidable in `links` 510161 (
 | `sabotage-quorums` | 520152 | 13 | 17,745 | 20,390 | D12 D20 D24 D30 | B3 B4 B5 B7 B13 B21 | 133 |
 
 - **34 in `links,long` are new.** Random pairs were cut for 66 s. One owner reached only a fallback, and saved writes with it. Another node reached that fallback and a second owner, and missed those writes for up to 9.4 s.
-  31 are in reads that said `degraded`, and three are lines that one `DEL` left for good. [The known issue](../../docs/known-issues.md#reads-can-miss-a-degraded-write-while-only-some-links-are-cut) is narrower: here a holder is an owner, though it reaches no other.
+  31 are in reads that said `degraded`, and three are lines that one `DEL` left for good. The known issue is narrower: here a holder is an owner, though it reaches no other.
 - **Four more there are not traced.** Three reads that were not degraded, one of them `strict`, missed a write that had been answered about 0.1 s before. Its coordinator reached one owner, and the reader all three.
   So that known issue does not fit. [A bug that was thought fixed](../bug-answered-before-its-mark.md) showed in the same way.
 - Five `HINCRBY`s were answered with nil after 1.6 s: three in `all,hot`, with one owner starved and another down, and one each in `leases` and `links,long`, in cuts of random pairs. [The commands' page](../../docs/redis.md) allows that, but **no known issue lists it**.
