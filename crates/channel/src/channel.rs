@@ -241,8 +241,9 @@ impl Channel {
         }
     }
 
-    /// Forgets every peer, as a restart would. Every position is void.
+    /// Forgets every session, as a restart would. Every position is void. Round trips are kept, and silences go on counting.
     pub fn reset(&mut self) {
+        let peers = std::mem::take(&mut self.peers);
         *self = Self {
             last_serial: self.last_serial,
             state: std::mem::take(&mut self.state),
@@ -250,6 +251,9 @@ impl Channel {
             counters: self.counters,
             ..Self::default()
         };
+        for (id, earlier) in peers {
+            self.change(id, |peer, _| peer.paths = earlier.paths);
+        }
     }
 
     pub fn counters(&self) -> Counters {

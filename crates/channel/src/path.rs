@@ -174,7 +174,7 @@ impl Paths {
     pub fn next_probe(&self, way: Way, in_silence: Option<Duration>) -> Time {
         let path = &self.paths[way as usize];
         let waited = (path.waiting_since).map_or(Duration::ZERO, |since| path.asked - since);
-        let backlog = match path.waiting_since == Some(path.answered_at) {
+        let backlog = match path.waiting_since.is_some_and(|it| it <= path.answered_at) {
             true => path.asked - path.echoed,
             false => waited,
         };

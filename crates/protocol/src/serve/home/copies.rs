@@ -291,7 +291,7 @@ impl Copies {
     }
 
     /// Decides whether a write that is not saved yet is short, and adds the nodes that it then needs.
-    pub fn press(&mut self, turn: &mut Turn, age: Duration) {
+    pub fn press(&mut self, turn: &mut Turn, entry: NodeId, age: Duration) {
         let is_impatient = age >= PATIENCE || !self.can_be_full(turn, Standing::Late);
         let has_better_nodes = is_impatient && turn.peers.has_prompt(self.w, turn.view.present());
         let peers = &*turn.peers;
@@ -313,6 +313,12 @@ impl Copies {
                 }
                 None => peers.standing(node, Duty::Storing) == Standing::Prompt,
             };
+            // Only the entry's link has shown that it can carry this write.
+            let has_failed =
+                |it: &Target| !is_prompt(self, it.node) && turn.now - it.sent_at <= age - PATIENCE;
+            if self.targets[self.owners.len()..].iter().any(has_failed) {
+                self.add(peers, [entry].into_iter(), 1);
+            }
             _ = self.fall_back(turn, |it, node| {
                 is_prompt(it, node) && peers.was_alarmed(node, age)
             }) || self.fall_back(turn, is_prompt);

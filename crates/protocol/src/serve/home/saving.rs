@@ -291,8 +291,12 @@ impl Write {
         let is_only_queued = self.bytes > ORDINARY_BYTES
             && self.copies.can_be_full(turn, Standing::Late)
             && !(self.copies.owners.iter()).any(|it| turn.peers.is_clogged(*it, self.bytes));
-        self.copies
-            .press(turn, if is_only_queued { Duration::ZERO } else { age });
+        let entry = self.entry.map_or(turn.me, |(entry, _)| entry);
+        self.copies.press(
+            turn,
+            entry,
+            if is_only_queued { Duration::ZERO } else { age },
+        );
     }
 
     fn send(&mut self, turn: &mut Turn, wake: &mut Wake) {

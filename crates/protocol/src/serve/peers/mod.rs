@@ -96,6 +96,7 @@ struct Peer {
     /// Its last round trip was [long](LONG_ROUND_TRIP).
     is_far: bool,
     silent_since: Time,
+    known_since: Time,
     /// When it was last heard after a long time. It may be back behind a slow link.
     returned: Time,
     /// When it last became prompt again, or began another life.
@@ -190,7 +191,9 @@ impl Peers {
 
     /// Whether it was in reach when a write of this age raised its alarm. If not, it began to wait for the silent too late.
     pub fn was_alarmed(&self, node: NodeId, age: Duration) -> bool {
-        self.has_been_steady(node, age.saturating_sub(2 * ALARM_AFTER))
+        let since_alarm = age.saturating_sub(2 * ALARM_AFTER);
+        self.has_been_steady(node, since_alarm)
+            && (self.records.get(&node)).is_some_and(|it| self.now - it.known_since >= since_alarm)
     }
 
     pub fn has_stored_since(&self, node: NodeId, since: Time) -> bool {
@@ -307,9 +310,10 @@ impl Peers {
     }
 
     fn record(&mut self, node: NodeId) -> &mut Peer {
-        let life = self.lives.0;
+        let (life, known_since) = (self.lives.0, self.now);
         self.records.entry(node).or_insert_with(|| Peer {
             life,
+            known_since,
             ..Peer::default()
         })
     }
