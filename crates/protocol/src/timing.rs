@@ -125,7 +125,9 @@ pub(crate) mod read {
 
 /// Those of read leases.
 pub(crate) mod leases {
-    use super::{ACKNOWLEDGEMENT_LIFE, Duration, health, identity, is_rising, millis, sum, write};
+    use super::{
+        ACKNOWLEDGEMENT_LIFE, Duration, health, identity, is_rising, millis, serve, sum, write,
+    };
     use crate::backoff::Backoff;
 
     /// How long after it asked a holder uses a lease. It asks again at every beat.
@@ -140,6 +142,14 @@ pub(crate) mod leases {
     pub const CONFIRM_WITHIN: Duration = millis(500);
     /// So a holder that lacks a write has no lease this long after its grantor stored it, whoever can be reached.
     pub const UNCONFIRMED_TERM: Duration = sum(&[CONFIRM_WITHIN, GRANTED_TERM]);
+    /// A holder that alone has kept a write waiting for this long has its leases revoked by the next.
+    pub const REVOKE_AFTER: Duration = millis(250);
+    /// A write of this age has those of every late owner revoked, to be answered in time.
+    pub const REVOKE_AT_AGE: Duration = millis(500);
+    const _: () = assert!(is_rising(&[
+        sum(&[REVOKE_AT_AGE, serve::LONG_ROUND_TRIP, UNCONFIRMED_TERM]),
+        write::ANSWER_WITHIN
+    ]));
     /// A holder remembers each write for at least this long. A coordinator may be that late with the grantor's copy.
     pub const RECEIPT_MEMORY: Duration = write::ANSWER_WITHIN.saturating_mul(2);
     /// Between the repeats of a question to a timekeeper, and how long a read waits for the answer. A queue that

@@ -3,13 +3,13 @@
 //! A lease is between two owners, and covers the partitions that they share. The **grantor** lends its vote to the
 //! **holder** for a short term, which the holder keeps renewing. Four rules make that safe:
 //!
-//! 1. The grantor names the holder in every acknowledgement of a write. The coordinator does not answer the write until
-//!    each holder that was named has it too, or has lost its lease. `coordinator/write/holders.rs` has that rule.
+//! 1. The grantor names the holder in every acknowledgement of a write. The home does not answer the write until
+//!    each holder that was named has it too, or has lost its lease. `serve/home/lessees.rs` has that rule.
 //! 2. An **epoch** is a time in which the grantor named the holder without a break, and no write went on without the
 //!    holder. The grantor begins a new one whenever a lease has lapsed or been revoked, or the ring has moved.
 //! 3. The holder uses a lease for a partition only once it has synced that partition from the grantor, in the present epoch.
 //! 4. The grantor asks the holder whether it has each write, and renews nothing once it has lacked one for half a second. So a
-//!    coordinator that can reach neither of them need only wait.
+//!    home that can reach neither of them need only wait.
 //!
 //! So whatever the grantor has acknowledged, the holder has: by the sync if it came before the epoch, and by rule 1 if
 //! it came during it. Nothing is stored on disk.
@@ -130,7 +130,7 @@ impl Turn<'_> {
                 .is_some()
     }
 
-    /// This node has stored a coordinator's delta.
+    /// This node has stored a home's delta.
     pub fn note_write_for_leases(&mut self, partition: Partition, delta: &Parcel) {
         if self.settings.reads == Reads::Local || !self.leases.granted.is_empty() {
             self.update_leases();

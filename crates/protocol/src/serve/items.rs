@@ -295,6 +295,16 @@ pub(crate) enum CopyNews {
     Rejected,
 }
 
+impl CopyNews {
+    pub fn word(&self) -> Option<&Acknowledgement> {
+        match self {
+            Self::Merged(word) => Some(word),
+            Self::Stored(stored) => Some(&stored.acknowledgement),
+            Self::Announced | Self::Rejected | Self::Unable => None,
+        }
+    }
+}
+
 /// The delta is on disk.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Stored {

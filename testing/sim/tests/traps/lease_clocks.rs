@@ -8,7 +8,9 @@ use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Kind, Revert, Shape, add, cart, millis, remove, seconds};
 
 use crate::lease_faults::leased_only_from_b;
-use crate::leases::{A, B, C, leave_no_fallback, reads_locally, three_owners};
+use crate::leases::{
+    A, B, BESIDE_A, BESIDE_B, BESIDE_C, C, leave_no_fallback, reads_locally, three_owners,
+};
 use crate::neighbours;
 
 /// The story gives what its last read showed. The cart had only a pen before the write that the read must reflect.
@@ -238,10 +240,10 @@ fn read_after(cluster: &mut Cluster, write: OperationId, holder: Host, key: &Key
 
 /// The coordinator loses both owners at once, so it has no way to have the lease revoked. Its link to the grantor is down for
 /// `delay` first.
-pub fn lose_holder_and_grantor(key: &Key, reads: Reads, delay: Duration) -> String {
+fn lose_holder_and_grantor(key: &Key, reads: Reads, delay: Duration) -> String {
     let mut cluster = serving(key, reads);
     cluster.cut(&[A], &[C]);
-    cluster.hold(|item| item.to == C && item.may_bring_write());
+    cluster.hold_if_any(|item| item.to == C && item.may_bring_rows());
     let delaying = (!delay.is_zero()).then(|| cluster.cut(&[A], &[B]));
     let write = cluster.begin(A, key, add("mug", 1));
     if let Some(cut) = delaying {
@@ -257,6 +259,34 @@ pub fn lose_holder_and_grantor(key: &Key, reads: Reads, delay: Duration) -> Stri
 #[test]
 fn a_write_whose_coordinator_loses_holder_and_grantor_together_is_read_at_the_holder() {
     assert_fresh(|key, reads| lose_holder_and_grantor(key, reads, Duration::ZERO));
+}
+
+#[test]
+fn a_write_that_reaches_the_grantor_late_and_then_loses_it_is_read_at_the_holder() {
+    assert_fresh(|key, reads| lose_holder_and_grantor(key, reads, millis(1100)));
+}
+
+/// It is saved on A and its neighbour, which cannot tell C that they hold it. B has it only in memory, and late.
+#[test]
+fn a_short_write_waits_out_the_lease_that_a_late_grantor_names() {
+    assert_fresh(|key, reads| {
+        let mut cluster = serving_in(key, three_owners(reads));
+        cluster.cut(&[A, BESIDE_A], &[C]);
+        cluster.hang_disk(B);
+        cluster.hang_disk(BESIDE_B);
+        cluster.hang_disk(BESIDE_C);
+        cluster.hold(|item| [B, C].contains(&item.to) && item.may_bring_write());
+        let write = cluster.begin(A, key, add("mug", 1));
+        cluster.run_for(millis(1500));
+        let first_copy = cluster
+            .take_held()
+            .into_iter()
+            .find(|it| it.carries_write());
+        cluster.deliver(first_copy.unwrap());
+        let shown = read_after(&mut cluster, write, C, key);
+        assert_eq!(cluster.says(write), "saved (degraded)");
+        shown
+    });
 }
 
 /// The holder loses one neighbour at the snapshot, so for one of them it takes another timekeeper at some point of the lost past.

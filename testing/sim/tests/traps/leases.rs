@@ -9,7 +9,8 @@ pub const A: Host = 0;
 pub const B: Host = 1;
 pub const C: Host = 2;
 /// Their timekeepers, among [`three_owners`].
-const BESIDE_B: Host = 4;
+pub const BESIDE_A: Host = 3;
+pub const BESIDE_B: Host = 4;
 pub const BESIDE_C: Host = 5;
 
 /// A cluster in which every node has served a read, and so holds its leases. The cart has a pen.
@@ -157,13 +158,43 @@ fn a_read_of_three_needs_two_leases() {
 
 /// The holder goes on renewing its leases, and never gets the write.
 #[test]
-fn a_write_that_cannot_reach_a_holder_has_its_leases_revoked_and_waits_them_out() {
+fn a_write_that_cannot_reach_a_holder_waits_its_leases_out() {
     let key = cart("k");
     let mut cluster = three_leased(&key);
     cluster.hold(|item| item.to == C && item.may_bring_write());
     let write = cluster.save(A, &key, add("mug", 1));
     assert_eq!(cluster.says(write), "saved");
     assert_eq!(cluster.shows(C, &key), "1 mug, 1 pen");
+    cluster.finish();
+}
+
+/// The holder has the first write, so its grantors go on renewing until the second tells them not to.
+#[test]
+fn the_next_write_has_the_leases_of_a_late_holder_revoked_and_waits_them_out() {
+    let key = cart("k");
+    let mut cluster = three_leased(&key);
+    cluster.hold(|item| item.from == C && item.confirms_disk());
+    cluster.save(A, &cart("other"), add("hat", 1));
+    assert!(reads_under_a_lease(&mut cluster, C, &key));
+    cluster.hold(|item| item.to == C && item.may_bring_write());
+    let began = cluster.now();
+    let write = cluster.save(A, &key, add("mug", 1));
+    assert!(cluster.now() - began < millis(620));
+    assert_eq!(cluster.says(write), "saved");
+    assert_eq!(cluster.shows(C, &key), "1 mug, 1 pen");
+    cluster.finish();
+}
+
+/// A short write would make holders of the other two owners, and their reads would ask each other until the third was back.
+#[test]
+fn a_write_whose_home_dies_with_its_leases_is_still_full() {
+    let key = cart("k");
+    let mut cluster = three_leased(&key);
+    cluster.crash(C);
+    let write = cluster.save(BESIDE_C, &key, add("mug", 1));
+    assert_eq!(cluster.says(write), "saved");
+    assert_eq!(cluster.counters().get("episodes"), 0);
+    assert!(reads_locally(&mut cluster, A, &key) && reads_locally(&mut cluster, B, &key));
     cluster.finish();
 }
 
@@ -218,7 +249,7 @@ fn a_dead_holder_delays_writes_once_and_the_others_go_on_reading_locally() {
     let key = cart("k");
     let mut cluster = three_leased(&key);
     cluster.crash(C);
-    for limit in [millis(700), millis(50)] {
+    for limit in [millis(1120), millis(50)] {
         let began = cluster.now();
         let write = cluster.save(A, &key, add("mug", 1));
         assert_eq!(cluster.says(write), "saved");

@@ -14,9 +14,8 @@ use smallvec::SmallVec;
 use crate::Time;
 use crate::serve::peers::Life;
 use crate::serve::route::Route;
-use crate::serve::{Acknowledgement, Duty, Keeping, Peers, Standing, Turn, Voter, Wake};
+use crate::serve::{Acknowledgement, Duty, Keeping, Peers, Standing, Turn, Voter};
 use crate::timing::ACKNOWLEDGEMENT_LIFE;
-use crate::timing::leases::UNCONFIRMED_TERM;
 use crate::timing::serve::{
     ALARM_AFTER, ASK_AGAIN_AFTER, HUNG_PATIENCE, LONG_ROUND_TRIP, PATIENCE,
 };
@@ -45,8 +44,8 @@ pub(super) struct Target {
     sent_at: Time,
     /// It was unable, and is left alone until then.
     pub rests_until: Option<Time>,
-    /// Its word that it has the write at least in memory, and when that came by the steady clock.
-    word: Option<(Acknowledgement, Time)>,
+    /// Its word that it has the write at least in memory.
+    word: Option<Acknowledgement>,
     /// It is on its disk, and whether that was heard within [`ACKNOWLEDGEMENT_LIFE`].
     stored: Option<bool>,
     is_announced: bool,
@@ -117,7 +116,7 @@ impl Copies {
         self.is_kept |= from == turn.me && is_early && self.is_from_voter(from, &word);
         if let Some(target) = self.target_mut(from) {
             target.stored = target.stored.or(is_on_disk.then_some(is_early));
-            target.word = Some((word, turn.steady_now));
+            target.word = Some(word);
             target.rests_until = None;
         }
     }
@@ -161,9 +160,9 @@ impl Copies {
             .iter()
             .filter(move |it| it.has_stored() || it.node == home);
         reporters.filter_map(|&Target { node, ref word, .. }| {
-            let (word, _) = word
+            let word = word
                 .as_ref()
-                .filter(|(word, _)| self.is_from_voter(node, word))?;
+                .filter(|word| self.is_from_voter(node, word))?;
             Some(Voter {
                 node,
                 run: word.run,
@@ -173,7 +172,7 @@ impl Copies {
 
     fn voting(&self) -> impl Iterator<Item = (&Target, &Acknowledgement)> {
         let stored = self.targets.iter().filter(|it| it.has_stored());
-        let words = stored.filter_map(|it| Some((it, &it.word.as_ref()?.0)));
+        let words = stored.filter_map(|it| Some((it, it.word.as_ref()?)));
         words.filter(|(it, word)| self.is_from_voter(it.node, word))
     }
 
@@ -211,17 +210,9 @@ impl Copies {
         self.is_kept || target.stored == Some(true)
     }
 
-    pub fn verdict(&self, turn: &Turn, wake: &mut Wake) -> Option<Saved> {
+    pub fn verdict(&self, turn: &Turn) -> Option<Saved> {
         if self.voting().filter(|(it, _)| self.counts(it)).count() >= self.votes_needed() {
-            match self
-                .leases_that_lack_it()
-                .map(|(_, ends)| ends)
-                .max()
-                .filter(|ends| *ends > turn.steady_now)
-            {
-                Some(ends) => wake.by(turn.now + (ends - turn.steady_now)),
-                None => return Some(Saved::Full),
-            }
+            return Some(Saved::Full);
         }
         let keeping = self.keeping(turn);
         let is_held = |it: &&Target| {
@@ -235,23 +226,6 @@ impl Copies {
         };
         (self.is_short && is_backed && self.targets.iter().filter(is_held).count() >= self.w)
             .then_some(Saved::Short)
-    }
-
-    /// Those who may answer a read without the write, on a voter's word, and by when their leases will have ended. A
-    /// lease serves no read of every owner, and a write to one node is promised to no other read.
-    fn leases_that_lack_it(&self) -> impl Iterator<Item = (NodeId, Time)> {
-        let words = self
-            .targets
-            .iter()
-            .filter_map(|it| it.word.as_ref().filter(|_| self.w > 1));
-        words.flat_map(move |(word, heard)| {
-            let run_of = |node| Some(self.target(node)?.word.as_ref()?.0.run);
-            let lacking = word
-                .lessees
-                .iter()
-                .filter(move |it| run_of(it.node) != Some(it.run));
-            lacking.map(|it| (it.node, *heard + it.ends_in.unwrap_or(UNCONFIRMED_TERM)))
-        })
     }
 
     /// What the nodes are to take on. The home backs them if it votes, unless its own copy is late.
@@ -270,7 +244,7 @@ impl Copies {
     fn is_backed(&self, turn: &Turn) -> bool {
         self.owners.contains(&turn.me)
             && self.target(turn.me).is_some_and(|own| match &own.word {
-                Some((word, _)) => self.is_from_voter(turn.me, word),
+                Some(word) => self.is_from_voter(turn.me, word),
                 None => own.standing(turn.peers) == Standing::Prompt,
             })
     }
@@ -279,7 +253,7 @@ impl Copies {
     pub fn can_be_full(&self, turn: &Turn, at_worst: Standing) -> bool {
         let is_early = turn.real_now - self.began < ACKNOWLEDGEMENT_LIFE;
         let may_count = |it: &&Target| match &it.word {
-            Some((word, _)) if !self.is_from_voter(it.node, word) => false,
+            Some(word) if !self.is_from_voter(it.node, word) => false,
             _ if it.has_stored() => self.counts(it),
             _ => it.standing(turn.peers) <= at_worst && (self.is_kept || is_early),
         };
@@ -295,13 +269,6 @@ impl Copies {
         let is_impatient = age >= PATIENCE || !self.can_be_full(turn, Standing::Late);
         let has_better_nodes = is_impatient && turn.peers.has_prompt(self.w, turn.view.present());
         let peers = &*turn.peers;
-        for lessee in Vec::from_iter(self.leases_that_lack_it().map(|(node, _)| node)) {
-            self.add(
-                peers,
-                [lessee].into_iter().filter(|it| turn.view.is_present(*it)),
-                1,
-            );
-        }
         self.is_short |=
             has_better_nodes || (is_impatient && !self.can_be_full(turn, Standing::Stuck));
         if has_better_nodes && age >= PATIENCE {
@@ -365,10 +332,7 @@ impl Copies {
                     .count()
                     < self.w
             }
-            false => {
-                !self.can_be_full(turn, Standing::Late)
-                    || self.leases_that_lack_it().next().is_some()
-            }
+            false => !self.can_be_full(turn, Standing::Late),
         }
     }
 
@@ -403,7 +367,7 @@ impl Copies {
         lacking(self) == 0
     }
 
-    fn add(&mut self, peers: &Peers, candidates: impl Iterator<Item = NodeId>, count: usize) {
+    pub fn add(&mut self, peers: &Peers, candidates: impl Iterator<Item = NodeId>, count: usize) {
         let wanted = self.targets.len() + count;
         for node in candidates.take_while(|_| count > 0) {
             if self.target(node).is_none() {

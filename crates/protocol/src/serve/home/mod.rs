@@ -4,6 +4,7 @@ mod batches;
 mod copies;
 mod grants;
 mod issuer;
+mod lessees;
 mod numbering;
 mod offers;
 mod records;

@@ -6,6 +6,7 @@ use cartwheel_causal::Row;
 use cartwheel_ring::{NodeId, Partition};
 
 use super::copies::{Copies, Saved};
+use super::lessees::{Lessees, Tardy};
 use super::records::RecordTally;
 use crate::message::Id;
 use crate::report::{ReportWanted, report};
@@ -34,6 +35,7 @@ pub(in crate::serve) struct Saving {
 #[derive(Default)]
 struct Shared {
     wake: Wake,
+    tardy: Tardy,
     /// The requests that have just been answered, for their offers to be closed.
     finished: Vec<(NodeId, Tag, Outcome)>,
 }
@@ -51,6 +53,7 @@ struct Write {
     /// When it first reached a home, on the clock that counts pauses.
     really_began: Time,
     copies: Copies,
+    lessees: Lessees,
     rounds: u16,
     /// The entry has been told that the write is stranded, and whether that was for a cut.
     stranded: Option<bool>,
@@ -106,6 +109,7 @@ impl Saving {
             waited,
             really_began: turn.real_now.saturating_sub(waited),
             copies: Copies::new(turn, turn.view.ring().owners(partition), w),
+            lessees: Lessees::default(),
             rounds: 0,
             stranded: None,
             report,
@@ -122,6 +126,13 @@ impl Saving {
         let Some(write) = self.writes.get_mut(&tag.id) else {
             return;
         };
+        // A lease serves no read of every owner, and a write to one node is promised to no other read.
+        if let Some(word) = news.word().filter(|_| write.copies.w > 1) {
+            (write.lessees).hear(turn, &mut self.shared.tardy, from, word);
+            let named = word.lessees.iter().map(|it| it.node);
+            let members = named.filter(|it| turn.view.is_present(*it));
+            write.copies.add(turn.peers, members, word.lessees.len());
+        }
         match news {
             CopyNews::Merged(word) => write.copies.merged(turn, from, word, false),
             CopyNews::Stored(stored) => write.stored(turn, from, tag.round, *stored),
@@ -233,8 +244,12 @@ impl Write {
         }
         self.copies.forget_past_lives(turn.peers);
         if self.entry.is_some() {
-            match self.copies.verdict(turn, &mut shared.wake) {
-                Some(saved) => self.answer(turn, shared, saved),
+            match self.copies.verdict(turn) {
+                Some(saved) => {
+                    if (self.lessees).allow_answer(turn, &mut shared.tardy, &mut shared.wake) {
+                        self.answer(turn, shared, saved);
+                    }
+                }
                 None => self.press(turn, shared),
             }
         }
@@ -258,7 +273,7 @@ impl Write {
             turn.peers
                 .reply(entry, tag, Reply::Stranded { copies, is_cut_off });
         }
-        self.send(turn, &mut shared.wake);
+        self.send(turn, shared);
         match self.entry {
             // An entry that is silent has gone elsewhere.
             Some((entry, _)) => {
@@ -299,7 +314,7 @@ impl Write {
         );
     }
 
-    fn send(&mut self, turn: &mut Turn, wake: &mut Wake) {
+    fn send(&mut self, turn: &mut Turn, Shared { wake, tardy, .. }: &mut Shared) {
         let (keeping, is_saved) = (self.copies.keeping(turn), self.entry.is_none());
         for place in 0..self.copies.targets.len() {
             let target = &self.copies.targets[place];
@@ -315,7 +330,11 @@ impl Write {
                 Standing::Stuck => {
                     !is_saved
                         && (!turn.peers.owes(target.node, Duty::Storing)
-                            || self.copies.needs_the_stuck(turn))
+                            || self.copies.needs_the_stuck(turn)
+                            || self
+                                .lessees
+                                .awaited(turn.steady_now)
+                                .any(|it| it == target.node))
                 }
                 _ => true,
             };
@@ -329,7 +348,7 @@ impl Write {
             let may_lease = turn.settings.reads == Reads::Local && self.copies.w > 1;
             let owners = self.copies.owners.iter().copied();
             let revoke = owners
-                .filter(|it| may_lease && turn.peers.link(*it) == Standing::Silent)
+                .filter(|it| may_lease && tardy.includes(turn.peers, *it, self.age(turn.now)))
                 .collect();
             let store = || {
                 let report = self.report.as_ref().map(|(wanted, _)| wanted.clone());
