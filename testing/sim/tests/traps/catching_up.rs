@@ -56,26 +56,32 @@ fn an_acknowledgement_from_before_a_wipe_does_not_complete_a_write_after_the_syn
     for wait in [1000, 1500, 2500, 4000] {
         let key = cart("k");
         let (mut cluster, [a, b, c]) = nine(&key);
-        let [coordinator, _] = neighbours(&cluster, c);
-        cluster.hold(move |item| item.carries_write() && item.to != a);
-        let write = cluster.begin(coordinator, &key, add("mug", 1));
+        // One of these becomes the home, which so has no vote of its own.
+        let stand_ins = neighbours(&cluster, c);
+        cluster.hold(move |item| {
+            (item.asks_for_dots() && [a, b, c].contains(&item.to))
+                || (item.carries_write() && item.to != a)
+                || item.perhaps().is_background()
+        });
+        let write = cluster.begin(stand_ins[0], &key, add("mug", 1));
+        assert!(cluster.run_until(seconds(1), |it| it.holders(&key).contains(&a)));
         cluster.run_for(millis(50));
         assert_eq!(cluster.holders(&key), [a]);
-        cluster.pause(coordinator);
-        let late = cluster
-            .take_held()
-            .into_iter()
-            .find(|item| item.to == b)
-            .unwrap();
+        stand_ins.into_iter().for_each(|it| cluster.pause(it));
+        // Nor does it hear of the restart.
+        cluster.cut(&[a], &stand_ins);
+        cluster.hold_if_any(|item| item.carries_write());
 
         cluster.wipe(a);
         cluster.start(a);
         cluster.run_for(millis(wait));
-        cluster.hold(|item| item.carries_write());
-        cluster.deliver(late);
+        cluster.hold_if_any(|item| item.may_bring_rows() || item.saves_at_home());
+        let mut held = cluster.take_held().into_iter();
+        let late = held.find(|item| item.to == b && item.carries_write());
+        cluster.deliver(late.unwrap());
         cluster.run_for(millis(50));
-        cluster.resume(coordinator);
-        cluster.run_for(millis(50));
+        stand_ins.into_iter().for_each(|it| cluster.resume(it));
+        cluster.run_for(millis(400));
 
         // If the write counts as saved, a and c must not agree that there is none.
         cluster.isolate(&[b]);

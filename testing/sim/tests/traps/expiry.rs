@@ -180,9 +180,8 @@ fn an_owner_that_hears_of_a_deadline_after_it_has_passed_vouches_for_nothing() {
     cluster.hold(move |item| item.to == c && item.may_bring_write());
     mug_for(millis(200), &mut cluster, b, &key);
     cluster.set_wall_clock(a, -DAY);
-    cluster.hold(move |item| {
-        item.perhaps().asks_for_read() || (item.to == c && item.may_bring_write())
-    });
+    cluster
+        .hold_if_any(move |item| item.asks_for_read() || (item.to == c && item.may_bring_rows()));
     cluster.run_for(millis(200));
     cluster.save(c, &key, add("pot", 1));
     cluster.run_for(millis(50));
@@ -316,17 +315,17 @@ fn an_expiry_that_cannot_be_saved_is_shown_only_as_degraded() {
 fn a_read_that_finds_an_expiry_on_one_owner_saves_it_before_it_shows_it() {
     let key = cart("k");
     let (mut cluster, [a, b, c]) = nine(&key);
-    let [first, second, slow] = cluster.strangers(&key)[..3].try_into().unwrap();
+    let [first, second, slow] = [a, b, c].map(|it| neighbours(&cluster, it)[0]);
     mug_for(millis(500), &mut cluster, a, &key);
     cluster.run_for(millis(50));
     cluster.set_wall_clock(slow, -DAY);
-    // Only one coordinator at a time gets its reads and writes through, and not to every node.
+    // Only one coordinator at a time gets its reads through, and neither they nor its writes reach every node.
     let allow_only = |cluster: &mut Cluster, from: Host, reads: Vec<Host>, stores: Vec<Host>| {
         cluster.hold(move |item| {
             if item.asks_for_read() {
                 item.from != from || !reads.contains(&item.to)
             } else if item.carries_write() {
-                item.from != from || !stores.contains(&item.to)
+                !stores.contains(&item.to)
             } else {
                 item.may_bring_rows()
             }
@@ -362,10 +361,8 @@ fn half_expired_under_leases(key: &Key, reached: &[usize]) -> (Cluster, [Host; 3
         },
         0,
     );
-    let (owners, first): ([Host; 3], _) = (
-        cluster.owners(key).try_into().unwrap(),
-        cluster.strangers(key)[0],
-    );
+    let owners: [Host; 3] = cluster.owners(key).try_into().unwrap();
+    let [first, _] = neighbours(&cluster, owners[0]);
     mug_for(seconds(2), &mut cluster, owners[0], key);
     cluster.set_wall_clock(owners[2], -DAY);
     owners
@@ -396,6 +393,8 @@ fn half_expired_under_leases(key: &Key, reached: &[usize]) -> (Cluster, [Host; 3
         reached.iter().all(|owner| hides_mug(cluster, *owner, key))
     }));
     cluster.crash(first);
+    // The other copies are held as they arrive.
+    cluster.run_for(millis(30));
     // From now on only the first owner's requests get through.
     cluster.hold(move |item| {
         if item.asks_for_read() || item.carries_write() {

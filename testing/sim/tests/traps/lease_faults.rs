@@ -61,7 +61,7 @@ fn a_grantor_that_has_lost_its_disk_lends_no_vote_until_it_has_caught_up() {
     cluster.save(A, &key, add("mug", 1));
     cluster.wipe(B);
     cluster.take_held();
-    cluster.release();
+    cluster.hold_if_any(|item| item.carries_write());
     cluster.cut(&[A], &[B]);
     cluster.start(B);
     cluster.run_for(seconds(8));
@@ -116,8 +116,8 @@ fn a_sync_that_began_in_an_earlier_epoch_does_not_count_for_the_next() {
     cluster.read(C, &key);
     cluster.run_for(millis(400));
     let old_replies = cluster.take_held();
-    cluster.save(A, &key, add("mug", 1));
     let epochs = cluster.counters().get("lease_epochs");
+    cluster.save(A, &key, add("mug", 1));
     cluster.run_for(seconds(3));
     assert!(cluster.counters().get("lease_epochs") > epochs);
     old_replies

@@ -78,6 +78,13 @@ pub fn reads_locally(cluster: &mut Cluster, host: Host, key: &Key) -> bool {
     )
 }
 
+/// The first read at a node that has found a member down waits to hear that most of the others are not.
+fn let_the_panel_be_asked(cluster: &mut Cluster, key: &Key) {
+    for host in [A, B] {
+        assert!(reads_under_a_lease(cluster, host, key));
+    }
+}
+
 #[test]
 fn every_coordinator_reads_within_its_data_center_and_sees_a_write_that_has_just_been_answered() {
     let key = cart("k");
@@ -194,6 +201,7 @@ fn a_write_whose_home_dies_with_its_leases_is_still_full() {
     let write = cluster.save(BESIDE_C, &key, add("mug", 1));
     assert_eq!(cluster.says(write), "saved");
     assert_eq!(cluster.counters().get("episodes"), 0);
+    let_the_panel_be_asked(&mut cluster, &key);
     assert!(reads_locally(&mut cluster, A, &key) && reads_locally(&mut cluster, B, &key));
     cluster.finish();
 }
@@ -204,8 +212,8 @@ fn a_holder_that_gets_a_new_lease_uses_it_only_after_it_has_synced() {
     let key = cart("k");
     let mut cluster = three_leased(&key);
     cluster.hold(|item| item.to == C && item.may_bring_write());
-    cluster.save(A, &key, add("mug", 1));
     let epochs = cluster.counters().get("lease_epochs");
+    cluster.save(A, &key, add("mug", 1));
     cluster.run_for(seconds(5));
     assert!(cluster.counters().get("lease_epochs") > epochs);
     assert_eq!(cluster.shows(C, &key), "1 mug, 1 pen");
@@ -254,6 +262,7 @@ fn a_dead_holder_delays_writes_once_and_the_others_go_on_reading_locally() {
         let write = cluster.save(A, &key, add("mug", 1));
         assert_eq!(cluster.says(write), "saved");
         assert!(cluster.now() - began < limit);
+        let_the_panel_be_asked(&mut cluster, &key);
         assert!(reads_locally(&mut cluster, A, &key) && reads_locally(&mut cluster, B, &key));
         cluster.run_for(millis(200));
     }

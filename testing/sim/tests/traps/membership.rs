@@ -47,6 +47,7 @@ fn a_previous_owner_hands_on_a_delete_that_reaches_it_after_it_has_handed_over()
     let before = cluster.snapshot(b);
     cluster.hold(|item| item.carries_write());
     cluster.begin(b, &key, remove(seen, "mug"));
+    cluster.run_for(millis(50));
     let late = cluster
         .take_held()
         .into_iter()
