@@ -9,6 +9,10 @@ use crate::repair::RepairItem;
 use crate::serve;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "the largest is the usual one, and none is kept"
+)]
 pub(crate) enum Item {
     /// "I have started, perhaps on an older copy of my disk, which lacks hints."
     Started,

@@ -5,10 +5,10 @@
 //! yields [`Output`]s, disk batches and disk reads. It has no I/O, clock or randomness of its own, so the server and
 //! the simulator drive the very same code. Messages may be lost, repeated or reordered.
 //!
-//! Every node plays four roles. `node` routes each event to one of them, and none imports another.
+//! Every node plays these roles, and `node` routes each event to one of them.
 //!
-//! - `coordinator`: takes a client's read or write to the replicas, and answers it.
-//! - `replica`: reads rows, issues dots and stores writes, for coordinators.
+//! - `coordinator`: makes reads and writes of a client's request, and answers it.
+//! - `serve`: takes those to homes and replicas, and is a home and a replica for others.
 //! - `gossip`: spreads the member list, and founds and leaves the cluster.
 //! - `repair`: pulls what other nodes have changed, by their logs.
 //! - `background`: catching up, Merkle repair, handoff and the sweep of expired carts.
@@ -16,11 +16,9 @@
 //! They share the following, which `local` holds, and which import no role.
 //!
 //! - `membership`: the member list and its ring. `identity`: whether the process has been paused, reverted or replaced.
-//! - `health`: the failure detector. `budget`: pays for every resend, hedge and ping. `pacing`: holds background work back.
+//! - `health`: the failure detector. `pacing`: holds background work back.
 //! - `readiness`: how far this node's copy of each partition can be trusted. `leases`: let an owner answer a read alone.
-//! - `marks`: lead reads to the fallbacks that hold degraded writes.
-//! - `store`: rows and their Merkle trees, laid out on a disk. `issuer`: never issues a dot twice.
-//! - `chains`: has a witness confirm each decision about a dot, since the machine may have been put back to a snapshot.
+//! - `store`: rows and their Merkle trees, laid out on a disk.
 //! - `idempotency` and `expiry`: the rules for retried writes, and for deadlines.
 
 mod background;

@@ -68,6 +68,8 @@ pub struct Read {
     /// is good only for its context: a write that must not be refused can at least replace what those copies hold.
     /// For the same reason a degraded answer takes in the copies of owners that are catching up.
     pub or_any_copy: bool,
+    /// Settle for a degraded answer within half a second, though the missing owners may be only slow.
+    pub is_hurried: bool,
     /// Whether to fill in [`Found::basis`].
     pub is_for_edit: bool,
     /// The tokens of writes that the answer must include, merged; empty for none.
@@ -88,6 +90,7 @@ impl Read {
             strict: false,
             trusts_clocks: false,
             or_any_copy: false,
+            is_hurried: false,
             is_for_edit: false,
             after: Row::default(),
             page: PageCursor::FIRST,

@@ -113,6 +113,12 @@ pub(crate) mod read {
     pub const DEGRADE_AFTER: Duration = millis(1000);
     /// And while one that is not down has yet to answer. That is as long as any round trip is waited for.
     pub const SLOW_REPLY_PATIENCE: Duration = super::health::GIVE_UP_UNANSWERED;
+    /// Or this long, if a write will soon go on without the answer.
+    pub const HURRIED_PATIENCE: Duration = millis(500);
+    const _: () = assert!(super::is_rising(&[
+        super::sum(&[HURRIED_PATIENCE, SHARING_PATIENCE]),
+        super::write::CHECK_SIZE_UNTIL_AGE
+    ]));
     /// Once all have replied: how long to keep asking for a token's write, or for an owner to become ready.
     pub const TOKEN_PATIENCE: Duration = millis(120);
     pub const READINESS_PATIENCE: Duration = millis(400);
@@ -243,7 +249,7 @@ pub(crate) mod health {
     pub const LONG_SILENCE: Duration = millis(350);
     /// A peer that has ignored its probes for this long is unreachable.
     pub const UNREACHABLE_SILENCE: Duration = millis(2500);
-    /// Requests are refused for want of a peer only when it has answered nothing for this long, beyond twice its last
+    /// A peer is given up on only when it has answered nothing for this long, beyond twice its last
     /// round trip, or any peer's. A link that becomes slower by more than this at a stroke cannot be told from a cut.
     pub const GIVE_UP_SILENCE: Duration = millis(4800);
     /// Or for this long, if its own requests still arrive. Then the link is cut one way, or is slow one way.
@@ -251,22 +257,12 @@ pub(crate) mod health {
     /// A longer round trip is taken for this.
     pub const LONGEST_ROUND_TRIP: Duration = millis(60_000);
 
-    /// A healthy node answers within this from across a continent.
-    pub const IN_TIME: Duration = millis(100);
     /// A reply that took this much longer than the link explains has been in a queue.
     pub const LAG: Duration = millis(25);
-    /// How long it is remembered that a peer was catching up, and how long it took to write.
-    pub const CATCHING_UP_MEMORY: Duration = millis(200);
-    pub const WRITE_DELAY_MEMORY: Duration = millis(5000);
 
-    /// Acknowledgements that come this close together are taken to have been released by one fsync.
-    pub const ONE_FSYNC: Duration = millis(5);
-
-    /// The pause between pings to a troubled peer grows from the first of these to the second, if the budget allows.
+    /// The pause between pings to a troubled peer grows from the first of these to the second.
     pub const SHORTEST_PING_PAUSE: Duration = millis(20);
     pub const LONGEST_PING_PAUSE: Duration = millis(400);
-    /// How soon, and how often, a silent peer that a request needs is also tried by stream.
-    pub const KNOCK_PAUSE: Duration = millis(1000);
 
     // Each verdict is reached only after a ping has had the chance to prevent it.
     const _: () = assert!(is_rising(&[

@@ -9,7 +9,6 @@ use std::time::Duration;
 use cartwheel_ring::NodeId;
 
 use crate::backoff::Backoff;
-use crate::health::Wait;
 use crate::local::Local;
 use crate::message::{HandoffStep, Id, RepairMessage};
 use crate::pacing::links;
@@ -152,7 +151,7 @@ impl PendingRequest {
         }
         self.set_aside += reply;
 
-        let usual = local.detector.timeout(self.peer, Wait::NetworkAndDisk);
+        let usual = local.detector.timeout(self.peer);
         let overdue = Backoff {
             first: OVERDUE.first.max(4 * usual),
             ..OVERDUE

@@ -164,6 +164,7 @@ fn begin(local: &mut Local, reads: &mut ReadConvoys, key: &Key) -> Ticket {
     local.counters.looks += 1;
     let read = Read {
         or_any_copy: true,
+        is_hurried: true,
         evidence: Evidence::Clocks,
         ..Read::of(key.clone())
     };

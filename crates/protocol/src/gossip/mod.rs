@@ -56,7 +56,6 @@ const SEED_INTERVAL: Duration = millis(10_000);
 const CHECKS_PER_BEAT: usize = 2;
 /// About how many members check on a node each time that all of them hear it called unreachable.
 const CHECKERS: usize = 20;
-const BEATS_TO_PING_EVERYBODY: usize = 20;
 const CORRECTIONS_PER_BEAT: usize = 8;
 const RUMOUR_FANOUT: usize = 4;
 /// More news than this at once means that this node was behind, not that others are.
@@ -241,7 +240,7 @@ impl Gossip {
                 local.peers.probe(node);
             }
         }
-        ping_everybody_if_alone(local);
+        probe_everybody_if_alone(local);
         if local.now >= self.next_ping {
             self.next_ping = local.now + PING_INTERVAL;
             random_members(local, 1)
@@ -827,8 +826,8 @@ fn ping_witnesses(local: &mut Local) {
 }
 
 /// A write is refused only when every member has been asked in vain for seconds. A node that hears nobody asks them all
-/// now, so that its first write does not have to. It asks each as often as giving up takes, and then no more.
-fn ping_everybody_if_alone(local: &mut Local) {
+/// now, so that its first write does not have to.
+fn probe_everybody_if_alone(local: &mut Local) {
     let (view, detector) = (&local.view, &local.detector);
     let is_silent = |dc: usize| {
         let own = usize::from(dc == local.dc && view.is_present(local.me));
@@ -838,11 +837,6 @@ fn ping_everybody_if_alone(local: &mut Local) {
         return;
     }
     local.peers.probe_members(Concern::Delay);
-    let others = view.present().iter().copied().filter(|it| *it != local.me);
-    let mut due = Vec::from_iter(others.filter_map(|it| Some((detector.too_few_asks(it)?, it))));
-    due.sort_unstable();
-    due.truncate(view.present().len().div_ceil(BEATS_TO_PING_EVERYBODY));
-    due.into_iter().for_each(|(_, node)| ping(local, node));
 }
 
 fn seed_interval(local: &Local) -> Duration {

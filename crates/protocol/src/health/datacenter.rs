@@ -11,7 +11,7 @@ use std::time::Duration;
 use cartwheel_ring::NodeId;
 use smallvec::SmallVec;
 
-use super::round_trips::{Estimate, LONGEST_SAMPLE, Wait};
+use super::round_trips::{Estimate, LONGEST_SAMPLE};
 use crate::Time;
 use crate::timing::health::{LONG_SILENCE, UNREACHABLE_SILENCE};
 
@@ -22,28 +22,23 @@ const DRIFT: Duration = Duration::from_micros(20);
 
 #[derive(Clone)]
 pub(super) struct Datacenter {
-    /// Indexed by [`Wait`]. They are the first guess for a peer there.
-    pub estimates: [Estimate; 2],
+    /// The first guess for a peer there.
+    pub estimate: Estimate,
     /// About the shortest recent round trip: what the link itself costs.
     min_round_trip: Option<Duration>,
     /// The members that have been asked something since anything last came from there, and when the first was.
     ignored_by: SmallVec<[NodeId; WITNESSES]>,
     silent_since: Time,
-    pub last_heard: Time,
-    /// When the latest request was sent whose reply had been in no queue.
-    pub answered_promptly: Time,
     is_down: bool,
 }
 
 impl Datacenter {
     pub fn new() -> Self {
         Self {
-            estimates: [Estimate::UNKNOWN; 2],
+            estimate: Estimate::UNKNOWN,
             min_round_trip: None,
             ignored_by: SmallVec::new(),
             silent_since: Time::default(),
-            last_heard: Time::default(),
-            answered_promptly: Time::default(),
             is_down: false,
         }
     }
@@ -63,17 +58,15 @@ impl Datacenter {
         std::mem::take(&mut self.is_down)
     }
 
-    pub fn timed(&mut self, wait: Wait, took: Duration) {
-        self.estimates[wait as usize].add(took);
-        if let Wait::Network = wait {
-            self.min_round_trip = Some(self.distance().min(took));
-        }
+    pub fn timed(&mut self, took: Duration) {
+        self.estimate.add(took);
+        self.min_round_trip = Some(self.distance().min(took));
     }
 
     pub fn beat(&mut self, now: Time) {
         self.is_down = self.ignored_by.len() == WITNESSES && self.has_long_been_silent(now);
         // A link that has really become longer must be able to say so.
-        let steady = self.estimates[Wait::Network as usize].steady_minimum();
+        let steady = self.estimate.steady_minimum();
         self.min_round_trip = self.min_round_trip.map(|least| (least + DRIFT).max(steady));
     }
 

@@ -1,14 +1,15 @@
-//! The failure detector: who replies, and how soon. Every role asks this one model.
+//! The failure detector: which members reply, and how soon. Gossip, the panel, background work and operators go by it.
+//! Reads and writes do not: they go by the channel, which judges only the peers that owe it something.
 //!
-//! It learns from the requests and replies that flow anyway. Only a peer that is in trouble is pinged, and the
-//! [budget](crate::budget) pays for that, so a node is watched closely by the few that work with it and seldom by the rest.
+//! It learns from the pings and packets that flow anyway. Only a peer that is in trouble is pinged more, so a node is watched
+//! closely by the few that work with it and seldom by the rest.
 //! Everything is first-hand: a node never takes another's word that a member is down, so one overloaded or
 //! half-connected node cannot talk the cluster out of a healthy one.
 //!
-//! A peer is [`Health::Healthy`], [`Health::Slow`] or [`Health::Down`]. Calling it down only makes requests go
+//! A peer is [`Health::Healthy`], [`Health::Slow`] or [`Health::Down`]. Calling it down only makes work go
 //! elsewhere first, which costs nothing if it is wrong, so that can be said within tens of milliseconds. Two things take
-//! longer. After seconds it is **unreachable**, and operators are told. Later still it is **given up on**, and only
-//! then can a request be refused for want of it.
+//! longer. After seconds it is **unreachable**, and operators are told. Later still it is **given up on**, and background
+//! work no longer takes it to be only slow.
 
 mod datacenter;
 mod peer;
@@ -21,15 +22,8 @@ use cartwheel_ring::NodeId;
 use self::datacenter::Datacenter;
 use self::peer::{Peer, Silence};
 use self::round_trips::Estimate;
-pub(crate) use self::round_trips::Wait;
-use crate::timing::health::{
-    CATCHING_UP_MEMORY, GIVE_UP_SILENCE, IN_TIME, KNOCK_PAUSE, LAG, LONGEST_PING_PAUSE,
-    LONGEST_ROUND_TRIP,
-};
+use crate::timing::health::{LAG, LONGEST_PING_PAUSE, LONGEST_ROUND_TRIP};
 use crate::{Map, Time};
-
-/// A stream drops nothing, so resends would pile up in it if they did not wait for the answers to knocks.
-const DIVERSIONS_PER_KNOCK: u8 = 2;
 
 /// How a peer is doing, best first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,7 +67,6 @@ impl FailureDetector {
         if node == self.me {
             return;
         }
-        self.datacenters[dc].last_heard = now;
         if self.datacenters[dc].heard() {
             self.peers
                 .values_mut()
@@ -82,65 +75,24 @@ impl FailureDetector {
         }
         match self.peers.get_mut(&node) {
             Some(peer) if is_reply => peer.replied(now),
-            Some(peer) => {
-                peer.last_spoke = now;
-                peer.heard(now);
-            }
+            Some(peer) => peer.heard(now),
             None => {}
         }
     }
 
-    pub fn timed(&mut self, node: NodeId, wait: Wait, took: Duration, now: Time) {
+    pub fn timed(&mut self, node: NodeId, took: Duration, now: Time) {
         if let Some(peer) = self.peers.get_mut(&node).filter(|_| node != self.me) {
-            if took <= IN_TIME {
-                peer.answered_in_time = peer.answered_in_time.max(now.saturating_sub(took));
-            }
             let datacenter = &mut self.datacenters[peer.dc];
-            datacenter.timed(wait, took);
-            peer.timed(wait, took, datacenter.distance(), now);
-            if took <= datacenter.distance() + LAG {
-                datacenter.answered_promptly =
-                    datacenter.answered_promptly.max(now.saturating_sub(took));
-            }
+            datacenter.timed(took);
+            peer.timed(took, datacenter.distance(), now);
         }
     }
 
     pub fn ping_answered(&mut self, node: NodeId, took: Duration, now: Time) {
-        self.timed(node, Wait::Network, took, now);
+        self.timed(node, took, now);
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.last_round_trip = took.min(LONGEST_ROUND_TRIP);
             self.last_round_trip = peer.last_round_trip;
-        }
-    }
-
-    pub fn answered_by_datagram(&mut self, node: NodeId) {
-        if let Some(peer) = self.peers.get_mut(&node) {
-            (peer.datagrams_ignored_since, peer.diversions_left) = (None, 0);
-        }
-    }
-
-    /// That keeps the peer from being given up on. So if its datagrams have long been lost, requests must go as the knock did.
-    pub fn knock_answered(&mut self, node: NodeId, now: Time) {
-        if let Some(peer) = self.peers.get_mut(&node)
-            && (peer.datagrams_ignored_since).is_some_and(|it| now - it >= GIVE_UP_SILENCE)
-        {
-            peer.diversions_left = DIVERSIONS_PER_KNOCK;
-        }
-    }
-
-    /// A request is being sent again. Says whether it is to go by stream, which then counts as done.
-    pub fn take_diversion(&mut self, node: NodeId, now: Time) -> bool {
-        self.peers.get_mut(&node).is_some_and(|peer| {
-            peer.datagrams_ignored_since.get_or_insert(now);
-            let is_diverted = peer.diversions_left > 0;
-            peer.diversions_left -= u8::from(is_diverted);
-            is_diverted
-        })
-    }
-
-    pub fn found_catching_up(&mut self, node: NodeId, now: Time) {
-        if let Some(peer) = self.peers.get_mut(&node) {
-            peer.catching_up_until = now + CATCHING_UP_MEMORY;
         }
     }
 
@@ -178,7 +130,7 @@ impl FailureDetector {
     fn peer(&mut self, node: NodeId, dc: usize) -> &mut Peer {
         self.peers
             .entry(node)
-            .or_insert_with(|| Peer::new(dc, self.datacenters[dc].estimates))
+            .or_insert_with(|| Peer::new(dc, self.datacenters[dc].estimate))
     }
 }
 
@@ -212,15 +164,6 @@ impl FailureDetector {
         self.datacenters[dc].has_long_been_silent(now)
     }
 
-    /// How many requests in a row it has left unanswered, if those are too few ever to give it up.
-    pub fn too_few_asks(&self, node: NodeId) -> Option<u32> {
-        let Some(peer) = self.peers.get(&node) else {
-            return Some(0);
-        };
-        let asks = peer.silence.map_or(0, |it| it.unanswered);
-        (asks < asks_needed(peer, &self.datacenters)).then_some(asks)
-    }
-
     /// Whether it has fallen silent, and too few of its members have been asked to call it cut off.
     pub fn lacks_witnesses(&self, dc: usize, members: usize, now: Time) -> bool {
         self.datacenters[dc].lacks_witnesses(members, now)
@@ -242,22 +185,6 @@ impl FailureDetector {
         })
     }
 
-    /// Whether there are signs that a silent peer is behind a queue, and not behind a cut.
-    pub fn may_be_queued(&self, node: NodeId, now: Time) -> bool {
-        self.peers.get(&node).is_some_and(|peer| {
-            let datacenter = &self.datacenters[peer.dc];
-            !datacenter.is_down() && peer.may_be_queued(datacenter, now)
-        })
-    }
-
-    /// Whether a silent peer has been heard from itself, so that its link may have come back.
-    pub fn has_spoken(&self, node: NodeId) -> bool {
-        self.peers.get(&node).is_some_and(|peer| {
-            let datacenter = &self.datacenters[peer.dc];
-            !datacenter.is_down() && peer.has_spoken(datacenter)
-        })
-    }
-
     /// How long it has left a request unanswered without replying to anything else either.
     pub fn silence(&self, node: NodeId, now: Time) -> Duration {
         self.peers
@@ -271,12 +198,6 @@ impl FailureDetector {
             .is_some_and(|peer| peer.silence.is_some())
     }
 
-    pub fn is_catching_up(&self, node: NodeId, now: Time) -> bool {
-        self.peers
-            .get(&node)
-            .is_some_and(|peer| now < peer.catching_up_until)
-    }
-
     /// The unreachable peers in the data centers that are not down as a whole.
     pub fn unreachable(&self, now: Time) -> impl Iterator<Item = NodeId> {
         let is_named = move |peer: &Peer| {
@@ -288,34 +209,16 @@ impl FailureDetector {
             .map(|(id, _)| *id)
     }
 
-    /// Whether the peer has answered a request that was sent `since` then, as fast as a healthy node far away would.
-    pub fn has_answered_in_time(&self, node: NodeId, since: Time) -> bool {
-        self.peers
-            .get(&node)
-            .is_some_and(|peer| peer.answered_in_time > since)
-    }
-
-    /// Whether `count` peers have.
-    pub fn have_answered_in_time(&self, count: usize, since: Time) -> bool {
-        self.peers
-            .values()
-            .filter(|peer| peer.answered_in_time > since)
-            .take(count)
-            .count()
-            == count
-    }
-
     /// How long to wait for a reply before trying something else as well.
-    pub fn timeout(&self, node: NodeId, wait: Wait) -> Duration {
+    pub fn timeout(&self, node: NodeId) -> Duration {
         self.peers
             .get(&node)
-            .map_or(Estimate::UNKNOWN, |peer| peer.estimates[wait as usize])
+            .map_or(Estimate::UNKNOWN, |peer| peer.estimate)
             .timeout()
     }
 
     pub fn round_trip(&self, node: NodeId) -> Option<Duration> {
-        Some(self.peers.get(&node)?.estimates[Wait::Network as usize].mean())
-            .filter(|mean| !mean.is_zero())
+        Some(self.peers.get(&node)?.estimate.mean()).filter(|mean| !mean.is_zero())
     }
 
     /// The round trip to a data center when nothing is queued.
@@ -333,7 +236,7 @@ impl FailureDetector {
     }
 }
 
-/// Whom to ping. The caller pays for each ping from the budget.
+/// Whom to ping.
 impl FailureDetector {
     /// The troubled peers that are due a ping although no request may be waiting for them, those that have waited longest
     /// first. The more there are, the likelier it is that they share one full link, so the pause grows with their number.
@@ -361,31 +264,11 @@ impl FailureDetector {
             None => true,
         }
     }
-
-    /// Whether a silent peer is due a ping by stream, which then counts as sent. One that has been given up on is
-    /// tried ever more seldom.
-    pub fn take_knock(&mut self, node: NodeId, now: Time) -> bool {
-        let silence = self.silence(node, now);
-        let pause = if self.may_yet_answer(node, now) {
-            KNOCK_PAUSE
-        } else {
-            silence / 2
-        };
-        let peer = self
-            .peers
-            .get_mut(&node)
-            .filter(|peer| silence >= KNOCK_PAUSE && now - peer.knocked >= pause);
-        peer.map(|peer| peer.knocked = now).is_some()
-    }
-}
-
-fn is_unreachable(peer: &Peer, datacenters: &[Datacenter], now: Time) -> bool {
-    peer.is_unreachable(asks_needed(peer, datacenters), now)
 }
 
 /// Where the whole data center is silent, two ignored requests are evidence enough. Otherwise it takes three.
-fn asks_needed(peer: &Peer, datacenters: &[Datacenter]) -> u32 {
-    if datacenters[peer.dc].is_down() { 2 } else { 3 }
+fn is_unreachable(peer: &Peer, datacenters: &[Datacenter], now: Time) -> bool {
+    peer.is_unreachable(if datacenters[peer.dc].is_down() { 2 } else { 3 }, now)
 }
 
 #[cfg(test)]
@@ -405,12 +288,12 @@ mod tests {
                 Time::default(),
             );
             detector.asked(node, 0, now);
-            detector.timed(node, Wait::Network, millis(1), now);
+            detector.timed(node, millis(1), now);
             for round_trip in round_trips.into_iter().cycle().take(400) {
-                detector.timed(node, Wait::Network, millis(round_trip), now);
+                detector.timed(node, millis(round_trip), now);
             }
             detector.beat(now);
-            detector.timed(node, Wait::Network, millis(40), now);
+            detector.timed(node, millis(40), now);
             assert!(distance.contains(&detector.distance(0).as_millis()));
             assert_eq!(detector.health(node, || 0, now), health);
         }

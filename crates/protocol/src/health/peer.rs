@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use super::datacenter::Datacenter;
-use super::round_trips::{Estimate, Wait};
+use super::round_trips::Estimate;
 use crate::Time;
 use crate::timing::health::{
     GIVE_UP_SILENCE, GIVE_UP_UNANSWERED, LAG, LONG_SILENCE, SHORT_SILENCE, SHORTEST_PING_PAUSE,
@@ -15,17 +14,12 @@ const MANY_ASKS: u32 = 16;
 
 pub(super) struct Peer {
     pub dc: usize,
-    /// Indexed by [`Wait`].
-    pub estimates: [Estimate; 2],
+    pub estimate: Estimate,
     pub silence: Option<Silence>,
-    /// When a round trip to it was last timed that no disk was part of.
+    /// When a round trip to it was last timed.
     pub last_timed: Time,
-    /// When the latest request was sent that it has answered in time.
-    pub answered_in_time: Time,
     /// When its own last request or ping came, or its data center came back.
     last_heard: Time,
-    /// The former alone.
-    pub last_spoke: Time,
     /// Of the last ping that it answered, however long that took.
     pub last_round_trip: Duration,
     /// Its last reply took longer than the link explains, so it had waited in a queue.
@@ -33,13 +27,6 @@ pub(super) struct Peer {
     /// Since when it has been silent or lagging at every beat.
     troubled_since: Option<Time>,
     pub pinged: Time,
-    pub knocked: Time,
-    /// When a request was first sent to it again, unless it has since answered anything by datagram.
-    pub datagrams_ignored_since: Option<Time>,
-    /// How many more resends may go by stream before it answers another knock.
-    pub diversions_left: u8,
-    /// Until then it is not expected to vote.
-    pub catching_up_until: Time,
 }
 
 /// Requests that a peer has not replied to, nor to any since.
@@ -65,23 +52,17 @@ impl Silence {
 }
 
 impl Peer {
-    pub fn new(dc: usize, estimates: [Estimate; 2]) -> Self {
+    pub fn new(dc: usize, estimate: Estimate) -> Self {
         Self {
             dc,
-            estimates,
+            estimate,
             silence: None,
             last_timed: Time::default(),
-            answered_in_time: Time::default(),
             last_heard: Time::default(),
-            last_spoke: Time::default(),
             last_round_trip: Duration::ZERO,
             is_lagging: false,
             troubled_since: None,
             pinged: Time::default(),
-            knocked: Time::default(),
-            datagrams_ignored_since: None,
-            diversions_left: 0,
-            catching_up_until: Time::default(),
         }
     }
 
@@ -115,17 +96,14 @@ impl Peer {
     }
 
     /// `distance` is the shortest round trip to the peer's data center.
-    pub fn timed(&mut self, wait: Wait, took: Duration, distance: Duration, now: Time) {
-        let estimate = &mut self.estimates[wait as usize];
-        if let Wait::Network = wait {
-            self.last_timed = now;
-            self.is_lagging = took > distance + LAG;
-            // Its queue has gone, and the times that it caused would put off every hedge.
-            if !self.is_lagging && estimate.mean() > 2 * (distance + LAG) {
-                *estimate = Estimate::UNKNOWN;
-            }
+    pub fn timed(&mut self, took: Duration, distance: Duration, now: Time) {
+        self.last_timed = now;
+        self.is_lagging = took > distance + LAG;
+        // Its queue has gone, and the times that it caused say nothing of the link.
+        if !self.is_lagging && self.estimate.mean() > 2 * (distance + LAG) {
+            self.estimate = Estimate::UNKNOWN;
         }
-        estimate.add(took);
+        self.estimate.add(took);
     }
 
     pub fn silent_for(&self, now: Time) -> Duration {
@@ -146,27 +124,7 @@ impl Peer {
         } else {
             LONG_SILENCE
         };
-        now - since > allowed
-            && now - since > allowed + self.estimates[Wait::Network as usize].timeout()
-    }
-
-    /// Whether it may be behind a link that is full. Such a link goes on delivering something, and a cut one does not.
-    /// But if it has since carried a prompt reply from a neighbour, it is not full.
-    pub fn may_be_queued(&self, datacenter: &Datacenter, now: Time) -> bool {
-        let is_clear = (self.silence).is_some_and(|it| datacenter.answered_promptly > it.since);
-        self.silent_for(now) < GIVE_UP_UNANSWERED
-            && (self.is_lagging
-                || (!is_clear && self.is_since_silence(datacenter.last_heard, datacenter)))
-    }
-
-    /// Whether it has sent a request or a ping since it stopped replying.
-    pub fn has_spoken(&self, datacenter: &Datacenter) -> bool {
-        self.is_since_silence(self.last_spoke, datacenter)
-    }
-
-    /// What was under way at a cut still arrives, so that does not count.
-    fn is_since_silence(&self, heard: Time, datacenter: &Datacenter) -> bool {
-        (self.silence).is_none_or(|it| heard > it.since + datacenter.distance() + SHORT_SILENCE)
+        now - since > allowed && now - since > allowed + self.estimate.timeout()
     }
 
     /// Whether it has ignored several requests for seconds. One lost ping is not a death.

@@ -10,13 +10,6 @@ const LEAST_MARGIN: Duration = millis(6);
 const STEADY_SPREAD_MICROS: u32 = 2000;
 pub(super) const LONGEST_SAMPLE: Duration = millis(1000);
 
-/// What a reply has to wait for.
-#[derive(Debug, Clone, Copy)]
-pub(crate) enum Wait {
-    Network,
-    NetworkAndDisk,
-}
-
 /// A smoothed round trip and its spread, as TCP keeps them (RFC 6298), in microseconds.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Estimate {

@@ -31,14 +31,12 @@ use cartwheel_ring::{Key, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 
 use self::granted::Granted;
-#[cfg(test)]
-pub(crate) use self::granted::Holder;
+
 pub(crate) use self::granted::Holders;
 use self::held::Held;
 use self::receipts::Receipts;
 use self::shared::{Share, SharedPartitions};
 use self::timekeeper::{Reading, Timekeeper};
-use crate::health::Wait;
 use crate::local::Local;
 use crate::message::Id;
 use crate::readiness::Readiness;
@@ -198,7 +196,7 @@ pub(crate) fn receive(local: &mut Local, from: NodeId, message: LeaseMessage) {
                     .renew(from, share, epoch, terms.asked, terms.timed);
                 // Reads under a lease cross no link, so renewals take their place in showing that a link is queueing.
                 let took = local.real_now - terms.asked;
-                local.detector.timed(from, Wait::Network, took, local.now);
+                local.detector.timed(from, took, local.now);
                 let distance = local.detector.distance(local.view.dc_of(from));
                 local.pacer.observe(took.saturating_sub(distance));
             }

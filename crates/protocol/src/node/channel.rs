@@ -4,7 +4,6 @@ use cartwheel_channel::{Packet, Reverted, Track, Way};
 use cartwheel_ring::NodeId;
 
 use super::Node;
-use crate::health::Wait;
 use crate::item::Item;
 use crate::local::ReplyTo;
 use crate::message::Body;
@@ -141,7 +140,7 @@ impl Node {
         if let Some(took) = round_trip {
             (local.detector).received(from, local.view.dc_of(from), true, local.now);
             if way == Way::Datagram {
-                local.detector.timed(from, Wait::Network, took, local.now);
+                local.detector.timed(from, took, local.now);
             }
         }
     }

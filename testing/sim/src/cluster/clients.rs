@@ -274,6 +274,7 @@ impl Cluster {
                     .and_then(|id| call(id).next_page.clone())
                     .unwrap_or(PageCursor::FIRST);
                 Request::Read(Read {
+                    is_hurried: false,
                     is_for_edit: false,
                     r: Some(read.r.into()),
                     strict: read.strict,

@@ -16,9 +16,7 @@ use crate::serve::peers::Life;
 use crate::serve::route::Route;
 use crate::serve::{Acknowledgement, Duty, Keeping, Peers, Standing, Turn, Voter};
 use crate::timing::ACKNOWLEDGEMENT_LIFE;
-use crate::timing::serve::{
-    ALARM_AFTER, ASK_AGAIN_AFTER, HUNG_PATIENCE, LONG_ROUND_TRIP, PATIENCE,
-};
+use crate::timing::serve::{ASK_AGAIN_AFTER, HUNG_PATIENCE, LONG_ROUND_TRIP, PATIENCE};
 
 pub(super) struct Copies {
     pub w: usize,

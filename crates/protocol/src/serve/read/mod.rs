@@ -395,8 +395,8 @@ impl Reading {
         // A reply wakes the read, and a pong does not.
         let pause = match tally.outlook.expects_first_reply && !tally.wants_witness {
             _ if tally.awaits_backing || !tally.has_tokens => RECHECK,
-            true => DEGRADE_AFTER,
-            false => ASK_AGAIN_AFTER,
+            true if !tally.is_hurried => DEGRADE_AFTER,
+            _ => ASK_AGAIN_AFTER,
         };
         wake.by(turn.now + pause);
         None
@@ -434,6 +434,7 @@ impl Reading {
             is_strict: self.read.strict,
             trusts_clocks: self.read.trusts_clocks,
             takes_any_copy: self.read.or_any_copy,
+            is_hurried: self.read.is_hurried,
             age: turn.now - self.began,
             votes: self.poll.voters().count(),
             has_vouched_vote: self.has_vouched_vote,

@@ -8,7 +8,9 @@ use std::time::Duration;
 use crate::Refusal;
 use crate::membership::Backing;
 use crate::serve::Outlook;
-use crate::timing::read::{DEGRADE_AFTER, READINESS_PATIENCE, SLOW_REPLY_PATIENCE, TOKEN_PATIENCE};
+use crate::timing::read::{
+    DEGRADE_AFTER, HURRIED_PATIENCE, READINESS_PATIENCE, SLOW_REPLY_PATIENCE, TOKEN_PATIENCE,
+};
 
 /// Where a read stands.
 #[derive(Debug, Clone, Copy, Default)]
@@ -21,6 +23,8 @@ pub(crate) struct Tally {
     pub trusts_clocks: bool,
     /// The client would rather have any copy, however old, or none, than be refused.
     pub takes_any_copy: bool,
+    /// A degraded answer soon is of more use than a full one later.
+    pub is_hurried: bool,
     /// It asks for the owners' clocks or notes, for which no lease can stand in.
     pub needs_evidence: bool,
     pub age: Duration,
@@ -137,7 +141,10 @@ pub(crate) fn verdict(tally: &Tally) -> Verdict {
         };
     }
     let is_as_good_as_it_gets = !expects_news && (tally.has_tokens || tally.age >= TOKEN_PATIENCE);
-    if can_degrade(tally) && (is_as_good_as_it_gets || tally.age >= SLOW_REPLY_PATIENCE) {
+    let is_out_of_time = tally.is_hurried && tally.age >= HURRIED_PATIENCE;
+    if can_degrade(tally)
+        && (is_as_good_as_it_gets || tally.age >= SLOW_REPLY_PATIENCE || is_out_of_time)
+    {
         return Verdict::Degraded;
     }
     // A read that takes any copy has a write waiting behind it, and that is promised in time. And a stock Redis client that

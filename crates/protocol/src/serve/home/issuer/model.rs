@@ -80,9 +80,9 @@ impl World {
         let mut own = Row::default();
         for (need, &span) in needs.iter().zip(&spans) {
             assert_eq!(span.units(), need.dots.into());
-            let mut earlier = self.numbered.iter().flatten().flatten().chain([&own]);
+            let earlier = || self.numbered.iter().flatten().flatten().chain([&own]);
             assert!(
-                !earlier.any(|it| it.has_seen(span)),
+                !earlier().any(|it| it.has_seen(span)),
                 "a dot was issued twice"
             );
             own = own.merge(&Row::live(&need.field, span));
