@@ -22,7 +22,7 @@ use cartwheel_ring::NodeId;
 use self::datacenter::Datacenter;
 use self::peer::{Peer, Silence};
 use self::round_trips::Estimate;
-use crate::timing::health::{LAG, LONGEST_PING_PAUSE, LONGEST_ROUND_TRIP};
+use crate::timing::health::{LONGEST_PING_PAUSE, LONGEST_ROUND_TRIP};
 use crate::{Map, Time};
 
 /// How a peer is doing, best first.
