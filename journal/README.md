@@ -63,6 +63,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Transport](transport.md): datagrams beat TCP for requests, with read p99 of 38 ms against 70 under packet loss.
 - [The link](link.md): Noise over UDP and TCP costs about half of QUIC's CPU time for a message, and each node has its own key.
 - [The channel](channel.md): one layer orders, resends and judges peers, and a receiver's queue sets its senders' credit.
+- [Saving a write in time](saving-in-time.md): all waits for silence begin at 100 ms, and homes widen with age.
 - [Moving to the channel](moving-to-the-channel.md): messages move as they are replaced, and what the layers above can rely on.
 - [Edits take turns by a claim on their read](turns.md): the home checks and holds, and the commands still run at the entry.
 - [Fewer resets](fewer-resets.md): the clock in each nonce lets links outlive a short pause, and a full stream drops one message where it dropped the link.

@@ -49,6 +49,13 @@ impl Looks {
         self.waiting.len()
     }
 
+    /// Where the writes that wait are bound, and since when.
+    pub fn delayed(&self) -> impl Iterator<Item = (&Destination, Time)> {
+        self.waiting
+            .values()
+            .map(|(it, _)| (&it.destination, it.since))
+    }
+
     pub fn has_arrivals(&self) -> bool {
         !self.arriving.is_empty() || !self.to_date.is_empty()
     }

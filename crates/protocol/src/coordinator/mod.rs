@@ -85,6 +85,8 @@ struct Desk {
     /// The edits that have been overtaken during the present event.
     overtaken: Vec<Readers>,
     wake: Wake,
+    /// For the writes that wait for a read.
+    early_wake: Wake,
 }
 
 impl UnderWay {
@@ -299,6 +301,7 @@ impl Coordinator {
         desk.recounts.tick(local);
         desk.size_checks.tick(local, &mut desk.write_convoys);
         desk.looks.tick(local, &mut desk.write_convoys);
+        desk.prepare_for_delayed_writes(local);
         desk.repairs.send_due(local);
         desk.read_convoys.tick(local.now);
         desk.write_convoys.tick(local.now);
@@ -337,6 +340,18 @@ impl Coordinator {
 }
 
 impl Desk {
+    /// A write's time runs while it waits for a read, so its wait for silent members must too.
+    fn prepare_for_delayed_writes(&mut self, local: &mut Local) {
+        let waiting = self.looks.waiting_writers() + self.size_checks.waiting_writers();
+        if waiting > 0 && self.early_wake.is_due(local.now, false) {
+            self.early_wake.rest(waiting);
+            for (to, since) in self.looks.delayed().chain(self.size_checks.delayed()) {
+                serve::Errand::prepare(&mut local.turn(), &to.key, to.w, since);
+            }
+        }
+        self.early_wake.by(local.now);
+    }
+
     /// Gives the reply to one of the node's own requests to whoever still waits for it. That may answer further ones.
     fn take_own_reply(&mut self, local: &mut Local, ticket: Ticket, reply: Option<Reply>) {
         if self.recounts.awaits(ticket) {

@@ -95,6 +95,11 @@ impl SizeChecks {
         self.arriving.push(batch);
     }
 
+    /// Where the writes that wait are bound, and since when.
+    pub fn delayed(&self) -> impl Iterator<Item = (&Destination, Time)> {
+        self.reading.values().map(|it| (&it.destination, it.since))
+    }
+
     /// Takes the next step for each batch that has been added.
     pub fn start(&mut self, local: &mut Local, reads: &mut ReadConvoys, writes: &mut WriteConvoys) {
         for batch in self.arriving.drain(..) {

@@ -14,7 +14,7 @@
 //! Only the offer that was last asked for is taken, so two runs from one memory snapshot take the same. The delta is then
 //! the same at every home, and whichever saves it first will do.
 
-use cartwheel_ring::{NodeId, Partition};
+use cartwheel_ring::{Key, NodeId, Partition};
 use smallvec::SmallVec;
 
 use super::peers::Life;
@@ -22,7 +22,9 @@ use super::route::{Route, is_delayed};
 use super::{Duty, Item, Number, Outcome, Peers, Request, Save, Standing, Tag, Turn, Waiter, Wake};
 use crate::Time;
 use crate::message::Id;
-use crate::timing::serve::{LATE_ANSWER, OWNERS_PATIENCE, PATIENCE, STAND_INS_PATIENCE};
+use crate::timing::serve::{
+    ALARM_AFTER, LATE_ANSWER, OWNERS_PATIENCE, PATIENCE, STAND_INS_PATIENCE,
+};
 use crate::timing::write::ANSWER_WITHIN;
 
 pub(crate) struct Errand {
@@ -89,6 +91,14 @@ impl Errand {
 
     pub fn has_been_only_to(&self, home: NodeId) -> bool {
         self.visits.iter().all(|it| it.home == home)
+    }
+
+    /// For a write that is to have an errand, and has been waiting `since` then.
+    pub fn prepare(turn: &mut Turn, key: &Key, w: usize, since: Time) {
+        let age = turn.now - since;
+        if age >= ALARM_AFTER {
+            Route::of(turn, turn.partition_of(key)).prepare(turn, w, age);
+        }
     }
 
     pub fn has_left(&self) -> bool {
