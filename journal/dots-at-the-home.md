@@ -30,6 +30,7 @@ One simulated run each, of the stories in `hot_carts.rs`. The limits are 1,024 b
 
 Nine real nodes on four shared cores then showed a context of 2.9 KB at 5,000 writes a second, and 7.3 KB at 20,000. A *busy* home, unlike a paused one, has made its offer before the withdrawal comes.
 So a write to a key whose lanes are far along now gives the home that it has asked 700 ms. Later writes go elsewhere at once, which costs no dot.
+The largest context was then 0.9 KB at 5,000, 1.8 KB at 20,000 and 2.5 KB at 50,000, with nothing failed and each owner on half a core. Those are single runs of 10 s on a crowded machine, with other changes between them, and say nothing of latency.
 
 Rejected for keyed dots, by reasoning: a step at the entry before it takes an offer, as before (a round trip for every keyed write); and new dots at each failover (an alias costs more than a gap).
 

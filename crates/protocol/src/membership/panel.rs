@@ -125,7 +125,14 @@ impl Local {
             let is_agreed = |since: &Time| {
                 panel.is_most(|it| it.node == self.me || it.has_agreed_since(*since))
             };
-            panel.agreed = panel.agreed.max(times.filter(is_agreed).max());
+            let (agreed, fresh) = (
+                times.filter(is_agreed).max(),
+                Some(self.now.saturating_sub(VOUCH_LIFE)),
+            );
+            if panel.agreed < fresh && agreed >= fresh {
+                self.peers.note_change();
+            }
+            panel.agreed = panel.agreed.max(agreed);
         }
     }
 

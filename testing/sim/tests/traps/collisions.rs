@@ -34,7 +34,9 @@ pub fn snapshot_after(story: impl Fn(&mut Cluster)) -> Cluster {
     let mut cluster = at_snapshot(&cart("k"), 1);
     story(&mut cluster);
     cluster.run_for(seconds(1));
-    assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
+    assert!(cluster.run_until(seconds(1), |cluster| {
+        [A, B].iter().all(|it| cluster.can_snapshot_machine(*it))
+    }));
     cluster
 }
 

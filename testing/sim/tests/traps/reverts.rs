@@ -446,6 +446,7 @@ fn a_reverted_node_keeps_the_saved_writes_beside_one_that_it_gives_up() {
                 ..add("hat", 1)
             },
         );
+        assert!(cluster.run_until(millis(50), |cluster| cluster.held().len() >= 2));
         assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
         cluster
     };
@@ -497,6 +498,7 @@ fn a_write_that_a_reverted_node_gives_up_does_not_take_away_the_only_copy_of_a_v
             },
         );
         let seen = cluster.read_with(A, &key, read_of(1));
+        assert!(cluster.run_until(millis(50), |cluster| cluster.held().len() >= 2));
         assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
         (cluster, seen)
     };

@@ -614,10 +614,14 @@ fn fallbacks_hand_over_a_write_whose_dots_the_owners_have_for_another() {
     let [d, e] = neighbours(&cluster, owner);
     cluster.save(owner, &key, on_every_owner("mug"));
     cluster.run_for(seconds(1));
+    cluster.isolate(&[owner, d, e]);
+    // A message that was still on its way would give the revert away.
+    [owner, d, e].into_iter().for_each(|it| cluster.crash(it));
+    cluster.run_for(millis(50));
     for host in [owner, d, e] {
         cluster.revert(host, at_snapshot(&key, 3), Revert::ClockGoesBack);
     }
-    cluster.isolate(&[owner, d, e]);
+
     cluster.save(owner, &key, add("tv", 1));
     cluster.run_for(seconds(1));
     for fallback in [d, e] {

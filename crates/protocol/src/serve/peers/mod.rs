@@ -471,6 +471,11 @@ impl Peers {
         std::mem::take(&mut self.has_changed)
     }
 
+    /// Something else has changed that requests may be waiting for.
+    pub fn note_change(&mut self) {
+        self.has_changed = true;
+    }
+
     /// Whether nothing waits for the node to act on it.
     pub fn is_quiet(&self) -> bool {
         !self.has_changed && self.loopback.is_empty()

@@ -88,7 +88,14 @@ fn a_cart_expires_although_all_its_lines_have_new_dots() {
 #[test]
 #[should_panic = "a saved write is lost"]
 fn a_set_that_is_refused_after_its_data_center_is_reverted_takes_nothing_away() {
-    let key = cart("k");
+    // News from another data center may come first, and tell the home.
+    ["k", "l", "m", "n"]
+        .map(cart)
+        .into_iter()
+        .for_each(set_after_a_revert);
+}
+
+fn set_after_a_revert(key: cartwheel_ring::Key) {
     let mut cluster =
         crate::unseen_reverts::revert_a_data_center(&key, Revert::ClockGoesBack, |cluster| {
             let far = cluster.owners(&key)[1];
