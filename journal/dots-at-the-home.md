@@ -13,6 +13,7 @@ The first homes buried every dot that a saved write had been given and not used.
   was buried. `a_witness_that_has_restarted_confirms_no_step_of_its_old_chains` showed it.
 - **So was a keyed one**, found by reading. A reverted entry saves it under other dots than its past did. The two are twins, and twins die together.
   `a_keyed_write_that_is_saved_in_both_histories_of_its_entry_counts_once` loses it with the rule taken out.
+- **An edit that had to start over buried its dots before it was saved**, which the model forbids. They now stay a gap.
 - **The size limit ignored offers under 1 KiB.** The window of 64 grants had kept their sum small, and was gone. Every open offer now counts.
 - **Hot carts grew**, as the table shows.
 
@@ -31,6 +32,10 @@ One simulated run each, of the stories in `hot_carts.rs`. The limits are 1,024 b
 Nine real nodes on four shared cores then showed a context of 2.9 KB at 5,000 writes a second, and 7.3 KB at 20,000. A *busy* home, unlike a paused one, has made its offer before the withdrawal comes.
 So a write to a key whose lanes are far along now gives the home that it has asked 700 ms. Later writes go elsewhere at once, which costs no dot.
 The largest context was then 0.9 KB at 5,000, 1.8 KB at 20,000 and 2.5 KB at 50,000, with nothing failed and each owner on half a core. Those are single runs of 10 s on a crowded machine, with other changes between them, and say nothing of latency.
+
+**It is still not bounded when nodes starve.** Thirty real nodes on those cores, with the owners paused 0.8 s in each second and then a cut, ended at 53 and 65 KB in two runs. Nine nodes ended at 1.9 KB. The run of 65 KB had 534 burials and
+141 series. A wasted offer to a batch splits all twenty lanes, so we reckon about 100 bytes for each, and that the burials are most of it. A write must leave a slow home within 2 s, so patience cannot end this.
+Giving declined dots to the next add of the same units would, but without a step at the entry that gives one dot to two writes after a revert.
 
 Rejected for keyed dots, by reasoning: a step at the entry before it takes an offer, as before (a round trip for every keyed write); and new dots at each failover (an alias costs more than a gap).
 

@@ -55,6 +55,8 @@ struct Visit {
     life: Life,
     tag: Tag,
     is_save: bool,
+    /// Of a request for dots. If its decline came first, it would be numbered for nobody.
+    bytes: usize,
     sent: Time,
     /// At best, going by what the home has said of this write.
     standing: Standing,
@@ -171,7 +173,8 @@ impl Errand {
         let may = is_last && self.saves <= 1;
         if may {
             if let Some((issuer, offer)) = self.taken.take() {
-                peers.send(issuer, Item::Decline(offer, Outcome::SavedWithOtherDots));
+                // Its dots are not buried: it is not saved yet, and a lost past may have saved it under them.
+                peers.send(issuer, Item::Decline(offer, Outcome::Unknown));
             }
             self.end(peers, Some((home, tag)), false);
         }
@@ -210,7 +213,11 @@ impl Errand {
         }
         self.visits.dedup_by_key(|it| it.tag);
         for Visit {
-            home, tag, life, ..
+            home,
+            tag,
+            life,
+            bytes,
+            ..
         } in self.visits.drain(..)
         {
             if saver == Some((home, tag)) || life != peers.life(home) {
@@ -222,7 +229,7 @@ impl Errand {
                 Some(_) => Outcome::SavedWithOtherDots,
             };
             peers.cancel(home, tag, &[Duty::Numbering, Duty::Untimed]);
-            peers.send(home, Item::Decline(tag, outcome));
+            peers.send_behind(home, bytes, Item::Decline(tag, outcome));
         }
     }
 
@@ -261,7 +268,11 @@ impl Errand {
             turn.counters.homes_left += 1;
             // A home that is paused then numbers nothing when it wakes.
             if !is_save && left.life == turn.peers.life(left.home) {
-                (turn.peers).send(left.home, Item::Decline(left.tag, Outcome::Withdrawn));
+                (turn.peers).send_behind(
+                    left.home,
+                    left.bytes,
+                    Item::Decline(left.tag, Outcome::Withdrawn),
+                );
             }
         }
         self.rounds = self.rounds.wrapping_add(1);
@@ -274,6 +285,7 @@ impl Errand {
             life,
             tag,
             is_save,
+            bytes: if is_save { 0 } else { bytes },
             sent,
             standing: Standing::Prompt,
             is_stranded: false,

@@ -1,6 +1,6 @@
 //! No dot is issued twice: if one were, two adds would merge into one.
 
-use cartwheel_checker::Write;
+use cartwheel_checker::{Change, Write};
 use cartwheel_sim::{Cluster, Shape, add, cart, millis, seconds};
 
 use crate::{cart_bound_for, neighbours, nine, three};
@@ -217,4 +217,29 @@ fn an_entry_that_cannot_read_its_row_numbers_a_write_that_no_other_home_will() {
     assert!(cluster.says(write).starts_with("saved"));
     cluster.finish();
     assert_eq!(cluster.shows(owner, &key), "2 mug");
+}
+
+#[test]
+fn a_decline_does_not_overtake_a_large_request_for_dots() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    let [entry, _] = neighbours(&cluster, a);
+    let changes = Vec::from_iter((0..200).map(|line| Change::Add(format!("item{line}"), 1)));
+    cluster.hold(move |item| item.from == entry && item.to == a);
+    cluster.save(
+        entry,
+        &key,
+        Write {
+            changes,
+            ..add("", 1)
+        },
+    );
+    cluster.hold_if_any(move |item| item.from == entry && item.to == a && item.bytes() > 1200);
+    cluster.run_for(millis(300));
+    cluster.release();
+    cluster.run_for(seconds(2));
+    cluster.save(a, &key, add("mug", 1));
+    cluster.finish();
+    assert_eq!(cluster.stored(a, &key).gaps(), 0);
+    assert_eq!(cluster.node(a).unwrap().status().open_offers, 0);
 }

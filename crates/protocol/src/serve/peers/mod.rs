@@ -365,6 +365,16 @@ impl Peers {
         self.send(to, Item::Request(tag, request));
     }
 
+    /// Sends an item behind a request with so many bytes, which it must not overtake.
+    pub fn send_behind(&mut self, to: NodeId, bytes: usize, item: Item) {
+        match to == self.me {
+            true => self.loopback.push_back(item),
+            false => {
+                _ = (self.channel).send(to, track_for(bytes + REQUEST_OVERHEAD), &encode(item))
+            }
+        }
+    }
+
     pub fn is_small(bytes: usize) -> bool {
         track_for(bytes + REQUEST_OVERHEAD) == Track::Quick
     }

@@ -218,3 +218,27 @@ fn a_keyed_write_that_fails_over_leaves_no_gap() {
         "the row has a gap for good"
     );
 }
+
+/// The home makes offers that come too late to be taken. Each leaves a dead run in lines that are only ever added to.
+#[test]
+#[should_panic = "the row grows with every stall"]
+fn a_busy_cart_does_not_grow_with_the_long_stalls_of_its_home() {
+    let key = cart("k");
+    let (mut cluster, [home, ..]) = crate::nine(&key);
+    let [entry, _] = crate::neighbours(&cluster, home);
+    cluster.save(entry, &key, add("mug", 100));
+    let runs = [(); 2].map(|()| {
+        for _ in 0..10 {
+            cluster.save(entry, &key, add("mug", 1));
+            cluster.hold(move |item| item.from == home && item.grants_dots());
+            cluster.save(entry, &key, add("mug", 1));
+            cluster.release();
+            cluster.run_for(seconds(1));
+        }
+        cluster.stored(home, &key).run_count()
+    });
+    assert!(
+        runs[1] < runs[0] + 10,
+        "the row grows with every stall: {runs:?} runs"
+    );
+}
