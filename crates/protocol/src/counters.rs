@@ -150,7 +150,7 @@ counters! {
     records_woken,
     /// Idempotency records that were sent to an owner which had lost its disk, or had no predecessor to get them from
     records_refilled,
-    /// Loads of a handoff that were put off, because idempotency records from a cut had yet to be settled
+    /// Times that a pulled row was put off, because idempotency records from a cut had yet to be settled
     loads_awaiting_records,
     /// Idempotency records given up on, because an owner was away for longer than they are kept
     records_expired,
@@ -166,8 +166,6 @@ counters! {
     rows_released,
     /// Bytes of the rows sent in handoff
     handoff_sent_bytes,
-    /// Handoffs to the owners that had come back, while others were still away
-    partial_handoffs,
     /// Pulls that reached the head of their source's log
     pulls,
     /// Changed keys that sources listed for this node's pulls

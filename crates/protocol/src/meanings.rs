@@ -7,7 +7,7 @@ use cartwheel_channel::Packet;
 use cartwheel_ring::Key;
 
 use crate::item::Item;
-use crate::message::{Body, HandoffStep, RepairMessage, ReplicaRequest};
+use crate::message::{Body, RepairMessage, ReplicaRequest};
 use crate::repair::RepairItem;
 use crate::serve;
 use crate::{Kind, Message, Traffic};
@@ -51,6 +51,8 @@ pub enum Meaning {
     AnswersPull,
     /// A step by which a node that is no owner moves its rows to the owners.
     HandsOff,
+    /// Says which of the receiver's rows the sender has on disk.
+    Releases,
     /// Takes idempotency records to an owner, in the background.
     DeliversRecords,
     /// Takes idempotency records that a read has found to the owners that lack them.
@@ -87,12 +89,17 @@ impl Kind {
             Self::Number => &[AsksForDots],
             Self::Dots => &[GrantsDots],
             Self::Decline => &[ReturnsDots],
-            Self::Channel => &[AsksWitness, WitnessesStep, AnnouncesStart, AnnouncesHolder],
+            Self::Channel => &[
+                AsksWitness,
+                WitnessesStep,
+                AnnouncesStart,
+                AnnouncesHolder,
+                HandsOff,
+                Releases,
+            ],
             Self::Mend => &[PushesRows, CarriesRows],
             Self::Fetch => &[PullsRows],
             Self::Fetched => &[AnswersPull, CarriesRows],
-            Self::Survey | Self::Offer => &[HandsOff],
-            Self::Give => &[HandsOff, CarriesRows],
             Self::Deliver => &[DeliversRecords],
             Self::Share => &[SharesRecords],
 
@@ -131,7 +138,6 @@ impl Kind {
             | Self::Describe
             | Self::Described
             | Self::Nudge
-            | Self::Handed
             | Self::Marker
             | Self::Echo
             | Self::Delivered => &[],
@@ -160,6 +166,22 @@ fn packet_means(packet: &Packet, meaning: Meaning) -> bool {
     let meanings = |item| match item {
         Item::Started => &[Meaning::AnnouncesStart][..],
         Item::Repair(RepairItem::Want(..)) => &[Meaning::PullsRows],
+        Item::Repair(RepairItem::Notice(_, it))
+            if it
+                .moving
+                .partitions()
+                .chain(it.hinted.partitions())
+                .next()
+                .is_some() =>
+        {
+            &[Meaning::HandsOff]
+        }
+        Item::Repair(RepairItem::Rows(_, rows)) if rows.has_hints => &[
+            Meaning::HandsOff,
+            Meaning::AnswersPull,
+            Meaning::CarriesRows,
+        ],
+        Item::Repair(RepairItem::Release(..)) => &[Meaning::Releases],
         Item::Repair(RepairItem::Rows(_, rows)) if !rows.parcels.is_empty() => {
             &[Meaning::AnswersPull, Meaning::CarriesRows]
         }
@@ -223,10 +245,6 @@ impl Message {
             )) => std::slice::from_ref(&store.delta.parcel),
             Body::Request(ReplicaRequest::Mend(parcel)) => std::slice::from_ref(parcel),
             Body::Background(RepairMessage::Fetched { load, .. }) => &load.parcels[..],
-            Body::Background(RepairMessage::Hand {
-                step: HandoffStep::Give(parcels),
-                ..
-            }) => parcels,
             _ => {
                 let kind = self.kind();
                 assert!(

@@ -8,7 +8,7 @@ mod list;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cartwheel_causal::{Outlines, Row, Timestamp};
+use cartwheel_causal::{Row, Timestamp};
 use cartwheel_channel::Packet;
 use cartwheel_disk::Urgency;
 use cartwheel_ring::{Key, Member, NodeId, Partition};
@@ -26,8 +26,7 @@ use crate::readiness::{PartitionState, PreviousOwners, Readiness};
 use crate::serve::{CopyNews, Item, Reply, Request, ToReplica};
 use crate::steps::Steps;
 use crate::store::{
-    Commit, Cursor, Description, Digest, HashRange, LargeRows, Lens, Loaded, Parcel, Position,
-    Print,
+    Commit, Cursor, Description, Digest, HashRange, LargeRows, Lens, Loaded, Parcel, Print,
 };
 
 pub const WIRE_VERSION: u8 = 10;
@@ -136,10 +135,6 @@ message_kinds! {
         Body::Background(RepairMessage::Fetch { .. }) => Fetch: "fetch",
         Body::Background(RepairMessage::Fetched { .. }) => Fetched: "fetched",
         Body::Background(RepairMessage::Nudge { .. }) => Nudge: "nudge",
-        Body::Background(RepairMessage::Hand { step: HandoffStep::Survey { .. }, .. }) => Survey: "survey",
-        Body::Background(RepairMessage::Hand { step: HandoffStep::Offer { .. }, .. }) => Offer: "offer",
-        Body::Background(RepairMessage::Hand { step: HandoffStep::Give(_), .. }) => Give: "give",
-        Body::Background(RepairMessage::Handed { .. }) => Handed: "handed",
         Body::Background(RepairMessage::Marker { .. }) => Marker: "marker",
         Body::Background(RepairMessage::Echo { .. }) => Echo: "echo",
         Body::Background(RepairMessage::Deliver { .. }) => Deliver: "deliver",
@@ -359,19 +354,6 @@ pub(crate) enum RepairMessage {
         partition: Partition,
         stretches: Vec<HashRange>,
     },
-    Hand {
-        id: Id,
-        partition: Partition,
-        owners: u32,
-        /// The least that the receiver must have reached, to accept.
-        readiness: Readiness,
-        step: HandoffStep,
-    },
-    Handed {
-        id: Id,
-        partition: Partition,
-        verdict: Verdict,
-    },
     /// "Echo this behind every reply that you owe me." `run` and `sent` are the sender's own.
     Marker {
         run: Id,
@@ -413,32 +395,10 @@ impl RepairMessage {
             Self::Compared { .. }
                 | Self::Described { .. }
                 | Self::Fetched { .. }
-                | Self::Handed { .. }
                 | Self::Echo { .. }
                 | Self::Delivered { .. }
         )
     }
-}
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum HandoffStep {
-    /// Which of these stretches hash differently at the owner? And has it credit for an offer of so many
-    /// more rows?
-    Survey {
-        stretches: Vec<(HashRange, Digest)>,
-        unhashed: u16,
-        /// The chunk has a large row, which waits until the owner has paid for earlier ones.
-        is_large: bool,
-    },
-    /// Which of these rows would add something to the owner's? They are in order, with no names.
-    Offer {
-        positions: Vec<Position>,
-        outlines: Outlines,
-        /// For each, its [`Row::print_within`] itself.
-        prints: Vec<[u8; 4]>,
-        wants_covers: bool,
-    },
-    Give(Vec<Parcel>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -449,15 +409,6 @@ pub(crate) enum Verdict {
     Busy,
     /// Not an owner by the same ring, or not yet fit to take this on.
     NotReady,
-    /// The stretches with these indexes hash differently. Rows with these digests are on disk in them.
-    Differs(Vec<u16>, Vec<Digest>),
-    /// Each outline but those with these indexes is covered by a row on the owner's disk. Two keys may share
-    /// a position, so `keys` says whose rows those are. `covers` has their digests, if they were wanted.
-    Lacks {
-        lacking: Vec<u16>,
-        keys: Digest,
-        covers: Vec<Digest>,
-    },
 }
 
 macro_rules! into_body {

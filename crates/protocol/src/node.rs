@@ -178,7 +178,7 @@ impl Node {
         self.coordinator.sweep(local, due);
         self.next_tick = now + (self.next_beat - local.now);
         if is_beat || self.repair.is_busy() {
-            self.advance_repair();
+            self.advance_repair(is_beat);
         }
         self.finish();
     }
@@ -373,7 +373,10 @@ impl Node {
     /// Brings the writes that were saved more than `within` ago to all of their owners that are in reach. Gives the peers
     /// that this node still waits for, each with a number of partitions, or nothing if it has no disk or has yet to join.
     pub fn settle(&mut self, now: Time, within: Duration) -> Option<BTreeMap<NodeId, usize>> {
-        self.background.settle(&mut self.local, now, within)
+        let lacking =
+            |local: &Local, time| (self.repair).lacking(&local.view, &local.partitions, time);
+        self.background
+            .settle(&mut self.local, &lacking, now, within)
     }
 
     /// The partitions in which this node counts toward a read quorum.

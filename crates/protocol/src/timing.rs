@@ -219,16 +219,10 @@ pub(crate) mod background {
     /// Work with a peer that has not even answered a ping for this long is dropped, to free its memory.
     pub const GIVE_UP_SILENCE: Duration = millis(30_000);
 
-    /// Before an owner that had no credit for a handoff is asked again: every request repeats its hashes.
+    /// Before an owner that had no credit for records is asked again.
     pub const BUSY: Backoff = Backoff {
         first: millis(100),
         doublings: 4,
-    };
-    /// A partition is left alone for the first of these after a handoff, and an owner after it was not ready for one.
-    /// An owner that is moving in may not be for hours.
-    pub const REST: Backoff = Backoff {
-        first: millis(300),
-        doublings: 3,
     };
 
     const _: () = assert!(is_rising(&[

@@ -20,7 +20,7 @@ fn two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
         "twins_stored_again",
         "records_delivered",
         "homes_left",
-        "partial_handoffs",
+        "cursors_unknown",
         "rows_salvaged",
         "shared_reads",
         "shared_writes",

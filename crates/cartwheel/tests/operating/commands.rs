@@ -324,12 +324,10 @@ fn status_and_pacing_reach_every_node_through_any_one() -> Result<()> {
 fn repair_returns_once_the_owners_agree() -> Result<()> {
     // With no fallback and no repair due, only pulls would mend the west, and the cap keeps those to many seconds.
     let mut cluster = Cluster::start(Spec {
-        node_args: vec![
-            "--repair-interval=1000000000".into(),
-            "--link-cap=4000".into(),
-        ],
+        node_args: vec!["--repair-interval=1000000000".into()],
         ..spec(1)
     })?;
+    cartwheel(&cluster, "pacing --link-cap 1024").text()?;
     cluster.cut_off(&["west-1"])?;
     let mut client = cluster.client("east-1");
     cluster.wait_for("the cut to be noticed", |_| {
@@ -339,11 +337,16 @@ fn repair_returns_once_the_owners_agree() -> Result<()> {
     (0..100).try_for_each(|key| client.add(&key.to_string(), "mug", 1)?.json().map(drop))?;
     cluster.heal()?;
     assert!(expect_carts_on_all_owners(&cluster).is_err());
+    cartwheel(&cluster, "pacing --link-cap 100MB").text()?;
     let repair = cartwheel(&cluster, "repair").json()?;
     assert!(
-        repair["nodes"] == 3 && repair["rows_mended"].as_u64() > Some(0),
+        repair["nodes"] == 3 && repair["rows_mended"].is_u64(),
         "{repair}"
     );
+    let mended = cluster
+        .client("west-1")
+        .metric("cartwheel_rows_mended_total", &[])?;
+    assert_eq!(mended, 100.0);
     expect_carts_on_all_owners(&cluster)
 }
 

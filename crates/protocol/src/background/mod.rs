@@ -1,9 +1,8 @@
 //! The work that brings replicas together without any client's help.
 //!
-//! There are only two mechanisms. A **sync** pulls what a peer has in a partition and this node lacks;
-//! catching up, moving in and Merkle repair are all syncs, begun for different reasons. A **handoff** gives
-//! away a partition that this node does not own, whether it holds a few hints or the whole of it. In both,
-//! rows move only when their receiver asks for them, and it asks only when its **pacer** has credit.
+//! Most of it is done by [pulls](crate::repair), which need a cursor. A **sync** needs none: it compares Merkle trees, and fetches what a peer
+//! has in a partition and this node lacks. Catching up, moving in and Merkle repair are all syncs, begun for different reasons.
+//! Rows move only when their receiver asks for them, and it asks only when its **pacer** has credit.
 //! Idempotency records are no part of any row, so they have a **delivery** of their own, under the same pacer.
 //! So has the **sweep** for carts that have fallen due.
 //! Between data centers all of it also stays under the cap of their **link**.
@@ -11,8 +10,6 @@
 mod announcement;
 mod catch_up;
 mod descent;
-mod handoff;
-mod handoffs;
 mod large_rows;
 mod lease_syncs;
 mod pending_request;
@@ -29,7 +26,6 @@ use std::time::Duration;
 use self::{
     announcement::Announcement,
     catch_up::CatchUp,
-    handoffs::Handoffs,
     record_delivery::RecordDelivery,
     repair::Repair,
     settling::Settling,
@@ -51,7 +47,6 @@ pub(crate) struct Background {
     syncs: Syncs,
     catch_up: CatchUp,
     repair: Repair,
-    handoffs: Handoffs,
     settling: Settling,
     announcement: Announcement,
     records: RecordDelivery,
@@ -73,7 +68,6 @@ impl Background {
             lease_syncs::begin(local, &mut self.syncs);
             self.settling.beat(local, &mut self.syncs);
             self.announcement.beat(local);
-            self.handoffs.beat(local);
             self.records.beat(local);
             self.sweeper.beat(local);
         }
@@ -85,14 +79,7 @@ impl Background {
         if self.is_ready(local) {
             // Before any rows, since twins count twice until their records meet.
             self.records.tick(local);
-            // Whichever goes first takes the credit, and a move may want all of it for hours.
-            if local.rng.bool() {
-                self.syncs.tick(local);
-                self.handoffs.tick(local);
-            } else {
-                self.handoffs.tick(local);
-                self.syncs.tick(local);
-            }
+            self.syncs.tick(local);
             self.catch_up.credit(local, self.syncs.take_finished());
         }
     }
@@ -166,13 +153,6 @@ impl Background {
                 most_bytes,
                 large_rows,
             )?,
-            RepairMessage::Hand {
-                id,
-                partition,
-                owners,
-                readiness,
-                ref step,
-            } => serve::take_over(local, from, id, partition, owners, readiness, step.clone())?,
             RepairMessage::Deliver {
                 id,
                 partition,
@@ -201,11 +181,6 @@ impl Background {
 
         if self.is_ready(local) {
             match reply {
-                RepairMessage::Handed {
-                    id,
-                    partition,
-                    verdict,
-                } => self.handoffs.handed(local, from, id, partition, verdict),
                 RepairMessage::Echo {
                     run,
                     sent,
@@ -238,7 +213,6 @@ impl Background {
         if self.is_ready(local) {
             self.records.resume(local);
             self.syncs.resume(local);
-            self.handoffs.resume(local);
             self.catch_up.credit(local, self.syncs.take_finished());
         }
     }
@@ -260,13 +234,12 @@ impl Background {
     pub fn settle(
         &mut self,
         local: &mut Local,
+        lacking: settling::Lacking,
         now: Time,
         within: Duration,
     ) -> Option<BTreeMap<NodeId, usize>> {
-        (self.is_ready(local) && local.view.founded).then(|| {
-            self.settling
-                .awaited(local, &mut self.handoffs, now, within)
-        })
+        (self.is_ready(local) && local.view.founded)
+            .then(|| self.settling.awaited(local, lacking, now, within))
     }
 
     pub fn erasure_wait(&self, local: &Local) -> Duration {
@@ -293,10 +266,7 @@ impl Background {
     }
 
     pub fn has_work_under_way(&self) -> bool {
-        self.syncs.len() > 0
-            || !self.handoffs.is_idle()
-            || !self.records.is_idle()
-            || !self.sweeper.is_idle()
+        self.syncs.len() > 0 || !self.records.is_idle() || !self.sweeper.is_idle()
     }
 
     /// Whether some owner that is in reach still lacks idempotency records that this node holds.
@@ -309,7 +279,6 @@ impl Background {
             self.sweeper.stop(local);
             *self = Self {
                 run: Some(local.run),
-                handoffs: Handoffs::new(local),
                 ..Self::default()
             };
         }

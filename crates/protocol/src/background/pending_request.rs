@@ -10,7 +10,7 @@ use cartwheel_ring::NodeId;
 
 use crate::backoff::Backoff;
 use crate::local::Local;
-use crate::message::{HandoffStep, Id, RepairMessage};
+use crate::message::{Id, RepairMessage};
 use crate::pacing::links;
 use crate::pacing::markers::{self, Fate};
 use crate::store::HashRange;
@@ -196,10 +196,6 @@ pub(super) fn likely_reply_bytes(request: &RepairMessage) -> i64 {
             .min(*most_bytes),
         RepairMessage::Compare { groups, .. } => DESCRIPTION_BYTES / 2 * groups.len(),
         RepairMessage::Describe { branches, .. } => DESCRIPTION_BYTES * branches.len(),
-        RepairMessage::Hand {
-            step: HandoffStep::Survey { stretches, .. },
-            ..
-        } => DESCRIPTION_BYTES * stretches.len(),
         _ => 0,
     };
     (DESCRIPTION_BYTES + bytes) as i64

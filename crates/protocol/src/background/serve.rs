@@ -1,24 +1,20 @@
-//! The other end of background work: answering a peer's sync, and receiving its handoff.
+//! The other end of background work: answering a peer's sync, and receiving its idempotency records.
 //! None of it keeps any state between requests, but for whom `record_delivery.rs` must remind of records.
 
 use std::collections::BTreeMap;
 
 use cartwheel_causal::Row;
-use cartwheel_ring::{Key, NodeId, Partition};
+use cartwheel_ring::{Key, Partition};
 
-use super::handoff::ROWS_PER_SURVEYED_STRETCH;
 use super::record_delivery::{LARGE_CHUNK_RECORDS, RecordDelivery};
 use super::syncs::GROUP;
 use crate::idempotency::IdempotencyRecord;
 use crate::local::{Local, ReplyTo};
-use crate::message::{HandoffStep, Id, Meeting, RepairMessage, Verdict};
+use crate::message::{Id, Meeting, RepairMessage, Verdict};
 use crate::pacing::pacer::cost;
 use crate::readiness::{PreviousOwners, Readiness};
 use crate::steps::Steps;
-use crate::store::{
-    Cursor, Digest, HashRange, LargeRows, Lens, Parcel, Print, StoreUnavailable, read_all,
-};
-use crate::timing::retries::HEAL_PATIENCE;
+use crate::store::{Cursor, Digest, HashRange, LargeRows, Lens, Print, StoreUnavailable};
 
 /// A request that names more things than this did not come from a sound peer.
 pub(super) const MAX_NAMED: usize = 1024;
@@ -193,121 +189,6 @@ pub(super) fn fetch(
     Ok(())
 }
 
-/// Only a node that takes itself for an owner, by the sender's ring, accepts a handoff. Otherwise two
-/// groups could each hand a partition to the other, and both let go. An owner that has not synced with anyone
-/// yet waits too: it is about to fetch the same rows.
-pub(super) fn take_over(
-    local: &mut Local,
-    from: ReplyTo,
-    id: Id,
-    partition: Partition,
-    owners: u32,
-    readiness: Readiness,
-    step: HandoffStep,
-) -> Result<(), StoreUnavailable> {
-    if !local.partitions.has(partition) {
-        return Ok(());
-    }
-    let is_ready = if local.partitions.of(partition).is_owner {
-        can_take_over(local, partition, owners)
-            && local.partitions.of(partition).readiness >= readiness
-    } else {
-        can_stand_in(local, partition, owners)
-    };
-    let verdict = match step {
-        _ if !is_ready => Verdict::NotReady,
-        HandoffStep::Survey { .. } if !has_credit_for_peer(local) => Verdict::Busy,
-        HandoffStep::Survey { is_large: true, .. } if !local.pacer.can_be_handed_large_row() => {
-            Verdict::Busy
-        }
-        HandoffStep::Survey {
-            stretches,
-            unhashed,
-            ..
-        } if stretches.len() <= MAX_NAMED => {
-            let (before, mut differing, mut rows) =
-                (local.store.rows_scanned(), Vec::new(), Vec::new());
-            // A few of the sender's rows may span the whole partition, so only so many are looked at.
-            let most = 2 * ROWS_PER_SURVEYED_STRETCH;
-            let all_mine = read_all(
-                stretches
-                    .iter()
-                    .map(|(stretch, _)| local.store.digests(partition, *stretch, most)),
-            )?;
-            for (index, ((_, digest), mine)) in stretches.into_iter().zip(all_mine).enumerate() {
-                if Digest::of_all(mine.iter().copied()) != digest {
-                    differing.push(index as u16);
-                    rows.extend(mine);
-                }
-            }
-            // The offer is paid for now, so that it need never be turned down and sent again.
-            let (scanned, offered) = (
-                local.store.rows_scanned() - before,
-                usize::from(unhashed) + differing.len(),
-            );
-            local.pacer.spend(
-                cost::SCANNED * scanned as i64 + cost::OFFERED * offered.min(MAX_NAMED) as i64,
-            );
-            Verdict::Differs(differing, rows)
-        }
-        HandoffStep::Offer {
-            positions,
-            outlines,
-            prints,
-            wants_covers,
-        } if positions.len() <= MAX_NAMED => {
-            let covers = local
-                .store
-                .covers(partition, &positions, &outlines.0, &prints)?;
-            let found = || covers.iter().flatten();
-            Verdict::Lacks {
-                lacking: (0..)
-                    .zip(&covers)
-                    .filter(|(_, cover)| cover.is_none())
-                    .map(|(index, _)| index)
-                    .collect(),
-                keys: Digest::of_keys(&local.settings.layout, found().map(|(key, _)| key)),
-                covers: found()
-                    .filter(|_| wants_covers)
-                    .map(|(_, digest)| *digest)
-                    .collect(),
-            }
-        }
-        HandoffStep::Give(parcels) => {
-            let Some(rows) = parcels.iter().map(Parcel::open).collect::<Option<Vec<_>>>() else {
-                return Ok(());
-            };
-            let given = || parcels.iter().zip(&rows);
-            let doubtful = given().find(|(it, row)| local.may_bring_unknown_twin(&it.key, row));
-            if doubtful.is_some_and(|(it, _)| may_soon_settle(local, from.node, &it.key)) {
-                local.counters.loads_awaiting_records += 1;
-                Verdict::Busy
-            } else {
-                read_all(given().map(|(parcel, row)| local.turn().keep(parcel, row)))?;
-                local.pacer.spend_on_load(cost::of_keeping(&parcels));
-                Verdict::Kept
-            }
-        }
-        HandoffStep::Survey { .. } | HandoffStep::Offer { .. } => return Ok(()),
-    };
-    local.reply_when_durable(
-        from,
-        RepairMessage::Handed {
-            id,
-            partition,
-            verdict,
-        },
-    );
-    Ok(())
-}
-
-/// Whether a key's stranded records may be settled soon. A `giver` from the other side of a cut can be heard before the owners are.
-fn may_soon_settle(local: &mut Local, giver: NodeId, key: &Key) -> bool {
-    let partition = local.partition_of(key);
-    let first_given = local.store.first_given(partition, giver, local.now);
-    local.can_settle(key) || local.now - first_given < HEAL_PATIENCE
-}
-
 /// Receives a peer's overdue idempotency records. It need not have synced yet, since rows may be waiting for them.
 pub(super) fn take_records(
     local: &mut Local,
@@ -363,23 +244,13 @@ pub(super) fn take_records(
 }
 
 /// `owners` is the digest of the owners that the sender believes in.
-fn can_take_over(local: &Local, partition: Partition, owners: u32) -> bool {
-    is_writable_owner(local, partition, owners) && local.partitions.of(partition).is_open_to_rows()
-}
-
 fn is_writable_owner(local: &Local, partition: Partition, owners: u32) -> bool {
     local.partitions.of(partition).is_owner
         && local.can_write()
         && owners == local.view.ring().owners(partition).digest()
 }
 
-fn can_stand_in(local: &Local, partition: Partition, owners: u32) -> bool {
-    local.stand_ins(partition).contains(&local.me)
-        && local.can_write()
-        && owners == local.view.ring().owners(partition).digest()
-}
-
-/// Handoffs go before this node's own work, unless that is catching up, which its readers are waiting for.
+/// Deliveries go before this node's own work, unless that is catching up, which its readers are waiting for.
 fn has_credit_for_peer(local: &mut Local) -> bool {
     if local.partitions.catching_up().is_empty() {
         local.pacer.can_lend()

@@ -1,8 +1,8 @@
 //! Bringing every write that was saved before some moment to all of its owners that are here, and saying when it is done.
 //!
-//! Repair and handoffs do that anyway, but while a member is away they never end, so nobody can tell how far they have
+//! Repair and pulls do that anyway, but while a member is away they never end, so nobody can tell how far they have
 //! got. An import or export must know. In a **round**, each node syncs once from every other owner of its partitions,
-//! and hands its other rows once to each of their owners. It then waits only for those that are away.
+//! and has its other rows pulled by each of their owners. It then waits only for those that are away.
 //!
 //! A node also makes a round of syncs by itself when it hears that a member's disk is lost, or that a member has
 //! [started](super::announcement), which it may have done on an older disk. What is lost may include the
@@ -13,7 +13,6 @@ use std::time::Duration;
 
 use cartwheel_ring::{NodeId, Partition, Phase};
 
-use super::handoffs::Handoffs;
 use super::syncs::{Purpose, Synced, Syncs};
 use crate::Time;
 use crate::local::Local;
@@ -28,6 +27,9 @@ const LIFETIME: Duration = Duration::from_secs(30);
 const STUCK_AFTER: Duration = Duration::from_secs(10);
 /// A peer is not asked again sooner than this.
 const ASK_INTERVAL: Duration = millis(250);
+
+/// Gives the keepers that may lack a hint which was here at some time, once for each partition.
+pub(crate) type Lacking<'a> = &'a dyn Fn(&Local, Time) -> Vec<NodeId>;
 
 #[derive(Default)]
 pub(super) struct Settling {
@@ -49,6 +51,8 @@ struct Round {
     /// Syncs that began under a lower one do not count.
     number: u64,
     began: Time,
+    /// The same moment, on the clock of timers.
+    owes_rows_of: Time,
     last_wanted: Time,
     /// The member list that it was worked out from.
     members: Digest,
@@ -64,7 +68,7 @@ impl Settling {
     pub fn awaited(
         &mut self,
         local: &Local,
-        handoffs: &mut Handoffs,
+        lacking: Lacking,
         now: Time,
         within: Duration,
     ) -> BTreeMap<NodeId, usize> {
@@ -80,7 +84,7 @@ impl Settling {
         match &mut self.round {
             None => self.done_with.clear(),
             Some(round) => {
-                let mut awaited = round.awaited(local, handoffs);
+                let mut awaited = round.awaited(local, lacking);
                 let left = awaited.values().sum();
                 if left < self.progress.0 {
                     self.progress = (left, now);
@@ -101,11 +105,10 @@ impl Settling {
         let round = self.round.get_or_insert_with(|| {
             self.number += 1;
             self.progress = (usize::MAX, now);
-            handoffs.owe_all(local);
             Round::new(local, now, self.number)
         });
         round.last_wanted = now;
-        let mut awaited = round.awaited(local, handoffs);
+        let mut awaited = round.awaited(local, lacking);
         awaited.retain(|peer, _| {
             self.done_with
                 .get(peer)
@@ -191,6 +194,7 @@ impl Round {
         Self {
             number,
             began: now,
+            owes_rows_of: local.now,
             last_wanted: now,
             members: local.view.digest(),
             unsynced,
@@ -198,10 +202,10 @@ impl Round {
         }
     }
 
-    fn awaited(&self, local: &Local, handoffs: &Handoffs) -> BTreeMap<NodeId, usize> {
+    fn awaited(&self, local: &Local, lacking: Lacking) -> BTreeMap<NodeId, usize> {
         let unsynced = self.unsynced.iter();
         let mut awaited = BTreeMap::from_iter(unsynced.map(|(peer, left)| (*peer, left.len())));
-        for owner in handoffs.owed(local) {
+        for owner in lacking(local, self.owes_rows_of) {
             *awaited.entry(owner).or_default() += 1;
         }
         awaited

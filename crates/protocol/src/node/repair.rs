@@ -1,43 +1,79 @@
 //! Between pulls and the rest of the node: what they may touch, and what follows from them.
 
-use cartwheel_ring::NodeId;
+use cartwheel_causal::Row;
+use cartwheel_ring::{Key, NodeId, Partition};
 
 use super::Node;
 use crate::health::Health;
 use crate::local::Local;
-use crate::repair::{Load, RepairItem, Turn};
+use crate::repair::{Load, Repair, RepairItem, Turn};
+use crate::timing::retries::HEAL_PATIENCE;
 
 impl Node {
     pub(super) fn receive_repair(&mut self, from: NodeId, item: RepairItem, bytes: usize) {
         in_turn(&mut self.local, |turn| {
             self.repair.receive(turn, from, item, bytes)
         });
-        self.advance_repair();
+        self.advance_busy_repair();
     }
 
     pub(super) fn advance_busy_repair(&mut self) {
         if self.repair.is_busy() && self.gate.is_open() {
-            self.advance_repair();
+            self.advance_repair(false);
         }
     }
 
-    pub(super) fn advance_repair(&mut self) {
+    pub(super) fn advance_repair(&mut self, is_beat: bool) {
         let local = &mut self.local;
-        for (_, load) in self.repair.loads() {
-            merge(local, load);
+        for (source, load) in self.repair.loads() {
+            merge(local, source, load);
         }
-        in_turn(local, |turn| self.repair.advance(turn));
+        in_turn(local, |turn| self.repair.advance(turn, is_beat));
+        if is_beat {
+            note_handover(local, &self.repair);
+        }
         for (peer, partitions) in self.repair.take_without_cursor() {
             self.background.sync_for_cursors(local, peer, &partitions);
         }
     }
 }
 
-fn merge(local: &mut Local, Load { rows, hold }: &mut Load) {
+/// Works out what this node's pongs are to say, for the [horizon](crate::expiry) of expiry.
+fn note_handover(local: &mut Local, repair: &Repair) {
+    let done_before = |stray: &Partition| repair.kept_before(*stray, |owners| owners / 2 + 1);
+    let least = local
+        .partitions
+        .strays()
+        .iter()
+        .map(done_before)
+        .fold(local.now, Ord::min);
+    local.horizon.own_done_before = Some((local.run, least));
+}
+
+/// Whether a row is to wait for the records that a cut has stranded here. A node with hints from the other side can be heard before the owners are.
+fn awaits_owners(local: &mut Local, source: NodeId, key: &Key, row: &Row) -> bool {
+    local.may_bring_unknown_twin(key, row) && {
+        let first_given = (local.store).first_given(local.partition_of(key), source, local.now);
+        local.now - first_given < HEAL_PATIENCE
+    }
+}
+
+fn merge(
+    local: &mut Local,
+    source: NodeId,
+    Load {
+        rows,
+        hold,
+        has_hints,
+    }: &mut Load,
+) {
     _ = local.attempt(hold, |local| {
         let mut outcome = Ok(());
         rows.retain(|(parcel, row)| {
-            if local.must_settle_before(&parcel.key, row) {
+            if local.must_settle_before(&parcel.key, row)
+                || *has_hints && awaits_owners(local, source, &parcel.key, row)
+            {
+                local.counters.loads_awaiting_records += 1;
                 return true;
             }
             let kept = local.turn().keep(parcel, row).map(|merged| {
@@ -57,13 +93,15 @@ fn in_turn<T>(local: &mut Local, work: impl FnOnce(&mut Turn) -> T) -> T {
     let is_down = |node| health(node) == Health::Down;
     let is_only_slow =
         |node| detector.may_yet_answer(node, now) && !detector.is_cut_off(view.dc_of(node));
+    let is_silent = |dc| detector.is_silent(dc, view.size_of_dc(dc), now);
     work(&mut Turn {
         me,
         now,
         run: local.run,
+        w: local.settings.w,
         layout: &local.settings.layout,
         view,
-        is_late: &|node| health(node) != Health::Healthy,
+        is_late: &|node| health(node) != Health::Healthy || is_silent(view.dc_of(node)),
         is_down: &is_down,
         is_away: &|node| is_down(node) && !is_only_slow(node),
         is_reachable: &|node| node == me || detector.is_reachable(node, view.dc_of(node), now),

@@ -35,8 +35,4 @@ impl Arrears {
     pub fn are_owed(self) -> bool {
         self.0 > 0.0
     }
-
-    pub fn are_nearly_paid(self) -> bool {
-        self.0 < LARGE_ROW_BYTES as f64
-    }
 }

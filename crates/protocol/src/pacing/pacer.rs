@@ -15,7 +15,6 @@ pub(crate) mod cost {
 
     pub const SCANNED: i64 = 16;
     pub const RELEASED: i64 = 96;
-    pub const OFFERED: i64 = 96;
     pub const KEPT: i64 = 96;
     /// A read and a write, with this node's share of serving those of the other owners.
     pub const SWEPT: i64 = 4096;
@@ -145,11 +144,6 @@ impl Pacer {
 
     pub fn is_in_arrears(&self) -> bool {
         self.pacing.enabled && self.arrears.are_owed()
-    }
-
-    /// This node fetches a large row as soon as its arrears are paid, so a peer that has one to hand over may come sooner.
-    pub fn can_be_handed_large_row(&self) -> bool {
-        !self.pacing.enabled || self.arrears.are_nearly_paid()
     }
 
     /// As [`Self::spend`], for rows that this node has fetched or been handed. A large one leaves it in [arrears](super::arrears).

@@ -18,8 +18,6 @@ pub(crate) struct PartitionStates {
     all: Vec<PartitionState>,
     catching_up: BTreeSet<Partition>,
     strays: BTreeSet<Partition>,
-    /// Strays whose rows this node keeps while it hands them on, and that have had no new row since that began.
-    sharing: BTreeSet<Partition>,
     /// For some strays, how many of their owners have been removed or replaced while this node has had their rows.
     ousted_owners: BTreeMap<Partition, usize>,
     previous_owners: PreviousOwnerLists,
@@ -36,7 +34,6 @@ impl PartitionStates {
             all,
             catching_up: BTreeSet::new(),
             strays: BTreeSet::new(),
-            sharing: BTreeSet::new(),
             ousted_owners: BTreeMap::new(),
             previous_owners: PreviousOwnerLists::default(),
             holes: Holes::default(),
@@ -253,7 +250,6 @@ impl PartitionStates {
     pub fn note_rows(&mut self, partition: Partition) {
         if !self.of(partition).is_owner {
             self.strays.insert(partition);
-            self.sharing.remove(&partition);
         }
     }
 
@@ -270,19 +266,12 @@ impl PartitionStates {
         self.ousted_owners.get(&partition).copied().unwrap_or(0)
     }
 
-    /// The node begins to hand on a stray partition's rows without letting them go.
-    pub fn begin_sharing(&mut self, partition: Partition) {
-        self.sharing.insert(partition);
-    }
-
-    /// It has finished, and keeps the rows as a stand-in. The partition is no stray until it gets another row, or the
+    /// The other keepers have all its rows, and the node keeps them as a stand-in. The partition is no stray until it gets another row, or the
     /// member list changes.
     pub fn mark_shared(&mut self, partition: Partition, store: &mut Store) {
         self.stop_answering(partition);
         self.set_ownership(partition, Ownership::Bootstrapping, store);
-        if self.sharing.remove(&partition) {
-            self.strays.remove(&partition);
-        }
+        self.strays.remove(&partition);
     }
 
     pub fn note_sync(&mut self, partition: Partition) {

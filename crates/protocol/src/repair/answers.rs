@@ -7,16 +7,20 @@ use cartwheel_causal::{Dot, Row};
 use cartwheel_ring::{Key, KeyHash, Partition};
 
 use super::Turn;
-use super::items::{News, Pull, Rows, Want};
+use super::items::{List, News, Pull, Rows, Want};
+use crate::pacing::pacer::cost;
 use crate::store::{
-    Digest, LARGE_ROW_BYTES, LOAD_BYTES, LargeRows, MAX_CARRIED, RowId, Store, StoreUnavailable,
-    read_all,
+    Digest, HashRange, LARGE_ROW_BYTES, LOAD_BYTES, LargeRows, MAX_CARRIED, RowId, Store,
+    StoreUnavailable, read_all,
 };
 
 /// What a key and its digest take on the wire.
 const LISTED_BYTES: usize = 20;
 /// A page ends after so many changes, however few of them were asked for.
 const MAX_CHANGES_READ: usize = 32_768;
+/// A page of a list ends after so many bytes of rows. Beginning a partition counts as some.
+const MAX_BYTES_SCANNED: usize = 512 << 10;
+const BYTES_PER_SEEK: usize = 4 << 10;
 
 pub(super) fn news(
     store: &mut Store,
@@ -55,6 +59,46 @@ pub(super) fn news(
         unknown,
         through,
         is_last: through == store.head(),
+        rest: None,
+    })
+}
+
+pub(super) fn list(turn: &mut Turn, list: &List) -> Result<News, StoreUnavailable> {
+    let most = list.most_bytes.clamp(LISTED_BYTES, LOAD_BYTES) / LISTED_BYTES;
+    let (mut rows, mut bytes, mut rest, mut outcome) = (Vec::new(), 0, None, Ok(()));
+    let named = list.partitions.partitions();
+    for (index, partition) in named.take_while(|it| turn.partitions.has(*it)).enumerate() {
+        let from = if index == 0 { list.from } else { 0 };
+        if bytes >= MAX_BYTES_SCANNED || rows.len() >= most {
+            rest.get_or_insert((partition, from));
+            break;
+        }
+        if turn.store.row_count(partition) == 0 {
+            continue;
+        }
+        bytes += BYTES_PER_SEEK;
+        // It goes on past a cold partition, so that all of those are waited for together.
+        outcome = outcome.and(turn.store.scan(
+            partition,
+            HashRange::between(from, u32::MAX),
+            |row| {
+                if (bytes >= MAX_BYTES_SCANNED || rows.len() >= most) && row.position > from {
+                    rest = Some((partition, row.position));
+                    return ControlFlow::Break(());
+                }
+                bytes += row.encoded.len();
+                let hash = turn.layout.hash_of(&row.key);
+                rows.push((RowId { partition, hash }, row.digest()));
+                ControlFlow::Continue(())
+            },
+        ));
+    }
+    outcome.map(|()| News {
+        changed: by_partition(&rows),
+        unknown: Vec::new(),
+        through: turn.store.head(),
+        is_last: rest.is_none(),
+        rest,
     })
 }
 
@@ -95,9 +139,16 @@ fn add_row(
     from: Dot,
     large_rows: LargeRows,
 ) -> Result<usize, StoreUnavailable> {
+    if !turn.partitions.has(row.partition) {
+        return Ok(0);
+    }
     let key = turn.key_of(row);
     if [theirs, Digest::EMPTY].contains(&turn.store.digest(&key)?) {
         return Ok(0);
+    }
+    let is_hint = !turn.partitions.of(row.partition).is_owner;
+    if is_hint {
+        unsettle_dormant_records(turn, row.partition)?;
     }
     let bytes = turn.store.encoded_row(&key)?.len();
     let is_passed_over = large_rows == LargeRows::PassOver && bytes > LARGE_ROW_BYTES;
@@ -110,7 +161,29 @@ fn add_row(
     (parcel, rows.rest) = turn.store.parcel(&key, from)?;
     let bytes = parcel.bytes();
     rows.parcels.push(parcel);
+    if is_hint {
+        rows.has_hints = true;
+        turn.counters.handoff_sent_bytes += bytes as u64;
+    }
     Ok(bytes)
+}
+
+/// Records that were safe on a bare majority may be on no owner, once that majority has been ousted. So they must go with
+/// their rows again. This fails until the rows may go.
+fn unsettle_dormant_records(turn: &mut Turn, partition: Partition) -> Result<(), StoreUnavailable> {
+    let most = turn.layout.replicas() / 2 + 1;
+    // A process that has been ousted itself may have been started again since, and cannot tell who else was.
+    let is_needed = turn.is_gone() || turn.partitions.ousted_owners(partition) >= most;
+    while is_needed && let Some(shelf) = turn.store.shelf_to_unsettle(partition) {
+        if !turn.store.has_room() || !turn.pacer.can_lend() {
+            return Err(StoreUnavailable);
+        }
+        let count = turn.store.wake(shelf, true, turn.now)?;
+        turn.store.mark_progress();
+        turn.pacer.spend(cost::SCANNED * count as i64);
+        turn.counters.records_woken += count as u64;
+    }
+    Ok(())
 }
 
 /// Whether a key has more unsettled records than can go with its row. The row does not wait while they cannot be settled,

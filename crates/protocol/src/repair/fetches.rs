@@ -49,6 +49,7 @@ struct Request {
 pub(crate) struct Load {
     pub rows: Vec<(Parcel, Row)>,
     pub hold: Hold,
+    pub has_hints: bool,
 }
 
 pub(super) struct Fetches {
@@ -73,6 +74,7 @@ impl Fetches {
             fitting: None,
             load: Load {
                 rows: Vec::new(),
+                has_hints: false,
                 hold: Hold::new(Urgency::Background),
             },
             hold: Hold::new(Urgency::Background),
@@ -186,6 +188,7 @@ impl Fetches {
             next.from = rows.rest;
         }
         left.iter().rev().for_each(|it| self.wanted.push_front(*it));
+        self.load.has_hints |= rows.has_hints;
         for parcel in rows.parcels {
             turn.counters.fetched_bytes += parcel.bytes() as u64;
             let row = parcel.open().ok_or(Unsound)?;

@@ -13,6 +13,8 @@ use crate::store::{Commit, Digest, LargeRows, Parcel, RowId};
 pub(crate) enum RepairItem {
     Notice(Id, Notice),
     Pull(Id, Pull),
+    List(Id, List),
+    /// Answers either.
     News(Id, News),
     Want(Id, Want),
     Rows(Id, Rows),
@@ -25,7 +27,10 @@ pub(crate) enum RepairItem {
 /// "Pull these from me."
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Notice {
-    pub partitions: Steps,
+    /// The partitions that the sender owns, those that it owned, and those in which it has hints.
+    pub owned: Steps,
+    pub moving: Steps,
+    pub hinted: Steps,
     pub members: Digest,
     /// The sum of the digests of their owners. If that is the same at both ends, the member lists need not be.
     pub owners: u32,
@@ -38,16 +43,27 @@ pub(crate) struct Pull {
     pub most_bytes: usize,
 }
 
-/// A page of the log.
+/// "What rows do you have?" That suits hints, which are few beside the puller's own rows.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct List {
+    pub partitions: Steps,
+    /// A position in the first of them.
+    pub from: u32,
+    pub most_bytes: usize,
+}
+
+/// A page of the log, or of a list.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct News {
     /// Each row once, with the last digest that it had in the page.
     pub changed: Vec<(Partition, Vec<(KeyHash, Digest)>)>,
     /// The cursors that the log does not have. Nothing is listed for those.
     pub unknown: Vec<(Commit, Steps)>,
-    /// The page's last commit.
+    /// The page's last commit. For a list, the head of the log.
     pub through: Option<Commit>,
     pub is_last: bool,
+    /// Where a list goes on.
+    pub rest: Option<(Partition, u32)>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -72,12 +88,14 @@ pub(crate) struct Rows {
     pub put_off: Vec<RowId>,
     /// The source's own requests are running late, so the puller should ease off.
     pub is_strained: bool,
+    /// Some are of partitions that the source does not own.
+    pub has_hints: bool,
 }
 
 /// "As far as I am concerned, you may let go of what you had when you sent the notice."
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Release {
-    /// For the notice's partitions, as runs. Any beyond the last are behind.
+    /// For all the notice's partitions in order, as runs. Any beyond the last are behind.
     pub standings: Vec<(Standing, u16)>,
     /// Rows that the sender lacks all the same.
     pub except: Vec<RowId>,

@@ -14,13 +14,19 @@
 //! nothing is timed or sent again. When a session ends, so does everything that was under way or confirmed in it, except the
 //! cursors. A partition with no cursor gets one from a sync of Merkle trees.
 //!
-//! `source` and `answers` are one end, and `puller` and `fetches` the other.
+//! Owners pull from each other, and from any node that has hints or has lost a partition. Such a node lets go of a row once every
+//! keeper has released it.
+//!
+//! `source`, `keepers`, `answers` and `release` are one end, and `puller`, `round` and `fetches` the other.
 
 mod answers;
 mod fetches;
 mod items;
+mod keepers;
 mod line;
 mod puller;
+mod release;
+mod round;
 mod source;
 
 use std::collections::BTreeMap;
@@ -28,11 +34,12 @@ use std::collections::BTreeMap;
 use cartwheel_channel::Channel;
 use cartwheel_disk::Urgency;
 use cartwheel_ring::{Key, Layout, NodeId, Partition};
+use smallvec::SmallVec;
 
 use self::fetches::Claims;
 pub(crate) use self::fetches::Load;
 pub(crate) use self::items::RepairItem;
-use self::items::{Pull, Want};
+use self::items::{List, Pull, Want};
 use self::{line::Line, puller::Puller, source::Source};
 use crate::membership::View;
 use crate::message::Id;
@@ -52,6 +59,7 @@ pub(crate) struct Turn<'a> {
     pub now: Time,
     /// The life of the disk.
     pub run: Id,
+    pub w: usize,
     pub layout: &'a Layout,
     pub view: &'a View,
     pub is_late: &'a dyn Fn(NodeId) -> bool,
@@ -79,7 +87,19 @@ impl Turn<'_> {
 
     /// Whether this node pulls the partition. An owner that has not synced with anyone yet is about to fetch the same rows.
     fn keeps(&self, partition: Partition) -> bool {
-        self.partitions.of(partition).is_open_to_rows()
+        let state = self.partitions.of(partition);
+        state.is_open_to_rows() || !state.is_owner && self.stand_ins(partition).contains(&self.me)
+    }
+
+    fn stand_ins(&self, partition: Partition) -> SmallVec<[NodeId; 2]> {
+        self.view
+            .ring()
+            .stand_ins(partition, self.layout.replicas())
+    }
+
+    /// Whether this node has left, or has been removed or replaced.
+    fn is_gone(&self) -> bool {
+        (self.view.members().get(self.me)).is_some_and(|me| me.phase.is_gone())
     }
 
     /// Runs a step that reads the store, under the rule of `store/cold.rs`.
@@ -119,6 +139,7 @@ struct Peer {
 
 enum Question {
     Pull(Pull),
+    List(List),
     Want(Want),
 }
 
@@ -126,13 +147,18 @@ impl Repair {
     /// `bytes` is the item's size. Merge the [loads](Self::loads) next, and then [advance](Self::advance).
     pub fn receive(&mut self, turn: &mut Turn, from: NodeId, item: RepairItem, bytes: usize) {
         self.follow(turn);
+        self.is_busy = true;
         let has_ended = |peer: &Peer| peer.line.has_ended(turn.channel);
         if matches!(item, RepairItem::Reset) || self.peers.get(&from).is_some_and(has_ended) {
             self.forget(turn, from);
         }
         let peer = (self.peers.entry(from)).or_insert_with(|| Peer::new(from, turn.now));
         peer.checked = turn.now;
-        if let RepairItem::Notice(..) | RepairItem::Pull(..) | RepairItem::Want(..) = item {
+        if let RepairItem::Notice(..)
+        | RepairItem::Pull(..)
+        | RepairItem::List(..)
+        | RepairItem::Want(..) = item
+        {
             if !turn.store.is_open() || peer.unanswered.len() >= MAX_UNANSWERED {
                 peer.line.reply(turn.channel, RepairItem::Reset);
                 return self.forget(turn, from);
@@ -144,6 +170,7 @@ impl Repair {
         match item {
             RepairItem::Notice(id, notice) => peer.puller.noticed(id, notice),
             RepairItem::Pull(id, pull) => peer.unanswered.push((id, Question::Pull(pull), hold)),
+            RepairItem::List(id, list) => peer.unanswered.push((id, Question::List(list), hold)),
             RepairItem::News(id, news) => peer.puller.take_news(turn, line, id, news),
             RepairItem::Want(id, want) => peer.unanswered.push((id, Question::Want(want), hold)),
             RepairItem::Rows(id, rows) => {
@@ -162,7 +189,7 @@ impl Repair {
     }
 
     /// Does whatever can be done now. Call it at each beat, and while it [is busy](Self::is_busy) at each tick and read.
-    pub fn advance(&mut self, turn: &mut Turn) {
+    pub fn advance(&mut self, turn: &mut Turn, is_beat: bool) {
         self.follow(turn);
         self.is_busy = false;
         if !turn.store.is_open() {
@@ -173,10 +200,10 @@ impl Repair {
             self.forget(turn, peer);
         }
         self.source.follow_disk(turn);
-        self.source.trim_log(turn);
-        // An empty disk's first few acquaintances are not the owners, though they may look it.
-        let is_founded = turn.view.founded;
-        for id in self.source.due(turn).into_iter().filter(|_| is_founded) {
+        if is_beat {
+            self.source.beat(turn);
+        }
+        for id in self.source.due(turn) {
             let peer = (self.peers.entry(id)).or_insert_with(|| Peer::new(id, turn.now));
             self.source.notify(turn, &mut peer.line);
             self.is_busy |= !self.source.awaits(id);
@@ -196,6 +223,30 @@ impl Repair {
                 turn.channel.call(id);
             }
         }
+        self.source.release(turn);
+        self.is_busy |= self.source.is_releasing();
+    }
+
+    /// A time such that `count` of a stray's owners have on disk every row that was here before it. `count` is given how many they are.
+    pub fn kept_before(&self, stray: Partition, count: impl Fn(usize) -> usize) -> Time {
+        (self.source.keepers(stray)).map_or(Time::default(), |(it, synced)| {
+            it.kept_before(synced, count)
+        })
+    }
+
+    /// The keepers that may lack a row of a stray which was here at some time, once for each stray.
+    pub fn lacking(&self, view: &View, partitions: &PartitionStates, time: Time) -> Vec<NodeId> {
+        let is_current = self
+            .basis
+            .is_some_and(|(_, members)| members == view.digest());
+        let mut nodes = Vec::new();
+        for &stray in partitions.strays() {
+            match self.source.keepers(stray).filter(|_| is_current) {
+                Some((keepers, synced)) => nodes.extend(keepers.lacking(synced, time)),
+                None => nodes.extend(view.ring().owners(stray).iter()),
+            }
+        }
+        nodes
     }
 
     /// How many pulls have rows to fetch.
@@ -249,9 +300,9 @@ impl Repair {
             }
         }
         self.claims = Claims::default();
+        (self.peers).retain(|id, peer| turn.view.is_present(*id) || !peer.puller.is_idle());
         turn.store.retain_cursors(|peer| turn.view.is_present(peer));
         self.source = Source::new(turn);
-        self.source.publish_all(turn);
     }
 
     fn forget(&mut self, turn: &mut Turn, peer: NodeId) {
@@ -276,6 +327,9 @@ impl Peer {
             let answer = turn.attempt(hold, |turn| match question {
                 Question::Pull(pull) => answers::news(turn.store, turn.layout.partitions, pull)
                     .map(|news| RepairItem::News(*id, news)),
+                Question::List(list) => {
+                    answers::list(turn, list).map(|news| RepairItem::News(*id, news))
+                }
                 Question::Want(want) => {
                     answers::rows(turn, want).map(|rows| RepairItem::Rows(*id, rows))
                 }

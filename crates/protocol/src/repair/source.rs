@@ -1,42 +1,42 @@
-//! What the other keepers of each partition have confirmed of this node's rows, and the notices that make them pull the rest.
+//! The notices that make others pull this node's rows, and what follows from their answers.
+//!
+//! There is no queue of hints: they are rows on disk, in **strays**, the partitions that this node has and does not own. So
+//! they merge per key, cost no memory, never expire, and are found again after a restart.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cartwheel_ring::{NodeId, Partition};
-use smallvec::SmallVec;
 
 use super::Turn;
 use super::items::{Notice, Release, RepairItem, Standing};
+use super::keepers::{Keepers, Synced};
 use super::line::Line;
+use super::release::Releases;
 use crate::message::Id;
-use crate::readiness::Reach;
+use crate::readiness::{Ownership, Reach};
 use crate::steps::Steps;
 use crate::store::Commit;
 use crate::timing::background::{PULL_IF_LATE, PULL_INTERVAL, TRIM_INTERVAL};
 use crate::{Map, Time};
 
-/// All of it is under one member list.
+/// After an overload every node may have hints for every other.
+const NOTICES_PER_BEAT: usize = 4;
+
+/// All of it is under one member list. So a node that has been an owner for a moment, and may have let another go of its rows,
+/// does not go on to drop its own.
 #[derive(Default)]
 pub(super) struct Source {
-    shared: Map<Partition, Shared>,
+    shared: Map<Partition, Keepers>,
+    /// Those of them that this node is to let go of.
+    to_drain: BTreeSet<Partition>,
     audiences: BTreeMap<NodeId, Audience>,
-    /// The last batch whose changes have been taken into account.
-    synced: Option<u64>,
+    /// The last state whose changes have been taken into account.
+    synced: Option<Synced>,
+    next_synced: Option<Synced>,
+    releases: Releases,
+    last_beat: Time,
     next_trim: Time,
-}
-
-/// A partition of which others must have this node's rows.
-struct Shared {
-    owners: u32,
-    /// No batch after this one has changed it.
-    changed_in: u64,
-    keepers: SmallVec<[Keeper; 3]>,
-}
-
-struct Keeper {
-    node: NodeId,
-    /// What it has on disk, and has said so as a voter.
-    as_voter: Reach,
+    notices_left: usize,
 }
 
 /// One keeper, with all that it shares with this node.
@@ -53,8 +53,7 @@ struct Audience {
 struct Sent {
     id: Id,
     partitions: Vec<Partition>,
-    /// The last that was on disk.
-    batch: u64,
+    synced: Synced,
     head: Option<Commit>,
 }
 
@@ -70,65 +69,123 @@ impl Source {
                 source.share(turn, partition);
             }
         }
+        source.follow_strays(turn);
         source
     }
 
-    fn share(&mut self, turn: &Turn, partition: Partition) {
-        let owners = turn.view.ring().owners(partition);
-        let mut keepers = SmallVec::new();
-        for &node in owners.iter().filter(|it| **it != turn.me) {
-            let as_voter = Reach::Nothing;
-            keepers.push(Keeper { node, as_voter });
+    fn share(&mut self, turn: &mut Turn, partition: Partition) {
+        let mut keepers = Keepers::new(turn, partition, self.last_beat);
+        // A notice from before it was last drained may yet be answered.
+        keepers.note_change(None, self.synced.map_or(0, |it| it.batch));
+        for node in keepers.nodes() {
             let audience = self.audiences.entry(node).or_default();
             audience.partitions.insert(partition);
-            audience.has_news = true;
-            // A member list that is changing would void the answer.
-            audience.rests_until = turn.now + PULL_INTERVAL / 4;
+            audience.note_news(turn.now);
         }
-        let shared = Shared {
-            owners: owners.digest(),
-            changed_in: 0,
-            keepers,
-        };
-        self.shared.insert(partition, shared);
+        publish(turn, partition, &keepers);
+        self.to_drain
+            .extend(keepers.may_release.then_some(partition));
+        self.shared.insert(partition, keepers);
     }
 
-    pub fn publish_all(&self, turn: &mut Turn) {
-        (self.shared.iter()).for_each(|(partition, shared)| shared.publish(turn, *partition));
+    fn unshare(&mut self, partition: Partition) {
+        for node in self
+            .shared
+            .remove(&partition)
+            .iter()
+            .flat_map(Keepers::nodes)
+        {
+            let audience = self.audiences.get_mut(&node).expect("each keeper has one");
+            audience.partitions.remove(&partition);
+            if audience.partitions.is_empty() {
+                self.audiences.remove(&node);
+            }
+        }
     }
 
     /// Takes in the batches that have been synced.
     pub fn follow_disk(&mut self, turn: &mut Turn) {
-        let Some(synced) = turn.store.synced_batch() else {
+        let Some(batch) = turn.store.synced_batch() else {
             return;
         };
-        let before = (self.synced.replace(synced)).map_or(Reach::Nothing, Reach::Through);
-        for partition in turn.store.take_changed() {
-            let Some(shared) = self.shared.get_mut(&partition) else {
-                continue;
-            };
-            shared.changed_in = synced;
-            for keeper in &mut shared.keepers {
-                keeper.as_voter = keeper.as_voter.min(before);
-                (self.audiences.entry(keeper.node)).and_modify(|it| it.note_news(turn.now));
+        let reached = self.next_synced.take_if(|it| it.batch <= batch);
+        let before = match turn.store.awaited_batch() {
+            None => turn.now,
+            Some(batch) => {
+                let before = turn.now;
+                self.next_synced.get_or_insert(Synced { batch, before });
+                (reached.or(self.synced)).map_or(Time::default(), |it| it.before)
             }
-            shared.publish(turn, partition);
+        };
+        let last = self.synced.replace(Synced { batch, before });
+        for partition in turn.store.take_changed() {
+            if let Some(keepers) = self.shared.get_mut(&partition) {
+                keepers.note_change(last, batch);
+                for node in keepers.nodes() {
+                    (self.audiences.entry(node)).and_modify(|it| it.note_news(turn.now));
+                }
+                publish(turn, partition, keepers);
+            }
         }
-        turn.partitions.everywhere.synced = self.synced;
+        turn.partitions.everywhere.synced = Some(batch);
+    }
+
+    /// After [`Self::follow_disk`].
+    pub fn beat(&mut self, turn: &mut Turn) {
+        self.notices_left = NOTICES_PER_BEAT;
+        self.follow_strays(turn);
+        if turn.now >= self.next_trim {
+            self.next_trim = turn.now + TRIM_INTERVAL;
+            self.trim_log(turn);
+        }
+    }
+
+    fn follow_strays(&mut self, turn: &mut Turn) {
+        let strays = turn.partitions.strays();
+        for drained in Vec::from_iter(self.to_drain.difference(strays).copied()) {
+            self.to_drain.remove(&drained);
+            self.unshare(drained);
+        }
+        for partition in Vec::from_iter(strays.iter().copied()) {
+            match self.shared.get(&partition) {
+                None => self.share(turn, partition),
+                Some(keepers) if keepers.everywhere() < Reach::All => {}
+                Some(keepers) if keepers.may_release => _ = self.releases.queue.insert(partition),
+                Some(keepers) if keepers.is_stand_in && turn.store.has_synced(partition) => {
+                    turn.partitions.mark_shared(partition, turn.store)
+                }
+                Some(_) => {}
+            }
+        }
+        self.last_beat = turn.now;
     }
 
     /// Drops the part of the log that all have pulled. A keeper that has had no news is made to move its cursors on.
-    pub fn trim_log(&mut self, turn: &mut Turn) {
-        if turn.now < self.next_trim {
-            return;
-        }
-        self.next_trim = turn.now + TRIM_INTERVAL;
+    fn trim_log(&mut self, turn: &mut Turn) {
         let mut least = turn.store.head();
         for audience in self.audiences.values_mut() {
             audience.has_news |= audience.pulled < turn.store.head();
             least = least.min(audience.pulled);
         }
-        least.into_iter().for_each(|it| turn.store.trim_through(it));
+        if let Some(commit) = least {
+            turn.store.trim_through(commit);
+        }
+    }
+
+    /// After [`Self::follow_disk`].
+    pub fn release(&mut self, turn: &mut Turn) {
+        if let Some(synced) = self.synced {
+            self.releases.advance(turn, &self.shared, synced.batch);
+        }
+    }
+
+    pub fn is_releasing(&self) -> bool {
+        !self.releases.is_idle()
+    }
+
+    /// `None` for a stray that has come since the last beat.
+    pub fn keepers(&self, partition: Partition) -> Option<(&Keepers, Synced)> {
+        self.shared.get(&partition).zip(self.synced)
     }
 
     /// The keepers that are due a notice. One that is late has enough to do, and writes are still on their way to it.
@@ -139,11 +196,17 @@ impl Source {
                 && turn.now >= it.rests_until + PULL_IF_LATE * u32::from((turn.is_late)(node))
                 && !(turn.is_away)(node)
         };
-        let due = self
-            .audiences
-            .iter()
-            .filter(|(node, it)| is_due(**node, it));
-        due.map(|(node, _)| *node).collect()
+        // An empty disk's first few acquaintances are not the owners, though they may look it.
+        if self.notices_left == 0 || !turn.view.founded {
+            return Vec::new();
+        }
+        let mut due = Vec::from_iter(
+            self.audiences
+                .iter()
+                .filter(|(node, it)| is_due(**node, it)),
+        );
+        due.sort_by_key(|(node, it)| (it.rests_until, node.0.wrapping_sub(turn.me.0)));
+        Vec::from_iter(due.iter().take(self.notices_left).map(|(node, _)| **node))
     }
 
     pub fn awaits(&self, peer: NodeId) -> bool {
@@ -152,22 +215,32 @@ impl Source {
 
     /// It names the partitions with no news too, so that their cursors keep up with the log.
     pub fn notify(&mut self, turn: &mut Turn, line: &mut Line) {
-        let Some((audience, batch)) = self.audiences.get_mut(&line.peer).zip(self.synced) else {
+        let Some((audience, synced)) = self.audiences.get_mut(&line.peer).zip(self.synced) else {
             return;
         };
-        let partitions = Vec::from_iter(audience.partitions.iter().copied());
-        let owners = partitions.iter().map(|it| self.shared[it].owners);
+        let (mut owned, mut moving, mut hinted, mut owners) = (vec![], vec![], vec![], 0_u32);
+        for &partition in &audience.partitions {
+            owners = owners.wrapping_add(self.shared[&partition].owners);
+            match turn.partitions.of(partition) {
+                state if state.is_owner => owned.push(partition),
+                state if state.ownership == Ownership::Releasing => moving.push(partition),
+                _ => hinted.push(partition),
+            }
+        }
         let notice = Notice {
-            partitions: Steps::to(&partitions),
+            owned: Steps::to(&owned),
+            moving: Steps::to(&moving),
+            hinted: Steps::to(&hinted),
             members: turn.view.digest(),
-            owners: owners.fold(0, u32::wrapping_add),
+            owners,
         };
         if let Some(id) = line.ask(turn, 0, |id| RepairItem::Notice(id, notice)) {
+            self.notices_left -= 1;
             (audience.has_news, audience.rests_until) = (false, turn.now + PULL_INTERVAL);
             audience.notice = Some(Sent {
                 id,
-                partitions,
-                batch,
+                partitions: audience.partitions.iter().copied().collect(),
+                synced,
                 head: turn.store.head(),
             });
         }
@@ -187,22 +260,20 @@ impl Source {
         if named.all(|it| it != Standing::Behind) {
             audience.pulled = sent.head;
         }
-        let partial = BTreeSet::from_iter(release.except.iter().map(|row| row.partition));
+        let mut except = BTreeMap::<_, Vec<_>>::new();
+        (release.except.iter())
+            .for_each(|it| except.entry(it.partition).or_default().push(it.hash));
         for (partition, standing) in sent.partitions.into_iter().zip(standings) {
-            let Some(shared) = self.shared.get_mut(&partition) else {
+            let Some(keepers) = self.shared.get_mut(&partition) else {
                 continue;
             };
-            let reach = match shared.changed_in <= sent.batch {
-                true => Reach::All,
-                false => Reach::Through(sent.batch),
-            };
-            for keeper in shared.keepers.iter_mut().filter(|it| it.node == peer) {
-                if standing == Standing::KeptByVoter && !partial.contains(&partition) {
-                    keeper.as_voter = reach;
-                }
-                audience.has_news |= keeper.as_voter < Reach::All;
+            let (before, except) = (keepers.released(), except.remove(&partition));
+            audience.has_news |=
+                !keepers.confirm(peer, sent.synced, standing, except.unwrap_or_default());
+            publish(turn, partition, keepers);
+            if keepers.may_release && keepers.released() > before {
+                self.releases.queue.insert(partition);
             }
-            shared.publish(turn, partition);
         }
     }
 
@@ -212,12 +283,10 @@ impl Source {
             return;
         };
         (audience.has_news, audience.notice) = (true, None);
-        for partition in &audience.partitions {
-            let shared = self.shared.get_mut(partition).expect("it has an audience");
-            for keeper in shared.keepers.iter_mut().filter(|it| it.node == peer) {
-                keeper.as_voter = Reach::Nothing;
-            }
-            shared.publish(turn, *partition);
+        for &partition in &audience.partitions {
+            let keepers = self.shared.get_mut(&partition).expect("it has an audience");
+            keepers.distrust(peer);
+            publish(turn, partition, keepers);
         }
     }
 }
@@ -225,14 +294,12 @@ impl Source {
 impl Audience {
     fn note_news(&mut self, now: Time) {
         if !std::mem::replace(&mut self.has_news, true) {
-            self.rests_until = now + PULL_INTERVAL;
+            // More is likely to follow: writes, or changes to the member list.
+            self.rests_until = self.rests_until.max(now + PULL_INTERVAL / 4);
         }
     }
 }
 
-impl Shared {
-    fn publish(&self, turn: &mut Turn, partition: Partition) {
-        let least = self.keepers.iter().map(|it| it.as_voter).min();
-        (turn.partitions.everywhere).set(partition, least.unwrap_or(Reach::All));
-    }
+fn publish(turn: &mut Turn, partition: Partition, keepers: &Keepers) {
+    (turn.partitions.everywhere).set(partition, keepers.everywhere());
 }

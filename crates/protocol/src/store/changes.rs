@@ -65,6 +65,8 @@ pub(super) struct ChangeLog {
     changed: BTreeSet<Partition>,
     /// The digests that rows have lately had, in two generations, each with its batch.
     recent: [Map<Digest, u64>; 2],
+    /// The batches in which each of those began, unless nothing came before it.
+    recent_since: [Option<u64>; 2],
 }
 
 impl ChangeLog {
@@ -73,6 +75,7 @@ impl ChangeLog {
         if self.recent[0].len() == RECENT_DIGESTS {
             self.recent.swap(0, 1);
             self.recent[0].clear();
+            self.recent_since = [Some(batch), self.recent_since[0]];
         }
         self.recent[0].insert(digest, batch);
     }
@@ -199,6 +202,18 @@ impl Store {
     pub fn has_lately_had(&self, row: RowId, digest: Digest) -> bool {
         let batch = self.changes.recent.iter().find_map(|it| it.get(&digest));
         batch.is_some_and(|batch| self.cursors.has_kept_all(row.partition, *batch))
+    }
+
+    /// Whether a row that has this digest is known to have had it ever since that batch.
+    pub fn has_had_since(&self, digest: Digest, batch: u64) -> bool {
+        let changed_in = self.changes.recent.iter().find_map(|it| it.get(&digest));
+        changed_in.copied().or(self.changes.recent_since[1]) <= Some(batch)
+    }
+
+    /// Whether every change to the partition is on disk.
+    pub fn has_synced(&self, partition: Partition) -> bool {
+        let mut unsynced = self.changes.filling.iter().chain(&self.changes.in_flight);
+        unsynced.all(|(row, _)| row.partition != partition)
     }
 
     /// The last commit that is on disk. There is none until a new log's first batch is.

@@ -7,12 +7,10 @@ use cartwheel_ring::{Key, KeyHash, Layout, Partition};
 use serde::{Deserialize, Serialize};
 
 use super::tree::FANOUT;
-use super::{Digest, HashRange, Lens, Position, Print, Store, StoreUnavailable, layout};
+use super::{Digest, HashRange, Lens, Print, Store, StoreUnavailable, layout};
 
 /// A branch with no more rows than this is listed; one more level would cost as much.
 const MAX_LISTED: u64 = 12;
-/// Reading through this many rows costs about as much as seeking past them.
-const ROWS_PER_SEEK: u64 = 8;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Description {
@@ -205,61 +203,5 @@ impl Store {
             }
         })?;
         Ok(digests)
-    }
-
-    /// For each outline, the key and the digest of a row on the disk that covers it, at its position. One that has
-    /// another print does not, since it may have other writes under the same dots.
-    pub fn covers(
-        &mut self,
-        partition: Partition,
-        positions: &[Position],
-        outlines: &[Row],
-        prints: &[[u8; 4]],
-    ) -> Result<Vec<Option<(Key, Digest)>>, StoreUnavailable> {
-        let near = (ROWS_PER_SEEK << 32) / self.row_count(partition).max(1);
-        let (mut covers, mut is_sound, mut next) = (vec![None; positions.len()], true, 0);
-        let mut all_scanned = Ok(());
-        for group in positions.chunk_by(|a, b| {
-            b.0.checked_sub(a.0)
-                .is_some_and(|gap| u64::from(gap) <= near)
-        }) {
-            let scanned = self.scan(
-                partition,
-                HashRange::between(group[0].0, group[group.len() - 1].0),
-                |row| {
-                    let first = group.partition_point(|position| position.0 < row.position);
-                    let count = group[first..]
-                        .iter()
-                        .take_while(|position| position.0 == row.position)
-                        .count();
-                    for (cover, (outline, print)) in covers
-                        .iter_mut()
-                        .zip(outlines.iter().zip(prints))
-                        .skip(next + first)
-                        .take(count)
-                    {
-                        let agrees = |own: u32| own.to_le_bytes() == *print;
-                        match Row::decode(row.encoded) {
-                            Ok(own)
-                                if own.covers(outline)
-                                    && own.print_within(outline).is_none_or(agrees) =>
-                            {
-                                *cover = Some((row.key.clone(), row.digest()))
-                            }
-                            decoded => is_sound &= decoded.is_ok(),
-                        }
-                    }
-                    ControlFlow::Continue(())
-                },
-            );
-            all_scanned = all_scanned.and(scanned);
-            next += group.len();
-        }
-        all_scanned?;
-        if is_sound {
-            Ok(covers)
-        } else {
-            Err(self.staging.damaged("a stored row cannot be decoded"))
-        }
     }
 }

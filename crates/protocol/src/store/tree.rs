@@ -46,12 +46,6 @@ impl Digest {
         Self(layout.hasher.hash64(Domain::Row, [&hash[..], encoded]))
     }
 
-    /// Unlike the others, it depends on their order.
-    pub fn of_keys<'a>(layout: &Layout, keys: impl IntoIterator<Item = &'a Key>) -> Self {
-        let hashes: Vec<_> = keys.into_iter().map(|key| layout.hash_of(key)).collect();
-        Self(layout.hasher.hash64(Domain::Keys, [hashes.as_flattened()]))
-    }
-
     pub fn of_all(digests: impl IntoIterator<Item = Self>) -> Self {
         digests.into_iter().fold(Self::EMPTY, Self::bitxor)
     }
@@ -376,10 +370,6 @@ mod tests {
         assert_ne!(
             Digest::of_row(&ours, &key, b"row"),
             Digest::of_row(&theirs, &key, b"row")
-        );
-        assert_ne!(
-            Digest::of_keys(&ours, [&key]),
-            Digest::of_keys(&theirs, [&key])
         );
     }
 }

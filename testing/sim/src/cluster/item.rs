@@ -56,6 +56,7 @@ impl Item {
         pulls_rows => PullsRows,
         answers_pull => AnswersPull,
         hands_off => HandsOff,
+        releases => Releases,
         delivers_records => DeliversRecords,
         shares_records => SharesRecords,
         announces_holder => AnnouncesHolder,

@@ -23,7 +23,7 @@ use crate::{Cluster, Item, Shape, add, seconds};
 /// A story that is still sending after this many messages is only retrying.
 const LONGEST: usize = 40;
 /// One that sends nothing for this long is over.
-const QUIET: Duration = seconds(1);
+const QUIET: Duration = seconds(2);
 
 #[derive(Clone, Copy)]
 enum Departure {
@@ -92,10 +92,12 @@ impl Story {
         let cast = Cast::of(&cluster);
         (self.scene)(&mut cluster, &cast);
 
-        let (watches, if_any) = (self.watches, self.watches_if_any);
+        let (watches, if_any, items) = (self.watches, self.watches_if_any, self.watches_items);
         // A departure may keep a kind from being sent, but the story as it is written must have them all.
         let is_watched = move |item: &Item| {
-            watches.iter().any(|kind| item.is(*kind)) || if_any.contains(&item.kind())
+            watches.iter().any(|kind| item.is(*kind))
+                || if_any.contains(&item.kind())
+                || items.iter().any(|it| item.means(*it))
         };
         if script.is_empty() {
             cluster.hold(is_watched);

@@ -2,7 +2,7 @@
 
 use cartwheel_ring::Key;
 
-use crate::{Cluster, Host, Kind, add, cart, millis, seconds};
+use crate::{Cluster, Host, Kind, Meaning, add, cart, millis, seconds};
 
 pub(super) type Disturbance = (&'static str, fn(&mut Cluster, &Cast));
 
@@ -11,6 +11,8 @@ pub struct Story {
     pub(super) watches: &'static [Kind],
     /// The kinds that it sends only after a mishap.
     pub(super) watches_if_any: &'static [Kind],
+    /// As `watches`, for items of the channel.
+    pub(super) watches_items: &'static [Meaning],
     /// What has happened before anything is watched, and what then sets the story going.
     pub(super) scene: fn(&mut Cluster, &Cast),
     pub(super) begin: fn(&mut Cluster, &Cast),
@@ -53,6 +55,7 @@ pub const STORIES: [Story; 3] = [
             Kind::Store,
         ],
         watches_if_any: &[],
+        watches_items: &[],
         scene: |cluster, cast| {
             cluster.pause(cast.owner);
             cluster.begin(cast.other, &cast.key, add("mug", 1));
@@ -85,8 +88,9 @@ pub const STORIES: [Story; 3] = [
     },
     Story {
         name: "two fallbacks hand a hint to the owners",
-        watches: &[Kind::Offer, Kind::Give, Kind::Handed],
+        watches: &[],
         watches_if_any: &[],
+        watches_items: &[Meaning::HandsOff, Meaning::Releases],
         scene: |cluster, cast| {
             cluster.isolate(&[cast.owner, cast.far_owner]);
             cluster.save(cast.other, &cast.key, add("mug", 1));
@@ -99,8 +103,9 @@ pub const STORIES: [Story; 3] = [
     },
     Story {
         name: "a leaving owner hands over to its successor",
-        watches: &[Kind::Records, Kind::Survey, Kind::Handed, Kind::Fetched],
-        watches_if_any: &[Kind::Offer, Kind::Give],
+        watches: &[Kind::Records],
+        watches_if_any: &[],
+        watches_items: &[Meaning::HandsOff, Meaning::Releases, Meaning::AnswersPull],
         scene: |cluster, cast| _ = cluster.save(cast.owner, &cast.key, add("mug", 1)),
         begin: |cluster, cast| _ = cluster.leave(cast.far_owner, cast.far_owner),
         disturbances: HANDOFF_DISTURBANCES,

@@ -90,7 +90,7 @@ fn two_groups_that_each_take_the_other_for_the_owners_do_not_both_let_go() {
         if item.is_gossip() {
             old.contains(&item.to)
         } else {
-            item.hands_off() || item.is(Kind::Handed)
+            item.hands_off() || item.releases()
         }
     });
     new.iter()
@@ -155,6 +155,9 @@ fn merkle_repair_alone_mends_a_replica_that_missed_writes() {
         )
     });
     cluster.isolate(&[c]);
+    // Until it is found silent, writes wait for it in the channel.
+    cluster.save(a, &cart("first"), add("mug", 1));
+    cluster.run_for(seconds(5));
     keys[..3]
         .iter()
         .for_each(|key| _ = cluster.save(a, key, add("pen", 1)));
@@ -221,14 +224,14 @@ fn becoming_an_owner_cancels_a_handoff() {
             ..add("mug", 1)
         },
     );
-    // The two far owners are surveyed last, and their answers are kept. Only a survey with a hash is so long.
-    cluster.hold(move |item| item.is(Kind::Survey) && item.bytes() > 45 && far.contains(&item.to));
+    // The two far owners hear last, and their answers are kept.
     let newcomer = cluster.join(0);
-    assert!(cluster.run_until(seconds(10), |cluster| cluster.held().len() == 2));
-    let surveys = cluster.take_held();
-    cluster.hold(|item| item.is(Kind::Handed));
-    surveys.into_iter().for_each(|item| cluster.deliver(item));
-    cluster.run_for(millis(40));
+    cluster.hold(move |item| item.hands_off() && far.contains(&item.to));
+    cluster.run_for(seconds(10));
+    let notices = cluster.take_held();
+    cluster.hold(move |item| item.releases() && item.to == a);
+    notices.into_iter().for_each(|item| cluster.deliver(item));
+    cluster.run_for(millis(300));
     assert!(cluster.held().len() >= 2 && cluster.holders(&key).contains(&a));
 
     cluster.leave(newcomer, a);

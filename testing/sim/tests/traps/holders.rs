@@ -242,7 +242,7 @@ fn read_across_a_handoff(meanwhile: impl Fn(&mut Cluster, Host)) {
     heal(&mut cluster);
     cluster.hold(move |item| item.asks_for_read() && fallbacks.contains(&item.to));
     let read = cluster.submit(b, &key, Request::Read(strictly(2)));
-    cluster.run_for(millis(200));
+    cluster.run_for(millis(100));
     let mut held = cluster.take_held();
     cluster.release();
     cluster.hold_if_any(move |item| item.asks_for_read() && item.from == b);

@@ -52,6 +52,9 @@ fn an_owner_that_was_cut_off_is_sent_what_it_missed_and_nothing_is_searched() {
     let mut cluster = without_tree_repair();
     let keys = stock(&mut cluster, 0, 500);
     cluster.isolate(&[2]);
+    // Until it is found silent, writes wait for it in the channel.
+    cluster.save(0, &cart("first"), add("mug", 1));
+    cluster.run_for(seconds(5));
     for key in &keys[..5] {
         cluster.save(0, key, add("pen", 1));
     }

@@ -65,10 +65,11 @@ fn a_data_center_that_is_cut_off_is_sent_only_the_usual_gossip() {
         cluster
             .count(move |item| side.contains(&item.to) && !side.contains(&item.from) && rule(item))
     };
-    let (all, pings, glances) = (
+    let (all, pings, glances, probes) = (
         count(|_| true),
         count(|item| item.pings()),
         count(|item| item.is(Kind::Glance)),
+        count(|item| item.is(Kind::Channel) && item.bytes() < 120),
     );
     for number in 0..600 {
         cluster.begin(
@@ -79,7 +80,9 @@ fn a_data_center_that_is_cut_off_is_sent_only_the_usual_gossip() {
         cluster.run_for(millis(50));
     }
     let pings = pings.get();
-    assert_eq!(all.get(), pings + glances.get());
+    // The channel probes each silent peer once a second, and a writer has waited for one owner there.
+    assert_eq!(all.get(), pings + glances.get() + probes.get());
+    assert!(probes.get() < 60 * writers.len(), "{} probes", probes.get());
     // In those 30 s each writer pings 100 members, of which about 35 are away, and three seeds.
     assert!(pings < 45 * writers.len(), "{pings} pings");
     cluster.finish();

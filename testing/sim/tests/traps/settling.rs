@@ -158,6 +158,7 @@ fn owners_are_not_settled_until_they_have_a_write_that_only_an_owner_that_was_mo
         let is_beside = |host: &Host| *host != 0 && cluster.dc(*host) == cluster.dc(owner);
         let fallback = cluster.hosts().find(is_beside).unwrap();
         save_apart(&mut cluster, &[fallback, owner], &key);
+        cluster.hold(move |item| [item.from, item.to].contains(&owner) && item.carries_rows());
         cluster.crash(fallback);
         cluster.run_for(seconds(20));
         cluster.mend_all();

@@ -108,6 +108,7 @@ fn background_work_ends_over_round_trips_of_twenty_seconds_and_fsyncs_of_twelve(
 fn a_reply_that_is_really_lost_is_asked_for_again() {
     let (mut cluster, [a, _, c]) = three();
     cluster.save(a, &cart("ada"), add("mug", 1));
+    cluster.run_for(seconds(1));
     cluster.wipe(c);
     cluster.hold(|item| item.answers_pull());
     cluster.start(c);
@@ -147,6 +148,7 @@ fn a_stalled_peer_keeps_no_partition_from_being_fetched_from_another() {
     let key = cart("ada");
     let (mut cluster, [a, _, c]) = three();
     cluster.save(a, &key, add("mug", 1));
+    cluster.run_for(seconds(1));
     cluster.wipe(c);
     cluster.hold(|item| item.answers_pull());
     cluster.start(c);

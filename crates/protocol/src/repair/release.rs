@@ -1,0 +1,131 @@
+//! Letting go of the rows that all their keepers have, a chunk at a time.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use cartwheel_disk::Urgency;
+use cartwheel_ring::Partition;
+
+use super::Turn;
+use super::keepers::Keepers;
+use crate::Map;
+use crate::pacing::pacer::cost;
+use crate::readiness::Reach;
+use crate::store::{HashRange, Hold, LOAD_BYTES, StoreUnavailable, read_all};
+
+const CHUNK_ROWS: usize = 256;
+/// A turn ends after this many rows. Beginning a chunk counts as eight.
+const ROWS_PER_TURN: usize = 2048;
+
+#[derive(Default)]
+pub(super) struct Releases {
+    /// The partitions that are worth a pass.
+    pub queue: BTreeSet<Partition>,
+    last: Option<Partition>,
+    pass: Option<Pass>,
+}
+
+struct Pass {
+    partition: Partition,
+    from: u32,
+    hold: Hold,
+}
+
+impl Releases {
+    pub fn is_idle(&self) -> bool {
+        self.pass.is_none() && self.queue.is_empty()
+    }
+
+    /// `shared` must have taken in the changes up to the batch `synced`.
+    pub fn advance(&mut self, turn: &mut Turn, shared: &Map<Partition, Keepers>, synced: u64) {
+        let mut work = 0;
+        while !self.is_idle() && work < ROWS_PER_TURN && turn.pacer.has_credit() {
+            let pass = self.pass.get_or_insert_with(|| {
+                let later = self.queue.range(self.last.unwrap_or(Partition(0))..);
+                let mut in_turn = later
+                    .filter(|it| Some(**it) != self.last)
+                    .chain(&self.queue);
+                let partition = *in_turn.next().expect("it is not idle");
+                self.queue.remove(&partition);
+                self.last = Some(partition);
+                let (from, hold) = (0, Hold::new(Urgency::Background));
+                Pass {
+                    partition,
+                    from,
+                    hold,
+                }
+            });
+            let (partition, from) = (pass.partition, pass.from);
+            // What a keeper said before it went away may be of a disk that is lost.
+            let are_here = |it: &Keepers| it.nodes().all(|node| !(turn.is_away)(node));
+            let keepers = shared
+                .get(&partition)
+                .filter(|it| it.may_release && are_here(it));
+            let (keepers, through) = match keepers.map(|it| (it, it.released())) {
+                Some((keepers, Reach::All)) => (keepers, synced),
+                Some((keepers, Reach::Through(batch))) => (keepers, batch),
+                _ => {
+                    self.pass = None;
+                    continue;
+                }
+            };
+            let scanned = turn.store.rows_scanned();
+            let Ok(next) = turn.attempt(&mut pass.hold, |turn| {
+                release_chunk(turn, partition, from, keepers, through)
+            }) else {
+                break;
+            };
+            work += 8 + (turn.store.rows_scanned() - scanned) as usize;
+            if let Some(next) = next {
+                pass.from = next;
+                continue;
+            }
+            if turn.store.row_count(partition) == 0 {
+                give_up_copy(turn, partition);
+                turn.partitions.mark_drained(partition, turn.store);
+            }
+            self.pass = None;
+        }
+    }
+}
+
+/// Says where the next chunk begins.
+fn release_chunk(
+    turn: &mut Turn,
+    partition: Partition,
+    from: u32,
+    keepers: &Keepers,
+    through: u64,
+) -> Result<Option<u32>, StoreUnavailable> {
+    let (mut chunk, mut bytes, mut next) = (Vec::new(), 0, None);
+    (turn.store).scan(partition, HashRange::between(from, u32::MAX), |row| {
+        if (chunk.len() >= CHUNK_ROWS || bytes >= LOAD_BYTES) && row.position > from {
+            next = Some(row.position);
+            return ControlFlow::Break(());
+        }
+        bytes += row.encoded.len();
+        chunk.push((row.digest(), row.key));
+        ControlFlow::Continue(())
+    })?;
+    turn.pacer.spend(cost::SCANNED * chunk.len() as i64);
+    chunk.retain(|(digest, key)| {
+        turn.store.has_had_since(*digest, through) && !keepers.is_lacked(&turn.layout.hash_of(key))
+    });
+    if !chunk.is_empty() {
+        give_up_copy(turn, partition);
+    }
+    read_all(chunk.into_iter().map(|(digest, key)| {
+        if turn.store.release(&key, digest)?.is_some() {
+            turn.pacer.spend(cost::RELEASED);
+            turn.counters.rows_released += 1;
+        }
+        Ok(())
+    }))?;
+    Ok(next)
+}
+
+fn give_up_copy(turn: &mut Turn, partition: Partition) {
+    turn.partitions.stop_answering(partition);
+    turn.partitions
+        .disown_copy(partition, turn.view, turn.store);
+}
