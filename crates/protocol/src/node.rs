@@ -367,7 +367,7 @@ impl Node {
 
     /// Compares trees with every other replica now, not at the usual interval.
     pub fn start_repair(&mut self) {
-        self.background.start_repair();
+        self.background.start_repair(&self.local);
     }
 
     /// Brings the writes that were saved more than `within` ago to all of their owners that are in reach. Gives the peers

@@ -199,6 +199,8 @@ pub(crate) mod background {
     pub const PULL_INTERVAL: Duration = millis(1000);
     /// A peer that is late waits this much longer.
     pub const PULL_IF_LATE: Duration = millis(5000);
+    /// Repair walks two trees that differ at least this often, even if pulls are at work between them.
+    pub const THOROUGH_REPAIR: Duration = Duration::from_mins(30);
     /// Between the trimmings of the log. Each deletes a range, of which a disk takes only a few a minute.
     pub const TRIM_INTERVAL: Duration = millis(20_000);
     /// A row that has only just changed is fetched if it still differs after this.

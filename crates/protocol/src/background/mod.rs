@@ -8,6 +8,7 @@
 //! Between data centers all of it also stays under the cap of their **link**.
 
 mod announcement;
+mod by_log;
 mod catch_up;
 mod descent;
 mod large_rows;
@@ -38,7 +39,9 @@ use crate::Time;
 use crate::local::{Local, ReplyTo};
 use crate::message::{Id, RepairMessage};
 use crate::pacing::{links, markers};
+use crate::repair::Order;
 use crate::store::StoreUnavailable;
+use crate::timing::background::STALLED_AFTER;
 
 #[derive(Default)]
 pub(crate) struct Background {
@@ -227,7 +230,28 @@ impl Background {
         }
     }
 
-    pub fn start_repair(&mut self) {
+    /// Gives the pulls that syncs are waiting for.
+    pub fn take_orders(&mut self) -> Vec<(NodeId, Order)> {
+        self.syncs.by_log.take_orders()
+    }
+
+    pub fn follow_pulls(
+        &mut self,
+        local: &mut Local,
+        pulls: &crate::repair::Repair,
+        is_beat: bool,
+    ) {
+        if self.is_ready(local) {
+            if is_beat {
+                self.syncs.pulling = pulls.unfinished(&local.store).collect();
+            }
+            self.syncs.follow_pulls(local, pulls);
+            self.catch_up.credit(local, self.syncs.take_finished());
+        }
+    }
+
+    pub fn start_repair(&mut self, local: &Local) {
+        self.syncs.is_thorough_until = local.now + STALLED_AFTER;
         self.repair.start_now();
     }
 

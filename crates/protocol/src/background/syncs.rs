@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use cartwheel_ring::{NodeId, Partition};
 
+use super::by_log::ByLog;
 use super::descent::{Descent, Step};
 use super::large_rows::LargeRowSyncs;
 use super::lease_syncs;
@@ -20,9 +21,11 @@ use crate::local::{Local, ReplyTo};
 use crate::membership::reconcile;
 use crate::message::{Id, RepairMessage};
 use crate::readiness::{PartitionState, PreviousOwners, Readiness};
+use crate::repair::Repair;
 use crate::steps::Steps;
 use crate::store::{Commit, Digest, HashRange, Lens, Print};
 use crate::timing::ACKNOWLEDGEMENT_LIFE;
+use crate::timing::background::THOROUGH_REPAIR;
 use crate::{Map, Time, Traffic};
 
 /// Roots are first compared this many at a time.
@@ -114,7 +117,7 @@ pub(super) struct Source {
     pub peer: NodeId,
 }
 
-enum Start {
+pub(super) enum Start {
     Root { run: Id, lens: Lens, root: Print },
     Nudged(Vec<HashRange>),
 }
@@ -132,6 +135,12 @@ pub(super) struct Syncs {
     queues: [VecDeque<(Job, Start)>; 2],
     descents: BTreeMap<Source, (Job, Descent)>,
     large: LargeRowSyncs,
+    pub by_log: ByLog,
+    /// The peers with which pulls have work left, either way. That explains any difference, so repair leaves it to them.
+    pub pulling: BTreeSet<NodeId>,
+    /// When repair last walked the trees with each peer whatever pulls were doing, and until when an operator has asked for that.
+    walked: Map<NodeId, Time>,
+    pub is_thorough_until: Time,
     /// When descents last fell short, unless one has finished since or repair has had time to try again.
     shortfalls: BTreeMap<Source, Time>,
     /// As of the last tick: the peers with a request that is stalled, and the comparisons with them.
@@ -335,6 +344,7 @@ impl Syncs {
                 },
             );
         }
+        let leaves_to_pulls = purpose == Purpose::Repair && self.leaves_to_pulls(local, peer);
         for (index, (&(partition, sent), testimony)) in
             comparison.partitions.iter().zip(testimonies).enumerate()
         {
@@ -364,6 +374,7 @@ impl Syncs {
             }
             // A replica that has yet to sync is fetching everything anyway.
             let is_fit = PartitionState::is_open_to_rows;
+            let has_cursor = local.store.cursor(peer, partition).is_some();
             match purpose {
                 Purpose::Inquiry => self.finished.push(synced),
                 // A voter is only waiting for the peer to vote too, so that it can forget the peer's predecessors.
@@ -385,19 +396,64 @@ impl Syncs {
                 Purpose::Settling if root == sent || root == Print::EMPTY => {
                     self.settled.push(synced)
                 }
+                Purpose::Repair if leaves_to_pulls && has_cursor => {}
+                Purpose::Cursor if has_cursor => {}
                 Purpose::Repair if root == sent || !is_fit(theirs) || !is_fit(own) => {}
                 Purpose::CatchUp | Purpose::Lease | Purpose::Cursor | Purpose::Settling
                     if self.awaits_large_rows(purpose, &synced) => {}
                 _ => {
                     *self.open.entry((peer, purpose)).or_default() += 1;
-                    self.queues[usize::from(purpose != Purpose::CatchUp)].push_back((
-                        Job {
-                            purpose: Some(purpose),
-                            synced,
-                        },
-                        Start::Root { run, lens, root },
-                    ));
+                    let job = Job {
+                        purpose: Some(purpose),
+                        synced,
+                    };
+                    let start = Start::Root { run, lens, root };
+                    match has_cursor && purpose != Purpose::Repair {
+                        true => self.by_log.add(comparison.pending.id(), run, job, start),
+                        false => self.queue(job, start),
+                    }
                 }
+            }
+        }
+    }
+
+    fn queue(&mut self, job: Job, start: Start) {
+        self.queues[usize::from(job.purpose != Some(Purpose::CatchUp))].push_back((job, start));
+    }
+
+    /// Under load two trees always differ, by the writes in flight, and finding those means reading whole leaves.
+    fn leaves_to_pulls(&mut self, local: &Local, peer: NodeId) -> bool {
+        let walked = self.walked.entry(peer).or_insert(local.now);
+        let is_left = self.pulling.contains(&peer)
+            && local.now >= self.is_thorough_until
+            && local.now - *walked < THOROUGH_REPAIR;
+        if !is_left {
+            *walked = local.now;
+        }
+        is_left
+    }
+
+    /// Ends the syncs whose pulls have ended. Those whose cursors were no good walk the trees after all.
+    pub fn follow_pulls(&mut self, local: &mut Local, pulls: &Repair) {
+        let have_ended = |peer, order| !pulls.is_under_way(peer, order) || is_gone(local, peer);
+        for (order, mut job, start) in self.by_log.take_ended(have_ended) {
+            let Synced {
+                peer, partition, ..
+            } = job.synced;
+            if local.store.cursor(peer, partition).is_none() {
+                self.queue(job, start);
+                continue;
+            }
+            self.close_job(local, &job);
+            if !pulls.has_pulled(peer, order, partition) {
+                self.end(local, job, Step::Abandoned);
+            } else if local
+                .store
+                .put_off(peer)
+                .all(|row| row.partition != partition)
+            {
+                job.synced.cursor = None;
+                self.end(local, job, Step::Finished);
             }
         }
     }

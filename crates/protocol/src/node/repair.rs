@@ -28,7 +28,13 @@ impl Node {
         for (source, load) in self.repair.loads() {
             merge(local, source, load);
         }
-        in_turn(local, |turn| self.repair.advance(turn, is_beat));
+        in_turn(local, |turn| {
+            for (peer, order) in self.background.take_orders() {
+                self.repair.order(turn, peer, order);
+            }
+            self.repair.advance(turn, is_beat)
+        });
+        self.background.follow_pulls(local, &self.repair, is_beat);
         if is_beat {
             note_handover(local, &self.repair);
         }

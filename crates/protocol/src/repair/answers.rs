@@ -22,11 +22,8 @@ const MAX_CHANGES_READ: usize = 32_768;
 const MAX_BYTES_SCANNED: usize = 512 << 10;
 const BYTES_PER_SEEK: usize = 4 << 10;
 
-pub(super) fn news(
-    store: &mut Store,
-    partitions: u16,
-    pull: &Pull,
-) -> Result<News, StoreUnavailable> {
+pub(super) fn news(turn: &mut Turn, pull: &Pull) -> Result<News, StoreUnavailable> {
+    let (store, partitions) = (&mut *turn.store, turn.layout.partitions);
     let are_known = read_all(pull.cursors.iter().map(|(it, _)| store.has_commit(*it)))?;
     let (mut since, mut unknown) = (vec![u64::MAX; partitions.into()], Vec::new());
     for ((commit, steps), is_known) in pull.cursors.iter().zip(are_known) {
@@ -55,6 +52,7 @@ pub(super) fn news(
         })?;
     }
     Ok(News {
+        run: turn.run,
         changed: by_partition(&Vec::from_iter(changed)),
         unknown,
         through,
@@ -94,6 +92,7 @@ pub(super) fn list(turn: &mut Turn, list: &List) -> Result<News, StoreUnavailabl
         ));
     }
     outcome.map(|()| News {
+        run: turn.run,
         changed: by_partition(&rows),
         unknown: Vec::new(),
         through: turn.store.head(),

@@ -55,6 +55,8 @@ pub(crate) struct List {
 /// A page of the log, or of a list.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct News {
+    /// The life of the source's disk.
+    pub run: Id,
     /// Each row once, with the last digest that it had in the page.
     pub changed: Vec<(Partition, Vec<(KeyHash, Digest)>)>,
     /// The cursors that the log does not have. Nothing is listed for those.

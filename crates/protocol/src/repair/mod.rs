@@ -91,6 +91,10 @@ impl Turn<'_> {
         state.is_open_to_rows() || !state.is_owner && self.stand_ins(partition).contains(&self.me)
     }
 
+    fn is_keeper(&self, partition: Partition) -> bool {
+        self.partitions.of(partition).is_owner || self.keeps(partition)
+    }
+
     fn stand_ins(&self, partition: Partition) -> SmallVec<[NodeId; 2]> {
         self.view
             .ring()
@@ -137,6 +141,14 @@ struct Peer {
     checked: Time,
 }
 
+/// A pull that this node wants for a reason of its own, and not on a notice.
+pub(crate) struct Order {
+    pub id: Id,
+    /// The life of the source's disk. A pull from another does not count.
+    pub run: Id,
+    pub partitions: Vec<Partition>,
+}
+
 enum Question {
     Pull(Pull),
     List(List),
@@ -179,6 +191,35 @@ impl Repair {
             RepairItem::Release(id, release) => self.source.released(turn, from, id, &release),
             RepairItem::Reset => {}
         }
+    }
+
+    /// [Advance](Self::advance) next.
+    pub fn order(&mut self, turn: &mut Turn, source: NodeId, order: Order) {
+        self.follow(turn);
+        let peer = (self.peers.entry(source)).or_insert_with(|| Peer::new(source, turn.now));
+        peer.puller.order(order);
+    }
+
+    pub fn is_under_way(&self, source: NodeId, order: Id) -> bool {
+        (self.peers.get(&source)).is_some_and(|it| it.puller.is_under_way(order))
+    }
+
+    /// Whether an order that ended in the last [`Self::advance`] brought all of a partition, but for the rows that are put off.
+    pub fn has_pulled(&self, source: NodeId, order: Id, partition: Partition) -> bool {
+        let fulfilled = self
+            .peers
+            .get(&source)
+            .and_then(|it| it.puller.fulfilled.as_ref());
+        fulfilled
+            .is_some_and(|(id, pulled)| *id == order && pulled.binary_search(&partition).is_ok())
+    }
+
+    /// The peers that have something left to pull from this node, or it from them.
+    pub fn unfinished(&self, store: &Store) -> impl Iterator<Item = NodeId> {
+        let has_more = |(id, peer): &(&NodeId, &Peer)| {
+            !peer.puller.is_idle() || store.put_off(**id).next().is_some()
+        };
+        (self.peers.iter().filter(has_more).map(|(id, _)| *id)).chain(self.source.unfinished())
     }
 
     /// The rows that have come, by source. No cursor passes one until it has been taken out.
@@ -325,8 +366,9 @@ impl Peer {
     fn answer(&mut self, turn: &mut Turn) {
         self.unanswered.retain_mut(|(id, question, hold)| {
             let answer = turn.attempt(hold, |turn| match question {
-                Question::Pull(pull) => answers::news(turn.store, turn.layout.partitions, pull)
-                    .map(|news| RepairItem::News(*id, news)),
+                Question::Pull(pull) => {
+                    answers::news(turn, pull).map(|news| RepairItem::News(*id, news))
+                }
                 Question::List(list) => {
                     answers::list(turn, list).map(|news| RepairItem::News(*id, news))
                 }

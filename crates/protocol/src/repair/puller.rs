@@ -3,22 +3,32 @@
 //! There is one round at a time. Rows that the source puts off are
 //! noted beside the cursors, and fetched one at a time, so that no other row waits for them.
 
+use std::collections::VecDeque;
+
 use cartwheel_ring::Partition;
 
-use super::Turn;
 use super::fetches::{Claims, Fetches, Load, Wanted};
 use super::items::{News, Notice, Release, RepairItem, Rows};
 use super::line::Line;
 use super::round::Round;
+use super::{Order, Turn};
 use crate::Time;
 use crate::message::Id;
 use crate::store::{LargeRows, RowId};
 use crate::timing::background::PULL_INTERVAL;
 
+/// Syncs have one for each purpose. Any more have been given up.
+const MAX_ORDERS: usize = 8;
+
 #[derive(Default)]
 pub(super) struct Puller {
     /// One that came after the round began.
     notice: Option<(Id, Notice)>,
+    orders: VecDeque<Order>,
+    /// The last order to end, and the partitions that it brought.
+    pub fulfilled: Option<(Id, Vec<Partition>)>,
+    /// Notices and orders take turns.
+    was_ordered: bool,
     round: Option<Round>,
     /// It leaves once this batch is on disk.
     release: Option<(Option<u64>, Id, Release)>,
@@ -40,6 +50,7 @@ struct Straggler {
 impl Puller {
     pub fn is_idle(&self) -> bool {
         self.notice.is_none()
+            && self.orders.is_empty()
             && self.round.is_none()
             && self.release.is_none()
             && self.straggler.is_none()
@@ -58,10 +69,30 @@ impl Puller {
     /// Nothing is confirmed under any member list but the one that its notice was checked against.
     pub fn follow_ring(&mut self, turn: &mut Turn, line: &mut Line) {
         let of_release = self.release.take().map(|(_, id, _)| id);
-        for id in (self.round.take().map(|it| it.notice).into_iter()).chain(of_release) {
+        for id in (self
+            .round
+            .take()
+            .filter(|it| !it.is_ordered())
+            .map(|it| it.id)
+            .into_iter())
+        .chain(of_release)
+        {
             line.reply(turn.channel, RepairItem::Release(id, Release::default()));
         }
-        self.straggler.take_if(|it| !turn.keeps(it.row.partition));
+        self.straggler
+            .take_if(|it| !turn.is_keeper(it.row.partition));
+    }
+
+    pub fn order(&mut self, order: Order) {
+        if self.orders.len() == MAX_ORDERS {
+            self.orders.pop_front();
+        }
+        self.orders.push_back(order);
+    }
+
+    pub fn is_under_way(&self, order: Id) -> bool {
+        self.orders.iter().any(|it| it.id == order)
+            || self.round.as_ref().is_some_and(|it| it.id == order)
     }
 
     pub fn noticed(&mut self, id: Id, notice: Notice) {
@@ -69,16 +100,27 @@ impl Puller {
     }
 
     pub fn advance(&mut self, turn: &mut Turn, line: &mut Line, claims: &mut Claims) {
-        if self.round.is_none()
-            && let Some((id, notice)) = self.notice.take()
-        {
-            self.round = Some(Round::new(turn, id, &notice));
+        if self.round.is_none() {
+            self.round = match self
+                .notice
+                .take_if(|_| self.was_ordered || self.orders.is_empty())
+            {
+                Some((id, notice)) => Some(Round::noticed(turn, id, &notice)),
+                None => self.orders.pop_front().map(|it| Round::ordered(turn, it)),
+            };
         }
-
         if let Some(mut round) = (self.round).take_if(|it| it.advance(turn, line, claims)) {
-            self.without_cursor = std::mem::take(&mut round.without_cursor);
-            let release = round.release(turn, line);
-            self.release = Some((turn.store.awaited_batch(), round.notice, release));
+            self.was_ordered = round.is_ordered();
+            if round.is_ordered() {
+                self.fulfilled = Some((round.id, round.pulled));
+            } else {
+                self.without_cursor = std::mem::take(&mut round.without_cursor);
+                self.release = Some((
+                    turn.store.awaited_batch(),
+                    round.id,
+                    round.release(turn, line),
+                ));
+            }
         }
         let is_durable = |batch: Option<u64>| batch.is_none_or(|it| turn.store.is_durable(it));
         if let Some((_, id, release)) = self.release.take_if(|(batch, ..)| is_durable(*batch)) {
@@ -96,7 +138,7 @@ impl Puller {
         }
         if self.straggler.is_none() && turn.now >= self.stragglers_rest_until {
             // They take turns, so that one which is always put off starves no other.
-            let all = || (turn.store.put_off(line.peer)).filter(|it| turn.keeps(it.partition));
+            let all = || (turn.store.put_off(line.peer)).filter(|it| turn.is_keeper(it.partition));
             let next = all().find(|row| Some(*row) > self.last_straggler);
             self.last_straggler = next.or_else(|| all().next());
             self.straggler = self.last_straggler.map(Straggler::new);

@@ -8,10 +8,10 @@ use std::collections::{BTreeSet, VecDeque};
 use cartwheel_disk::Urgency;
 use cartwheel_ring::Partition;
 
-use super::Turn;
 use super::fetches::{Claims, Fetches, Wanted};
 use super::items::{List, News, Notice, Pull, Release, RepairItem, Standing};
 use super::line::Line;
+use super::{Order, Turn};
 use crate::Time;
 use crate::message::Id;
 use crate::pacing::pacer::cost;
@@ -26,14 +26,17 @@ const LIKELY_PAGE_BYTES: usize = 256;
 const MAX_PUT_OFF: usize = 1024;
 
 pub(super) struct Round {
-    pub notice: Id,
+    /// Of its notice or its order.
+    pub id: Id,
+    /// For an order, the life of the source's disk.
+    run: Option<Id>,
     named: Vec<Partition>,
     hinted: Vec<Partition>,
     /// Each that this node keeps is in one of these four.
     by_log: Vec<Partition>,
     to_list: BTreeSet<Partition>,
     pub without_cursor: Vec<Partition>,
-    pulled: Vec<Partition>,
+    pub pulled: Vec<Partition>,
     /// Where the list of the first goes on, and the head of the log when that began.
     listed: Option<(u32, Option<Commit>)>,
     /// The batch that was filling when it began.
@@ -65,7 +68,7 @@ struct Page {
 impl Round {
     /// Only a node that takes itself for a keeper, by the source's ring, pulls. Otherwise two groups could each confirm a
     /// partition to the other, and both let go.
-    pub fn new(turn: &Turn, id: Id, notice: &Notice) -> Self {
+    pub fn noticed(turn: &Turn, id: Id, notice: &Notice) -> Self {
         let list =
             |it: &Steps| Vec::from_iter(it.partitions().take_while(|it| turn.partitions.has(*it)));
         let mut named = [&notice.owned, &notice.moving, &notice.hinted]
@@ -76,11 +79,35 @@ impl Round {
         let is_same_ring = notice.members == turn.view.digest()
             || notice.owners == owners.fold(0, u32::wrapping_add);
         let is_pulled = |it: &Partition| is_same_ring && turn.keeps(*it);
+        let by_log = named.iter().copied().filter(is_pulled).collect();
         Self {
-            notice: id,
-            by_log: named.iter().copied().filter(is_pulled).collect(),
             named,
             hinted: list(&notice.hinted),
+            ..Self::new(turn, id, by_log)
+        }
+    }
+
+    pub fn ordered(turn: &Turn, mut order: Order) -> Self {
+        order
+            .partitions
+            .retain(|it| turn.partitions.of(*it).is_owner);
+        Self {
+            run: Some(order.run),
+            ..Self::new(turn, order.id, order.partitions)
+        }
+    }
+
+    pub fn is_ordered(&self) -> bool {
+        self.run.is_some()
+    }
+
+    fn new(turn: &Turn, id: Id, by_log: Vec<Partition>) -> Self {
+        Self {
+            id,
+            run: None,
+            named: Vec::new(),
+            hinted: Vec::new(),
+            by_log,
             to_list: BTreeSet::new(),
             without_cursor: Vec::new(),
             pulled: Vec::new(),
@@ -207,6 +234,9 @@ impl Round {
             Stage::Asked { id, set_aside } if id == answered => line.refund(turn, set_aside),
             _ => return,
         }
+        if self.run.is_some_and(|run| run != news.run) {
+            self.give_up();
+        }
         self.is_behind = !news.is_last;
         let mut unknown = BTreeSet::new();
         for (commit, steps) in &news.unknown {
@@ -242,7 +272,9 @@ impl Round {
             unknown,
             uncompared,
             hold: Hold::new(Urgency::Background),
-            fetch_at: turn.now + IN_FLIGHT * u32::from(news.is_last && !self.by_log.is_empty()),
+            fetch_at: turn.now
+                + IN_FLIGHT
+                    * u32::from(news.is_last && !self.by_log.is_empty() && !self.is_ordered()),
             fetches: Fetches::new(LargeRows::PassOver),
         }));
     }

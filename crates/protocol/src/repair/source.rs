@@ -209,6 +209,12 @@ impl Source {
         Vec::from_iter(due.iter().take(self.notices_left).map(|(node, _)| **node))
     }
 
+    pub fn unfinished(&self) -> impl Iterator<Item = NodeId> {
+        let all = self.audiences.iter();
+        all.filter(|(_, it)| it.has_news || it.notice.is_some())
+            .map(|(node, _)| *node)
+    }
+
     pub fn awaits(&self, peer: NodeId) -> bool {
         (self.audiences.get(&peer)).is_some_and(|it| it.notice.is_some())
     }

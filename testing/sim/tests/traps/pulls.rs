@@ -161,3 +161,85 @@ fn a_cursor_in_a_history_that_was_lost_passes_over_no_write() {
     }
     cluster.finish();
 }
+
+#[test]
+fn a_restarted_owner_catches_up_by_its_cursors_even_if_its_sources_have_restarted_too() {
+    for restarted in [&[][..], &[0], &[0, 1]] {
+        let mut cluster = without_tree_repair();
+        let keys = stock(&mut cluster, 0, 500);
+        cluster.crash(2);
+        for key in &keys[..5] {
+            cluster.save(0, key, add("pen", 1));
+        }
+        cluster.run_for(seconds(100));
+        restarted.iter().for_each(|host| cluster.restart(*host));
+        let before = cluster.counters();
+        cluster.start(2);
+        assert!(
+            cluster.run_until(seconds(10), |it| it.node(2).unwrap().status().catching_up
+                == 0)
+        );
+        cluster.run_for(millis(50));
+        assert!(
+            keys[..5]
+                .iter()
+                .all(|key| cluster.stored(2, key).has_line(b"pen")),
+            "it voted too soon"
+        );
+        let grown = |name| cluster.counters().get(name) - before.get(name);
+        assert_eq!((grown("rows_fetched"), grown("rows_scanned")), (5, 0));
+        cluster.finish();
+    }
+}
+
+#[test]
+fn repair_walks_no_tree_for_the_writes_that_are_in_flight() {
+    let (mut cluster, _) = three();
+    let keys = stock(&mut cluster, 0, 500);
+    let before = cluster.counters();
+    for key in keys.iter().cycle().take(5000) {
+        cluster.begin(0, key, add("pen", 1));
+        cluster.run_for(millis(5));
+    }
+    let grown = |name| cluster.counters().get(name) - before.get(name);
+    assert!(grown("repairs") >= 6);
+    assert_eq!(grown("rows_scanned"), 0);
+}
+
+#[test]
+fn a_hint_that_comes_after_a_notice_is_not_let_go_on_its_release() {
+    let key = cart("k");
+    let (mut cluster, owners) = crate::nine(&key);
+    let side = crate::neighbours(&cluster, owners[0]);
+    cluster.isolate(&side);
+    cluster.save(side[0], &key, add("mug", 1));
+    let is_write = move |item: &cartwheel_sim::Item| {
+        owners.contains(&item.to) && !item.is_background() && item.perhaps().is_work()
+    };
+    cluster.hold(move |item| item.releases() && side.contains(&item.to) || is_write(item));
+    cluster.mend_all();
+    cluster.run_for(seconds(15));
+    let late = beside(&key, 1);
+    cluster.save(side[0], &late, add("pen", 1));
+    let holders = cluster.holders(&late);
+    for item in cluster
+        .take_held()
+        .into_iter()
+        .filter(|it| it.is_background())
+    {
+        cluster.deliver(item);
+    }
+    cluster.run_for(millis(50));
+    assert!(
+        side.iter()
+            .all(|host| cluster.stored(*host, &key).is_empty())
+    );
+    let kept = side.iter().filter(|host| holders.contains(host));
+    assert!(kept.clone().count() > 0);
+    assert!(
+        kept.clone()
+            .all(|host| !cluster.stored(*host, &late).is_empty()),
+        "it was let go"
+    );
+    cluster.finish();
+}
