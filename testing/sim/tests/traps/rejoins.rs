@@ -69,7 +69,7 @@ fn a_data_center_that_is_cut_off_is_sent_only_the_usual_gossip() {
         count(|_| true),
         count(|item| item.pings()),
         count(|item| item.is(Kind::Glance)),
-        count(|item| item.is(Kind::Channel) && item.bytes() < 120),
+        count(|item| item.is(Kind::Channel) && !item.perhaps().is_background()),
     );
     for number in 0..600 {
         cluster.begin(
