@@ -72,6 +72,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Mixed versions](mixed-versions.md): the handshake states the wire version, and the newer build decides whether the two can work together.
 - [Path MTU](path-mtu.md): datagrams start large, and shrink only when they seem to vanish. The link has a simpler rule now.
 - [Send windows](send-windows.md): large writes wait for room in each stream, where they used to be resent until they were refused.
+- [Pulls](pulls.md): a log of changed keys replaced handoff, and the walks of trees after a restart.
 - [Markers](markers.md): a background request is resent only when it is proved lost, so a slow link no longer stops catching up.
 
 ## The disk

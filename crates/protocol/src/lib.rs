@@ -11,7 +11,7 @@
 //! - `serve`: takes those to homes and replicas, and is a home and a replica for others.
 //! - `gossip`: spreads the member list, and founds and leaves the cluster.
 //! - `repair`: pulls what other nodes have changed, by their logs.
-//! - `background`: catching up, Merkle repair, handoff and the sweep of expired carts.
+//! - `background`: catching up, Merkle repair and the sweep of expired carts.
 //!
 //! They share the following, which `local` holds, and which import no role.
 //!
