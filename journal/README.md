@@ -65,6 +65,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [The channel](channel.md): one layer orders, resends and judges peers, and a receiver's queue sets its senders' credit.
 - [Saving a write in time](saving-in-time.md): all waits for silence begin at 100 ms, and homes widen with age.
 - [Moving to the channel](moving-to-the-channel.md): messages move as they are replaced, and what the layers above can rely on.
+- [Homes and holders replace the coordinator's rounds](homes-and-holders.md): all at once, and where that departs from the model.
 - [Edits take turns by a claim on their read](turns.md): the home checks and holds, and the commands still run at the entry.
 - [Fewer resets](fewer-resets.md): the clock in each nonce lets links outlive a short pause, and a full stream drops one message where it dropped the link.
 - [Signed orders](signed-orders.md): no count of witnesses tells two thieves from two survivors, so the admission key signs each leave and removal.
