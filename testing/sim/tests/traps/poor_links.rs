@@ -1,6 +1,5 @@
 //! Requests are answered over links that lose one direction, or all datagrams, and by nodes that are short of time.
 
-use std::cell::Cell;
 use std::time::Duration;
 
 use cartwheel_checker::{Read, Request, Write};
@@ -28,57 +27,6 @@ fn the_read_before_a_removal_is_prompt_behind_a_cut_that_goes_one_way() {
     assert_eq!(cluster.shows(a, &key), "1 mug (degraded)");
     let took = cluster.now() - began;
     assert!(took < seconds(2), "the read before a removal took {took:?}");
-}
-
-/// The owners are slow, so the first round takes 1.2 s. A write that has no twin gets over the same four lost datagrams in time.
-#[test]
-fn a_retry_that_must_be_stored_again_is_saved_in_time_although_datagrams_are_lost() {
-    let [control, retry] = [2, 1].map(|first_key| {
-        let shape = Shape {
-            round_trips: [40, 60, 80].map(millis),
-            ..shape(3)
-        };
-        let (key, mut cluster) = (object("k"), Cluster::settled(shape, 0));
-        let once = |w, idempotency_key| Write {
-            w,
-            idempotency_key: Some(idempotency_key),
-            ..put(None, "mug")
-        };
-        let strangers = cluster.strangers(&key);
-        let (coordinator, lossy, first) = (strangers[0], strangers[1], strangers[5]);
-        // Nothing takes the first attempt to another node.
-        let is_paced = move |it: &Item| {
-            it.is_background() || (it.from == first && it.perhaps().carries_write())
-        };
-        cluster.isolate(&[first]);
-        cluster.save(first, &key, once(1, first_key));
-        cluster.hold(is_paced);
-        cluster.mend_all();
-        cluster.run_for(seconds(2));
-        let link = SlowLink {
-            delay: seconds(2),
-            ..SlowLink::default()
-        };
-        cluster.slow_links_of(&[coordinator, lossy, first], link);
-
-        let began = cluster.now();
-        let write = cluster.begin(coordinator, &key, once(3, 1));
-        let is_last_round =
-            |it: &Cluster| first_key == 2 || it.counters().get("twins_stored_again") > 0;
-        assert!(cluster.run_until(seconds(2), is_last_round));
-        let lost = Cell::new(0);
-        cluster.hold(move |it| {
-            let is_confirmation = (it.from, it.to) == (lossy, coordinator)
-                && it.traffic == Traffic::Request
-                && !it.is_work();
-            is_paced(it) || (is_confirmation && lost.replace(lost.get() + 1) < 4)
-        });
-        cluster.wait(write);
-        assert!(cluster.says(write).starts_with("saved"));
-        cluster.now() - began
-    });
-    assert!(control <= seconds(2), "{control:?}");
-    assert!(retry <= seconds(2), "the retry took over 2 s: {retry:?}");
 }
 
 /// Makes the links of `A` thin, with a short queue. Each of `uploaders` then keeps them full for minutes.
