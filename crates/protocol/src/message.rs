@@ -22,7 +22,7 @@ use crate::idempotency::IdempotencyRecord;
 use crate::identity::Envelope;
 use crate::leases::LeaseMessage;
 use crate::message_kinds::message_kinds;
-use crate::readiness::{PartitionState, PreviousOwners, Readiness};
+use crate::readiness::{PartitionState, PreviousOwners};
 use crate::serve::{CopyNews, Item, Reply, Request, ToReplica};
 use crate::steps::Steps;
 use crate::store::{

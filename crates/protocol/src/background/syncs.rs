@@ -722,6 +722,7 @@ impl Syncs {
         self.queues.iter().map(VecDeque::len).sum::<usize>()
             + self.descents.len()
             + self.large.len()
+            + self.by_log.len()
     }
 }
 

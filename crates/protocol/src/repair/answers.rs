@@ -10,7 +10,7 @@ use super::Turn;
 use super::items::{List, News, Pull, Rows, Want};
 use crate::pacing::pacer::cost;
 use crate::store::{
-    Digest, HashRange, LARGE_ROW_BYTES, LOAD_BYTES, LargeRows, MAX_CARRIED, RowId, Store,
+    Digest, HashRange, LARGE_ROW_BYTES, LOAD_BYTES, LargeRows, MAX_CARRIED, RowId,
     StoreUnavailable, read_all,
 };
 

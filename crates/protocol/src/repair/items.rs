@@ -24,6 +24,18 @@ pub(crate) enum RepairItem {
     Reset,
 }
 
+impl RepairItem {
+    /// The list that is nearly always the same as in the last item of its kind, that kind, and whether it is left out. In a small
+    /// cluster it takes kilobytes.
+    pub(super) fn usual_list(&mut self) -> Option<(&mut Steps, usize, &mut bool)> {
+        match self {
+            Self::Notice(_, it) => Some((&mut it.owned, 0, &mut it.is_ditto)),
+            Self::Pull(_, it) => Some((&mut it.cursors.last_mut()?.1, 1, &mut it.is_ditto)),
+            _ => None,
+        }
+    }
+}
+
 /// "Pull these from me."
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Notice {
@@ -31,6 +43,8 @@ pub(crate) struct Notice {
     pub owned: Steps,
     pub moving: Steps,
     pub hinted: Steps,
+    /// `owned` is left out, since it is the last notice's.
+    pub is_ditto: bool,
     pub members: Digest,
     /// The sum of the digests of their owners. If that is the same at both ends, the member lists need not be.
     pub owners: u32,
@@ -40,6 +54,8 @@ pub(crate) struct Notice {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Pull {
     pub cursors: Vec<(Commit, Steps)>,
+    /// The partitions of the last cursor are left out, since they are as in the last pull.
+    pub is_ditto: bool,
     pub most_bytes: usize,
 }
 

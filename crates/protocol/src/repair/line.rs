@@ -9,6 +9,7 @@ use crate::Time;
 use crate::item::Item;
 use crate::message::Id;
 use crate::pacing::links::on_channel;
+use crate::steps::Steps;
 use crate::store::LARGE_ROW_BYTES;
 
 pub(super) struct Line {
@@ -17,6 +18,9 @@ pub(super) struct Line {
     first_sent: Option<Position>,
     /// Since when the link's cap has held a request back.
     held_back: Option<Time>,
+    /// See [`RepairItem::usual_list`].
+    lists_sent: [Option<Steps>; 2],
+    lists_heard: [Option<Steps>; 2],
 }
 
 impl Line {
@@ -25,6 +29,8 @@ impl Line {
             peer,
             first_sent: None,
             held_back: None,
+            lists_sent: Default::default(),
+            lists_heard: Default::default(),
         }
     }
 
@@ -48,14 +54,42 @@ impl Line {
             return None;
         }
         let id = Id(turn.entropy.u64(..));
-        let item = Item::Repair(request(id)).encode();
+        let mut request = request(id);
+        let usual = request.usual_list().map(|(list, kind, is_ditto)| {
+            *is_ditto = self.lists_sent[kind].as_ref() == Some(list);
+            (
+                kind,
+                if *is_ditto {
+                    std::mem::take(list)
+                } else {
+                    list.clone()
+                },
+            )
+        });
+        let item = Item::Repair(request).encode();
         let since = *self.held_back.get_or_insert(turn.now);
         let price = on_channel(item.len()) + set_aside;
         (turn.links.admit(turn.view.dc_of(self.peer), since, price)).then(|| {
             self.held_back = None;
+            if let Some((kind, list)) = usual {
+                self.lists_sent[kind] = Some(list);
+            }
             self.push(turn.channel, &item);
             id
         })
+    }
+
+    /// Puts back what the peer has left out of an item. Says whether that is still known.
+    pub fn complete(&mut self, item: &mut RepairItem) -> bool {
+        let Some((list, kind, is_ditto)) = item.usual_list() else {
+            return true;
+        };
+        match (&mut self.lists_heard[kind], *is_ditto) {
+            (heard, false) => *heard = Some(list.clone()),
+            (Some(heard), true) => list.clone_from(heard),
+            (None, true) => return false,
+        }
+        true
     }
 
     /// The reply has come, and has been paid for.

@@ -157,7 +157,7 @@ enum Question {
 
 impl Repair {
     /// `bytes` is the item's size. Merge the [loads](Self::loads) next, and then [advance](Self::advance).
-    pub fn receive(&mut self, turn: &mut Turn, from: NodeId, item: RepairItem, bytes: usize) {
+    pub fn receive(&mut self, turn: &mut Turn, from: NodeId, mut item: RepairItem, bytes: usize) {
         self.follow(turn);
         self.is_busy = true;
         let has_ended = |peer: &Peer| peer.line.has_ended(turn.channel);
@@ -171,7 +171,10 @@ impl Repair {
         | RepairItem::List(..)
         | RepairItem::Want(..) = item
         {
-            if !turn.store.is_open() || peer.unanswered.len() >= MAX_UNANSWERED {
+            if !turn.store.is_open()
+                || peer.unanswered.len() >= MAX_UNANSWERED
+                || !peer.line.complete(&mut item)
+            {
                 peer.line.reply(turn.channel, RepairItem::Reset);
                 return self.forget(turn, from);
             }

@@ -189,6 +189,7 @@ impl Round {
             let cursors = by_commit(self.by_log.iter().filter_map(cursor));
             let pull = Pull {
                 cursors,
+                is_ditto: false,
                 most_bytes,
             };
             line.ask(turn, set_aside, |id| RepairItem::Pull(id, pull))

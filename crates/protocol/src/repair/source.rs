@@ -225,7 +225,17 @@ impl Source {
             return;
         };
         let (mut owned, mut moving, mut hinted, mut owners) = (vec![], vec![], vec![], 0_u32);
-        for &partition in &audience.partitions {
+        // The log of an owner that is moving in lists every row. Once it has them all, its tree says so in one hash.
+        let is_named = |it: &Partition| {
+            let state = turn.partitions.of(*it);
+            !state.is_owner || state.has_moved_in()
+        };
+        let partitions = Vec::from_iter(audience.partitions.iter().copied().filter(is_named));
+        if partitions.is_empty() {
+            audience.rests_until = turn.now + PULL_INTERVAL;
+            return;
+        }
+        for &partition in &partitions {
             owners = owners.wrapping_add(self.shared[&partition].owners);
             match turn.partitions.of(partition) {
                 state if state.is_owner => owned.push(partition),
@@ -237,15 +247,17 @@ impl Source {
             owned: Steps::to(&owned),
             moving: Steps::to(&moving),
             hinted: Steps::to(&hinted),
+            is_ditto: false,
             members: turn.view.digest(),
             owners,
         };
         if let Some(id) = line.ask(turn, 0, |id| RepairItem::Notice(id, notice)) {
             self.notices_left -= 1;
-            (audience.has_news, audience.rests_until) = (false, turn.now + PULL_INTERVAL);
+            audience.has_news = partitions.len() < audience.partitions.len();
+            audience.rests_until = turn.now + PULL_INTERVAL;
             audience.notice = Some(Sent {
                 id,
-                partitions: audience.partitions.iter().copied().collect(),
+                partitions,
                 synced,
                 head: turn.store.head(),
             });
