@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 /// Each partition as its distance from the last. No distance but the first is zero, so a later zero
 /// stands for a row of ones, and the number after it says how many.
-#[derive(Debug, Clone, Default, PartialEq, Eq, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Steps(Vec<u16>);
 
 impl Steps {

@@ -10,6 +10,9 @@
 //! a commit = name:8 (partition:2 hash:12 digest:8)*
 //! ```
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 

@@ -243,3 +243,41 @@ fn a_hint_that_comes_after_a_notice_is_not_let_go_on_its_release() {
     );
     cluster.finish();
 }
+
+fn has_all_once_it_votes(cluster: &mut Cluster, host: Host, keys: &[Key]) -> bool {
+    let partition = cluster.layout().partition_of(&keys[0]);
+    let votes = |it: &Cluster| {
+        it.node(host)
+            .unwrap()
+            .voting_partitions()
+            .any(|it| it == partition)
+    };
+    assert!(cluster.run_until(seconds(5), |it| !votes(it)));
+    assert!(cluster.run_until(seconds(60), votes));
+    cluster.run_for(millis(50));
+    keys.iter()
+        .all(|key| cluster.stored(host, key).has_line(b"mug"))
+}
+
+#[test]
+fn a_salvaged_disk_keeps_no_cursor() {
+    let mut cluster = without_tree_repair();
+    let empty = cluster.snapshot(2);
+    let keys = stock(&mut cluster, 0, 200);
+    cluster.damage(&empty, 0.05);
+    assert!(has_all_once_it_votes(&mut cluster, 2, &keys));
+    cluster.finish();
+}
+
+#[test]
+fn an_owner_that_gets_a_partition_back_has_no_cursor_for_the_rows_that_it_dropped() {
+    let mut cluster = without_tree_repair();
+    let keys = [crate::cart_bound_for(&cluster, &["a2"])];
+    cluster.save(0, &keys[0], add("mug", 1));
+    cluster.run_for(seconds(3));
+    let successor = cluster.join(0);
+    assert!(cluster.run_until(seconds(10), |it| it.stored(0, &keys[0]).is_empty()));
+    assert!(cluster.remove(successor, 0));
+    assert!(has_all_once_it_votes(&mut cluster, 0, &keys));
+    cluster.finish();
+}

@@ -3,9 +3,7 @@
 use cartwheel_checker::{Change, OperationId, Write};
 use cartwheel_protocol::falls_due;
 use cartwheel_ring::Key;
-use cartwheel_sim::{
-    Cluster, Host, Kind, Shape, add, cart, expire, lower, millis, remove, seconds,
-};
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, expire, lower, millis, remove, seconds};
 
 use crate::expiry::{has_mug, mug_for};
 use crate::{neighbours, nine, three};

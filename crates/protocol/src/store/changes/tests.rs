@@ -1,0 +1,120 @@
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use cartwheel_disk::{Disk, DiskError, TryError, Visitor};
+use cartwheel_ring::{ClusterHasher, Layout};
+
+use super::*;
+
+#[derive(Clone, Default)]
+struct Memory(Arc<Mutex<BTreeMap<Vec<u8>, Bytes>>>);
+
+impl Disk for Memory {
+    fn try_get(&self, key: &[u8]) -> Result<Option<Bytes>, TryError> {
+        Ok(self.get(key)?)
+    }
+
+    fn try_scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), TryError> {
+        Ok(self.scan(from, until, visit)?)
+    }
+
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        Ok(self.0.lock().unwrap().get(key).cloned())
+    }
+
+    fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), DiskError> {
+        let entries = self.0.lock().unwrap();
+        _ = (entries.range(from.to_vec()..until.to_vec())).try_for_each(|(key, it)| visit(key, it));
+        Ok(())
+    }
+
+    fn is_salvaged(&self) -> bool {
+        false
+    }
+}
+
+impl Memory {
+    fn open(&self) -> Store {
+        let layout = Layout {
+            datacenters: vec!["east".into()],
+            replicas_per_dc: 1,
+            partitions: 1,
+            hasher: ClusterHasher::new([7; 16]),
+        };
+        let mut store = Store::new(layout, 0);
+        store.adopt(store.recovery(0).run(Box::new(self.clone())));
+        store
+    }
+
+    /// Syncs a batch that logs so many changes.
+    fn commit(&self, store: &mut Store, changes: u64) -> Commit {
+        for number in 0..changes {
+            let hash = *u128::from(number).to_le_bytes().first_chunk().unwrap();
+            let partition = Partition(0);
+            store
+                .changes
+                .note(RowId { partition, hash }, Digest(number), 0);
+        }
+        store.force_batch();
+        let mut entries = self.0.lock().unwrap();
+        for edit in store.take_batch(|| changes).unwrap().edits {
+            match edit {
+                Edit::Put { key, value } => _ = entries.insert(key.into(), value),
+                Edit::Delete { key } => _ = entries.remove(&key[..]),
+                Edit::DeleteRange { from, until } => {
+                    entries.retain(|key, _| *key < from || *key >= until)
+                }
+            }
+        }
+        store.batch_synced();
+        store.head().unwrap()
+    }
+}
+
+#[test]
+fn a_log_that_nobody_pulls_stays_within_its_bound_and_forgets_its_oldest_commits() {
+    let disk = Memory::default();
+    let mut store = disk.open();
+    let commits = Vec::from_iter((0..300).map(|_| disk.commit(&mut store, 10_000)));
+    let stored: usize = (disk.0.lock().unwrap().iter())
+        .map(|(key, value)| key.len() + value.len())
+        .sum();
+    assert!(
+        (LEAST_BYTES..=LEAST_BYTES + TRIM_BYTES + (1 << 20)).contains(&(stored as u64)),
+        "{stored}"
+    );
+    for mut store in [store, disk.open()] {
+        assert_eq!(store.head(), commits.last().copied());
+        assert!(store.change_log_bytes().abs_diff(stored as u64) < 2000);
+        assert!(!store.has_commit(commits[0]).unwrap());
+        assert!(store.has_commit(commits[200]).unwrap());
+    }
+}
+
+#[test]
+fn a_cursor_outlasts_the_trimming_of_all_that_it_covers_and_a_restart() {
+    let disk = Memory::default();
+    let mut store = disk.open();
+    let [first, cursor] = [3, 100].map(|changes| disk.commit(&mut store, changes));
+    store.trim_through(cursor);
+    disk.commit(&mut store, 0);
+    let mut store = disk.open();
+    assert!(disk.commit(&mut store, 1).place > cursor.place);
+    assert!(store.has_commit(cursor).unwrap() && !store.has_commit(first).unwrap());
+}
+
+#[test]
+fn a_row_whose_change_is_forgotten_counts_as_no_older_than_what_is_remembered() {
+    let mut store = Memory::default().open();
+    let (partition, hash) = (Partition(0), [0; 12]);
+    for batch in 0..3 * RECENT_DIGESTS as u64 {
+        store
+            .changes
+            .note(RowId { partition, hash }, Digest(batch), batch);
+    }
+    assert!(
+        (1..3 * RECENT_DIGESTS as u64).all(|batch| !store.has_had_since(Digest(batch), batch - 1))
+    );
+    assert!(store.has_had_since(Digest(1), RECENT_DIGESTS as u64));
+}
