@@ -50,6 +50,10 @@ The roll is called only after a pause long enough to make the node silent.
 A home merges a write before any other node has answered it, as turns need. So [storing the own copy last](own-copy-last.md) is gone. It mattered only when a home was reverted together with its
 witness, while the other owners remembered. They still refuse the write, but it is on the home's disk, and is sorted out as a collision if it can be. The known issues have the case in which it cannot.
 
+## The issuer's model
+
+It tries every order of four requests and two mishaps on the real issuer. With three mishaps it passed once, in 3,034,470 states, which took two minutes.
+
 ## Wrong guesses
 
 - That overload added the actors. Nearly all came in the 50 ms after it *ended*, when every waiting write was out of patience and some node was prompt again.

@@ -4,7 +4,6 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use cartwheel_checker::{OperationId, Outcome, Read, Request, Write};
-use cartwheel_protocol::Traffic;
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, add, cart, millis, object, put};
 

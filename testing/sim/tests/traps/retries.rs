@@ -287,13 +287,16 @@ fn the_record_of_a_write_at_w_3_outlives_two_disks() {
 fn two_reports_that_are_seconds_apart_are_no_majority() {
     let key = cart("k");
     let (mut cluster, [a, b, c]) = nine(&key);
+    // An add of one item would read its quantity, and that read would share the record.
+    let mut write = add_once("mug");
+    write.changes.extend(add("pen", 1).changes);
     let [home, _] = neighbours(&cluster, b);
     cluster.hang_disk(home);
     let before = cluster.snapshot(a);
     // No other node takes the write on, so its entry becomes its home.
     let is_for_a_home = |item: &Item| item.asks_for_dots() || item.perhaps().saves_at_home();
     cluster.hold(move |item| is_for_a_home(item) || (item.to != a && item.carries_write()));
-    let first = cluster.begin(home, &key, add_once("mug"));
+    let first = cluster.begin(home, &key, write.clone());
     assert!(cluster.run_until(millis(1900), |cluster| cluster.holders(&key) == [a]));
     cluster.run_for(millis(20));
     cluster.hold(move |item| is_for_a_home(item) || item.carries_write());
@@ -302,7 +305,7 @@ fn two_reports_that_are_seconds_apart_are_no_majority() {
     cluster.run_for(seconds(8));
     let is_kept_back = move |item: &Item| {
         is_for_a_home(item)
-            || item.perhaps().hands_off()
+            || item.perhaps().is_background()
             || ([a, c].contains(&item.to) && item.carries_write())
     };
     let late = cluster
@@ -316,18 +319,18 @@ fn two_reports_that_are_seconds_apart_are_no_majority() {
     cluster.run_for(seconds(10));
     cluster.take_held();
     // They would deliver the record.
-    cluster
-        .strangers(&key)
-        .into_iter()
-        .for_each(|it| cluster.wipe(it));
-
-    cluster.hold(move |item| ![a, c].contains(&item.to) && item.carries_write());
-    cluster.save(c, &key, add_once("mug"));
-    cluster.run_for(seconds(10));
-    cluster.take_held();
+    for stranger in cluster.strangers(&key) {
+        cluster.wipe(stranger);
+        cluster.start(stranger);
+    }
     cluster.release();
+    cluster.run_for(seconds(10));
+
+    cluster.isolate(&[b]);
+    cluster.save(c, &key, write);
+    cluster.run_for(seconds(10));
     cluster.finish();
-    assert_eq!(cluster.shows(a, &key), "1 mug");
+    assert_eq!(cluster.shows(a, &key), "1 mug, 1 pen");
 }
 
 /// The attempts are sent seconds apart, but the owner has been back for a long time when it gets the first.

@@ -331,12 +331,14 @@ fn a_keyed_write_that_is_saved_in_both_histories_of_its_entry_counts_once() {
     cluster.wait(first);
     assert_eq!(cluster.says(first), "saved");
     cluster.crash(entry);
-    cluster.run_for(millis(50));
+
     cluster.mend_all();
     cluster.isolate(&[c]);
     let others = Vec::from_iter(cluster.hosts().filter(|it| ![entry, home, b].contains(it)));
     cluster.cut(&others, &[entry]);
 
+    // A message that was still on its way would give the revert away.
+    cluster.run_for(millis(50));
     cluster.release();
     cluster.revert(entry, at_snapshot().0, Revert::ClockGoesBack);
     let declines = cluster.count(move |item| item.to == home && item.returns_dots());

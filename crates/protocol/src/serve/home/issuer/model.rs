@@ -1,4 +1,4 @@
-//! Every state that an issuer can reach with four requests for one key, and three mishaps.
+//! Every state that an issuer can reach with four requests for one key, and two mishaps.
 //!
 //! The issuer is the real one. Around it, a request's dots may reach its row late or never, live or dead, and again after the
 //! row was lost. The node may become an owner at any time, or cease to be one. No two requests may share a dot.
@@ -17,7 +17,7 @@ const REQUESTS: [&[(&[u8], u32)]; 4] = [
     &[(b"pen", 2)],
     &[(b"pen", 1), (b"mug", 3), (b"pen", 1)],
 ];
-const MISHAPS: u64 = 3;
+const MISHAPS: u64 = 2;
 const PARTITION: Partition = Partition(0);
 
 #[derive(Clone, Default)]
