@@ -31,6 +31,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 - [Failure detection](failure-detection.md) (partly superseded): each node judges its peers by its own unanswered requests, and gossip carries no verdicts.
 - [Admission](admission.md): a node limits its requests in flight only when they stay slow, which stopped a collapse under overload.
+- [A busy node answers first](busy-nodes.md): bounded turns, and a door that goes by queues, since credit alone let in too much.
 - [Batching by key](convoys.md): requests for a hot cart share one read or one delta, which took it from 1,200 to 75,000 operations a second.
 - [Slow requests](slow-requests.md): sending datagrams twice on lossy links took read p99 from 64 to 37 ms, but a paused node's clients still miss the target.
 - [Fixed deadlines](deadlines.md): after six bugs in which slow nodes blocked writes, lateness now only brings in more nodes.

@@ -1,6 +1,6 @@
 # Limiting how many requests a node takes on
 
-*2027-01-04. Status: current. [Fixed deadlines](deadlines.md#admission) later narrowed what counts as a sign of
+*2027-01-04. Status: superseded by [busy nodes](busy-nodes.md). [Fixed deadlines](deadlines.md#admission) later narrowed what counts as a sign of
 overload.*
 
 **Decision.** A node limits its requests in flight only when its successful requests stay slow. The limit is the number
