@@ -30,7 +30,11 @@ def parse_options(cores: Cores) -> argparse.Namespace:
     parser = argparse.ArgumentParser("scripts/test", None, __doc__, parts, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("parts", nargs="*", metavar="PART", help="run only these parts")
     parser.add_argument("--match", default="", metavar="TEXT", help="run only the Rust tests whose CRATE/TARGET/NAME contains this")
+    # Keeps live tests away from other people's work. Off because on an idle machine the pool's own split is best. Turn it on
+    # when only some cores are quiet. See journal/test-pool.md.
     parser.add_argument("--live-cores", type=core_range, metavar="FIRST-LAST", help="the cores for live tests, on a busy machine")
+    # Keeps a new long test from starting last. Off because it rewrites a tracked file. Turn it on after adding a long test.
+    # See journal/test-pool.md.
     parser.add_argument("--record-times", action="store_true", help=f"update {TIMES}, by which long tests start first")
     options = parser.parse_args()
     if unknown := set(options.parts) - set(PARTS):

@@ -405,6 +405,7 @@ impl Cluster {
 }
 
 /// `scripts/luck` sets this, to find the stories that pass only under their own seed.
+/// It is off so that every run of a story is the same. Set it to repeat a failure that script found. See `journal/honest-stories.md`.
 fn seed_shift() -> u64 {
     std::env::var("CARTWHEEL_SEED_SHIFT").map_or(0, |shift| {
         let shift: u32 = shift
