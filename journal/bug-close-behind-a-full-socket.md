@@ -40,6 +40,20 @@ Nothing reads ahead over HTTP. There such a write is refused if 16 KiB is unread
 
 On paper, we refused the write whenever commands were unread after a delay. That fails the pipelines of clients that are still there, after every stall, so it is only the last resort.
 
+## It came back (2027-01-08)
+
+The second test failed once in CI: the `DEL` ran, though its client had closed over half a second before. 57 further runs did not repeat that, so the cause was found by reading, and we cannot say which
+of these three it was. Each broke the half second above when the node's thread was short of time, and each now has a test in `look_ahead/tests.rs` that sets the clock and delivers the bytes itself.
+
+- A brief look restarted the count of the stall, though it proves nothing. One that was under way also kept a thorough one from starting. So the last look before the write could be a brief one. Now the count goes on through it.
+- A connection that had gone to sleep on an empty socket counted as in touch until it woke, however late. That now holds only if it has no command under way that could write.
+- A thorough look gave up after five rounds, and blamed the network, even if it found the socket full each time that it ran. Such rounds no longer count, so on a starved node a look lasts until 4.5 MiB have come.
+
+A wrong guess was TCP's own backoff: that a sender which has probed a closed window for a while resumes late. In 3,200 trials on a loaded machine's loopback, a full socket was drained after 0.3 or 0.8 s, and we saw no lull.
+On a real network a lost segment can still make one that is taken for the end.
+
+We did not make every look thorough. Each stall of 50 ms in a busy pipeline would then cost it up to half a second.
+
 ## Independent attack
 
 Under TLS, a node was paused for 0.2 or 1 s while a client sent `DEL`, filled the socket with 2.8 MB and closed. None of eight such commands ran. Four clients that stayed, with 600 KB behind the `DEL`, got every reply in order.

@@ -30,6 +30,8 @@ use std::time::Duration;
 
 pub use self::client::{Client, Metered, Slot};
 use self::connections::Connections;
+#[cfg(test)]
+pub use self::connections::tests::{accept, limits};
 pub use self::connections::{Capacity, Protocol, TooManyConnections};
 pub use self::credential::Credential;
 pub use self::idle::WaitingOn;

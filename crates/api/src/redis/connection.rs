@@ -10,6 +10,7 @@ use std::mem::MaybeUninit;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Instant;
 
 use bytes::{Buf, BytesMut};
 use futures_util::FutureExt;
@@ -18,7 +19,7 @@ use tokio::io::ReadBuf;
 use super::execution::Environment;
 use super::farewell::{Farewell, Stage};
 use super::frame::{Frame, NoFrame};
-use super::look_ahead::LookAhead;
+use super::look_ahead::{LookAhead, Rest};
 use super::output::Output;
 use super::pauses::PauseWatch;
 use super::pipeline::{Envelope, MAX_START_BYTES, Pipeline};
@@ -109,7 +110,7 @@ impl Connection<'_> {
         let has_just_woken = self.pauses.was_paused(cx);
         self.was_paused |= has_just_woken;
         self.look_ahead
-            .notice_stall(has_just_woken, self.input.len() - had_bytes);
+            .notice_stall(Instant::now(), has_just_woken, self.input.len() - had_bytes);
         // Only a command that is a future builds a write on a read. After a pause, adds are dropped too.
         let look =
             match self.pipeline.has_futures() || (self.was_paused && self.needed <= READ_BYTES) {
@@ -149,7 +150,13 @@ impl Connection<'_> {
             self.pipeline.announce_first(&self.output);
         }
 
-        self.look_ahead.end_round(is_waiting || !sent.all, sent.any);
+        let rest = match () {
+            () if !sent.all => Rest::InTouch,
+            () if !is_waiting => Rest::NotReading,
+            () if self.pipeline.has_futures() => Rest::Reading,
+            () => Rest::InTouch,
+        };
+        self.look_ahead.end_round(rest, sent.any);
 
         if let Some(farewell) = &mut self.farewell {
             farewell.review(cx, has_started, is_waiting && self.input.is_empty());

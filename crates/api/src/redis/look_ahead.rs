@@ -11,6 +11,7 @@
 //!
 //! A connection that wakes to a socket which is already full cannot tell for how long it was. It looks in the same way, but
 //! briefly, and refuses nothing: nearly always, that is just a long pipeline. So does one that has stalled for a moment.
+//! A brief look may find a close, but never shows that there is none, so the stall is counted on through it.
 
 use std::collections::VecDeque;
 use std::io;
@@ -48,15 +49,30 @@ const HEADROOM_BYTES: usize = 1 << 20;
 /// Watches one connection for stalls, and holds what was read ahead.
 pub struct LookAhead<'a> {
     client: &'a Arc<Client>,
-    /// When a close would last have shown, and whether one would have ever since.
+    /// When the connection's round began.
+    now: Instant,
+    /// When a close would last have shown.
     last_in_touch: Instant,
-    is_in_touch: bool,
+    /// If there has been one since then.
+    last_brief_look: Option<Instant>,
+    rest: Rest,
     due: Option<Cause>,
     look: Option<Look>,
     /// After a look has failed: when the first reply was sent since.
     doubt: Option<Option<Instant>>,
     chunks: VecDeque<Bytes>,
     permit: MemoryPermit,
+}
+
+/// How a connection waits for its next round.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Rest {
+    /// The wait is no stall. Either it waits for input, with no command that could write, or the client has replies that it
+    /// has not read, so that a close is a reset.
+    InTouch,
+    /// It waits for input while commands are under way. They get on though it is woken late, to a socket that has filled.
+    Reading,
+    NotReading,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,8 +83,11 @@ enum Cause {
 
 struct Look {
     round: Pin<Box<Sleep>>,
+    /// Those that have ended, and in which the node kept up.
     rounds: u32,
     brought_in_round: usize,
+    /// The socket may have been full in this round, so that the node itself held up the flow.
+    was_behind: bool,
     /// How much more would show that the client is there.
     enough: usize,
 }
@@ -76,10 +95,13 @@ struct Look {
 impl<'a> LookAhead<'a> {
     pub fn new(client: &'a Arc<Client>) -> Self {
         client.presence.set_doubt(Doubt::None);
+        let now = Instant::now();
         Self {
             client,
-            last_in_touch: Instant::now(),
-            is_in_touch: true,
+            now,
+            last_in_touch: now,
+            last_brief_look: None,
+            rest: Rest::InTouch,
             due: None,
             look: None,
             doubt: None,
@@ -89,14 +111,15 @@ impl<'a> LookAhead<'a> {
     }
 
     /// Call at the start of each round, with how many bytes it has just read.
-    pub fn notice_stall(&mut self, was_paused: bool, read_bytes: usize) {
-        let (now, presence) = (Instant::now(), &self.client.presence);
-        let has_woken = std::mem::take(&mut self.is_in_touch);
-        if has_woken {
-            self.last_in_touch = now;
+    pub fn notice_stall(&mut self, now: Instant, was_paused: bool, read_bytes: usize) {
+        let presence = &self.client.presence;
+        let rest = std::mem::replace(&mut self.rest, Rest::NotReading);
+        self.now = now;
+        if rest == Rest::InTouch {
+            self.note_touch();
         }
-        let may_have_waited = (has_woken && read_bytes >= LEAST_BACKLOG_BYTES)
-            || now - self.last_in_touch >= BRIEF_STALL;
+        let may_have_waited = (rest != Rest::NotReading && read_bytes >= LEAST_BACKLOG_BYTES)
+            || now - self.last_brief_look.unwrap_or(self.last_in_touch) >= BRIEF_STALL;
         if self.due.is_none()
             && may_have_waited
             && self.permit.bytes() < 2 * CLIENTS_KERNEL_BYTES
@@ -104,11 +127,16 @@ impl<'a> LookAhead<'a> {
         {
             self.due = Some(Cause::Burst);
         }
-        if was_paused || (self.look.is_none() && now - self.last_in_touch >= STALL) {
-            if self.due.is_some() || presence.has_backlog(LEAST_BACKLOG_BYTES) {
+        if was_paused || (self.due != Some(Cause::Stall) && now - self.last_in_touch >= STALL) {
+            // A brief look may have emptied the socket, and ended before the rest came.
+            if self.due.is_some()
+                || self.last_brief_look.is_some()
+                || presence.has_backlog(LEAST_BACKLOG_BYTES)
+            {
                 (self.due, self.look) = (Some(Cause::Stall), None);
+            } else {
+                self.note_touch();
             }
-            self.last_in_touch = now;
         }
         if self
             .doubt
@@ -120,16 +148,19 @@ impl<'a> LookAhead<'a> {
         }
     }
 
-    /// Call at the end of each round. A close shows at once if the socket is empty, or if the client has replies that it
-    /// has not read, since it is then a reset.
-    pub fn end_round(&mut self, would_show_close: bool, has_replied: bool) {
-        self.is_in_touch = would_show_close;
+    /// Call at the end of each round.
+    pub fn end_round(&mut self, rest: Rest, has_replied: bool) {
+        self.rest = rest;
         if has_replied {
-            self.last_in_touch = Instant::now();
+            self.note_touch();
             if let Some(first_reply @ None) = &mut self.doubt {
-                *first_reply = Some(self.last_in_touch);
+                *first_reply = Some(Instant::now());
             }
         }
+    }
+
+    fn note_touch(&mut self) {
+        (self.last_in_touch, self.last_brief_look) = (self.now, None);
     }
 
     pub fn is_due(&self) -> bool {
@@ -139,15 +170,16 @@ impl<'a> LookAhead<'a> {
     /// Ready if the connection's commands may go on.
     pub fn poll_look(&mut self, cx: &mut Context, stream: &mut dyn Stream) -> Poll<io::Result<()>> {
         if let Some(cause) = self.due {
-            let round = match cause {
-                Cause::Burst => BRIEF_ROUND,
-                Cause::Stall => ROUND,
-            };
-            if !ready!(self.read_ahead(cx, stream, round))? && cause == Cause::Stall {
+            let would_have_shown = ready!(self.read_ahead(cx, stream, cause))?;
+            match cause {
+                Cause::Burst => self.last_brief_look = Some(self.now),
+                Cause::Stall => self.note_touch(),
+            }
+            if cause == Cause::Stall && !would_have_shown {
                 self.doubt = Some(None);
                 self.client.presence.set_doubt(Doubt::Raised);
             }
-            (self.due, self.look, self.last_in_touch) = (None, None, Instant::now());
+            (self.due, self.look) = (None, None);
         }
         Poll::Ready(Ok(()))
     }
@@ -157,15 +189,21 @@ impl<'a> LookAhead<'a> {
         &mut self,
         cx: &mut Context,
         stream: &mut dyn Stream,
-        round: Duration,
+        cause: Cause,
     ) -> Poll<io::Result<bool>> {
+        let round = match cause {
+            Cause::Burst => BRIEF_ROUND,
+            Cause::Stall => ROUND,
+        };
         let presence = &self.client.presence;
         let look = self.look.get_or_insert_with(|| Look {
             round: Box::pin(sleep(round)),
-            rounds: 1,
+            rounds: 0,
             brought_in_round: 0,
+            was_behind: false,
             enough: presence.unread_bytes() + CLIENTS_KERNEL_BYTES,
         });
+        look.was_behind |= cause == Cause::Stall && presence.unread_bytes() >= BURST_BYTES;
         let mut chunk = vec![0; CHUNK_BYTES];
         while look.enough > 0 && !presence.has_hung_up() {
             let held = self.permit.bytes();
@@ -195,10 +233,11 @@ impl<'a> LookAhead<'a> {
                 };
             }
             ready!(look.round.as_mut().poll(cx));
+            look.rounds += u32::from(!look.was_behind);
             if look.brought_in_round < CHUNK_BYTES || look.rounds == MOST_ROUNDS {
                 break;
             }
-            (look.rounds, look.brought_in_round) = (look.rounds + 1, 0);
+            (look.brought_in_round, look.was_behind) = (0, false);
             look.round.set(sleep(round));
         }
         Poll::Ready(Ok(true))
@@ -228,3 +267,6 @@ impl<'a> LookAhead<'a> {
         Poll::Ready(Ok(()))
     }
 }
+
+#[cfg(test)]
+mod tests;

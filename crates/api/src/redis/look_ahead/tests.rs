@@ -1,0 +1,112 @@
+//! Each test is the client's kernel, the clock and the scheduler, so it says when bytes come and when the connection runs.
+
+use std::future::poll_fn;
+use std::io::Write;
+use std::os::unix::net::UnixStream;
+
+use super::*;
+use crate::limits::{accept, limits};
+
+struct Connection<'a> {
+    look_ahead: LookAhead<'a>,
+    socket: tokio::net::UnixStream,
+    far_end: UnixStream,
+    began: Instant,
+}
+
+impl<'a> Connection<'a> {
+    /// It has just started a command whose read takes long.
+    fn new(client: &'a Arc<Client>, rest: Rest) -> Self {
+        let (socket, far_end) = tokio::net::UnixStream::pair().unwrap();
+        client.presence.attach(&socket);
+        let mut look_ahead = LookAhead::new(client);
+        look_ahead.end_round(rest, false);
+        Self {
+            began: look_ahead.now,
+            look_ahead,
+            socket,
+            far_end: far_end.into_std().unwrap(),
+        }
+    }
+
+    fn fill(&mut self) {
+        self.far_end.write_all(&[0; 2 * BURST_BYTES]).unwrap();
+    }
+
+    /// Says whether it must look thoroughly before its commands go on.
+    fn wake_at(&mut self, time: Duration) -> bool {
+        self.look_ahead.notice_stall(self.began + time, false, 0);
+        self.look_ahead.due == Some(Cause::Stall)
+    }
+
+    async fn look(&mut self) {
+        let look = poll_fn(|cx| self.look_ahead.poll_look(cx, &mut self.socket));
+        look.await.unwrap();
+    }
+
+    /// Reads all that has come, and says whether that ended the look.
+    async fn look_once(&mut self) -> bool {
+        self.socket.readable().await.unwrap();
+        poll_fn(|cx| Poll::Ready(self.look_ahead.poll_look(cx, &mut self.socket).is_ready())).await
+    }
+}
+
+/// A stranger's look has no memory, and leaves the socket full. Another's empties it, and takes a lull for the end.
+#[tokio::test]
+async fn a_stall_is_counted_on_through_a_brief_look() {
+    for is_stranger in [false, true] {
+        let slot = accept(&limits(), is_stranger);
+        let mut connection = Connection::new(&slot.client, Rest::NotReading);
+        connection.fill();
+        assert!(!connection.wake_at(STALL - BRIEF_STALL));
+        assert!(connection.look_ahead.is_due());
+        connection.look().await;
+        assert!(connection.wake_at(STALL));
+        connection.look().await;
+        assert!(!connection.wake_at(STALL + BRIEF_STALL));
+    }
+}
+
+#[tokio::test]
+async fn a_brief_look_that_lasts_into_a_stall_becomes_thorough() {
+    let slot = accept(&limits(), false);
+    let mut connection = Connection::new(&slot.client, Rest::NotReading);
+    connection.fill();
+    assert!(!connection.wake_at(STALL - BRIEF_STALL));
+    assert!(!connection.look_once().await);
+    assert!(connection.wake_at(STALL));
+}
+
+#[tokio::test]
+async fn being_woken_late_is_a_stall_only_with_commands_under_way() {
+    for (rest, is_stall) in [(Rest::Reading, true), (Rest::InTouch, false)] {
+        let slot = accept(&limits(), false);
+        let mut connection = Connection::new(&slot.client, rest);
+        connection.fill();
+        assert_eq!(connection.wake_at(STALL), is_stall);
+    }
+}
+
+#[tokio::test]
+async fn a_reply_ends_a_stall() {
+    let slot = accept(&limits(), false);
+    let mut connection = Connection::new(&slot.client, Rest::NotReading);
+    connection.fill();
+    connection.wake_at(BRIEF_STALL);
+    connection.look().await;
+    connection.look_ahead.end_round(Rest::NotReading, true);
+    assert!(!connection.wake_at(2 * STALL));
+}
+
+#[tokio::test]
+async fn a_look_does_not_give_up_on_a_flow_that_the_node_itself_holds_up() {
+    let slot = accept(&limits(), false);
+    let mut connection = Connection::new(&slot.client, Rest::NotReading);
+    for _ in 0..2 * MOST_ROUNDS {
+        connection.fill();
+        assert!(connection.wake_at(STALL));
+        assert!(!connection.look_once().await);
+        sleep(ROUND).await;
+    }
+    connection.look().await;
+}
