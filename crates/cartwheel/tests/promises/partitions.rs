@@ -191,11 +191,19 @@ fn a_read_repairs_owners_that_cannot_reach_each_other() -> Result<()> {
         .add(&format!("{key}?w=1"), "mug", 1)?
         .json()?;
 
+    // The east may have queued a copy for any node, to stand in for an owner. That dies with the node's process.
+    cluster.wait_for("the east to send no more copies", |it| {
+        let mut east = it.client(east);
+        ensure!(east.metric("cartwheel_writes_being_saved", &[])? == 0.0);
+        Ok(())
+    })?;
+    let others = cluster.names_except(&[east]);
+    cluster.kill_all(&others)?;
+
     // Only a coordinator that is no owner can now carry anything out of the east.
-    cluster.kill_all(&[central, west])?;
     cluster.heal()?;
     cluster.cut_one_way(&[east], &[central, west])?;
-    cluster.restart_all(&[central, west])?;
+    cluster.restart_all(&others)?;
     assert_eq!(own_copy(&cluster, west, &key)?, json!({}));
 
     let mut reader = cluster.client(other_central);
