@@ -68,7 +68,7 @@ pub struct Read {
     /// is good only for its context: a write that must not be refused can at least replace what those copies hold.
     /// For the same reason a degraded answer takes in the copies of owners that are catching up.
     pub or_any_copy: bool,
-    /// Settle for a degraded answer within half a second, though the missing owners may be only slow.
+    /// Make do with the copies and clocks that come within half a second, though the missing owners may be only slow.
     pub is_hurried: bool,
     /// Whether to fill in [`Found::basis`].
     pub is_for_edit: bool,

@@ -51,7 +51,7 @@ pub(crate) struct Panel {
     agreed: Option<Time>,
     /// Pings from before this do not count, because the node has been paused since.
     woke: Time,
-    last_random_ping: Option<NodeId>,
+    last_random_ping: Option<(NodeId, Time)>,
     doubt_ends: Time,
     next_ask: Time,
 }
@@ -107,8 +107,13 @@ impl Seat {
 impl Local {
     /// Call as each random ping is sent. The last one has had its time.
     pub fn note_random_ping(&mut self, node: NodeId) {
-        let last = self.panel.last_random_ping.replace(node);
-        if last.is_some_and(|last| self.detector.is_awaited(last) || self.is_down(last)) {
+        let last = self.panel.last_random_ping.replace((node, self.now));
+        // A busy peer nearly always owes some reply, so only silence ever since the ping counts.
+        let is_unanswered = |(last, sent): (NodeId, Time)| {
+            self.detector.silence(last, self.now) >= self.now - sent.max(self.panel.woke)
+                || self.is_down(last)
+        };
+        if last.is_some_and(is_unanswered) {
             self.panel.doubt_ends = self.now + DOUBT_LIFE;
         }
     }

@@ -327,7 +327,7 @@ fn a_read_that_finds_an_expiry_on_one_owner_saves_it_before_it_shows_it() {
             } else if item.carries_write() {
                 !stores.contains(&item.to)
             } else {
-                item.may_bring_rows()
+                item.perhaps().may_bring_rows()
             }
         })
     };

@@ -446,7 +446,7 @@ fn nor_does_it_if_the_renewal_or_the_clear_was_on_the_small_side_of_a_cut() {
 /// Only two machines are in reach, so nobody can tell which clock is right.
 #[test]
 fn nor_does_it_if_one_of_two_clocks_is_wrong() {
-    for error in [-DAY, DAY] {
+    for (error, cut_for) in [(-DAY, 6), (DAY, 6), (-DAY, 0), (DAY, 0)] {
         let (key, mut cluster) = (cart("k"), cluster_of(1));
         mug_for(seconds(1000), &mut cluster, 0, &key);
         let old = cluster.read(0, &key);
@@ -454,7 +454,7 @@ fn nor_does_it_if_one_of_two_clocks_is_wrong() {
         give_deadline(&mut cluster, 0, &key, 20);
         cluster.set_wall_clock(1, error);
         cluster.isolate(&[2]);
-        cluster.run_for(seconds(6));
+        cluster.run_for(seconds(cut_for));
         cluster.save(0, &key, clear(old));
         cluster.run_for(millis(100));
         cluster.save(0, &key, add("pen", 1));

@@ -23,7 +23,7 @@ pub(crate) struct Tally {
     pub trusts_clocks: bool,
     /// The client would rather have any copy, however old, or none, than be refused.
     pub takes_any_copy: bool,
-    /// A degraded answer soon is of more use than a full one later.
+    /// Any answer soon is of more use than a better one later.
     pub is_hurried: bool,
     /// It asks for the owners' clocks or notes, for which no lease can stand in.
     pub needs_evidence: bool,
@@ -132,16 +132,17 @@ pub(crate) fn can_degrade(tally: &Tally) -> bool {
 pub(crate) fn verdict(tally: &Tally) -> Verdict {
     let expects_reply = tally.outlook.expects_reply || tally.awaits_backing;
     let expects_news = tally.outlook.expects_first_reply || tally.awaits_backing;
+    let is_out_of_time = tally.is_hurried && tally.age >= HURRIED_PATIENCE;
     if has_quorum(tally) {
         let awaits_witness = tally.wants_witness && expects_reply && tally.age < DEGRADE_AFTER;
-        return if awaits_witness {
+        return if awaits_witness && !is_out_of_time {
             Verdict::Wait
         } else {
             Verdict::Answer
         };
     }
     let is_as_good_as_it_gets = !expects_news && (tally.has_tokens || tally.age >= TOKEN_PATIENCE);
-    let is_out_of_time = tally.is_hurried && tally.age >= HURRIED_PATIENCE;
+
     if can_degrade(tally)
         && (is_as_good_as_it_gets || tally.age >= SLOW_REPLY_PATIENCE || is_out_of_time)
     {
