@@ -212,6 +212,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A lone node shows carts as empty while their rows read wrong](bug-lone-node-shows-lost-rows-as-empty.md) (fixed): it refuses reads until the rows are back, or are given up.
 - [A lone node hid its holes after a lost table, and in a backup](bug-lone-node-hides-its-holes.md) (fixed): a missing table counts as unread, and the backup fails.
 - [No lease without a timekeeper](no-lease-without-a-timekeeper.md): a data center's only machine reads by quorum. [A patch](no-lease-without-a-timekeeper.patch) that waits every lease out took writes past 2 s.
+- [Leases at the home](leases-at-the-home.md): every write waits out the leases that lack it, and the next has a late holder's revoked. Also hurried looks.
 - [A revert is told by the hypervisor](reverts-with-the-witness.md), where it can be. Puts with one dot are compared by value, and slow witnesses are waited for.
 - [Nobody votes on a copy with holes](holes.md), unless enough others are whole: lost tables are not shown as empty carts.
 - [A lone node still hid its holes](bug-lone-node-misses-lost-tables.md) (fixed for N = 1): a salvage knows which tables there should be, and a new owner does not catch up from holes.

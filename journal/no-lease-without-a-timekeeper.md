@@ -1,6 +1,6 @@
 # No lease without a timekeeper
 
-*2027-01-08. Status: current.*
+*2027-01-08. Status: current, but writes now [wait every lease out](leases-at-the-home.md).*
 
 **Decision.** A node asks for a lease only with a reading from its timekeeper, so a data center's only machine reads by quorum. With one machine in each data center, `--reads local` gains nothing.
 

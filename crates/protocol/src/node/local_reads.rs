@@ -1,10 +1,12 @@
 //! Keeping a read until the node's [timekeeper](crate::leases::timekeeper) has answered, so that it can use a lease.
 
+use std::time::Duration;
+
 use cartwheel_ring::Key;
 
 use super::{Held, Node};
-use crate::Time;
 use crate::timing::leases::AWAIT_TIME_FOR;
+use crate::{Reads, Time};
 
 /// Further reads go by quorum.
 const MAX_TIMED_READS: usize = 1 << 16;
@@ -18,6 +20,14 @@ pub(super) struct TimedRead {
 }
 
 impl Node {
+    /// The keys and ages of the writes here that are on enough disks, and wait for a lease to end.
+    pub fn writes_awaiting_leases(&self) -> impl Iterator<Item = (&Key, Duration)> {
+        let local = &self.local;
+        let may_be_any = local.settings.reads == Reads::Local;
+        let writes = may_be_any.then(|| self.serve.awaiting_leases(local.now, local.steady_now));
+        writes.into_iter().flatten()
+    }
+
     pub(super) fn must_ask_time_for(&mut self, key: &Key) -> bool {
         !self.is_serving_timed_reads
             && self.timed_reads.len() < MAX_TIMED_READS

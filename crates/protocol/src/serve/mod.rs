@@ -26,6 +26,8 @@ mod route;
 mod turn;
 mod wake;
 
+use std::time::Duration;
+
 use cartwheel_ring::{Key, NodeId};
 
 pub(crate) use self::errand::Errand;
@@ -195,6 +197,14 @@ impl Serve {
 
     pub fn untold(&self) -> impl Iterator<Item = NodeId> {
         self.holdings.untold()
+    }
+
+    pub fn awaiting_leases(
+        &self,
+        now: Time,
+        steady_now: Time,
+    ) -> impl Iterator<Item = (&Key, Duration)> {
+        self.saving.awaiting_leases(now, steady_now)
     }
 
     pub fn is_busy(&self) -> bool {

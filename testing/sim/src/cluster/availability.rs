@@ -9,7 +9,8 @@
 //! The two allowances are for news that cannot have arrived. A node counts only if the coordinator listed its address when
 //! the write came. And one that was really out of reach, and is back behind a slow link, counts after a round trip.
 //!
-//! A short write may have to wait longer, for a right answer: see [`announcing`](super::announcing).
+//! A short write may have to wait longer, for a right answer: see [`announcing`](super::announcing). So may one that meets
+//! [a lease](super::lease_waits) late.
 
 use std::time::Duration;
 
@@ -133,6 +134,9 @@ impl Cluster {
         announcers.extend((w == 1 && announcers.is_empty()).then_some(write.coordinator));
         let due = self.last_loss_of_reach(&announcers, began, bound) + bound;
         let due = due + self.wait_for_slow_members(&announcers, began);
+        let for_leases =
+            self.wait_for_leases(&write.key, write.began + Duration::from_nanos(due - began));
+        let due = due + for_leases.as_nanos() as u64;
         let healthy = self.in_reach(
             write.coordinator,
             &write.listed,

@@ -66,6 +66,7 @@ impl Cluster {
             Event::Tick if process.tick_at.is_some_and(|at| at <= self.now) => {
                 process.tick_at = None;
                 self.note_awaited_members(host);
+                self.note_lease_waits(host);
                 self.drive(host, Node::tick);
             }
             Event::Synced { mount } if mount == machine.mount => self.finish_batch(host),

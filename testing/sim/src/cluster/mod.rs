@@ -27,6 +27,7 @@ mod identity;
 mod inbox;
 mod item;
 mod known_issues;
+mod lease_waits;
 mod links;
 mod machine;
 mod network;
@@ -208,6 +209,7 @@ pub struct Cluster {
     unawarenesses: Vec<exceptions::Unawareness>,
     degraded_writes: reach::DegradedWrites,
     announcers: announcing::Announcers,
+    lease_waits: lease_waits::LeaseWaits,
     known_issues: KnownIssues,
     untimely_reverts: untimely_reverts::UntimelyReverts,
     gossip_bytes: u64,
@@ -283,6 +285,7 @@ impl Cluster {
             unawarenesses: Vec::new(),
             degraded_writes: Default::default(),
             announcers: Default::default(),
+            lease_waits: Default::default(),
             known_issues: KnownIssues::new(),
             untimely_reverts: Default::default(),
             gossip_bytes: 0,

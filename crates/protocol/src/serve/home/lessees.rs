@@ -1,7 +1,8 @@
 //! A write's part in [leases](crate::leases): it is never answered while one that lacks it is known to be running.
 //!
 //! Each replica names its **lessees** as it takes the write. The write then waits, full or short, until each has it too, at least in
-//! memory, or until the grantor must have ended that lease by itself. So it needs no further word from either.
+//! memory, or until the grantor must have ended that lease by itself. So it needs no further word from either. Replicas that answer only
+//! once it is on enough disks add no lease to wait for: it could have been answered without them.
 //!
 //! That wait is a term. So that only the first writes pay it, a home remembers who has kept one waiting, and its later writes have
 //! the grantors revoke that node's leases.
@@ -11,6 +12,7 @@ use std::time::Duration;
 use cartwheel_ring::NodeId;
 use smallvec::SmallVec;
 
+use super::copies::Saved;
 use crate::message::Id;
 use crate::serve::peers::Life;
 use crate::serve::{Acknowledgement, Duty, Peers, Standing, Turn, Wake};
@@ -25,8 +27,8 @@ type Process = (NodeId, Id);
 pub(super) struct Lessees {
     have_it: SmallVec<[Process; 3]>,
     lacking: Vec<Lease>,
-    /// Since when it has waited for nothing else.
-    on_disks: Option<Time>,
+    /// Since when it has waited for nothing else, and how it was saved then.
+    on_disks: Option<(Time, Saved)>,
 }
 
 struct Lease {
@@ -57,7 +59,7 @@ impl Lessees {
             let is_same = |it: &&mut Lease| (it.grantor, it.lessee) == (grantor, lessee);
             match self.lacking.iter_mut().find(is_same) {
                 Some(known) => known.ends = known.ends.min(ends),
-                None if self.have_it.contains(&lessee) => {}
+                None if self.have_it.contains(&lessee) || self.on_disks.is_some() => {}
                 None => self.lacking.push(Lease {
                     grantor,
                     lessee,
@@ -73,12 +75,27 @@ impl Lessees {
         running.map(|it| it.lessee.0)
     }
 
-    /// The write is on enough disks. Says whether it may be answered.
-    pub fn allow_answer(&mut self, turn: &Turn, tardy: &mut Tardy, wake: &mut Wake) -> bool {
-        let since = *self.on_disks.get_or_insert(turn.now);
+    pub fn is_all_that_is_awaited(&self, steady_now: Time) -> bool {
+        self.on_disks.is_some() && self.awaited(steady_now).next().is_some()
+    }
+
+    /// The write is on enough disks. Gives its answer, once it may have one.
+    pub fn answer(
+        &mut self,
+        turn: &Turn,
+        saved: Saved,
+        tardy: &mut Tardy,
+        wake: &mut Wake,
+    ) -> Option<Saved> {
+        let (since, at_first) = *self.on_disks.get_or_insert((turn.now, saved));
         let last_end = self.lacking.iter().map(|it| it.ends).max();
         let Some(ends) = last_end.filter(|ends| turn.steady_now < *ends) else {
-            return true;
+            // It has not waited for the lessees of a voter that has made it full since.
+            return Some(if at_first == Saved::Full {
+                saved
+            } else {
+                at_first
+            });
         };
         wake.by(turn.now + (ends - turn.steady_now));
         if self.has_waited_long(turn.now) {
@@ -88,11 +105,12 @@ impl Lessees {
         } else {
             wake.by(since + REVOKE_AFTER);
         }
-        false
+        None
     }
 
     fn has_waited_long(&self, now: Time) -> bool {
-        self.on_disks.is_some_and(|it| now - it >= REVOKE_AFTER)
+        self.on_disks
+            .is_some_and(|(since, _)| now - since >= REVOKE_AFTER)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cartwheel_causal::Row;
-use cartwheel_ring::{NodeId, Partition};
+use cartwheel_ring::{Key, NodeId, Partition};
 
 use super::copies::{Copies, Saved};
 use super::lessees::{Lessees, Tardy};
@@ -186,6 +186,19 @@ impl Saving {
         self.shared.finished.pop()
     }
 
+    /// The keys and ages of the writes that wait for nothing but leases.
+    pub fn awaiting_leases(
+        &self,
+        now: Time,
+        steady_now: Time,
+    ) -> impl Iterator<Item = (&Key, Duration)> {
+        let writes = self
+            .writes
+            .values()
+            .filter(move |it| it.lessees.is_all_that_is_awaited(steady_now));
+        writes.map(move |it| (&it.delta.parcel.key, it.age(now)))
+    }
+
     pub fn len(&self) -> usize {
         self.writes.len()
     }
@@ -246,7 +259,9 @@ impl Write {
         if self.entry.is_some() {
             match self.copies.verdict(turn) {
                 Some(saved) => {
-                    if (self.lessees).allow_answer(turn, &mut shared.tardy, &mut shared.wake) {
+                    let answer =
+                        (self.lessees).answer(turn, saved, &mut shared.tardy, &mut shared.wake);
+                    if let Some(saved) = answer {
                         self.answer(turn, shared, saved);
                     }
                 }
