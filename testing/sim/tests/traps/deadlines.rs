@@ -4,7 +4,8 @@ use cartwheel_checker::{Change, OperationId, Read, Request, Write};
 use cartwheel_protocol::Traffic;
 use cartwheel_ring::Key;
 use cartwheel_sim::{
-    Bottleneck, Cluster, Cpu, DiskSpeed, Host, Shape, SlowLink, add, cart, millis, seconds,
+    Bottleneck, Cluster, Cpu, DiskSpeed, Host, Shape, SlowLink, Snapshot, add, cart, millis,
+    seconds,
 };
 
 use crate::{neighbours, nine, three};
@@ -248,13 +249,23 @@ fn a_node_that_is_cut_off_comes_to_refuse_writes_before_its_clients_resend_them(
 
 #[test]
 fn an_acknowledgement_from_a_disk_since_wiped_is_no_copy() {
+    lose_an_acknowledged_copy(|cluster, _| cluster.wipe(1));
+}
+
+#[test]
+fn nor_is_one_from_a_disk_since_rolled_back() {
+    lose_an_acknowledged_copy(Cluster::roll_back);
+}
+
+fn lose_an_acknowledged_copy(lose_disk: fn(&mut Cluster, Snapshot)) {
     let (key, (mut cluster, [coordinator, early, late])) = (cart("k"), three());
+    let old = cluster.snapshot(early);
     cluster.hang_disk(coordinator);
     cluster.hang_disk(late);
     let write = cluster.begin(coordinator, &key, add("mug", 1));
     cluster.run_for(seconds(3));
     assert_eq!(cluster.holders(&key), [early]);
-    cluster.wipe(early);
+    lose_disk(&mut cluster, old);
     cluster.start(early);
     cluster.hold(move |item| item.to == early && item.may_bring_write());
     cluster.run_for(seconds(3));

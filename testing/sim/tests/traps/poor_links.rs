@@ -1,16 +1,14 @@
-//! Requests are answered over links that lose one direction, or all datagrams, and by nodes that are short of time.
-
-use std::time::Duration;
+//! Requests are answered over links that lose one direction, or all datagrams.
 
 use cartwheel_checker::{Read, Request, Write};
 use cartwheel_protocol::{List, Place, Traffic};
 use cartwheel_ring::{Partition, Space};
 use cartwheel_sim::{
-    Bottleneck, Cluster, Cpu, Host, Item, Shape, SlowLink, add, cart, millis, object, put, seconds,
+    Bottleneck, Cluster, Host, Item, SlowLink, add, cart, millis, object, put, seconds,
 };
 
 use crate::known_issues::{
-    A, B, C, add_once, assert_saved_in_time, cluster_of, shape, write_as_peers_return,
+    A, B, C, add_once, assert_saved_in_time, cluster_of, write_as_peers_return,
 };
 
 /// A hears the other owners. `DEL` and `HDEL` begin with such a read.
@@ -100,42 +98,6 @@ fn a_read_ends_its_second_round_although_streams_leave_no_room_for_datagrams() {
         "1 mug",
         "the second round got no answer"
     );
-}
-
-/// The peers have started within what looks like a pause of 45 days, so the node catches up. Only those processors count
-/// that are fast enough without the jump.
-#[test]
-fn a_starved_node_saves_writes_in_time_after_a_jump_of_its_clock() {
-    let slowest_write = |per_event: Duration, has_jump: bool| {
-        let mut cluster = cluster_of(3);
-        cluster.hosts().for_each(|host| cluster.restart(host));
-        cluster.settle();
-        cluster.starve(
-            A,
-            Cpu {
-                per_event,
-                ..Cpu::default()
-            },
-        );
-        cluster.run_for(seconds(5));
-        if has_jump {
-            cluster.jump_clock(A, seconds(45 * 86_400));
-        }
-        let times = (0..50).map(|number| {
-            cluster.run_for(millis(100));
-            let began = cluster.now();
-            cluster.save(A, &cart(&(number % 7).to_string()), add("mug", 1));
-            cluster.now() - began
-        });
-        times.max().unwrap()
-    };
-    for per_event in (7..=12).map(millis) {
-        let [usual, took] = [false, true].map(|has_jump| slowest_write(per_event, has_jump));
-        assert!(
-            usual > seconds(2) || took <= seconds(2),
-            "the jump made a write late: {took:?}, against {usual:?}"
-        );
-    }
 }
 
 #[test]

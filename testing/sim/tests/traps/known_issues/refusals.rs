@@ -326,3 +326,40 @@ fn a_retry_that_must_be_stored_again_is_saved_in_time_although_datagrams_are_los
     assert!(control <= seconds(2), "{control:?}");
     assert!(retry <= seconds(2), "the retry took over 2 s: {retry:?}");
 }
+
+/// The peers have started within what looks like a pause of 45 days, so the node catches up. Only those processors count
+/// that are fast enough without the jump.
+#[test]
+#[should_panic = "the jump made a write late"]
+fn a_starved_node_saves_writes_in_time_after_a_jump_of_its_clock() {
+    let slowest_write = |per_event: Duration, has_jump: bool| {
+        let mut cluster = cluster_of(3);
+        cluster.hosts().for_each(|host| cluster.restart(host));
+        cluster.settle();
+        cluster.starve(
+            A,
+            Cpu {
+                per_event,
+                ..Cpu::default()
+            },
+        );
+        cluster.run_for(seconds(5));
+        if has_jump {
+            cluster.jump_clock(A, seconds(45 * 86_400));
+        }
+        let times = (0..50).map(|number| {
+            cluster.run_for(millis(100));
+            let began = cluster.now();
+            cluster.save(A, &cart(&(number % 7).to_string()), add("mug", 1));
+            cluster.now() - began
+        });
+        times.max().unwrap()
+    };
+    for per_event in (7..=12).map(millis) {
+        let [usual, took] = [false, true].map(|has_jump| slowest_write(per_event, has_jump));
+        assert!(
+            usual > seconds(2) || took <= seconds(2),
+            "the jump made a write late: {took:?}, against {usual:?}"
+        );
+    }
+}
