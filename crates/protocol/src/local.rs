@@ -582,19 +582,6 @@ impl Local {
             || (self.detector.may_yet_answer(node, self.now) && self.view.is_present(node))
     }
 
-    /// For sorting nodes, nearest first: this one, then its data center, then the others by their round trips.
-    pub fn distance(&self, node: NodeId) -> u64 {
-        if node == self.me {
-            return 0;
-        }
-        let dc = self.view.dc_of(node);
-        if dc == self.dc {
-            1
-        } else {
-            2 + self.detector.distance(dc).as_micros() as u64
-        }
-    }
-
     pub fn new_id(&mut self) -> Id {
         Id(self.entropy.u64(..))
     }

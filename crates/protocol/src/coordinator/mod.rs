@@ -1,5 +1,5 @@
 //! What the node that a client reached makes of its request: the reads and writes that it takes, and the answer.
-//! [`serve`](crate::serve) takes those to other nodes.
+//! [`serve`] takes those to other nodes.
 
 mod basis;
 mod busy_keys;
