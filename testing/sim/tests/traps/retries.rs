@@ -329,6 +329,7 @@ fn two_reports_that_are_seconds_apart_are_no_majority() {
     cluster.isolate(&[b]);
     cluster.save(c, &key, write);
     cluster.run_for(seconds(10));
+    assert_eq!(cluster.shows(a, &key), "1 mug, 1 pen");
     cluster.finish();
     assert_eq!(cluster.shows(a, &key), "1 mug, 1 pen");
 }
