@@ -33,7 +33,7 @@ The model was not extended for these. The simulator's random search is their evi
 
 ## What it costs
 
-A cut-off side's first write or read takes about 1.75 s, where it took 0.2 s and could be missed by a read. A short write waits for every member that is only slow, and so can pass 2 s.
+A cut-off side's first write or read takes about 1.75 s. It was sooner, and a read could then miss it. A short write waits for every member that is only slow, and so can pass 2 s.
 A home merges before it stores elsewhere, so one that is put back to a snapshot with its witness can keep an edit that the other owners refuse.
 
 ## Wrong guesses
