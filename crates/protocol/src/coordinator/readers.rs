@@ -363,9 +363,7 @@ impl Readers {
 
 /// A hash of the processes that own the key.
 fn mark_of_owners(local: &Local, key: &Key) -> u64 {
-    let owners = local.owners_of(key);
-    let records = owners.iter().filter_map(|it| local.view.members().get(*it));
-    records.fold(0, |hash, record| hash ^ record.process_mark())
+    local.view.mark_of(&local.owners_of(key))
 }
 
 /// Answers the readers of one convoy. One whose token the answer lacks reads again, by itself.

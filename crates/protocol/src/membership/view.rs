@@ -84,8 +84,17 @@ impl View {
             self.ring = Ring::new(layout, &self.members);
             self.present = self.members.present().map(|(id, _)| id).collect();
             let all = self.members.all().map(|(_, record)| record);
+            // The record of a replaced process can be accepted before its successor's. Until then its votes still count here.
+            let keeps_its_name = |record: &Member| {
+                let name = record
+                    .name
+                    .split_once('~')
+                    .map(|(name, _)| NodeId::of(name));
+                name.and_then(|id| self.members.get(id))
+                    .is_some_and(|listed| !listed.is_later_than(record))
+            };
             self.ousted = all
-                .filter(|record| record.phase == Phase::Removed)
+                .filter(|record| record.phase == Phase::Removed && !keeps_its_name(record))
                 .fold(0, |hash, record| hash ^ record.process_mark() as u32);
             self.dc_sizes.fill(0);
             self.present
@@ -130,6 +139,12 @@ impl View {
     /// A hash of the removed processes. A replaced one has a record of its own among those.
     pub fn ousted(&self) -> u32 {
         self.ousted
+    }
+
+    /// A hash of the processes that have these names.
+    pub fn mark_of(&self, nodes: &[NodeId]) -> u64 {
+        let records = nodes.iter().filter_map(|it| self.members.get(*it));
+        records.fold(0, |hash, record| hash ^ record.process_mark())
     }
 
     pub fn ring(&self) -> &Ring {

@@ -37,6 +37,9 @@ pub(crate) struct Listing {
 /// The page's partitions that have the same owners.
 struct Group {
     poll: Poll,
+    /// Who was known to have been removed or replaced as it began, and which processes were its owners then.
+    ousted: u32,
+    mark: u64,
     request: ListRequest,
     /// Each node's latest.
     answers: BTreeMap<NodeId, KeysHeld>,
@@ -89,6 +92,8 @@ impl Listing {
                 is_to_holder: false,
             };
             Group {
+                ousted: turn.view.ousted(),
+                mark: turn.view.mark_of(&owners),
                 poll: Poll::new(turn, id, owners, &request.partitions),
                 request,
                 answers: BTreeMap::new(),
@@ -225,6 +230,10 @@ impl Group {
         is_strict: bool,
     ) -> Result<(), Refusal> {
         let poll = &mut self.poll;
+        // Its votes may be those of the ousted, and the rest of the cluster would now back them.
+        if self.ousted != turn.view.ousted() && self.mark != turn.view.mark_of(&poll.owners) {
+            return Err(Refusal::Unavailable);
+        }
         poll.follow_holders(turn);
         let mut tally = Tally {
             lacks_backing: backing != Backing::Enough,

@@ -244,7 +244,8 @@ impl Poll {
     /// Says whether too few of them are prompt.
     fn add_voters(&self, peers: &Peers, route: &Route, votes: usize, wanted: &mut Few) -> bool {
         let standing = |node: &NodeId| peers.standing(*node, Duty::Reading);
-        if self.awaits_round() {
+        // Each holder that has yet to answer may call for a round.
+        if self.awaits_round() && wanted.is_empty() {
             let may_answer_it = |it: &NodeId| {
                 self.voice(*it)
                     .is_none_or(|it| it.replied < Some(self.needed_round))

@@ -163,6 +163,8 @@ fn a_removal_ends_the_older_versions_of_its_line_where_they_turn_up_later() {
             cluster.wipe(C);
             cluster.mend_all();
             cluster.start(A);
+            // Until it has called the roll, a write that needs it may be late.
+            cluster.run_for(seconds(2));
             cluster.save(B, &key, remove(seen, "mug"));
         } else {
             cluster.save(C, &key, on_c(remove(seen, "mug")));

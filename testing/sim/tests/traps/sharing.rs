@@ -811,7 +811,7 @@ fn a_read_that_gives_up_its_second_round_finds_the_twins_of_the_records_that_it_
     for number in 1..20 {
         cluster.save(C, &key, on_one_node(keyed(number, add("pen", 1))));
     }
-    cluster.hold(|item| item.may_bring_write() || item.is(Kind::Reread));
+    cluster.hold(|item| item.perhaps().may_bring_rows() || item.is(Kind::Reread));
     let read = cluster.read_with(A, &key, of_every_owner());
     assert_eq!(cluster.says(read), "1 mug, 19 pen (degraded)");
 }

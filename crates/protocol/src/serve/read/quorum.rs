@@ -192,15 +192,16 @@ mod tests {
             age: millis(age),
             ..tally
         };
-        let expecting = |tally| Tally {
-            expects_reply: true,
-            may_get_reply: true,
+        let with_outlook = |expects_reply, expects_first_reply, tally| Tally {
+            outlook: Outlook {
+                expects_reply,
+                expects_first_reply,
+                may_get_reply: true,
+            },
             ..tally
         };
-        let with_a_silent_owner = |tally| Tally {
-            may_get_reply: true,
-            ..tally
-        };
+        let expecting = |tally| with_outlook(true, true, tally);
+        let with_a_silent_owner = |tally| with_outlook(false, false, tally);
         let strict = |tally| Tally {
             is_strict: true,
             ..tally
@@ -235,43 +236,35 @@ mod tests {
             ("R votes", two_votes, Answer),
             ("a second vote is on its way", expecting(one_vote), Wait),
             (
-                "an owner has been catching up for a second",
-                after(1000, expecting(one_vote)),
+                "an owner is catching up, and is asked again",
+                with_outlook(true, false, one_vote),
                 Degraded,
             ),
             (
                 "an owner is only slow",
-                after(
-                    8799,
-                    Tally {
-                        expects_first_reply: true,
-                        ..expecting(one_vote)
-                    },
-                ),
+                after(8799, expecting(one_vote)),
                 Wait,
             ),
             (
-                "an owner answers nothing but pings",
-                after(
-                    8800,
-                    Tally {
-                        expects_first_reply: true,
-                        ..expecting(one_vote)
-                    },
-                ),
+                "an owner answers nothing but probes",
+                after(8800, expecting(one_vote)),
                 Degraded,
             ),
             (
-                "a holder is only slow, and the owners were slow to name it",
-                after(
-                    8800,
-                    Tally {
-                        expects_first_reply: true,
-                        age_at_question: millis(5000),
-                        ..expecting(one_vote)
-                    },
-                ),
+                "a holder has yet to answer",
+                expecting(Tally {
+                    awaits_holders: true,
+                    ..two_votes
+                }),
                 Wait,
+            ),
+            (
+                "a holder cannot answer",
+                Tally {
+                    awaits_holders: true,
+                    ..two_votes
+                },
+                Degraded,
             ),
             (
                 "the other owners are down",
@@ -333,13 +326,8 @@ mod tests {
                 Answer,
             ),
             (
-                "Redis's own, and an owner is down",
-                after(1799, with_a_silent_owner(for_redis)),
-                Wait,
-            ),
-            (
-                "Redis's own, and its client will soon time out",
-                after(1800, with_a_silent_owner(for_redis)),
+                "Redis's own, and an owner is silent",
+                after(400, with_a_silent_owner(for_redis)),
                 Refused(Refusal::OnlyDegraded),
             ),
             (

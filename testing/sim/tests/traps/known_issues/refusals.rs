@@ -363,3 +363,21 @@ fn a_starved_node_saves_writes_in_time_after_a_jump_of_its_clock() {
         );
     }
 }
+
+/// It must get the member list before it can begin to find the dead member silent.
+#[test]
+#[should_panic = "were healthy"]
+fn a_node_that_has_just_started_on_an_empty_disk_takes_a_degraded_write_in_time() {
+    for phase in (0..1000).step_by(50) {
+        let audited = Shape {
+            audit: true,
+            ..shape(1)
+        };
+        let mut cluster = Cluster::settled(audited, 0);
+        cluster.wipe(A);
+        cluster.run_for(millis(1500 + phase));
+        cluster.crash(C);
+        cluster.start(A);
+        cluster.save(B, &cart("k"), add("mug", 1));
+    }
+}
