@@ -53,6 +53,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A silent peer shows nothing](silent-peers.md): a pause costs a round trip whoever is down, and any disk can take its name from a silent holder.
 - [The coordinator stores its own copy last](own-copy-last.md) (superseded): a reverted node has nothing to undo, which closed three ways to lose a write.
 - [Reads that stay in their data center](leases.md): owners lease their votes to each other, and a write waits for every holder or has its lease revoked.
+- [Finding held writes](finding-held-writes.md): how a reader learns of every holder after restarts, old disks and slow links, and the one case that is left.
 - [What a backup covers](backup-coverage.md): a backup counts the nodes that may have let it down, where it used to fail if there were any.
 - [A backup is a power cut](backup-cut.md): one barrier in the disk's writer replaced the holds for merges and handoffs, which could not cover a shop's own moves.
 - [Restoring a backup](restoring.md): a restore makes a new cluster, after a drill took over production's node names.
@@ -238,11 +239,11 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [An `EXPIRE` that answers 0 can still give a deadline](bug-expire-answers-zero.md) (fixed): after a degraded read it now says `-UNCONFIRMED`.
 - [A read gives up on slow owners](bug-read-gives-up-on-slow-owners.md) (fixed).
 - [A read kept the votes of owners that had been replaced](bug-read-keeps-ousted-votes.md) (fixed): it now begins again when it hears of that.
-- [Reads missed a write that a node held while it took its name](bug-held-write-is-missed.md) (fixed, unless most of a cluster is on old disks): what a node stored under a false ring is now marked.
+- [Reads missed a write that a node held while it took its name](bug-held-write-is-missed.md) (fixed): what a node stored under a false ring is now marked.
 - [A retry counted twice just after replaced owners were back](bug-retry-twice-beside-a-replaced-node.md) (fixed in part): the small side of a cut settles no record, and those that it had settled are woken to go with their rows.
 - [A link that has just become slow is taken for a cut](bug-slow-link-taken-for-a-cut.md) (fixed, from when anything has crossed it).
 - [A degraded write was answered before its mark had arrived](bug-answered-before-its-mark.md) (fixed): its replicas relay the mark, and it waits for that.
-- [A read misses a holder that reaches no owner](bug-holder-reaches-no-owner.md) (fixed in part): it now looks for a member that can relay its marks, and reads miss it until then.
+- [A read misses a holder that reaches no owner](bug-holder-reaches-no-owner.md) (fixed): a relay for marks helped, and holders that tell every member ended it.
 - [A degraded read showed half of a request](bug-degraded-read-shows-half.md) (fixed): a later edit's context brought the removal without the add.
 - [An edit shows before the request that it built on](bug-edit-shows-before-its-cause.md) (open): to carry that request's removal would show half of it.
 - [`HINCRBY` answered with the previous owners' quantity](bug-previous-owners-give-a-quantity.md) (fixed in part): only owners have a say now, and while all are new the answer is nil.

@@ -1,6 +1,6 @@
 # Reads missed a write that a node held while it took its name
 
-*2027-01-05. Status: fixed, unless most of a cluster is on old disks.*
+*2027-01-05. Status: fixed. [Holders](finding-held-writes.md) have since mended what was left.*
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A read misses a holder that reaches no owner
 
-*2027-01-06. Status: fixed in part.*
+*2027-01-06. Status: fixed. [Holders](finding-held-writes.md) have since mended what was left.*
 
 ## How it showed
 
