@@ -48,9 +48,9 @@ pub struct Window {
     pub sent_at: Time,
 }
 
-/// All the impairments in force. Of several on one path, the worst of each kind prevails.
+/// All the impairments in force. Of several on one path, the worst of each kind prevails. Then those that have been mended, and when.
 #[derive(Default)]
-pub struct Links(Vec<Impairment>);
+pub struct Links(Vec<Impairment>, Vec<(Impairment, Time)>);
 
 impl Links {
     pub fn impair(&mut self, impairment: Impairment) {
@@ -58,11 +58,11 @@ impl Links {
     }
 
     /// Says whether it was in force.
-    pub fn mend(&mut self, fault: usize) -> bool {
-        self.0
-            .extract_if(.., |impairment| impairment.fault == fault)
-            .count()
-            > 0
+    pub fn mend(&mut self, fault: usize, now: Time) -> bool {
+        let before = self.1.len();
+        let mended = self.0.extract_if(.., |it| it.fault == fault);
+        self.1.extend(mended.map(|it| (it, now)));
+        self.1.len() > before
     }
 
     pub fn delay(&self, from: Host, to: Host, now: Time) -> Duration {
@@ -80,11 +80,20 @@ impl Links {
     /// takes one to notice the change, one to measure every link, and one to bring the news.
     pub fn is_unmeasured(&self, one: Host, other: Host, at: Time, now: Time) -> bool {
         const PASSES_FOR_SILENCE: Duration = millis(1600);
-        let round_trip = self.delay(one, other, now) + self.delay(other, one, now);
-        let mut on_path =
-            (self.0.iter()).filter(|it| it.lies_on(one, other) || it.lies_on(other, one));
+        let mended = self.1.iter().filter(|(_, ended)| *ended > at);
+        let all = (self.0.iter().map(|it| (it, now))).chain(mended.map(|(it, ended)| (it, *ended)));
+        let delay = |from, to| {
+            let on_path = all.clone().filter(|(it, _)| it.lies_on(from, to));
+            let delays =
+                on_path.map(|(it, until)| crept(it.link.delay, it.link.creep, it.since, until));
+            delays.max().unwrap_or_default()
+        };
+        let round_trip = delay(one, other) + delay(other, one);
+        let mut on_path = all.filter(|(it, _)| {
+            !it.link.delay.is_zero() && (it.lies_on(one, other) || it.lies_on(other, one))
+        });
         round_trip >= PASSES_FOR_SILENCE
-            && on_path.any(|it| at < it.since + it.link.creep + 3 * round_trip)
+            && on_path.any(|(it, _)| at < it.since + it.link.creep + 3 * round_trip)
     }
 
     pub fn largest_datagram(&self, from: Host, to: Host) -> Option<usize> {

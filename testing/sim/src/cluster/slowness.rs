@@ -101,7 +101,7 @@ impl Cluster {
     }
 
     pub fn mend_link(&mut self, fault: usize) {
-        if self.links.mend(fault) {
+        if self.links.mend(fault, self.now) {
             trace!(self, "NO LONGER SLOW {:?}", self.history.faults[fault].kind);
             self.end_fault(Some(fault));
         }

@@ -210,7 +210,12 @@ fn a_read_through_a_node_whose_links_have_just_become_slow_finds_a_degraded_writ
         neighbours(&cluster, owners[0]),
         neighbours(&cluster, owners[1]),
     );
-    cluster.cut(&fallbacks, &owners);
+    let others = Vec::from_iter(
+        cluster
+            .hosts()
+            .filter(|it| *it != reader && !fallbacks.contains(it)),
+    );
+    cluster.cut(&fallbacks, &others);
     cluster.run_for(seconds(10));
     let link = SlowLink {
         delay: seconds(3),

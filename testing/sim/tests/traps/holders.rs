@@ -115,8 +115,9 @@ fn a_read_under_a_lease_finds_a_write_that_only_fallbacks_have() {
         ..Shape::default()
     };
     let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
-    let a = cluster.owners(&key)[0];
-    let fallbacks = neighbours(&cluster, a);
+    let [a, _, c] = cluster.owners(&key).try_into().unwrap();
+    // A lessee needs its own neighbours, to keep its time.
+    let fallbacks = neighbours(&cluster, c);
     cluster.isolate(&fallbacks);
     cluster.save(fallbacks[0], &key, add("mug", 1));
     for _ in 0..5 {
@@ -472,7 +473,12 @@ fn a_degraded_write_waits_until_a_slow_member_has_heard_of_its_holders() {
         neighbours(&cluster, owners[0]),
         neighbours(&cluster, owners[1]),
     );
-    cluster.cut(&fallbacks, &owners);
+    let others = Vec::from_iter(
+        cluster
+            .hosts()
+            .filter(|it| *it != reader && !fallbacks.contains(it)),
+    );
+    cluster.cut(&fallbacks, &others);
     let link = SlowLink {
         delay: millis(150),
         ..SlowLink::default()
@@ -500,6 +506,19 @@ fn an_add_is_told_of_the_units_that_only_fallbacks_have() {
     let write = cluster.save(a, &key, add("mug", 1));
     assert_eq!(cluster.operation(write).reported, Some(2));
     cluster.finish();
+}
+
+/// The one owner whose disk works has missed the first add.
+#[test]
+fn a_degraded_add_is_told_of_the_units_that_owners_with_hung_disks_have() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    cluster.hold(move |item| item.to == c && item.may_bring_write());
+    cluster.save(a, &key, add("mug", 40));
+    cluster.run_for(millis(100));
+    [a, b].into_iter().for_each(|it| cluster.hang_disk(it));
+    let added = cluster.save(c, &key, add("mug", 1));
+    assert_eq!(cluster.operation(added).reported, Some(41));
 }
 
 /// No read could tell it more, and one would wait for an owner to turn up.
