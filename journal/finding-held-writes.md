@@ -43,7 +43,7 @@ With 2.5 s added one way, real nodes now miss 0 of 30 writes after 20 s, and sti
 **What is left.** Until something has crossed it, a link with a delay of 4 s is a cut, and a write must be saved in a cut. So the contract's 2 s cannot hold for
 every delay. It takes a round trip to notice, one to measure and one for the news. The simulator counts a miss as a known issue only
 within those three, and only if the round trip is over 1.6 s. If such a link is mended sooner, the news has a heal's 2 s. Gossip pings three members a second, so a large cluster notices a few slow members later than that.
-A poll also takes on the holders that it hears of while it waits, which covers a reader whose own links are slow.
+A poll also takes on the holders that it hears of while it waits. That was meant for a reader whose own links are slow, and does not help it, since it then finds them silent. It helps a read across a heal.
 
 A round trip for each data center was considered. One slow node would then have lengthened every wait for silence there.
 
@@ -83,3 +83,4 @@ Others:
 - The simulator lost `MissedBesideCut` and `MissedBehindSlowLink`, and gained the narrower `MissedUntilLinkIsMeasured`.
 - The history checker's known issues are now anomalies. It judges reach only for a coordinator that the history lists.
 - 32 planted bugs went with marks, hedges and resent pages, or have successors in `holders.toml`. `tokens-are-merged-like-rows` has none, and only the tests of `causal` now cover that rule.
+- `a-recount-needs-no-vote` and `a-previous-owner-reports-a-quantity` were deleted although their rules stay. Their story passes with either planted, and no other was found that needs them.

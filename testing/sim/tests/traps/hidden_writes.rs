@@ -201,34 +201,6 @@ fn a_read_at_once_finds_a_write_whose_coordinator_reaches_one_owner() {
     }
 }
 
-/// The holders take the reader for silent. Their word comes while it waits for the owners.
-#[test]
-fn a_read_through_a_node_whose_links_have_just_become_slow_finds_a_degraded_write() {
-    let key = cart("k");
-    let (mut cluster, owners) = nine(&key);
-    let (fallbacks, [reader, _]) = (
-        neighbours(&cluster, owners[0]),
-        neighbours(&cluster, owners[1]),
-    );
-    let others = Vec::from_iter(
-        cluster
-            .hosts()
-            .filter(|it| *it != reader && !fallbacks.contains(it)),
-    );
-    cluster.cut(&fallbacks, &others);
-    cluster.run_for(seconds(10));
-    let link = SlowLink {
-        delay: seconds(3),
-        ..SlowLink::default()
-    };
-    cluster.slow_links_of(&[reader], link);
-    assert_eq!(
-        answer_to(&mut cluster, fallbacks[0], &key, add("mug", 1)),
-        "saved (degraded)"
-    );
-    assert_eq!(read_strictly(&mut cluster, reader, &key, 2), "1 mug");
-}
-
 /// Nothing is cut or down. A's round trips are just short of silence.
 #[test]
 fn a_read_waits_for_owners_whose_links_have_just_become_slow() {

@@ -508,6 +508,21 @@ fn an_add_is_told_of_the_units_that_only_fallbacks_have() {
     cluster.finish();
 }
 
+#[test]
+fn a_read_that_is_under_way_at_a_heal_asks_the_holders_that_it_hears_of() {
+    let key = cart("k");
+    let (mut cluster, [a, b, _]) = nine(&key);
+    let fallbacks = neighbours(&cluster, a);
+    save_on_the_small_side(&mut cluster, &fallbacks, &key);
+    cluster.hold(|item| item.answers_read() || item.perhaps().may_bring_rows());
+    let read = cluster.submit(b, &key, Request::Read(strictly(2)));
+    cluster.mend_all();
+    cluster.run_for(seconds(2));
+    cluster.release();
+    cluster.wait(read);
+    assert_eq!(cluster.says(read), "1 mug");
+}
+
 /// The one owner whose disk works has missed the first add.
 #[test]
 fn a_degraded_add_is_told_of_the_units_that_owners_with_hung_disks_have() {

@@ -116,9 +116,11 @@ fn an_owner_that_has_not_caught_up_has_no_vote_in_a_listing() {
     let (mut cluster, [a, b, c]) = three();
     cluster.hold(move |item| item.to == c && item.may_bring_write());
     cluster.save(b, &cart("k"), add("mug", 1));
+    // The third copy is held as it arrives.
+    cluster.run_for(millis(100));
     cluster.crash(a);
     cluster.wipe(a);
-    cluster.hold(move |item| item.to != b && item.may_bring_write());
+    cluster.hold(move |item| item.to != b && item.may_bring_rows());
     cluster.start(a);
     cluster.run_for(seconds(5));
     assert_eq!(listed(&mut cluster, c).unwrap(), "k?");

@@ -52,3 +52,33 @@ fn a_node_that_is_put_back_by_a_second_waits_for_a_slow_owner_that_was_down_at_t
 fn a_reverted_node_waits_for_a_slow_witness_that_was_unreachable_at_the_snapshot() {
     crate::slow_witnesses::revert_behind_an_owner_that_was_down(seconds(3), false);
 }
+
+/// The holders take the reader for silent. Their word comes while it waits for the owners, but it then takes them for silent too.
+#[test]
+#[should_panic = "the read missed a saved write"]
+fn a_read_through_a_node_whose_links_have_just_become_very_slow_finds_a_degraded_write() {
+    let key = cart("k");
+    let (mut cluster, owners) = crate::nine(&key);
+    let (fallbacks, [reader, _]) = (
+        neighbours(&cluster, owners[0]),
+        neighbours(&cluster, owners[1]),
+    );
+    let others = Vec::from_iter(
+        cluster
+            .hosts()
+            .filter(|it| *it != reader && !fallbacks.contains(it)),
+    );
+    cluster.cut(&fallbacks, &others);
+    cluster.run_for(seconds(10));
+    let link = SlowLink {
+        delay: seconds(3),
+        ..SlowLink::default()
+    };
+    cluster.slow_links_of(&[reader], link);
+    assert_eq!(
+        answer_to(&mut cluster, fallbacks[0], &key, add("mug", 1)),
+        "saved (degraded)"
+    );
+    let shown = read_strictly(&mut cluster, reader, &key, 2);
+    assert_ne!(shown, "nothing", "the read missed a saved write");
+}
