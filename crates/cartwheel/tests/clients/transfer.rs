@@ -424,6 +424,24 @@ fn an_import_that_is_told_to_finish_while_it_waits_for_redis_succeeds() -> Resul
 }
 
 #[test]
+fn an_import_that_is_paused_while_it_waits_for_redis_goes_on() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let (_server, mut real) = real_redis(&cluster)?;
+    let mut import = Running::start(&cluster, &["import", &url_of(&real)?, "--follow"])?;
+    import.wait_until_it_says("Ready to switch")?;
+    assert_eq!(real.say("CLIENT PAUSE 1500")?, "+OK");
+    for signal in [Signal::SIGSTOP, Signal::SIGCONT] {
+        // Long enough for it to ask Redis something, and then to stop.
+        thread::sleep(Duration::from_millis(300));
+        kill(Pid::from_raw(import.0.id() as i32), signal)?;
+    }
+    real.call("HINCRBY cart mug 1")?;
+    import.interrupt()?;
+    assert_eq!(redis(&cluster)?.say("HGET cart mug")?, "1");
+    Ok(())
+}
+
+#[test]
 fn an_import_that_was_paused_does_not_take_the_pause_for_quiet() -> Result<()> {
     let cluster = one_node(&[])?;
     let (_server, mut real) = real_redis(&cluster)?;

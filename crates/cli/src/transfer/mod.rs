@@ -11,6 +11,7 @@ mod from_redis;
 mod import;
 mod record;
 mod record_file;
+mod redis_connection;
 mod redis_source;
 mod settling;
 

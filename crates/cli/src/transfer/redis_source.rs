@@ -6,22 +6,19 @@
 
 use std::collections::HashMap;
 use std::sync::mpsc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use redis::{
-    Client, Connection, ConnectionLike, IntoConnectionInfo, ProtocolVersion, PushInfo, PushKind,
-    Value,
+    Client, ConnectionLike, IntoConnectionInfo, ProtocolVersion, PushInfo, PushKind, Value,
 };
 
 use super::cluster::BATCH_KEYS;
 use super::record::{Blob, Contents};
-
-const TIMEOUT: Duration = Duration::from_secs(60);
+use super::redis_connection::{TIMEOUT, TimedConnection};
 
 /// A connection to one Redis server.
 pub struct Redis {
-    connection: Connection,
+    connection: TimedConnection,
     /// The server's messages about changed keys, as the connection has read them.
     pushes: mpsc::Receiver<PushInfo>,
     /// Whether its hashes' fields can have deadlines, as from Redis 7.4.
@@ -59,9 +56,9 @@ impl Redis {
             .map_err(|error| {
                 anyhow!("cannot connect to a Redis of version 6 or later at {address}: {error}")
             })?;
-        connection.set_read_timeout(Some(TIMEOUT))?;
         let (sender, pushes) = mpsc::channel();
         connection.set_push_sender(sender);
+        let mut connection = TimedConnection::new(connection);
         let probe = redis::cmd("HPTTL")
             .arg(&["cartwheel", "FIELDS", "1", "field"])
             .exec(&mut connection);
