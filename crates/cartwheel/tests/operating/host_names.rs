@@ -134,6 +134,10 @@ fn new_nodes_found_no_cluster_while_other_addresses_of_their_seed_are_silent() -
 
     site.publish("all.test", &all)?;
     site.start(&new, "")?;
+    // A node stores for its peers before it lets clients in.
+    for n in new {
+        wait_for("a node to start", PATIENCE, || site.client(n).status())?;
+    }
     wait_for("the new nodes to meet", PATIENCE, || {
         site.client(1).add("bob?w=3", "pen", 1)?.json()
     })?;
