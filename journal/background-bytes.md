@@ -140,3 +140,10 @@ Nothing prevents that, but it gets rarer with more partitions.
 - **That shortening the offers could not reach the target.** We calculated 4.0× for naming each actor once, and did not
   build it in the first round. We had the proportions wrong: an entry for a young hint was 27 bytes, of which 8 named
   the key and 9 named each lane, while the dots took only 2 or 3.
+
+## A rejoin by pulls
+
+*2027-01-08. Open: replay no longer meets its target.* The short scenario gave 4.13× once owners pulled from each other, and 6.3× in two runs once they pulled hints too. In the second, 932 kB were sent for 150 kB of carts.
+Nodes fetched 2,617 rows (496 kB) and mended 1,061. Hints were 280 kB of that. Sources listed 8,061 keys, and it all took 1,379 packets.
+
+By our reading, a hint holds only part of a row, so its digest never equals an owner's, and owners that already have its writes fetch it too. But with no hint fetched at all the ratio would still be 4.4, so lists and packets must shrink as well.

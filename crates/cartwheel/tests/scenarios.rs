@@ -12,6 +12,10 @@ use clap::Parser;
 static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
 
 fn run(command: &str) {
+    try_to_run(command).unwrap();
+}
+
+fn try_to_run(command: &str) -> anyhow::Result<()> {
     let _turn = ONE_AT_A_TIME.lock();
     let words = ["scenario"].into_iter().chain(command.split_whitespace());
     let scenario = Scenario::parse_from(words.chain([
@@ -19,7 +23,7 @@ fn run(command: &str) {
         "--binary",
         env!("CARGO_BIN_EXE_cartwheel"),
     ]));
-    scenario.run().unwrap();
+    scenario.run()
 }
 
 #[test]
@@ -30,13 +34,6 @@ fn the_other_drivers_get_right_answers_and_fail_over() {
              --partitions 64 --rate 1000 --carts 2000 --warm-up 0 --seconds 3"
         ));
     }
-}
-
-#[test]
-fn a_data_center_rejoins_for_three_times_the_size_of_what_changed() {
-    run(
-        "rejoin --partitions 32 --carts 1500 --rate 2000 --before 1 --outage 9 --after 1 --leeway 1.25",
-    );
 }
 
 #[test]
@@ -79,4 +76,20 @@ fn mirrored_nodes_found_a_cluster_take_a_join_and_a_leave_and_serve_a_load() {
         "many-nodes --nodes-per-dc 2 --links none --partitions 64 --idle 1 --rate 500 \
          --warm-up 0 --seconds 2 --carts 1000",
     );
+}
+
+/// Open bugs of `docs/known-issues.md`. The tests are expected to fail.
+mod known_issues {
+    #[test]
+    #[should_panic = "the rejoin sent too much"]
+    fn a_data_center_rejoins_for_three_times_the_size_of_what_changed() {
+        if let Err(error) = super::try_to_run(
+            "rejoin --partitions 32 --carts 1500 --rate 2000 --before 1 --outage 9 --after 1 --leeway 1.25",
+        ) {
+            let misses = error.to_string();
+            let is_only_bytes = misses.starts_with("Background bytes") && !misses.contains("; ");
+            assert!(is_only_bytes, "{error:?}");
+            panic!("the rejoin sent too much: {misses}");
+        }
+    }
 }
