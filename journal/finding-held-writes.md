@@ -56,6 +56,7 @@ name has moved on.
 ## Wrong guesses
 
 - An add with no owner in reach made a read because its holders were no voters. That took 0.4 s or more, and could tell it nothing. The delay also hid the two joiners' hole.
+- The sum at an add's turn was the last sum without the later dots. That dropped the aliases too, so an earlier retry counted twice in the answer. Seed 40614 found it.
 - Probes on a stream came every 0.4 to 1 s however narrow it was, and a read took 917 s. They now wait for half of the stream's backlog.
 - A write's copies wait in the channel until their owners are found silent, and arrive with the heal. A story that is to hide a write must let that silence pass first.
 

@@ -338,7 +338,7 @@ impl Writing {
             let has_own_dots = writer.has_own_dots();
             let saved = writer.saved(told.as_ref(), degraded, has_usual_w, laggards.clone());
             if wants_report && has_own_dots && place > 0 {
-                told = told.map(|it| it.without(&saved.delta).into());
+                told = told.map(|it| it.before(&saved.delta).into());
             }
             local.counters.writes += 1;
             local.counters.degraded_writes += u64::from(saved.degraded);

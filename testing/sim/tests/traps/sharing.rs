@@ -853,3 +853,17 @@ fn recent_records_are_bounded_for_each_key_and_forgotten_after_the_retry_window(
     cluster.run_for(RETRY_WINDOW_AND_MORE);
     assert_eq!(recent(&cluster), 0);
 }
+
+/// Found by random search. Each is told the sum at its own turn, which is worked out from the last one's.
+#[test]
+fn adds_that_are_saved_together_are_not_told_of_an_earlier_retry_twice() {
+    let key = cart("k");
+    let mut cluster = with_retries_on_one_owner(&key, [keyed(1, add("mug", 100))].into_iter());
+    cluster.release();
+    cluster.settle();
+    for write in Vec::from_iter((0..50).map(|_| cluster.begin(A, &key, add("mug", 1)))) {
+        cluster.wait(write);
+        let reported = cluster.operation(write).reported;
+        assert!(matches!(reported, Some(101..=150)), "{reported:?}");
+    }
+}

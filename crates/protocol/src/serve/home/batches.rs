@@ -112,7 +112,7 @@ impl Batches {
                 .filter(|_| adds.peek().is_some());
             known
                 .into_iter()
-                .for_each(|known| *known = known.without(row));
+                .for_each(|known| *known = known.before(row));
         }
         for asker @ &(entry, tag) in askers {
             turn.peers.reply(
