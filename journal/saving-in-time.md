@@ -62,6 +62,6 @@ Nine planted bugs went with the budget, resends, probes of disks and send window
 ## What is left
 
 - A thin link or a starved member can be kept full by the probes that its lateness causes. Sweeping no peer whose round trip is over 400 ms, and probing it half as often, took a starved entry's write only from 6.8 s to 6.6,
-  and was dropped: half of what that node receives comes by stream, once its queue is longer than the wait before a knock.
+  and was dropped: half of what that node receives comes by stream, once its queue is longer than the wait before a knock. In the search it left 7 of 2,000 runs failing or too slow, against 6.
 - A clock that jumps during the wait stops the node's own for up to 300 ms.
 - A retry that meets its twin goes round again, for which continental links leave no time after a silence.

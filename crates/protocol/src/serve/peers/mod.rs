@@ -515,10 +515,9 @@ impl Peers {
                 peer.link == Standing::Silent,
             );
             self.last_round_trip = took;
-            match took > LATE_WORK {
-                true => self.laggards.insert(from),
-                false => self.laggards.remove(&from),
-            };
+            if took > LATE_WORK {
+                self.laggards.insert(from);
+            }
             self.has_changed |= was_probed || has_moved;
             // It was only presumed to be, so the channel will not say that it is back.
             if was_silent && self.channel.verdict(from) == Verdict::Prompt {

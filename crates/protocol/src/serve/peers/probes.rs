@@ -97,6 +97,8 @@ impl Peers {
             self.retimed = self.now;
             self.laggards.retain(|it| !self.silent.contains(it));
             self.laggards.iter().for_each(|it| self.channel.call(*it));
+            // Another slow answer brings one back.
+            self.laggards.retain(|it| self.records[it].is_far);
         }
     }
 
