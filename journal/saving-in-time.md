@@ -54,6 +54,7 @@ Both are in `testing/sim/src/cluster/announcing.rs`, and apply only if a short `
 - `so_are_writes_that_still_wait_for_their_dots_once_the_node_is_full`: such a write is kept while there is room, since its dots would stay a gap.
 - `a_malformed_delta_is_not_sent_again_and_is_not_taken_for_a_slow_disk` no longer reads two counters that are gone.
 - `large_writes_leave_room_in_a_slow_disks_buffer_and_are_not_refused_when_it_is_full` counts parked requests, since none is declined.
+- Two expected failures, `a_starved_node_saves_writes_in_time_after_a_jump_of_its_clock` and `a_retry_that_must_be_stored_again_is_saved_in_time_although_datagrams_are_lost`, now show under only some seeds, so each tries several.
 - The search must reach `short_writes`, `homes_left` and `searches`, in place of `confirmations`.
 
 Nine planted bugs went with the budget, resends, probes of disks and send windows: `no-resend-is-refunded`, `an-empty-account-lends-nothing`, `old-acknowledgements-count`, `a-probe-overtakes-a-keyed-delta`,

@@ -332,8 +332,8 @@ fn a_retry_that_must_be_stored_again_is_saved_in_time_although_datagrams_are_los
 #[test]
 #[should_panic = "the jump made a write late"]
 fn a_starved_node_saves_writes_in_time_after_a_jump_of_its_clock() {
-    let slowest_write = |per_event: Duration, has_jump: bool| {
-        let mut cluster = cluster_of(3);
+    let slowest_write = |per_event: Duration, seed: u64, has_jump: bool| {
+        let mut cluster = Cluster::settled(shape(3), seed);
         cluster.hosts().for_each(|host| cluster.restart(host));
         cluster.settle();
         cluster.starve(
@@ -355,8 +355,9 @@ fn a_starved_node_saves_writes_in_time_after_a_jump_of_its_clock() {
         });
         times.max().unwrap()
     };
-    for per_event in (7..=12).map(millis) {
-        let [usual, took] = [false, true].map(|has_jump| slowest_write(per_event, has_jump));
+    // The order in which messages queue decides, so the story is told several times.
+    for (seed, per_event) in (0..8).flat_map(|seed| (7..=12).map(move |it| (seed, millis(it)))) {
+        let [usual, took] = [false, true].map(|has_jump| slowest_write(per_event, seed, has_jump));
         assert!(
             usual > seconds(2) || took <= seconds(2),
             "the jump made a write late: {took:?}, against {usual:?}"
