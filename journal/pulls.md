@@ -34,6 +34,7 @@ was on every owner's disk, which is what ends a holder's episode.
 - A listed key takes 20 bytes. At 10,000 changes a second that is up to 200 KB a second to each other owner, of a share of 281 KB under the default cap at 600 nodes. Counted `Store`s, or a cap that is lent, must make room.
 - A hint is fetched by each owner whose digest differs, though the owner may have all of it.
 - A removed node lists all of its rows, since nobody syncs trees with it.
+- Syncs of trees and the delivery of records are not on the channel, and keep their markers.
 - Nothing here has been measured at size.
 
 ## Tests that changed
@@ -53,3 +54,5 @@ was on every owner's disk, which is what ends a holder's episode.
 | `repair_returns_once_the_owners_agree` | A pull may mend the rows before the command, so it counts them at the node |
 
 The planted bug `a-position-is-taken-for-a-key` is gone, since pulls name whole hashes. So is one assertion on `Digest::of_keys`, with that function.
+`a-stalled-handoff-keeps-its-turn` and `a-stand-in-shares-before-its-row-is-synced` went with their mechanisms. `release-more-than-was-sent` is now `a-release-covers-later-hints`.
+`a-large-row-in-arrears-keeps-its-turn` is now planted in pulls, and no story shows the same rule in a walk of trees.

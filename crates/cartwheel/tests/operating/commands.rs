@@ -330,14 +330,21 @@ fn repair_returns_once_the_owners_agree() -> Result<()> {
     cartwheel(&cluster, "pacing --link-cap 1024").text()?;
     cluster.cut_off(&["west-1"])?;
     let mut client = cluster.client("east-1");
+    // Until the west is found silent, writes wait for it in the channel.
+    client.add("first", "mug", 1)?.json()?;
     cluster.wait_for("the cut to be noticed", |_| {
         ensure!(client.metric("cartwheel_unreachable_members", &[])? == 1.0);
+        ensure!(client.metric("cartwheel_channel_silent_peers", &[])? == 1.0);
         Ok(())
     })?;
     (0..100).try_for_each(|key| client.add(&key.to_string(), "mug", 1)?.json().map(drop))?;
     cluster.heal()?;
     assert!(expect_carts_on_all_owners(&cluster).is_err());
-    cartwheel(&cluster, "pacing --link-cap 100MB").text()?;
+    cluster.wait_for("the west to take the order", |cluster| {
+        cartwheel(cluster, "pacing --link-cap 100MB")
+            .text()
+            .map(drop)
+    })?;
     let repair = cartwheel(&cluster, "repair").json()?;
     assert!(
         repair["nodes"] == 3 && repair["rows_mended"].is_u64(),
@@ -346,7 +353,7 @@ fn repair_returns_once_the_owners_agree() -> Result<()> {
     let mended = cluster
         .client("west-1")
         .metric("cartwheel_rows_mended_total", &[])?;
-    assert_eq!(mended, 100.0);
+    assert!(mended >= 100.0, "{mended}");
     expect_carts_on_all_owners(&cluster)
 }
 

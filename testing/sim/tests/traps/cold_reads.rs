@@ -228,11 +228,23 @@ fn a_request_that_needs_many_reads_ends_though_nothing_is_cached() {
 
 #[test]
 fn a_node_does_not_vote_while_fetched_rows_wait_for_its_disk() {
+    [true, false].into_iter().for_each(catch_up_on_a_slow_disk);
+}
+
+fn catch_up_on_a_slow_disk(has_cursors: bool) {
     let mut cluster = uncached(1, 0);
     let key = filled_carts(&mut cluster, 1).remove(0);
-    cluster.crash(0);
+    let old_disk = cluster.snapshot(0);
+    if has_cursors {
+        cluster.crash(0);
+    }
     cluster.save(1, &key, add("pen", 1));
     cluster.run_for(seconds(20));
+    if !has_cursors {
+        // Until the logs have been trimmed.
+        cluster.run_for(seconds(60));
+        cluster.roll_back(old_disk);
+    }
     cluster.slow_reads(0, seconds(5));
     cluster.start(0);
     assert!(cluster.run_until(

@@ -482,6 +482,14 @@ fn a_lone_owner_on_an_old_disk_catches_up_from_its_stand_in() {
     cluster.save(owner, &key, add("mug", 1));
     cluster.settle();
     cluster.roll_back(snapshot);
+    // Otherwise the stand-in's notice would bring the row, vote or no vote.
+    cluster.hold_if_any(|item| item.hands_off());
+    cluster.start(owner);
+    let votes = |it: &Cluster| it.node(owner).unwrap().status().catching_up == 0;
+    if cluster.run_until(seconds(10), votes) {
+        cluster.run_for(millis(50));
+        assert!(!cluster.stored(owner, &key).is_empty());
+    }
     cluster.finish();
     assert_eq!(cluster.shows(owner, &key), "1 mug (degraded)");
 }

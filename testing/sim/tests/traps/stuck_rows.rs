@@ -60,8 +60,17 @@ fn missed(shape: Shape, key: &Key, megabytes: usize) -> Cluster {
 
 #[test]
 fn a_node_votes_everywhere_else_while_one_row_cannot_reach_it() {
+    [true, false]
+        .into_iter()
+        .for_each(restart_behind_a_stuck_row);
+}
+
+fn restart_behind_a_stuck_row(has_cursors: bool) {
     let key = cart("k");
     let mut cluster = missed(shape(1), &key, 3);
+    if !has_cursors {
+        cluster.wipe(2);
+    }
     cluster.hold(is_large);
     cluster.start(2);
     cluster.run_for(seconds(5));
