@@ -21,7 +21,8 @@ const LIKELY_ROW_BYTES: usize = 256;
 const MAX_REQUESTS: usize = 8;
 
 /// Who has been asked for each row, and when. Other sources are not asked for it meanwhile, so it crosses the wire once.
-pub(super) type Claims = Map<RowId, (NodeId, Time)>;
+/// The fetch of a row that was put off may never end, so no page waits for that.
+pub(super) type Claims = Map<(RowId, LargeRows), (NodeId, Time)>;
 
 /// A row that this node may lack something of.
 #[derive(Clone, Copy)]
@@ -106,9 +107,14 @@ impl Fetches {
             let mut asked = Vec::new();
             for own in own {
                 let wanted = self.wanted.pop_front().expect("it was just read");
-                let is_claimed = claims.get(&wanted.row).is_some_and(|&(peer, since)| {
-                    peer != line.peer && turn.now - since < STALLED_AFTER && !(turn.is_down)(peer)
-                });
+                let is_claimed =
+                    claims
+                        .get(&(wanted.row, self.large_rows))
+                        .is_some_and(|&(peer, since)| {
+                            peer != line.peer
+                                && turn.now - since < STALLED_AFTER
+                                && !(turn.is_down)(peer)
+                        });
                 match wanted.listed == Some(own) || wanted.has_been_here(turn) {
                     true => {}
                     false if is_claimed => self.wanted.push_back(wanted),
@@ -148,7 +154,10 @@ impl Fetches {
         };
         turn.pacer.spend(set_aside);
         let rows = Vec::from_iter(asked.iter().map(|(it, _)| *it));
-        claims.extend(rows.iter().map(|it| (it.row, (line.peer, turn.now))));
+        claims.extend(
+            rows.iter()
+                .map(|it| ((it.row, self.large_rows), (line.peer, turn.now))),
+        );
         self.requests.push(Request {
             id,
             rows,
@@ -178,7 +187,7 @@ impl Fetches {
             turn.pacer.peer_is_strained();
         }
         for wanted in &request.rows {
-            claims.remove(&wanted.row);
+            claims.remove(&(wanted.row, self.large_rows));
         }
         (rows.put_off).retain(|row| request.rows.iter().any(|it| it.row == *row));
 

@@ -36,7 +36,7 @@ pub(crate) const LOAD_BYTES: usize = 48 << 10;
 pub(crate) const LARGE_ROW_BYTES: usize = 2 << 20;
 
 /// What a load does with a row of over [`LARGE_ROW_BYTES`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum LargeRows {
     Take,
     PassOver,
