@@ -343,6 +343,7 @@ fn a_read_that_finds_an_expiry_on_one_owner_saves_it_before_it_shows_it() {
     );
     assert!(cluster.run_until(seconds(1), |cluster| hides_mug(cluster, a, &key)));
     cluster.crash(first);
+    cluster.run_for(millis(30));
 
     allow_only(&mut cluster, second, vec![a, b], vec![a, b]);
     assert_eq!(cluster.shows(second, &key), "nothing");

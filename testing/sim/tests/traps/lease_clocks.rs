@@ -130,6 +130,7 @@ fn a_holder_that_was_suspended_with_its_clock_lends_its_neighbours_no_vote() {
             item.to == c
                 && !(item.perhaps().asks_for_read()
                     || item.perhaps().is(Kind::Time)
+                    || item.perhaps().is(Kind::Channel)
                     || item.perhaps().answers_ping())
         });
         cluster.pause(c);
@@ -216,6 +217,15 @@ fn twenty_steps_of_the_grantors_clock_do_not_end_a_lease_early() {
     for phase in 0..4 {
         let key = cart("k");
         let mut cluster = leased_only_from_b(&key);
+        // So A finds C silent, and its write has the lease revoked.
+        cluster.read_with(
+            A,
+            &key,
+            Read {
+                r: 3,
+                ..Read::default()
+            },
+        );
         cluster.run_for(millis(25 * phase));
         cluster.hold_if_any(|item| item.to == C && item.may_bring_rows());
         for _ in 0..20 {
@@ -275,13 +285,13 @@ fn a_short_write_waits_out_the_lease_that_a_late_grantor_names() {
         cluster.hang_disk(B);
         cluster.hang_disk(BESIDE_B);
         cluster.hang_disk(BESIDE_C);
-        cluster.hold(|item| [B, C].contains(&item.to) && item.may_bring_write());
+        cluster.hold(|item| ![A, BESIDE_A].contains(&item.to) && item.may_bring_write());
         let write = cluster.begin(A, key, add("mug", 1));
         cluster.run_for(millis(1500));
         let first_copy = cluster
             .take_held()
             .into_iter()
-            .find(|it| it.carries_write());
+            .find(|it| it.to == B && it.carries_write());
         cluster.deliver(first_copy.unwrap());
         let shown = read_after(&mut cluster, write, C, key);
         assert_eq!(cluster.says(write), "saved (degraded)");
