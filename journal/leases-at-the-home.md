@@ -50,3 +50,8 @@ We had hoped that pulls would replace `mending.rs`. They do not. A read mends ow
 - `a_write_that_reaches_the_grantor_late_and_then_loses_it_…` was expected to fail, and is now an ordinary story.
 - Holds that can no longer match, because a cut or an earlier hold stops the same work, may now match nothing: in `lose_holder_and_grantor`, and in two stories of `expiry.rs`.
 - Planted bugs whose rules are gone: `a-degraded-write-outruns-the-news-of-a-ring`, `requests-ping-a-data-center-that-is-cut-off`, `a-dead-owner-is-taken-for-a-full-link` and `a-full-link-is-taken-for-a-cut`.
+
+## A live anchor is not enough
+
+Once every anchor matched again, 50 of 483 planted bugs were still missed. Some sat in code that the data path no longer uses, as `acknowledge-before-fsync` did. Other stories passed by a second defence,
+or held a copy only after it had been sent. Our own new story of a short write was one: a hung stand-in told the lessee. Nine have been mended here, and `scripts/planted-bugs` names the rest.

@@ -136,6 +136,8 @@ fn a_holder_that_was_suspended_with_its_clock_lends_its_neighbours_no_vote() {
         cluster.pause(c);
         save(&mut cluster, a, key, add("mug", 1));
         cluster.resume_with_stopped_clock(c, since);
+        // Its neighbours find it prompt again.
+        cluster.run_for(millis(50));
         cluster.shows(neighbours(&cluster, c)[0], key)
     });
 }
