@@ -12,8 +12,11 @@ use crate::packet::{Packet, Track, weight};
 use crate::path::Verdict;
 use crate::peer::{Flush, Peer};
 use crate::queue::{Backlog, Delivery, Queue};
-use crate::timing::{PROBE_IN_SILENCE, PROBE_SPACING, SILENT};
+use crate::ration::Ration;
+use crate::timing::SILENT;
 
+/// So many peers can be asked something ten times a second, by every node at once, without filling a link.
+pub const HANDFUL: usize = 25;
 /// When more than this waits for all peers together, the session with the most is ended.
 const MAX_OUTBOUND_WEIGHT: usize = 256 << 20;
 /// When this much has come and not been taken, further frames are dropped. They are sent again once there is room.
@@ -34,6 +37,7 @@ pub struct Channel {
     events: VecDeque<(NodeId, Event)>,
     to_flush: Vec<NodeId>,
     timers: BTreeSet<(Time, NodeId)>,
+    ration: Ration,
     counters: Counters,
     gauges: Gauges,
 }
@@ -122,6 +126,17 @@ impl Channel {
         self.push(to, Track::Quick, None)
     }
 
+    /// A step that goes to all peers at once. Beyond a handful their answers queue up, so it is neither repeated nor soon asked after.
+    pub fn step_in_bulk(&mut self, to: NodeId) -> Position {
+        let peer = self.peers.get(&to);
+        let is_all =
+            peer.is_none_or(|it| it.is_in_bulk || it.tracks[Track::Quick as usize].is_idle());
+        let position = self.step(to);
+        let is_in_bulk = is_all && self.peers.len() > HANDFUL;
+        self.change(to, |peer, _| peer.is_in_bulk = is_in_bulk);
+        position
+    }
+
     /// How many more bytes of requests the peer can take.
     pub fn credit(&self, to: NodeId, track: Track) -> usize {
         match self.peers.get(&to) {
@@ -158,7 +173,7 @@ impl Channel {
                 Some((item, is_request)) => outbound.push(item, after, is_request),
                 None => outbound.push_step(),
             }
-            peer.is_wanted = true;
+            (peer.is_wanted, peer.is_in_bulk) = (true, false);
             Position {
                 peer: to,
                 session: peer.serial,
@@ -254,6 +269,11 @@ impl Channel {
         for (id, earlier) in peers {
             self.change(id, |peer, _| peer.paths = earlier.paths);
         }
+    }
+
+    /// Whether this node has many peers, and is losing so many frames to them that its own link may be full.
+    pub fn is_congested(&self, now: Time) -> bool {
+        self.ration.is_congested(now)
     }
 
     pub fn counters(&self) -> Counters {
@@ -374,24 +394,27 @@ impl Channel {
             peer.timer = None;
             to_flush.extend((!peer.is_listed_for_flush).then_some(id));
         }
-        let pause_in_silence =
-            PROBE_IN_SILENCE.max(PROBE_SPACING * self.gauges.silent_peers as u32);
+        self.ration
+            .count_peers(self.gauges.peers, self.gauges.silent_peers);
         let backlog = Backlog {
             wait: self.queue.wait(),
             has_room: self.gauges.inbound_bytes < MAX_INBOUND_WEIGHT || self.queue.is_empty(),
         };
+        let earlier = self.counters;
         for id in to_flush.drain(..) {
             let Some(peer) = self.peers.get_mut(&id) else {
                 continue;
             };
             peer.is_listed_for_flush = false;
             let (before, verdict) = (Gauges::of(peer), peer.verdict);
+            let pace = self.ration.pace(id.0 as u8 ^ peer.serial as u8, now);
             peer.flush(&mut Flush {
                 now,
                 fresh: &mut fresh,
                 emit: &mut |packet| emit(id, packet),
                 counters: &mut self.counters,
-                pause_in_silence,
+                ration: &mut self.ration,
+                pace,
                 backlog,
             });
             self.gauges.replace(before, Gauges::of(peer));
@@ -399,7 +422,7 @@ impl Channel {
                 self.events.push_back((id, Event::Judged(peer.verdict)));
             }
             // A timer that fires too soon does no harm, and is cheaper than moving it in every turn.
-            if let Some(at) = peer.deadline(pause_in_silence)
+            if let Some(at) = peer.deadline(pace)
                 && peer.timer.is_none_or(|timer| at < timer)
             {
                 debug_assert!(at > now, "a flush left something that was due");
@@ -410,6 +433,9 @@ impl Channel {
             }
         }
         self.to_flush = to_flush;
+        let new = self.counters.frames_sent - earlier.frames_sent;
+        let lost = self.counters.frames_resent - earlier.frames_resent;
+        self.ration.count_frames(new, lost, now);
     }
 
     /// When to flush even if nothing happens. It is in the past while anything is unflushed.

@@ -1,9 +1,11 @@
 //! The receiving end of one track: it puts frames in order, and says which it has.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
 use crate::packet::{Acknowledgement, FRAMES_DESCRIBED, Frame, Nonce, weight};
 use crate::queue::Backlog;
+use crate::sparse::Blank;
 
 /// A track has no more frames than this on their way or in the receiver's queue.
 pub(crate) const MAX_FRAMES_OUT: u64 = 4096;
@@ -17,6 +19,13 @@ pub(crate) struct Inbound {
     early: BTreeMap<u64, Frame>,
     early_weight: usize,
     rescued: u8,
+}
+
+impl Blank for Inbound {
+    fn blank(_: usize) -> &'static Self {
+        static BLANK: LazyLock<Inbound> = LazyLock::new(Inbound::default);
+        &BLANK
+    }
 }
 
 impl Inbound {
@@ -52,6 +61,10 @@ impl Inbound {
             return None;
         }
         let frame = first.remove();
+        if self.early.is_empty() {
+            // An emptied tree would keep a kilobyte.
+            self.early = BTreeMap::new();
+        }
         self.early_weight -= weight(&frame.items);
         // The two are from different histories of a reverted sender. The acknowledgement will show it that, if it lives in the wrong one.
         if frame.follows != self.last_tag {

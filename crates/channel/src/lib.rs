@@ -9,7 +9,7 @@
 //! - **Large and background items have [`Track`]s of their own**, and delay no others. Later items of the quick track may
 //!   overtake them, but they never overtake earlier ones.
 //! - **Lateness makes no work.** A frame is sent again only when an acknowledgement shows that a later packet has come
-//!   without it. A peer that does not answer gets one probe at a time.
+//!   without it. A peer that does not answer gets one probe at a time, from a `ration` that all peers share.
 //! - **Requests need credit**, which is what the peer takes in a round trip and 20 ms. So overload waits at the sender,
 //!   where it can still be dropped or go elsewhere. Replies need none.
 //! - **Each peer has one [`Verdict`]**: prompt, late or silent.
@@ -32,10 +32,12 @@ mod packet;
 mod path;
 mod peer;
 mod queue;
+mod ration;
 mod session;
+mod sparse;
 mod timing;
 
-pub use channel::{Channel, Event, Fate, Memory, Position, Reverted, SessionId};
+pub use channel::{Channel, Event, Fate, HANDFUL, Memory, Position, Reverted, SessionId};
 pub use meters::{Counters, Gauges};
 pub use packet::{Packet, SMALL_ITEM_BYTES, Track, Way};
 pub use path::Verdict;

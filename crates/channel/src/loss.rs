@@ -6,7 +6,7 @@
 
 use cartwheel_wire::Time;
 
-use crate::timing::REST;
+use crate::timing::{LOSS_MEMORY, REST};
 
 /// A link is no longer lossy after this many frames without a loss.
 const CLEAN_AFTER: u64 = 20_000;
@@ -20,6 +20,7 @@ pub(crate) struct Loss {
     /// A moving average of the frames between two losses.
     spacing: u64,
     rests_until: Time,
+    repeats_until: Time,
 }
 
 impl Default for Loss {
@@ -28,6 +29,7 @@ impl Default for Loss {
             frames_since: CLEAN_AFTER,
             spacing: 8 * FULL_BELOW,
             rests_until: Time::default(),
+            repeats_until: Time::default(),
         }
     }
 }
@@ -40,6 +42,7 @@ impl Loss {
     pub fn lost(&mut self, now: Time) {
         let latest = std::mem::take(&mut self.frames_since).min(8 * FULL_BELOW);
         self.spacing = (7 * self.spacing + latest) / 8;
+        self.repeats_until = now + LOSS_MEMORY;
         if self.is_full() {
             self.rests_until = now + REST;
         }
@@ -54,6 +57,6 @@ impl Loss {
     }
 
     pub fn wants_repeats(&self, now: Time) -> bool {
-        self.frames_since < CLEAN_AFTER && !self.was_lately_full(now)
+        self.frames_since < CLEAN_AFTER && now < self.repeats_until && !self.was_lately_full(now)
     }
 }

@@ -96,7 +96,7 @@ impl World {
         sender.track.push_step();
         sender
             .track
-            .take_due(Time::default(), &mut || tag, &mut due);
+            .take_due(Time::default(), true, &mut || tag, &mut due);
         sender.vouched_for.push(sender.decided.len());
         for (number, reason) in due {
             let frame = (sender.track).dispatch(number, reason, Way::Datagram, Time::default());

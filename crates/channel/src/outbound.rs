@@ -6,6 +6,7 @@
 //! ```
 
 use std::collections::VecDeque;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use cartwheel_wire::Time;
@@ -15,7 +16,8 @@ use crate::credit::{Credit, Taken};
 use crate::inbound::MAX_FRAMES_OUT;
 use crate::loss::Loss;
 use crate::packet::{self, Acknowledgement, FRAME_ROOM, Frame, Nonce, Track, Way, weight};
-use crate::timing::{JITTER, KNOCK, REPEAT};
+use crate::sparse::Blank;
+use crate::timing::{JITTER, KNOCK, REPEAT, SILENT};
 
 /// No further frame leaves while those that are out weigh this much. A stream holds four times as much.
 const MAX_WEIGHT_OUT: usize = 8 << 20;
@@ -94,6 +96,14 @@ pub(crate) struct Report<'a> {
     pub round_trip: Duration,
 }
 
+impl Blank for Outbound {
+    fn blank(track: usize) -> &'static Self {
+        static BLANKS: LazyLock<[Outbound; Track::ALL.len()]> =
+            LazyLock::new(|| Track::ALL.map(Outbound::new));
+        &BLANKS[track]
+    }
+}
+
 impl Outbound {
     pub fn new(track: Track) -> Self {
         Self {
@@ -160,6 +170,8 @@ impl Outbound {
 
     fn open_frame(&mut self, bytes: usize) -> &mut Unsent {
         if (self.unsent.back()).is_none_or(|last| last.items.len() + bytes > FRAME_ROOM) {
+            self.unsent
+                .reserve_exact(usize::from(self.unsent.is_empty()));
             self.unsent.push_back(Unsent::default());
             self.unsent_weight += weight(&[]);
         }
@@ -170,6 +182,7 @@ impl Outbound {
     pub fn take_due(
         &mut self,
         now: Time,
+        may_repeat: bool,
         fresh: &mut dyn FnMut() -> u64,
         due: &mut Vec<(u64, Reason)>,
     ) {
@@ -192,7 +205,7 @@ impl Outbound {
             self.seal(unsent, Nonce(fresh()), now);
             due.push((self.last_sent(), Reason::New));
         }
-        if self.track != Track::Quick || !self.loss.wants_repeats(now) {
+        if self.track != Track::Quick || !may_repeat || !self.loss.wants_repeats(now) {
             self.repeated = self.last_sent();
         }
     }
@@ -210,6 +223,8 @@ impl Outbound {
             is_step: unsent.is_step,
             items: unsent.items.into(),
         };
+        // Most peers never have a second frame out.
+        self.sent.reserve_exact(usize::from(self.sent.is_empty()));
         self.sent.push_back(Sent {
             frame,
             requested: unsent.requested,
@@ -347,9 +362,12 @@ impl Outbound {
                 self.lost.push(number);
                 room = room.saturating_sub(1);
 
-                // A burst of loss, or a whole outage, counts as one.
+                // A burst of loss counts as one, and an outage as none.
                 let is_in_burst = std::mem::replace(&mut self.last_lost, number) + 1 == number;
-                if sent.way == Way::Datagram && (!is_in_burst || sent.resends > 0) {
+                if sent.way == Way::Datagram
+                    && report.echoed - sent.stamp < SILENT
+                    && (!is_in_burst || sent.resends > 0)
+                {
                     self.loss.lost(now);
                     if self.loss.is_full() {
                         self.credit.overran(sent.share);

@@ -1,11 +1,13 @@
 //! Whether a peer answers by each way, how soon, and when to ask again. This outlives sessions.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use cartwheel_wire::Time;
 
 use crate::channel::Reverted;
 use crate::packet::{Answer, Echo, Way};
+use crate::sparse::{Blank, Sparse};
 use crate::timing::{
     ACKNOWLEDGEMENT, BACKGROUND_PROBE, FIRST_ROUND_TRIP, JITTER, KNOCK, KNOCK_IN_SILENCE, LATE,
     PROBE, PROBE_IN_SILENCE, SILENT,
@@ -41,9 +43,16 @@ struct Path {
     waiting_since: Option<Time>,
 }
 
+impl Blank for Path {
+    fn blank(_: usize) -> &'static Self {
+        static BLANK: LazyLock<Path> = LazyLock::new(Path::default);
+        &BLANK
+    }
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Paths {
-    paths: [Path; Way::ALL.len()],
+    paths: Sparse<Path>,
     /// The latest first.
     round_trips: Option<[Duration; 4]>,
 }
@@ -162,6 +171,10 @@ impl Paths {
 
     pub fn patience(&self) -> Duration {
         2 * self.round_trip() + SILENT
+    }
+
+    pub fn last_asked(&self, way: Way) -> Time {
+        self.paths[way as usize].asked
     }
 
     /// When to ask a peer that has answered everything whether it is still there.

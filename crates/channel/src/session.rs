@@ -6,6 +6,7 @@ use crate::channel::Reverted;
 use crate::inbound::Inbound;
 use crate::packet::{Answer, Data, Echo, Frame, Nonce, Track, Way};
 use crate::queue::Backlog;
+use crate::sparse::{Blank, Sparse};
 use crate::timing::ACKNOWLEDGEMENT;
 
 #[derive(Clone)]
@@ -17,9 +18,9 @@ pub(crate) struct Session {
     /// The peer's as it was last heard, and how often that has changed.
     their_doubt: u32,
     pub doubts_heard: u64,
-    tracks: [Inbound; Track::ALL.len()],
+    tracks: Sparse<Inbound>,
     /// By way.
-    heard: [Heard; Way::ALL.len()],
+    heard: Sparse<Heard>,
     /// By track: how the last frame came.
     came_by: [Way; Track::ALL.len()],
 }
@@ -29,6 +30,15 @@ struct Heard {
     /// The latest stamp, and when it came.
     latest: Option<(Time, Time)>,
     answer_by: Option<Time>,
+}
+
+impl Blank for Heard {
+    fn blank(_: usize) -> &'static Self {
+        &Self {
+            latest: None,
+            answer_by: None,
+        }
+    }
 }
 
 impl Session {
@@ -52,7 +62,7 @@ impl Session {
     }
 
     pub fn early_weight(&self) -> usize {
-        self.tracks.iter().map(Inbound::early_weight).sum()
+        self.tracks.used().map(Inbound::early_weight).sum()
     }
 
     /// Takes note of a packet, but not of its frames.
@@ -88,7 +98,7 @@ impl Session {
     pub fn keep(&mut self, now: Time, way: Way, frame: Frame, mut ready: impl FnMut(Track, Frame)) {
         self.came_by[way.track() as usize] = way;
         self.tracks[way.track() as usize].keep(frame);
-        for track in Track::ALL {
+        for track in Track::ALL.into_iter().take(self.tracks.used().count()) {
             let quick_received = self.tracks[Track::Quick as usize].received();
             while let Some(frame) = self.tracks[track as usize].pop(quick_received) {
                 ready(track, frame);

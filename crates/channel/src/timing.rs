@@ -13,6 +13,10 @@ pub const SILENT: Duration = millis(1600);
 pub const QUEUE: Duration = millis(20);
 /// On a lossy link each datagram's frames go out again after this, which outlasts a short burst of loss.
 pub const REPEAT: Duration = millis(6);
+/// How long a node that has lost many frames, to all its peers together, takes its own link for full.
+pub const CONGESTION_MEMORY: Duration = millis(2000);
+/// Repeats end this long after the last loss. On a link with so few frames, a loss stalls no other.
+pub const LOSS_MEMORY: Duration = millis(10_000);
 /// A link that was found full gets neither repeats nor bursts for this long.
 pub const REST: Duration = millis(10_000);
 
@@ -22,12 +26,18 @@ pub const ACKNOWLEDGEMENT: Duration = millis(10);
 pub const JITTER: Duration = millis(3);
 /// The round trip of a peer that has never answered.
 pub const FIRST_ROUND_TRIP: Duration = millis(50);
-/// The longest pause between probes until a peer is silent, and the shortest afterwards.
+/// While the ration lasts: the longest pause between probes until a peer is silent, and the shortest afterwards.
 pub const PROBE: Duration = millis(100);
 /// The longest between those to a silent peer, so that a heal is known within two seconds.
 pub const PROBE_IN_SILENCE: Duration = millis(1000);
-/// With very many peers, that pause grows by this for each. So a node that is cut off sends 500 probes a second at most.
-pub const PROBE_SPACING: Duration = millis(2);
+/// It is this while more than a handful are silent and others are not, so that what waits for them does not all cross a healed cut at once.
+pub const PROBE_BEYOND_A_CUT: Duration = millis(1800);
+/// In congestion, the pause between the probes of one peer may grow by this for each peer that the node has.
+pub const PROBE_SPACING: Duration = millis(5);
+/// A node's ration is one probe in this time.
+pub const PROBE_COST: Duration = millis(10);
+/// The longest pause that the ration imposes, unless the node is congested. Three of them fit into [`SILENT`].
+pub const PROBE_IN_A_CROWD: Duration = millis(500);
 /// When datagrams have gone unanswered for this long, the peer is also tried by stream. It is the shortest pause between
 /// probes on a stream too, since TCP itself takes half as long to repair a loss.
 pub const KNOCK: Duration = millis(400);

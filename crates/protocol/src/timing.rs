@@ -90,6 +90,10 @@ pub(crate) mod serve {
     /// Between the probes of one peer, and between calls to all that are silent.
     pub const PROBE_PAUSE: Duration = millis(100);
     pub const RECALL_PAUSE: Duration = millis(500);
+    /// How long after one of many silent peers has come back the others are expected to.
+    pub const REJOIN: Duration = millis(1000);
+    /// A new node takes its member list for whole once that has not grown for this long.
+    pub const LIST_SETTLES: Duration = millis(600);
     /// An offer that is still open after this no longer counts toward the size of its cart.
     pub const OFFER_LIFE: Duration = millis(10_000);
     /// Before a node that has said that it cannot help yet is asked again.

@@ -18,9 +18,10 @@ use cartwheel_wire::Time;
 pub(crate) use self::sending::Flush;
 use crate::channel::Reverted;
 use crate::outbound::{Outbound, Report};
-use crate::packet::{Answer, Body, Data, Echo, Frame, Nonce, Packet, Track, Way};
+use crate::packet::{Answer, Body, Data, Echo, Frame, Nonce, Packet, Way};
 use crate::path::{Paths, Verdict};
 use crate::session::Session;
+use crate::sparse::Sparse;
 
 #[derive(Clone)]
 pub(crate) struct Peer {
@@ -29,7 +30,7 @@ pub(crate) struct Peer {
     pub session: Option<Session>,
     /// This end's name in the next session, once a hello or a welcome has given it out.
     next_name: Option<Nonce>,
-    pub tracks: [Outbound; Track::ALL.len()],
+    pub tracks: Sparse<Outbound>,
     pub paths: Paths,
     pub verdict: Verdict,
     /// The version of the node's state that was last sent in this session.
@@ -38,6 +39,10 @@ pub(crate) struct Peer {
     pub is_called: bool,
     /// It has spoken, or been given something new, since it was last probed.
     pub is_wanted: bool,
+    /// The last that it was sent is a [step in bulk](crate::Channel::step_in_bulk), and nothing else was out then.
+    pub is_in_bulk: bool,
+    /// Nothing has come by any way after so many.
+    ways_heard: u8,
     /// By way: the last packet that belongs to no session, until it has been answered.
     strangers: [Option<Stranger>; Way::ALL.len()],
     /// Its entry among the channel's timers, which may be earlier than need be.
@@ -70,13 +75,15 @@ impl Peer {
             serial,
             session: None,
             next_name: None,
-            tracks: Track::ALL.map(Outbound::new),
+            tracks: Sparse::default(),
             paths: Paths::default(),
             verdict: Verdict::Prompt,
             state_sent: 0,
             is_watched: false,
             is_called: false,
             is_wanted: false,
+            is_in_bulk: false,
+            ways_heard: 0,
             strangers: Default::default(),
             timer: None,
             is_listed_for_flush: false,
@@ -84,7 +91,7 @@ impl Peer {
     }
 
     pub fn outbound_weight(&self) -> usize {
-        self.tracks.iter().map(Outbound::weight).sum()
+        self.tracks.used().map(Outbound::weight).sum()
     }
 
     pub fn early_weight(&self) -> usize {
@@ -103,7 +110,7 @@ impl Peer {
     pub fn end_session(&mut self, next_serial: u64) {
         self.serial = next_serial;
         self.session = None;
-        self.tracks = Track::ALL.map(Outbound::new);
+        self.tracks = Sparse::default();
         self.state_sent = 0;
     }
 
@@ -114,6 +121,7 @@ impl Peer {
         next_serial: u64,
     ) -> Result<Received, Reverted> {
         self.is_wanted = true;
+        self.ways_heard = self.ways_heard.max(way as u8 + 1);
         let names = self.session.as_ref().map(|it| (it.mine, it.theirs));
         let stranger = |name, is_hello| {
             Some(Stranger {

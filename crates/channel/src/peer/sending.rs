@@ -12,7 +12,11 @@ use crate::packet::{
 };
 use crate::path::Verdict;
 use crate::queue::Backlog;
-use crate::timing::{LATE, PROBE};
+use crate::ration::{Pace, Ration};
+use crate::timing::{LATE, PROBE, PROBE_IN_A_CROWD};
+
+/// A probe by stream may need a dial, which takes about so many packets.
+const PROBES_LIKE_A_KNOCK: u32 = 4;
 
 /// What all peers share during one flush.
 pub(crate) struct Flush<'a> {
@@ -20,15 +24,15 @@ pub(crate) struct Flush<'a> {
     pub fresh: &'a mut dyn FnMut() -> u64,
     pub emit: &'a mut dyn FnMut(Packet),
     pub counters: &'a mut Counters,
-    /// The longest pause between probes to a silent peer.
-    pub pause_in_silence: Duration,
+    pub ration: &'a mut Ration,
+    pub pace: Pace,
     pub backlog: Backlog,
 }
 
 impl Peer {
     pub fn flush(&mut self, flush: &mut Flush) {
         let has_come = |deadline: Option<Time>| deadline.is_some_and(|at| at <= flush.now);
-        self.verdict = if has_come(self.silent_at()) {
+        self.verdict = if has_come(self.silent_at(flush.pace)) {
             Verdict::Silent
         } else if has_come(self.late_at()) {
             Verdict::Late
@@ -36,16 +40,16 @@ impl Peer {
             Verdict::Prompt
         };
         if self.can_send_frames() {
-            Track::ALL
-                .iter()
-                .for_each(|it| self.send_frames(*it, flush));
+            for track in Track::ALL.into_iter().take(self.tracks.used().count()) {
+                self.send_frames(track, flush);
+            }
         }
-        for way in Way::ALL {
+        for way in self.ways() {
             if let Some(stranger) = self.strangers[way as usize].take() {
                 self.answer_stranger(way, stranger, flush);
             }
             let has_come = |deadline: Option<Time>| deadline.is_some_and(|at| at <= flush.now);
-            if has_come(self.next_probe(way, flush.pause_in_silence)) {
+            if has_come(self.next_probe(way, flush.pace)) {
                 self.probe(way, flush);
             } else if has_come(self.answer_by(way)) {
                 self.send_data(way, Answer::Never, &[], flush);
@@ -59,16 +63,16 @@ impl Peer {
     }
 
     /// When a flush will next do anything, if nothing happens meanwhile.
-    pub fn deadline(&self, pause_in_silence: Duration) -> Option<Time> {
+    pub fn deadline(&self, pace: Pace) -> Option<Time> {
         let verdict = match self.verdict {
             Verdict::Prompt => self.late_at(),
-            Verdict::Late => self.silent_at(),
+            Verdict::Late => self.silent_at(pace),
             Verdict::Silent => None,
         };
         let quick = self.track(Track::Quick);
         let frames = [quick.next_repeat(), quick.next_new()];
-        let by_way = |way| [self.next_probe(way, pause_in_silence), self.answer_by(way)];
-        (Way::ALL.into_iter().flat_map(by_way))
+        let by_way = |way| [self.next_probe(way, pace), self.answer_by(way)];
+        (self.ways().flat_map(by_way))
             .chain(frames.into_iter().filter(|_| self.can_send_frames()))
             .chain([verdict])
             .flatten()
@@ -78,6 +82,14 @@ impl Peer {
     /// A silent peer gets only probes, so nothing piles up in the network or in its socket.
     fn can_send_frames(&self) -> bool {
         self.session.is_some() && self.verdict != Verdict::Silent
+    }
+
+    /// Those by which anything may be due.
+    fn ways(&self) -> impl Iterator<Item = Way> + use<> {
+        let sent_by = Way::ALL.partition_point(|it| self.tracks.is_used(it.track() as usize));
+        Way::ALL
+            .into_iter()
+            .take(sent_by.max(self.ways_heard.into()))
     }
 
     fn track(&self, track: Track) -> &Outbound {
@@ -94,44 +106,62 @@ impl Peer {
             .min()
     }
 
-    fn silent_at(&self) -> Option<Time> {
-        self.paths.deadlines().map(|(_, silent)| silent)
+    /// However few probes the ration allows, a peer is asked four times first.
+    fn silent_at(&self, pace: Pace) -> Option<Time> {
+        let grace = match self.verdict == Verdict::Silent || self.is_pressing() {
+            true => Duration::ZERO,
+            false => 3 * pace.always.saturating_sub(PROBE_IN_A_CROWD),
+        };
+        self.paths.deadlines().map(|(_, silent)| silent + grace)
+    }
+
+    /// Few of a crowd owe a reply, and those must not wait behind the others.
+    fn is_pressing(&self) -> bool {
+        self.is_watched && self.session.is_some()
     }
 
     fn answer_by(&self, way: Way) -> Option<Time> {
         self.session.as_ref()?.answer_by(way)
     }
 
-    fn next_probe(&self, way: Way, pause_in_silence: Duration) -> Option<Time> {
+    fn next_probe(&self, way: Way, pace: Pace) -> Option<Time> {
         let (paths, track) = (&self.paths, self.track(way.track()));
         // No client waits for background work, and probes at the usual pace would fill a thin link.
         let are_idle = |tracks: [Track; 2]| tracks.iter().all(|it| self.track(*it).is_idle());
         let is_urgent = self.is_watched
             || !are_idle([Track::Quick, Track::Bulk])
             || are_idle([Track::Background, Track::Giant]);
+        let (rationed, knock_delay) = match self.is_pressing() {
+            true => (PROBE_IN_A_CROWD.min(pace.always / 4), Duration::ZERO),
+            false => (pace.always, 2 * pace.always.saturating_sub(PROBE)),
+        };
         let again = || {
-            let longest = match self.is_wanted && is_urgent {
-                true => PROBE,
-                false => pause_in_silence,
+            let (least, longest) = match self.is_wanted && is_urgent {
+                true => (Duration::ZERO, PROBE),
+                false => pace.in_silence,
             };
             let is_bypassed = way == Way::Datagram && paths.quick_way() != way;
             let is_silent = self.verdict == Verdict::Silent || is_bypassed;
-            paths.next_probe(way, is_silent.then_some(longest))
+            let least = rationed.max(match is_silent {
+                true => least * cost(way),
+                false => 2 * PROBE * u32::from(self.is_in_bulk && !self.is_watched),
+            });
+            (paths.next_probe(way, is_silent.then_some(longest))).max(paths.last_asked(way) + least)
         };
         let is_quick = way == paths.quick_way();
         let is_awaited = paths.is_waiting(way) && (is_quick || way == Way::Datagram);
         if is_awaited || track.first_missing().is_some_and(|(_, by)| by == way) {
             Some(again())
         } else if is_quick {
-            let is_busy = self.is_watched || !self.tracks.iter().all(Outbound::is_idle);
+            let is_busy = self.is_watched || !self.tracks.used().all(Outbound::is_idle);
             match self.session {
-                Some(_) => (is_busy && is_urgent).then(|| paths.next_check(way)),
+                Some(_) => (is_busy && is_urgent).then(|| paths.next_check(way) + rationed),
                 None => is_busy.then(Time::default),
             }
         } else if way == Way::Stream {
             paths
                 .knock_at(Way::Datagram)
-                .map(|knock| knock.max(again()))
+                .map(|knock| (knock + knock_delay).max(again()))
         } else if way == Way::Spare {
             let knock = track.first_missing().and(paths.knock_at(Way::Medium));
             knock.map(|knock| knock.max(again()))
@@ -143,6 +173,9 @@ impl Peer {
 
     fn probe(&mut self, way: Way, flush: &mut Flush) {
         flush.counters.probes += 1;
+        if self.verdict != Verdict::Silent || self.is_wanted {
+            flush.ration.spend(cost(way), flush.now);
+        }
         self.is_wanted &= way != Way::Datagram;
         if self.session.is_none() {
             let from = self.next_name(flush);
@@ -191,7 +224,8 @@ impl Peer {
 
     fn send_frames(&mut self, track: Track, flush: &mut Flush) {
         let mut due = Vec::new();
-        self.tracks[track as usize].take_due(flush.now, flush.fresh, &mut due);
+        let may_repeat = !self.is_in_bulk && flush.ration.allows_repeats(flush.now);
+        self.tracks[track as usize].take_due(flush.now, may_repeat, flush.fresh, &mut due);
         let mut rest = &due[..];
         while let Some((first, _)) = rest.first() {
             let outbound = self.track(track);
@@ -239,5 +273,13 @@ impl Peer {
         }
         let body = Body::Data(data);
         (flush.emit)(Packet { way, stamp, body });
+    }
+}
+
+/// Of a probe, in datagrams.
+fn cost(way: Way) -> u32 {
+    match way {
+        Way::Datagram => 1,
+        _ => PROBES_LIKE_A_KNOCK,
     }
 }

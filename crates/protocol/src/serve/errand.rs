@@ -117,6 +117,9 @@ impl Errand {
         ask: impl FnOnce() -> Number,
     ) {
         self.grow_older(turn, wake);
+        if turn.peers.is_list_growing() && !self.has_left {
+            return self.began = turn.now;
+        }
         let home = match only {
             Some(only) => self.visit_to(turn.peers, only).is_none().then_some(only),
             None => (self.next_home(turn, bytes, Duty::Numbering))

@@ -2,15 +2,16 @@
 //!
 //! A node holds all the partitions of one set of owners together, since one fault makes short writes in them all. So an
 //! outage costs each node about three announcements, however many partitions and writes there are. Such an **episode**
-//! ends when every owner has on disk each short write that came in it.
+//! ends when every owner has on disk each short write that came in it. Nothing waits for that news, so it spreads slowly.
 //!
 //! Nodes on old disks can vote together under a ring that has long been replaced, and their successors know nothing of
 //! the writes that they take. So a node that hears late of a voter holds whatever it has yet to hand over.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use cartwheel_channel::{Fate, Position, SILENT};
-use cartwheel_ring::{NodeId, Partition};
+use cartwheel_channel::{Fate, HANDFUL, Position, SILENT};
+use cartwheel_ring::{NodeId, Partition, Ring};
 
 use super::{Holding, Standing, State, Turn, Version, Voter};
 use crate::item::Item;
@@ -18,10 +19,13 @@ use crate::message::Id;
 use crate::readiness::Ownership;
 use crate::steps::Steps;
 use crate::store::Digest;
+use crate::time::millis;
 use crate::{Map, Time};
 
 /// Beyond this many they become one, with no backer.
 const MAX_EPISODES: usize = 64;
+/// In a large cluster, news that nothing waits for goes to one member in this time.
+const TRICKLE: Duration = millis(500);
 
 #[derive(Default)]
 pub(super) struct Holdings {
@@ -31,14 +35,20 @@ pub(super) struct Holdings {
     /// The version in which the node last let go of rows.
     released: Map<Partition, Version>,
     version: Version,
+    /// The latest that any write has waited for. Its episode may be over before it is published.
+    awaited: Version,
     /// The version that peers are being sent, and the member list that says who they are.
     published: (Version, Digest),
+    /// The last of those in which the node took on more.
+    urgent: Version,
     /// Every member has acknowledged this one, or is silent.
     announced: Version,
     /// Until the node has the cluster's member list: when it will take its seeds for silent.
     awaits_list_until: Option<Time>,
-    /// The members that lack the published version.
+    /// The members that lack the urgent version, and those that may lack a later one.
     untold: BTreeMap<NodeId, Telling>,
+    outdated: Vec<NodeId>,
+    next_trickle: Time,
 }
 
 struct Episode {
@@ -51,6 +61,28 @@ struct Episode {
     short: Map<Partition, u64>,
     /// The first that tells of it, with its present backer.
     version: Version,
+}
+
+impl Episode {
+    /// Drops the partitions that have no short writes and now have other owners, once those are half. An episode that began under a
+    /// ring of a few founders would otherwise have every read in the cluster ask this node.
+    fn narrow(&mut self, ring: &Ring) -> bool {
+        let belongs = |it: &Partition| {
+            self.short.contains_key(it) || self.owners == Some(ring.owners(*it).digest())
+        };
+        let half = self.partitions.len() / 2;
+        let is_due = self
+            .partitions
+            .iter()
+            .copied()
+            .filter(belongs)
+            .nth(half)
+            .is_none();
+        if is_due {
+            self.partitions.retain(belongs);
+        }
+        is_due
+    }
 }
 
 struct Telling {
@@ -134,6 +166,7 @@ impl Holdings {
             episode.version = self.version;
         }
         episode.short.insert(partition, turn.store.latest_batch());
+        self.awaited = self.awaited.max(episode.version);
         episode.version
     }
 
@@ -143,7 +176,7 @@ impl Holdings {
 
     /// The members whose word it lacks for some announcement.
     pub fn untold(&self) -> impl Iterator<Item = NodeId> {
-        (self.untold.keys().copied()).take_while(|_| self.announced < self.published.0)
+        (self.untold.keys().copied()).take_while(|_| self.announced < self.urgent)
     }
 
     pub fn note_release(&mut self, partition: Partition) {
@@ -160,6 +193,10 @@ impl Holdings {
 
     /// Ends the episodes that are over.
     pub fn beat(&mut self, turn: &mut Turn) {
+        if turn.now >= self.next_trickle {
+            self.next_trickle = turn.now + TRICKLE;
+            self.tell_outdated(turn, 1);
+        }
         let before = self.episodes.len();
         self.episodes.retain_mut(|episode| {
             episode.short.retain(|partition, batch| {
@@ -170,7 +207,11 @@ impl Holdings {
             });
             !episode.short.is_empty()
         });
-        if self.episodes.len() < before {
+        let mut has_changed = self.episodes.len() < before;
+        for episode in &mut self.episodes {
+            has_changed |= !turn.peers.is_list_growing() && episode.narrow(turn.view.ring());
+        }
+        if has_changed {
             self.version += 1;
             self.note_on_disk(turn);
         }
@@ -193,7 +234,7 @@ impl Holdings {
     }
 
     fn publish(&mut self, turn: &mut Turn) {
-        let (earlier, _) =
+        let (earlier, members) =
             std::mem::replace(&mut self.published, (self.version, turn.view.digest()));
         let is_news = earlier != self.version;
         if is_news {
@@ -214,28 +255,53 @@ impl Holdings {
             turn.peers.take_state(turn.me, state);
         }
         self.untold.retain(|node, _| turn.view.is_present(*node));
-        // Only the member list has changed otherwise, and a newcomer may lack the state.
-        if is_news || !self.episodes.is_empty() {
-            for &node in turn.view.present().iter().filter(|it| **it != turn.me) {
-                if is_news || !turn.peers.channel.has_sent_state(node) {
-                    let telling = Telling {
-                        acknowledged: self.announced,
-                        under_way: None,
-                    };
-                    self.untold.entry(node).or_insert(telling);
-                }
+        let versions = self.episodes.iter().map(|it| it.version);
+        let earlier = self.urgent;
+        self.urgent = versions.fold(earlier.max(self.awaited), Version::max);
+        let (me, mut due) = (turn.me, Vec::new());
+        let others = turn.view.present().iter().copied().filter(|it| *it != me);
+        if self.urgent > earlier {
+            due.extend(others);
+        } else if members != self.published.1 && !self.episodes.is_empty() {
+            // A newcomer may lack the state.
+            due.extend(others.filter(|it| !turn.peers.channel.has_sent_state(*it)));
+        } else if is_news {
+            self.outdated = others.collect();
+            let first = me.0 as usize % self.outdated.len().max(1);
+            self.outdated.rotate_left(first);
+            if !turn.peers.is_large() {
+                self.tell_outdated(turn, HANDFUL);
             }
         }
-        self.follow_peers(turn, true);
+        for &node in &due {
+            self.untold.entry(node).or_insert(Telling {
+                acknowledged: self.announced,
+                under_way: None,
+            });
+        }
+        self.tell(turn, due, true);
+    }
+
+    /// Whatever else goes to a member takes the state with it.
+    fn tell_outdated(&mut self, turn: &mut Turn, most: usize) {
+        for node in self
+            .outdated
+            .drain(self.outdated.len().saturating_sub(most)..)
+        {
+            if turn.view.is_present(node) && !turn.peers.channel.has_sent_state(node) {
+                turn.peers.channel.step_in_bulk(node);
+            }
+        }
     }
 
     /// Takes note of who has acknowledged the state, or has fallen silent.
     pub fn follow_peers(&mut self, turn: &mut Turn, is_reviewing: bool) {
-        let (peers, version) = (&mut *turn.peers, self.published.0);
-        let mut due = peers.take_acknowledgers();
-        if is_reviewing {
-            due = self.untold.keys().copied().collect();
-        }
+        let due = turn.peers.take_acknowledgers();
+        self.tell(turn, due, is_reviewing);
+    }
+
+    fn tell(&mut self, turn: &mut Turn, due: Vec<NodeId>, is_reviewing: bool) {
+        let (peers, version) = (&mut *turn.peers, self.urgent);
         let mut has_changed = is_reviewing;
         for node in due {
             let Some(telling) = self.untold.get_mut(&node) else {
@@ -253,7 +319,7 @@ impl Holdings {
             if telling.acknowledged == version && telling.under_way.is_some() {
                 self.untold.remove(&node);
             } else {
-                telling.under_way = Some((peers.channel.step(node), version));
+                telling.under_way = Some((peers.channel.step_in_bulk(node), version));
             }
         }
         let has_list = turn.view.founded && self.published.1 == turn.view.digest();

@@ -18,6 +18,9 @@ use super::{Duty, Peers, Request, Standing, Tag, ToReplica, Turn, Vote, Voter, W
 use crate::message::Id;
 use crate::readiness::Readiness;
 
+/// In a large cluster, more than so many are asked only once an owner has voted or is silent. A founding leaves that many, and no voter.
+const MOST_HOLDERS_AT_ONCE: usize = 12;
+
 #[derive(Clone)]
 pub(crate) struct Poll {
     waiter: Waiter,
@@ -192,6 +195,16 @@ impl Poll {
         let route = Route::through(turn, &self.owners);
         let mut wanted = self.wanted_for_holders(turn.peers);
         wanted.retain(|node| !self.has_replied(*node));
+        if turn.peers.is_large()
+            && wanted.len() > MOST_HOLDERS_AT_ONCE
+            && self.voters().next().is_none()
+            && self
+                .owners
+                .iter()
+                .all(|it| turn.peers.standing(*it, Duty::Reading) != Standing::Silent)
+        {
+            wanted.clear();
+        }
         let is_short_of_voters = self.add_voters(turn.peers, &route, votes, &mut wanted);
         let first_replies = wanted.len();
         let further = self
@@ -209,7 +222,10 @@ impl Poll {
             }
         }
         if is_short_of_voters {
-            route.look_ahead(turn, votes.min(turn.settings.w));
+            let is_late = |it: &NodeId| turn.peers.standing(*it, Duty::Reading) != Standing::Prompt;
+            if self.owners.iter().any(is_late) {
+                route.look_ahead(turn, votes.min(turn.settings.w));
+            }
             let is_in_doubt = |it: &NodeId| !self.has_replied(*it) && turn.peers.may_yet_serve(*it);
             outlook.may_get_reply = self.owners.iter().any(is_in_doubt);
         }

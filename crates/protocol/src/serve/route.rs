@@ -69,15 +69,20 @@ impl<'a> Route<'a> {
     /// Some node is late. This finds out about those that would take its place, so that the waits for them run together.
     /// If fewer than `needed` owners are prompt, a write may have to be short, and so wait for every member.
     pub fn look_ahead(&self, turn: &mut Turn, needed: usize) {
+        if turn.peers.is_congested() {
+            return (self.owners.iter()).for_each(|node| turn.peers.probe(*node));
+        }
         let few = self.few();
         few.iter().for_each(|node| turn.peers.probe(*node));
-        let count = |nodes: &[NodeId], standing| {
-            nodes
-                .iter()
-                .filter(|it| turn.peers.link(**it) == standing)
-                .count()
+        let (peers, lately) = (&*turn.peers, turn.now.saturating_sub(PROBE_PAUSE));
+        let is_prompt = |it: &&NodeId| peers.link(**it) == Standing::Prompt;
+        // One behind a full link, or a cut that has just healed, is late too. But its answers keep coming.
+        let may_be_lost = |it: &NodeId| {
+            peers.link(*it) == Standing::Late
+                && (!peers.is_large() || !peers.has_answered_since(*it, lately))
         };
-        if count(&self.owners, Standing::Prompt) < needed && count(&self.owners, Standing::Late) > 0
+        if self.owners.iter().filter(is_prompt).count() < needed
+            && self.owners.iter().any(may_be_lost)
         {
             self.raise_alarm(turn, needed, Concern::Cut, PROBE_PAUSE);
         }
@@ -86,35 +91,88 @@ impl<'a> Route<'a> {
     /// Finds out what a write of this age must know, if it is to be saved in time on any `w` nodes: first who is silent, and
     /// then whose disks are prompt.
     pub fn prepare(&self, turn: &mut Turn, w: usize, age: Duration) {
-        if age < ANSWER_WITHIN {
+        // Rounds are dear in a large cluster, and most writes that have had to leave a home or a witness are saved within another
+        // pause. So it is given that, unless long links leave no time to spare.
+        let is_far = |it: &NodeId| 3 * turn.peers.round_trip(*it) >= PROBE_PAUSE;
+        let is_due = age >= ALARM_AFTER + PROBE_PAUSE
+            || !turn.peers.is_large()
+            || self.owners.iter().any(is_far);
+        if is_due && age < ANSWER_WITHIN {
             self.raise_alarm(turn, w, Concern::Delay, age);
-            if !turn.peers.has_prompt(w, self.view.present()) {
+            if self.may_need_anybody(turn, w) && !turn.peers.has_prompt(w, self.view.present()) {
                 turn.peers.recall_the_silent();
             }
         }
         if age >= OWNERS_PATIENCE {
-            turn.counters.searches += u64::from(turn.peers.search(self.view.present()));
+            if self.may_need_anybody(turn, w) && !self.are_disks_only_slow(turn) {
+                turn.counters.searches += u64::from(turn.peers.search(self.view.present()));
+            }
+            if turn.peers.is_large() && !turn.peers.is_congested() {
+                let hopeful = self
+                    .all()
+                    .filter(|it| turn.peers.standing(*it, Duty::Storing) == Standing::Prompt);
+                let hopeful = Few::from_iter(hopeful.take(w + STAND_INS));
+                (hopeful.into_iter()).for_each(|node| turn.peers.try_disk(node));
+            }
         }
     }
 
-    /// Probes every member, and has those do so that may soon be holders. The trouble is of this `age`.
+    /// Whether it is worth this node's asking every member. In a large cluster it is not while one of the few can be the home, or all the
+    /// entries of one hot key would.
+    fn may_need_anybody(&self, turn: &Turn, needed: usize) -> bool {
+        let is_prompt = |it: &NodeId| turn.peers.standing(*it, Duty::Storing) == Standing::Prompt;
+        let others = self.few().into_iter().filter(|it| *it != turn.me);
+        !turn.peers.is_large()
+            || others.filter(is_prompt).count() + usize::from(is_prompt(&turn.me)) < needed.max(2)
+    }
+
+    /// Whether the disks at hand are late but will still do in time, as when all are overloaded. A large cluster is then not searched.
+    fn are_disks_only_slow(&self, turn: &Turn) -> bool {
+        let (peers, few) = (&*turn.peers, self.few());
+        let standing = |it: &NodeId| peers.standing(*it, Duty::Storing);
+        let is_slow = |it: &NodeId| {
+            standing(it) == Standing::Late
+                && peers.has_stored_since(*it, turn.now.saturating_sub(OWNERS_PATIENCE))
+        };
+        peers.is_large()
+            && few.iter().chain([&turn.me]).any(is_slow)
+            && few.iter().all(|it| standing(it) != Standing::Stuck)
+    }
+
+    /// Has those that may soon be holders probe every member. The trouble is of this `age`.
     fn raise_alarm(&self, turn: &mut Turn, needed: usize, concern: Concern, age: Duration) {
-        turn.peers.probe_members(concern);
+        if turn.peers.is_congested() {
+            return;
+        }
+        let is_wide = self.may_need_anybody(turn, needed);
+        if is_wide {
+            turn.peers.probe_members(concern);
+        }
         let lately = turn.now.saturating_sub(age);
         let (mut sure, mut in_doubt) = (0, 0);
         let enough = self.owners.len().max(needed) + STAND_INS;
-        for node in self.all() {
+        let mut prompt = 0;
+        for (place, node) in self.all().enumerate() {
+            if !is_wide && place >= self.owners.len() + STAND_INS && prompt >= needed {
+                break;
+            }
+            prompt += usize::from(turn.peers.standing(node, Duty::Storing) == Standing::Prompt);
             if turn.peers.link(node) != Standing::Prompt {
                 continue;
             }
-            (turn.peers).alarm(node, concern, self.view.present().len());
-            match turn.peers.has_answered_since(node, lately)
-                && turn.peers.standing(node, Duty::Storing) == Standing::Prompt
-            {
+            let is_sure = turn.peers.has_answered_since(node, lately)
+                && turn.peers.standing(node, Duty::Storing) == Standing::Prompt;
+            if is_sure || in_doubt < MOST_ALARMED_IN_DOUBT {
+                turn.peers.alarm(node, concern);
+            }
+            if is_wide && turn.peers.is_large() && !is_sure && sure + in_doubt < enough {
+                turn.peers.probe(node);
+            }
+            match is_sure {
                 true => sure += 1,
                 false => in_doubt += 1,
             }
-            if sure == enough || in_doubt == MOST_ALARMED_IN_DOUBT {
+            if sure == enough {
                 break;
             }
         }

@@ -20,7 +20,7 @@ const LONGEST_WAIT_SECONDS: u32 = 120;
 pub(super) fn found_quickly(cluster: &mut Cluster) {
     (0..SEEDS).for_each(|seed| cluster.start(seed));
     cluster.run_for(seconds(1));
-    cluster.hold_if_any(|item| !is_ping_to_hub(item));
+    cluster.hold_if_any(|item| !is_introduction(item));
     cluster.hosts().for_each(|host| cluster.start(host));
 
     let mut postponed = Vec::new();
@@ -61,9 +61,9 @@ fn wait_for_quiet(cluster: &mut Cluster) {
 }
 
 /// The hub hears from everyone. Then each node gets the hub's latest answer, and asks the hub for what it lacks. All
-/// other gossip is lost, and all that is not gossip is postponed.
+/// other gossip is lost, and so are the channel's packets, which it sends again. The rest is postponed.
 fn gossip_through_hub(cluster: &mut Cluster, postponed: &mut Vec<Item>) {
-    cluster.hold_if_any(|item| !is_ping_to_hub(item));
+    cluster.hold_if_any(|item| !is_introduction(item));
     cluster.run_for(millis(600));
     let mut answers = take_gossip(cluster, postponed);
     answers.retain(|item| item.from == HUB && item.perhaps().answers_ping());
@@ -82,10 +82,13 @@ fn gossip_through_hub(cluster: &mut Cluster, postponed: &mut Vec<Item>) {
 
 fn take_gossip(cluster: &mut Cluster, postponed: &mut Vec<Item>) -> Vec<Item> {
     let mut held = cluster.take_held();
-    postponed.extend(held.extract_if(.., |item| !item.perhaps().is_gossip()));
+    postponed.extend(held.extract_if(.., |item| {
+        !item.perhaps().is_gossip() && !item.perhaps().is(Kind::Channel)
+    }));
     held
 }
 
-fn is_ping_to_hub(item: &Item) -> bool {
-    item.pings() && item.to == HUB
+/// A node believes no seed until it has had some testimony.
+fn is_introduction(item: &Item) -> bool {
+    (item.pings() && item.to == HUB) || item.is(Kind::Question) || item.is(Kind::Testimony)
 }

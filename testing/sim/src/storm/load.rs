@@ -28,6 +28,8 @@ pub(super) struct Answers {
     /// Of the ordinary carts. A request that was given up on counts with the time that it waited.
     pub reads: Vec<Duration>,
     pub writes: Vec<Duration>,
+    /// Those of a side that has just been cut off, which are not among the others.
+    pub stranded_reads: Vec<Duration>,
     pub hot_reads: Vec<Duration>,
     pub hot_writes: Vec<Duration>,
     /// Requests to a node that lost power are not counted.
@@ -53,6 +55,7 @@ struct Sent {
     /// An index into [`Load::carts`].
     cart: u32,
     is_hot: bool,
+    dc: u8,
 }
 
 pub(super) struct Load {
@@ -64,6 +67,8 @@ pub(super) struct Load {
     /// The ordinary crowd, and then the hot cart's if there is one.
     crowds: Vec<Crowd>,
     is_stopped: bool,
+    /// The data center that has been cut off in this window.
+    stranded: Option<u8>,
     /// By the operation's id.
     sent: Vec<Sent>,
     /// Every request before this one has ended.
@@ -103,6 +108,7 @@ impl Load {
             popularity,
             crowds,
             is_stopped: false,
+            stranded: None,
             sent: Vec::new(),
             oldest_waiting: 0,
             answers: Answers::default(),
@@ -128,7 +134,12 @@ impl Load {
         self.is_stopped = true;
     }
 
+    pub fn note_cut(&mut self, dc: usize) {
+        self.stranded = Some(dc as u8);
+    }
+
     pub fn take_answers(&mut self) -> Answers {
+        self.stranded = None;
         std::mem::take(&mut self.answers)
     }
 
@@ -190,7 +201,9 @@ impl Load {
             // Its node lost power.
             Outcome::Unanswered | Outcome::NotSent => return,
         }
+        let is_stranded = self.stranded == Some(self.sent[id as usize].dc);
         let latencies = match (request, is_hot) {
+            (Request::Read(_), _) if is_stranded => &mut answers.stranded_reads,
             (Request::Read(_), false) => &mut answers.reads,
             (Request::Read(_), true) => &mut answers.hot_reads,
             (Request::Write(_), false) => &mut answers.writes,
@@ -257,6 +270,7 @@ impl Load {
             self.sent.push(Sent {
                 cart: cart as u32,
                 is_hot: crowd.is_hot,
+                dc: cluster.dc(host) as u8,
             });
             cluster.submit(host, key, request);
         }

@@ -329,6 +329,9 @@ impl Run {
 
     fn take(&mut self, step: Step) {
         self.watch.note(&step, &self.cluster);
+        if let Step::CutOff { dc } = step {
+            self.load.note_cut(dc);
+        }
         step.apply(&mut self.cluster);
     }
 

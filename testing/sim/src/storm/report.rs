@@ -18,6 +18,8 @@ const MOST_BYTES_AT_THE_END: f64 = 1.25;
 /// If the last window is quieter than this, the steady rate was measured while something else was going on.
 const LEAST_PACKETS_AT_THE_END: f64 = 0.85;
 const READ_P99: Duration = millis(100);
+/// In the first window of a side that is cut off. Its reads wait until the owners beyond the cut are silent.
+const STRANDED_READ_P99: Duration = seconds(2);
 const HOT_ROW_BYTES: usize = 4096;
 const COLD_START: Duration = seconds(30);
 
@@ -248,6 +250,14 @@ impl Report {
             slowest < READ_P99,
             format!("{} ms in the worst window", slowest.as_millis()),
         );
+        let stranded = windows.iter().map(|window| &window.answers.stranded_reads);
+        if let Some(slowest) = stranded.filter(|it| !it.is_empty()).map(|it| p99(it)).max() {
+            add(
+                "a cut-off side's first reads under 2 s",
+                slowest < STRANDED_READ_P99,
+                format!("{} ms", slowest.as_millis()),
+            );
+        }
         if let Some(RowSize {
             bytes,
             runs,
@@ -302,6 +312,7 @@ impl Report {
             unanswered,
             refused,
             degraded,
+            ..
         } = &window.answers;
         let mut columns = format!(
             "{:>3.0}% {:>5} {:>8} {:>5} {:>5} {:>5} {unanswered:>6} {refused:>6} {degraded:>6} {:>7}",

@@ -276,7 +276,7 @@ impl Copies {
                     it.standing(peers) == Standing::Prompt
                         && (it.has_stored() || turn.now - it.sent_at < LONG_ROUND_TRIP)
                 }
-                None => peers.standing(node, Duty::Storing) == Standing::Prompt,
+                None => peers.stores_promptly(node),
             };
             // Only the entry's link has shown that it can carry this write.
             let has_failed =
@@ -319,6 +319,14 @@ impl Copies {
             self.add(turn.peers, more.into_iter(), missing);
         }
         has_enough
+    }
+
+    /// Whether a short write can do without a node that may be beyond a cut. It would become a holder, and tell every member, as that heals.
+    pub fn can_spare(&self, peers: &Peers, node: NodeId) -> bool {
+        let is_prompt = |it: &&Target| it.standing(peers) == Standing::Prompt;
+        self.is_short
+            && peers.link(node) != Standing::Prompt
+            && self.targets.iter().filter(is_prompt).count() >= self.w
     }
 
     pub fn needs_the_stuck(&self, turn: &Turn) -> bool {

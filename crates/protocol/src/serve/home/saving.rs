@@ -249,7 +249,7 @@ impl Write {
 
     /// Says whether there is more to do.
     fn advance(&mut self, turn: &mut Turn, shared: &mut Shared) -> bool {
-        if self.entry.is_some() {
+        if self.entry.is_some() && !turn.peers.is_list_growing() {
             let owners = turn.view.ring().owners(self.partition);
             if owners != self.copies.owners {
                 self.copies = Copies::new(turn, owners, self.copies.w);
@@ -341,6 +341,9 @@ impl Write {
             }
             let is_worth_it = match target.standing(turn.peers) {
                 Standing::Silent => false,
+                _ if turn.peers.is_large() && self.copies.can_spare(turn.peers, target.node) => {
+                    false
+                }
                 // One at a time shows when it has recovered.
                 Standing::Stuck => {
                     !is_saved

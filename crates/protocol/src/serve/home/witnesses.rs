@@ -108,7 +108,10 @@ impl Witnesses {
                         && peers.outdoes(*node, since)
                 }
             };
-            Some(*node) != self.usual && is_open(peers, *node) && has_shown_itself
+            Some(*node) != self.usual
+                && is_open(peers, *node)
+                && has_shown_itself
+                && peers.is_unqueued(*node)
         };
         let others = || (turn.view.present().iter().copied()).filter(|it| *it != turn.me);
         let mut chosen = self.few.iter().copied().find(suits);
@@ -131,6 +134,13 @@ impl Witnesses {
         let is_alone = are_all_late && (waited >= ANY_WITNESS_PATIENCE || others().all(is_silent));
         if are_all_late {
             turn.peers.probe_members(Concern::Cut);
+            // A large cluster is seldom swept, but the last round has shown who may answer.
+            if turn.peers.is_large() && !turn.peers.is_congested() {
+                let open = others().filter(|it| is_open(turn.peers, *it));
+                for node in Vec::from_iter(open.take(FEW)) {
+                    turn.peers.probe(node);
+                }
+            }
         }
         (self.few.iter().chain(&self.usual)).for_each(|it| turn.peers.probe(*it));
         if is_alone {

@@ -87,6 +87,7 @@ impl Debts {
             .iter_mut()
             .flatten()
             .for_each(|(_, asked)| *asked = now);
+        self.judge(Duration::ZERO, now);
     }
 
     /// Says whether any standing has changed.

@@ -11,18 +11,19 @@ mod roll;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use cartwheel_channel::{Channel, Event, SMALL_ITEM_BYTES, Track, Verdict};
+use cartwheel_channel::{Channel, Event, HANDFUL, SMALL_ITEM_BYTES, Track, Verdict};
 use cartwheel_ring::NodeId;
 
 use self::debts::Debts;
 pub(crate) use self::debts::{Duty, Standing};
 pub(crate) use self::holders::Holder;
 use self::holders::KnownHolders;
+use self::probes::NextSweep;
 use super::{Concern, CopyNews, Item, Reply, Request, State, Tag, ToReplica};
 use crate::message::Id;
 use crate::timing::serve::{
     ALARM_AFTER, CATCHING_UP_MEMORY, GIVE_UP, GIVE_UP_IF_HEARD, HUNG_PATIENCE, LATE_ANSWER,
-    LATE_WORK, LONG_ROUND_TRIP, PROBE_PAUSE,
+    LATE_WORK, LONG_ROUND_TRIP, PROBE_PAUSE, REJOIN, SLOWNESS_MEMORY,
 };
 use crate::timing::write::MICROS_PER_BYTE;
 use crate::{Map, Time, item};
@@ -38,6 +39,8 @@ pub(crate) struct Peers {
     pub channel: Channel,
     pub holders: KnownHolders,
     me: NodeId,
+    /// How many there were at the end of the last turn.
+    members: usize,
     now: Time,
     has_slow_disk: bool,
     /// With any peer. It may all have passed in this node's own queue, where the others' answers then wait too.
@@ -52,6 +55,8 @@ pub(crate) struct Peers {
     /// The members that have yet to answer the roll, and are not silent.
     unheard: BTreeSet<NodeId>,
     roll: Tag,
+    /// A new node has been hearing of further members, and expects more until then.
+    list_grows_until: Time,
     has_overlooked_a_voter: bool,
     /// Counts the lives of all peers. Those with no record are in the first of these.
     lives: (Life, Life),
@@ -60,13 +65,16 @@ pub(crate) struct Peers {
     unblocked: Vec<NodeId>,
     acknowledgers: Vec<NodeId>,
     has_changed: bool,
-    /// How many members are prompt at storing, if that has been counted since it changed.
-    prompt_members: Option<usize>,
-    /// Why every member is to be probed, and when they last were, and were last made to sync.
+    /// How many members were found prompt at storing and how many were sought, if nothing has changed since.
+    prompt_members: Option<(usize, usize)>,
+    /// Why every member is to be probed, and when they may next be, and be made to sync.
     concern: Option<Concern>,
-    swept: Time,
-    searched: Time,
+    next_sweep: NextSweep,
+    next_search: Time,
+    rejoins_until: Time,
     next_recall: Time,
+    /// The last of the silent that was called.
+    recalled: NodeId,
 }
 
 /// A time in which a peer remembers what it has been asked: one session, with one life of its disk.
@@ -112,7 +120,9 @@ struct Peer {
     /// Whether any request waits to see that it answers.
     is_probed: bool,
     next_probe: Time,
-    alarmed: Time,
+    next_alarm: NextSweep,
+    /// When it may next be made to sync.
+    next_trial: Time,
     /// It has lately answered a read without a vote.
     catching_up_until: Time,
 }
@@ -124,6 +134,7 @@ impl Peers {
             channel: Channel::default(),
             holders: KnownHolders::default(),
             me,
+            members: 0,
             now,
             has_slow_disk: false,
             last_round_trip: Duration::ZERO,
@@ -137,6 +148,7 @@ impl Peers {
                 id: Id(0),
                 round: 0,
             },
+            list_grows_until: now,
             has_overlooked_a_voter: false,
             lives: Default::default(),
             loopback: VecDeque::new(),
@@ -145,8 +157,10 @@ impl Peers {
             has_changed: false,
             prompt_members: None,
             concern: None,
-            swept: Time::default(),
-            searched: Time::default(),
+            next_sweep: NextSweep::default(),
+            next_search: now,
+            rejoins_until: now,
+            recalled: me,
             next_recall: now,
         }
     }
@@ -176,12 +190,19 @@ impl Peers {
         }
     }
 
+    /// A search of a large cluster leaves most members untried, so there a node must have shown it.
+    pub fn stores_promptly(&self, node: NodeId) -> bool {
+        (!self.is_large() || self.has_stored_since(node, self.now.saturating_sub(SLOWNESS_MEMORY)))
+            && self.standing(node, Duty::Storing) == Standing::Prompt
+    }
+
     /// Whether so many of the members are prompt at storing. Only then is a write to so many promised any time.
     pub fn has_prompt(&mut self, count: usize, members: &[NodeId]) -> bool {
-        let is_prompt = |it: &&NodeId| self.standing(**it, Duty::Storing) == Standing::Prompt;
-        let prompt =
-            (self.prompt_members).unwrap_or_else(|| members.iter().filter(is_prompt).count());
-        *self.prompt_members.insert(prompt) >= count
+        let is_prompt = |it: &&NodeId| self.stores_promptly(**it);
+        let known = (self.prompt_members).filter(|(_, sought)| *sought >= count);
+        let seek = || (members.iter().filter(is_prompt).take(count).count(), count);
+        let prompt = known.unwrap_or_else(seek);
+        self.prompt_members.insert(prompt).0 >= count
     }
 
     fn has_been_steady(&self, node: NodeId, time: Duration) -> bool {
@@ -190,9 +211,10 @@ impl Peers {
     }
 
     /// Whether it was in reach when a write of this age raised its alarm. If not, it began to wait for the silent too late.
+    /// In a large cluster the next nodes have had no alarm, so none would do better than one that was only late.
     pub fn was_alarmed(&self, node: NodeId, age: Duration) -> bool {
         let since_alarm = age.saturating_sub(2 * ALARM_AFTER);
-        self.has_been_steady(node, since_alarm)
+        (self.is_large() || self.has_been_steady(node, since_alarm))
             && (self.records.get(&node)).is_some_and(|it| self.now - it.known_since >= since_alarm)
     }
 
@@ -246,6 +268,14 @@ impl Peers {
             && !self.is_recovering(node)
     }
 
+    /// Whether its last answer waited in no queue. Nodes of a large cluster are asked too seldom for an overload to make them late.
+    pub fn is_unqueued(&self, node: NodeId) -> bool {
+        let waited =
+            |peer: &Peer| peer.answered - peer.reached > self.round_trip(node) + LATE_ANSWER;
+        !self.is_large()
+            || !(self.channel.is_congested(self.now) || self.records.get(&node).is_some_and(waited))
+    }
+
     /// Whether it has only just begun to answer again, or to do so promptly.
     pub fn is_recovering(&self, node: NodeId) -> bool {
         !self.has_been_steady(node, LATE_WORK)
@@ -256,6 +286,8 @@ impl Peers {
         let is_steady = |node: &&NodeId| {
             self.link(**node) == Standing::Prompt
                 && !self.is_recovering(**node)
+                // Most of a large cluster has not been asked.
+                && (!self.is_large() || (self.has_answered_since(**node, since) && self.is_unqueued(**node)))
                 && (self.standing(**node, Duty::Untimed) != Standing::Late
                     || self.now - since >= GIVE_UP)
         };
@@ -391,10 +423,14 @@ impl Peers {
         self.channel.send(to, track_for(bytes.len()), &bytes);
     }
 
-    fn owe(&mut self, node: NodeId, duty: Duty, tag: Tag) {
+    fn note_debt(&mut self, node: NodeId, duty: Duty, tag: Tag) {
         let now = self.now;
         self.record(node).debts.add(duty, tag, now);
         self.debtors.insert(node);
+    }
+
+    fn owe(&mut self, node: NodeId, duty: Duty, tag: Tag) {
+        self.note_debt(node, duty, tag);
         if node != self.me {
             self.channel.watch(node, true);
         }
@@ -533,7 +569,7 @@ impl Peers {
         }
     }
 
-    /// The peers that have acknowledged something since this was last asked.
+    /// The peers that have acknowledged something, or begun another life, since this was last asked.
     pub fn take_acknowledgers(&mut self) -> Vec<NodeId> {
         std::mem::take(&mut self.acknowledgers)
     }
@@ -572,7 +608,12 @@ impl Peers {
         } else if before == Standing::Silent && link != Standing::Silent {
             peer.debts.excuse(now);
             self.silent.remove(&node);
-            self.recall_the_silent();
+            // All that waits for the others would cross a healed cut at once.
+            if !self.is_large() {
+                self.recall_the_silent();
+            } else if self.silent.len() > HANDFUL {
+                self.rejoins_until = now + REJOIN;
+            }
         }
         self.has_changed |= before != link;
     }
@@ -606,6 +647,7 @@ impl Peers {
         peer.recovered = Some(now);
         (peer.life, peer.debts, peer.run, peer.lacks_disk) = (life, Debts::default(), None, false);
         self.has_changed = true;
+        self.acknowledgers.push(node);
         self.call_again(node);
     }
 
@@ -625,6 +667,7 @@ impl Peers {
                 peer.link = Standing::Prompt;
             }
         }
+        self.acknowledgers.extend(self.records.keys());
         self.loopback.clear();
         self.has_changed = true;
     }

@@ -2,23 +2,56 @@
 
 use std::time::Duration;
 
+use cartwheel_channel::HANDFUL;
 use cartwheel_ring::NodeId;
 
 use super::{Duty, Peers, Standing};
+use crate::Time;
 use crate::serve::{Concern, Item, Request, ToReplica};
-use crate::timing::serve::{PROBE_PAUSE, RECALL_PAUSE};
+use crate::timing::serve::{PROBE_PAUSE, RECALL_PAUSE, REJOIN};
 
-/// Between two rounds of so many members. So a node probes 250 a second at most for a delay, and 2,000 for a cut, however
-/// many writes wait and however often it is alarmed.
+/// Between two rounds of so many members. A full link makes every node want one, so the members beyond a handful get only
+/// 25 probes a second for a delay and 50 for a cut, however many writes wait. The first round of a fault waits for nothing.
 fn pause_between_sweeps(concern: Concern, members: usize) -> Duration {
-    let micros_each = match concern {
-        Concern::Delay => 4000,
-        Concern::Cut => 500,
+    let each = match concern {
+        Concern::Delay => Duration::from_millis(40),
+        Concern::Cut => Duration::from_millis(20),
     };
-    PROBE_PAUSE.max(Duration::from_micros(micros_each * members as u64))
+    PROBE_PAUSE + each * members.saturating_sub(HANDFUL) as u32
+}
+
+/// When the next round may be, by concern.
+#[derive(Default)]
+pub(super) struct NextSweep([Time; 2]);
+
+impl NextSweep {
+    /// Slow writes are common, so their rounds hardly put off that for a cut.
+    fn put_off(&mut self, cause: Concern, members: usize, now: Time) {
+        for concern in [Concern::Delay, Concern::Cut] {
+            let pause = match concern <= cause {
+                true => pause_between_sweeps(concern, members),
+                false => PROBE_PAUSE,
+            };
+            let next = &mut self.0[concern as usize];
+            *next = (*next).max(now + pause);
+        }
+    }
 }
 
 impl Peers {
+    /// Whether asking every member something is dear.
+    pub fn is_large(&self) -> bool {
+        self.members > HANDFUL
+    }
+
+    /// Whether this node's link may be full, as it is at a founding or a rejoin. Every peer then looks late, and asking around
+    /// would only keep it so.
+    pub fn is_congested(&self) -> bool {
+        self.channel.is_congested(self.now)
+            || self.now < self.rejoins_until
+            || (self.is_large() && self.now < self.list_grows_until + REJOIN)
+    }
+
     /// Makes the peer show whether it answers. The channel goes on probing one that does not.
     pub fn probe(&mut self, node: NodeId) {
         let (now, me) = (self.now, self.me);
@@ -33,7 +66,7 @@ impl Peers {
         }
     }
 
-    /// Has every member probed, as the turn ends or soon after.
+    /// Has every member probed, as the turn ends or soon after, unless it is too soon for that.
     pub fn probe_members(&mut self, concern: Concern) {
         self.concern = self.concern.max(Some(concern));
     }
@@ -47,47 +80,61 @@ impl Peers {
     }
 
     pub fn sweep(&mut self, members: &[NodeId]) {
-        let is_due =
-            |it: &mut Concern| self.now - self.swept >= pause_between_sweeps(*it, members.len());
-        if self.concern.take_if(is_due).is_some() {
-            self.swept = self.now;
-            for &node in members {
-                if node != self.me && self.link(node) == Standing::Prompt {
-                    self.channel.step(node);
-                }
+        self.members = members.len();
+        let Some(concern) = self.concern.take().filter(|_| !self.is_congested()) else {
+            return;
+        };
+        // A write that is short for a delay goes to prompt disks. So when all are slow, a large cluster is spared every round.
+        let is_slow = self.standing(self.me, Duty::Storing) != Standing::Prompt;
+        if concern == Concern::Delay && is_slow && self.is_large() {
+            return;
+        }
+        let due = self.next_sweep.0[concern as usize];
+        if self.now < due {
+            return self.concern = (due - self.now <= PROBE_PAUSE).then_some(concern);
+        }
+        self.next_sweep.put_off(concern, members.len(), self.now);
+        for &node in members {
+            if node != self.me && self.link(node) == Standing::Prompt {
+                self.channel.step_in_bulk(node);
             }
         }
     }
 
     /// Has a peer probe every member, unless it is too soon for that.
-    pub(in crate::serve) fn alarm(&mut self, node: NodeId, concern: Concern, members: usize) {
-        let (now, me) = (self.now, self.me);
+    pub(in crate::serve) fn alarm(&mut self, node: NodeId, concern: Concern) {
+        let (now, me, members) = (self.now, self.me, self.members);
         let peer = self.record(node);
-        if node != me && now - peer.alarmed >= pause_between_sweeps(concern, members) {
-            peer.alarmed = now;
+        if node == me {
+            self.probe_members(concern);
+        } else if now >= peer.next_alarm.0[concern as usize] {
+            peer.next_alarm.put_off(concern, members, now);
             self.send(node, Item::Alarm(concern));
         }
     }
 
     /// Has every member write to its disk, which shows who is prompt at that. Says whether it was time to.
     pub fn search(&mut self, members: &[NodeId]) -> bool {
-        let pause = pause_between_sweeps(Concern::Delay, members.len()).max(2 * PROBE_PAUSE);
-        if self.now - self.searched < pause {
-            return false;
+        let is_due = self.now >= self.next_search && !self.is_congested();
+        if is_due {
+            self.next_search = self.now + 2 * pause_between_sweeps(Concern::Cut, members.len());
+            members.iter().for_each(|node| self.try_disk(*node));
         }
-        self.searched = self.now;
-        for &node in members {
-            if !self.owes(node, Duty::Storing)
-                && self.standing(node, Duty::Untimed) == Standing::Prompt
-            {
-                self.owe(node, Duty::Storing, self.roll);
-                self.send(
-                    node,
-                    Item::Request(self.roll, Request::Replica(ToReplica::Sync)),
-                );
-            }
+        is_due
+    }
+
+    /// Has one do so. No request waits for its reply, so it is not watched.
+    pub fn try_disk(&mut self, node: NodeId) {
+        let due = self.record(node).next_trial;
+        if due <= self.now
+            && !self.owes(node, Duty::Storing)
+            && self.standing(node, Duty::Untimed) == Standing::Prompt
+        {
+            self.record(node).next_trial = self.now + 2 * PROBE_PAUSE;
+            self.note_debt(node, Duty::Storing, self.roll);
+            let sync = Request::Replica(ToReplica::Sync);
+            self.send(node, Item::Request(self.roll, sync));
         }
-        true
     }
 
     /// Work keeps away from a slow link, so nothing else would show that it has recovered.
@@ -102,11 +149,16 @@ impl Peers {
         }
     }
 
-    /// For when a cut may have healed, or a write needs it to have.
+    /// For when a cut may have healed, or a write needs it to have. It calls a handful, in turn. The channel soon finds the rest.
     pub(in crate::serve) fn recall_the_silent(&mut self) {
-        if self.now >= self.next_recall {
+        if self.now >= self.next_recall && !self.is_congested() {
             self.next_recall = self.now + RECALL_PAUSE;
-            self.silent.iter().for_each(|node| self.channel.call(*node));
+            let (after, before) = (self.recalled.., ..self.recalled);
+            let in_turn = self.silent.range(after).chain(self.silent.range(before));
+            for &node in in_turn.take(HANDFUL) {
+                self.channel.call(node);
+                self.recalled = node;
+            }
         }
     }
 }

@@ -8,6 +8,7 @@ use cartwheel_ring::NodeId;
 use super::{Peers, Standing};
 use crate::message::Id;
 use crate::serve::{Request, Tag};
+use crate::timing::serve::LIST_SETTLES;
 
 impl Peers {
     pub fn call_roll(&mut self, id: Id, members: &[NodeId]) {
@@ -20,6 +21,9 @@ impl Peers {
     /// `is_new_here` is still finding out who the members are.
     pub fn meet(&mut self, node: NodeId, is_stranger: bool, is_new_here: bool) {
         let is_stranger = is_stranger && node != self.me;
+        if is_stranger && (is_new_here || self.now < self.list_grows_until) {
+            self.list_grows_until = self.now + LIST_SETTLES;
+        }
         let peer = self.record(node);
         peer.lacks_disk &= peer.run.is_some();
         peer.is_stranger |= is_stranger;
@@ -30,9 +34,14 @@ impl Peers {
         }
     }
 
+    /// Whether this is a new node of a large cluster, whose ring is still changing. Under each such ring a write would make more holders.
+    pub fn is_list_growing(&self) -> bool {
+        self.is_large() && self.now < self.list_grows_until
+    }
+
     /// Whether every member has answered the roll or is silent. Until then there may be holders that are not known.
     pub fn has_heard_all(&self) -> bool {
-        self.unheard.is_empty()
+        self.unheard.is_empty() && !self.is_list_growing()
     }
 
     /// Whether this node has met a member that may have voted before it was heard of, since this was last asked.

@@ -187,7 +187,12 @@ impl Reading {
             _ => _ = self.poll.hear(from, round, None),
         }
         self.next_round = turn.now
-            + if self.has_tokens() {
+            + if self.has_tokens() && turn.peers.is_large() {
+                // Every read waits while a large cluster starts.
+                ASK_AGAIN_AFTER
+                    .max(2 * (turn.now - self.began))
+                    .min(DEGRADE_AFTER / 2)
+            } else if self.has_tokens() {
                 ASK_AGAIN_AFTER
             } else {
                 RECHECK

@@ -1,0 +1,51 @@
+# Storms on the new data path
+
+*2027-01-08. Status: current. It uses [the simulated storms](simulating-storms.md).*
+
+**Decision.** All of a node's probes share one ration. A cluster of over 25 members is swept only on good evidence, and not at all by a node whose own link seems full.
+Only the beginning of an episode is announced at once.
+
+## The problem
+
+On their first run, all the storms that got as far as their fault collapsed, from 60 nodes up. Late peers were probed and all members swept, which filled the links and made every peer late.
+No request was ever resent. The work came from finding out about peers, whose bounds were for each peer and not for the node.
+We counted each second's packets by the line of code that had caused them.
+
+## What was tried
+
+Figures are packets in a window as a multiple of the steady rate, and read p99, from one run each with quorum reads. Changes were measured in these groups, and not one by one.
+
+| Group | Effect |
+|---|---|
+| None | Restart of 120: 34x, never ready. Founding of 60: 29x, never ready. Rejoin of 60: 16x, no recovery. Power cut of 60: 2.3x, 1.1 s. First window of a cut of 210: 4.5x |
+| A ration of 100 probes a second. Repeated sweeps cost 25 to 50 a second. Entries sweep only if the few cannot help. The end of an episode trickles | Restart: ready in 4 s. Power cut: 1.25x, 195 ms. Cut of 210: 1.95x. Rejoin of 60: 9.5x, no recovery |
+| A delay alarms at 200 ms, and a late owner only if it has stopped answering. A slow disk makes no sweep. Steps in bulk are not repeated. Episodes narrow as the ring grows | Power cut: 1.14x, 50 ms. Slow disks: from 1.96x and 249 ms to 1.21x and 126 ms |
+| A node that loses one frame in 50 raises no alarm. A fallback must have shown that it stores. No recall of the silent at a heal. Reads that find no voter back off | The rejoin of 60 recovers, at 2.6x. Founding of 60: ready in 7 s |
+| A founder's requests wait until its member list has stopped growing | Founding of 60: ready in 5 s |
+| An outage is no loss, so a heal starts no repeats. A rejoin counts as congestion. Crowds of holders are asked only once an owner votes | Rejoin of 210: from 2.3x to 1.8x. Founding of 150: ready in 13 s |
+
+Unused tracks and ways now take no memory, and an emptied tree of early frames gives back its kilobyte. 600 nodes have 360,000 ends of sessions. They passed 3.8 GB before they were founded, and now hold 3.1 GB once they are.
+The storms' quick founding had stopped working, because it held back the testimony that a node needs to believe a seed.
+
+## What failed
+
+- **Sampling ten disks instead of searching all.** Slow disks then cost nothing, but the last two working disks of 150 took 16 s to find. Now all are searched, unless the disks at hand are slow and still confirm.
+- **Asking the panel less often in congestion.** Reads at a heal waited 800 ms for it.
+- **Fewer sweeps, by themselves.** Members that nobody had asked looked prompt, so an overload gave a hot cart 86 actors. In a large cluster a new home or witness must now have answered without queueing.
+- **Narrowing episodes while the ring still grows** doubled the announcements of a founding.
+
+## What it costs
+
+All of this is for over 25 members.
+
+- A second fault soon after a sweep, or during congestion, gets no sweep of its own, so a degraded write can wait for two silences in a row.
+- A peer can be silent after four unanswered probes, where it used to take sixteen.
+- A heal takes up to 2 s to be known on every link.
+- A member that exchanges nothing with a former holder hears of its release within five minutes, at 600 nodes. Until then its first read there asks that node too.
+
+## What is left
+
+- **A cut of 600 cannot keep within 2x at a tenth of the load**, by our arithmetic. That allows 270,000 further packets, and four probes from 200 nodes to 400 are 320,000. Silence would have to be one fact for a data center.
+- **A hot cart whose owners limp** came down from 8.6x to 2.3x at 120 nodes, but requests still go unanswered. Its short writes leave holders, and every read asks them all.
+- **A founding of 600** passes the storms' limit on memory.
+- **The rejoin of 60 nodes at a tenth of the load**, which is no test, was last seen at 2.2x.
