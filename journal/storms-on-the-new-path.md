@@ -22,7 +22,7 @@ Figures are packets in a window as a multiple of the steady rate, and read p99, 
 | A delay alarms at 200 ms, and a late owner only if it has stopped answering. A slow disk makes no sweep. Steps in bulk are not repeated. Episodes narrow as the ring grows | Power cut: 1.14x, 50 ms. Slow disks: from 1.96x and 249 ms to 1.21x and 126 ms |
 | A node that loses one frame in 50 raises no alarm. A fallback must have shown that it stores. No recall of the silent at a heal. Reads that find no voter back off | The rejoin of 60 recovers, at 2.6x. Founding of 60: ready in 7 s |
 | A founder's requests wait until its member list has stopped growing | Founding of 60: ready in 5 s |
-| An outage is no loss, so a heal starts no repeats. A rejoin counts as congestion. Crowds of holders are asked only once an owner votes | Rejoin of 210: from 2.3x to 1.8x. Founding of 150: ready in 13 s |
+| An outage is no loss, so a heal starts no repeats. A rejoin counts as congestion. Crowds of holders are asked only once an owner votes | Rejoin of 210: from 2.3x to 1.8x, and 110 ms. That became 69 ms once short writes spared late owners. Founding of 150: ready in 13 s |
 
 Unused tracks and ways now take no memory, and an emptied tree of early frames gives back its kilobyte. 600 nodes have 360,000 ends of sessions. They passed 3.8 GB before they were founded, and now hold 3.1 GB once they are.
 The storms' quick founding had stopped working, because it held back the testimony that a node needs to believe a seed.
@@ -45,7 +45,7 @@ All of this is for over 25 members.
 
 ## What is left
 
-- **A cut of 600 cannot keep within 2x at a tenth of the load**, by our arithmetic. That allows 270,000 further packets, and four probes from 200 nodes to 400 are 320,000. Silence would have to be one fact for a data center.
+- **A cut of 600 cannot keep within 2x at a tenth of the load**, by our arithmetic. That allows 270,000 further packets, and four probes from 200 nodes to 400 are 320,000. It was 4.3x, with 3,500 requests unanswered. Silence would have to be one fact for a data center.
 - **A hot cart whose owners limp** came down from 8.6x to 2.3x at 120 nodes, but requests still go unanswered. Its short writes leave holders, and every read asks them all.
 - **A founding of 600** passes the storms' limit on memory.
 - **The rejoin of 60 nodes at a tenth of the load**, which is no test, was last seen at 2.2x.

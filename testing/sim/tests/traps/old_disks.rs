@@ -205,6 +205,8 @@ fn hand_a_write_to_three_old_disks(nodes_per_dc: usize, successors: [&str; 3]) {
     cluster.settle();
     cluster.isolate(&side);
     let inner_cuts = cluster.isolate(&fallbacks);
+    // A ping that is still under way would tell an old disk of a joiner.
+    cluster.run_for(cartwheel_sim::millis(100));
     snapshots.into_iter().for_each(|it| cluster.roll_back(it));
     side.iter().for_each(|it| cluster.start(*it));
     cluster.run_for(seconds(10));
