@@ -46,6 +46,6 @@ All of this is for over 25 members.
 ## What is left
 
 - **A cut of 600 cannot keep within 2x at a tenth of the load**, by our arithmetic. That allows 270,000 further packets, and four probes from 200 nodes to 400 are 320,000. It was 4.3x, with 3,500 requests unanswered. Silence would have to be one fact for a data center.
-- **A hot cart whose owners limp** came down from 8.6x to 2.3x at 120 nodes, but requests still go unanswered. Its short writes leave holders, and every read asks them all.
+- **A hot cart whose owners limp** began at 2.1x in place of 8.6x at 120 nodes, but still runs away, at 7.4x. Its short writes leave holders, and every read asks them all.
 - **A founding of 600** passes the storms' limit on memory.
 - **The rejoin of 60 nodes at a tenth of the load**, which is no test, was last seen at 2.2x.
