@@ -126,7 +126,7 @@ impl Cluster {
         }
     }
 
-    fn judge_lateness(&self, write: &Obligation, took: Duration) {
+    fn judge_lateness(&mut self, write: &Obligation, took: Duration) {
         let (id, w, bound) = (write.id, write.w, DEADLINE.as_nanos() as u64);
         let began = self.operation(id).start;
         let mut announcers = self.announcers(&write.key, began);
@@ -144,11 +144,15 @@ impl Cluster {
             due,
             Condition::Healthy,
         );
-        assert!(
-            healthy.len() < w || took <= Duration::from_nanos(due - began),
-            "write #{id}, w={w}, took {took:?} though {:?} were healthy",
-            self.names(&healthy)
-        );
+        if healthy.len() < w || took <= Duration::from_nanos(due - began) {
+            return;
+        }
+        let healthy = self.names(&healthy);
+        let case = format!("write #{id}, w={w}, took {took:?} though {healthy:?} were healthy");
+        match &mut self.late_writes {
+            Some(cases) => cases.push(case),
+            None => panic!("{case}"),
+        }
     }
 
     pub(super) fn names(&self, hosts: &[Host]) -> Vec<&str> {

@@ -211,6 +211,8 @@ pub struct Cluster {
     announcers: announcing::Announcers,
     lease_waits: lease_waits::LeaseWaits,
     known_issues: KnownIssues,
+    /// If there is a list, a late write is put on it and the run goes on, so that all else is checked too.
+    pub(crate) late_writes: Option<Vec<String>>,
     untimely_reverts: untimely_reverts::UntimelyReverts,
     gossip_bytes: u64,
     messages_sent: MessagesSent,
@@ -287,6 +289,7 @@ impl Cluster {
             announcers: Default::default(),
             lease_waits: Default::default(),
             known_issues: KnownIssues::new(),
+            late_writes: None,
             untimely_reverts: Default::default(),
             gossip_bytes: 0,
             messages_sent: MessagesSent::default(),

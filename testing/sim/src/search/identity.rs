@@ -95,6 +95,8 @@ impl World {
 
     fn as_it_was_at(&self, snapshot: usize) -> Cluster {
         let mut world = World::new(self.seed, false);
+        // This run has judged them already.
+        world.cluster.late_writes = Some(Vec::new());
         world.snapshots.wanted = Some(snapshot);
         world.run_until(self.cluster.now());
         assert!(world.snapshots.is_reached(), "a seed gave another run");

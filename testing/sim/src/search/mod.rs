@@ -57,6 +57,7 @@ pub struct Run {
     pub known_issues: KnownIssues,
     pub simulated: Duration,
     pub fingerprint: u64,
+    late_writes: Vec<String>,
 }
 
 type Action = Box<dyn FnOnce(&mut World)>;
@@ -76,7 +77,17 @@ struct World {
 
 /// Panics if a promise is broken, except by a [known issue](crate::KnownIssue).
 pub fn run(seed: u64, trace: bool) -> Run {
-    let mut world = World::new(seed, trace);
+    play(World::new(seed, trace))
+}
+
+/// The same, but a late write does not end the run.
+fn run_past_late_writes(seed: u64) -> Run {
+    let mut world = World::new(seed, false);
+    world.cluster.late_writes = Some(Vec::new());
+    play(world)
+}
+
+fn play(mut world: World) -> Run {
     world.run_until(world.end);
     if world.rng.u8(..8) == 0 {
         world.cluster.heal();
@@ -94,6 +105,7 @@ pub fn run(seed: u64, trace: bool) -> Run {
         known_issues,
         simulated: cluster.now() - Time::default(),
         fingerprint: cluster.fingerprint(),
+        late_writes: cluster.late_writes.take().unwrap_or_default(),
     }
 }
 

@@ -13,13 +13,15 @@ use cartwheel_checker::Coverage;
 use cartwheel_protocol::Counters;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Run, run};
+use super::{Run, run_past_late_writes};
 use crate::KnownIssue;
 
 #[derive(Debug)]
 pub struct Failure {
     pub seed: u64,
     pub why: String,
+    /// A write was late, and the run went on to its end and kept every other promise.
+    pub is_only_late: bool,
 }
 
 #[derive(Default)]
@@ -48,7 +50,7 @@ pub fn search(seeds: Range<u64>, threads: usize, stop: impl Fn(&Report) -> bool 
         while let Some(seed) =
             Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| *seed < seeds.end)
         {
-            let result = catch_unwind(|| run(seed, false));
+            let result = catch_unwind(|| run_past_late_writes(seed));
             let report = &mut *report.lock().expect("adding up does not panic");
             report.seeds += 1;
             let fingerprint = result.as_ref().map_or(0, |run| run.fingerprint);
@@ -58,6 +60,7 @@ pub fn search(seeds: Range<u64>, threads: usize, stop: impl Fn(&Report) -> bool 
                 Err(panic) => report.failures.push(Failure {
                     seed,
                     why: reason(&*panic).into(),
+                    is_only_late: false,
                 }),
             }
             if stop(report) {
@@ -88,6 +91,13 @@ impl Report {
     }
 
     fn add(&mut self, seed: u64, run: Run) {
+        if !run.late_writes.is_empty() {
+            self.failures.push(Failure {
+                seed,
+                why: run.late_writes.join("; "),
+                is_only_late: true,
+            });
+        }
         for (issue, case) in run.known_issues {
             self.known_issues
                 .entry(issue)
@@ -150,7 +160,7 @@ impl Reach {
 
 impl fmt::Display for Failure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { seed, why } = self;
+        let Self { seed, why, .. } = self;
         write!(
             f,
             "seed {seed} failed: {why:.400}\n  replay it with: scripts/simulate replay {seed}"
