@@ -49,3 +49,4 @@ All of this is for over 25 members.
 - **A hot cart whose owners limp** began at 2.1x in place of 8.6x at 120 nodes, but still runs away, at 7.4x. Its short writes leave holders, and every read asks them all.
 - **A founding of 600** passes the storms' limit on memory.
 - **The rejoin of 60 nodes at a tenth of the load**, which is no test, was last seen at 2.2x.
+- **The rejoin of 210 with leases** reaches 2.2x, and leaves about 85 requests a second unanswered for 20 s. One earlier run with quorum reads did the same. We did not find the cause.
