@@ -35,7 +35,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Batching by key](convoys.md): requests for a hot cart share one read or one delta, which took it from 1,200 to 75,000 operations a second.
 - [Slow requests](slow-requests.md): sending datagrams twice on lossy links took read p99 from 64 to 37 ms, but a paused node's clients still miss the target.
 - [Fixed deadlines](deadlines.md): after six bugs in which slow nodes blocked writes, lateness now only brings in more nodes.
-- [Health and the retry budget](health-and-budget.md): limits for each sender added up to storms, so every retry and ping is now paid for by receiver.
+- [Health and the retry budget](health-and-budget.md) (mostly superseded): limits for each sender added up to storms, so every retry and ping was paid for by receiver.
 - [Rejoins](rejoins.md): pinging a data center that was cut off broke every link to it, so it is now left alone.
 - [Dots at the home](dots-at-the-home.md): when unused dots may be buried, and how a hot cart comes to leave few of them.
 - [Hot carts](hot-carts.md): coordinators wait for a slow issuer, where all 600 used to number their own writes.
@@ -131,6 +131,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [One pool of tests](test-pool.md): every test is a job, longest first, and those with real clocks have cores of their own.
 - [One of each tool](one-of-each-tool.md): one cluster launcher, admin client and plotter replaced three or four copies of each.
 - [Checking what the tests excuse](checking-the-excuses.md): a review found one excuse with no end, and a limit that random search never reached.
+- [The tests that changed with the data path](review-of-changed-tests.md): a review of which are less strict, and whether the design allows it.
 - [Bugs](bugs.md): every bug found, and the method that found it.
 
 ## Speed and scale
@@ -311,7 +312,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Values that replaced nothing grew a row without bound](bug-values-pile-up.md) (fixed): their number has a bound of its own.
 - [Concurrent and keyed writes passed the limit on a cart without bound](bug-writes-pass-the-limit.md) (fixed): issuers count what is on its way, and doubt has a ceiling.
 - [Equal details counted once towards a cart's size](bug-equal-details-count-once.md) (fixed): each copy is stored, so each counts.
-- [A read asked any number of holders](bug-reads-ask-every-holder.md) (fixed): beyond sixteen it is degraded.
+- [A read asked any number of holders](bug-reads-ask-every-holder.md) (fix withdrawn): beyond sixteen it was degraded. It now asks each holder once.
 - [Replay and repair can move far more than differs](bug-repair-moves-too-much.md) (open).
 - [Marks doubled what a move sends](bug-marks-in-every-sync.md) (fixed): only a sync that needs marks now gets them.
 - [Slow disks drew a burst of resends](bug-slow-disks-draw-resends.md) (fixed): it made a storm's test pass or fail by chance.

@@ -1,6 +1,6 @@
 # A read asked any number of holders
 
-*2027-01-05. Status: fixed. The founding ran away for [other reasons](bug-founding-runs-away.md).*
+*2027-01-05. Status: the fix went with the marks, and [a read now asks each holder once](finding-held-writes.md). The founding ran away for [other reasons](bug-founding-runs-away.md).*
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # One model of each peer's health, and one budget for asking again
 
-*2027-01-04. Status: current. It replaces the pings of [failure detection](failure-detection.md) and the probe of every member in
+*2027-01-04. Status: mostly superseded by [homes and holders](homes-and-holders.md). It replaced the pings of [failure detection](failure-detection.md) and the probe of every member in
 [fixed deadlines](deadlines.md). [Refunds and a loan](bug-a-blip-left-requests-waiting.md) were added later.*
 
 **Decision.** A node has one model of each peer (`health/`), and every role asks it. Every message beyond the first try of a request,

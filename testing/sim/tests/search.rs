@@ -58,7 +58,7 @@ fn two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
         "twins_aliased",
         "twins_stored_again",
         "records_delivered",
-        "homes_left",
+        "allocations_voided",
         "cursors_unknown",
         "rows_salvaged",
         "shared_reads",

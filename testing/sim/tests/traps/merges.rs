@@ -222,12 +222,16 @@ fn clearing_with_a_context_from_during_the_merge_takes_nothing_from_the_shopper(
 /// have been the shop's first step in emptying the cart.
 #[test]
 fn a_removal_takes_nothing_back_once_the_rest_has_been_cleared() {
+    assert_eq!(remove_merge_and_clear(), "1 hat, 2 mug");
+}
+
+fn remove_merge_and_clear() -> String {
     let (mut cluster, [a, _, c]) = guest_and_a_cut();
     edit_guest(&mut cluster, c, remove_hat());
     let seen = read(&mut cluster, c, GUEST);
     merge(&mut cluster, a);
     save(&mut cluster, a, cart(GUEST), Some(&seen), Change::Clear);
-    assert_eq!(in_the_end(&mut cluster), "1 hat, 2 mug");
+    in_the_end(&mut cluster)
 }
 
 /// The clear is on two fallbacks before the one owner that is left has it.
@@ -356,5 +360,13 @@ mod known_issues {
     #[should_panic = "the shopper has lost a line"]
     fn emptying_a_guests_cart_slowly_takes_nothing_from_the_shopper() {
         empty_line_by_line(seconds(40));
+    }
+
+    /// The hat is removed before the login, and the shop tidies up after it.
+    #[test]
+    #[should_panic = "a removed line came back"]
+    fn a_merge_follows_a_removal_that_a_later_clear_repeats() {
+        let left = remove_merge_and_clear();
+        assert_eq!(left, "2 mug", "a removed line came back");
     }
 }

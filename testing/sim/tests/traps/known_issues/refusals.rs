@@ -235,7 +235,40 @@ fn a_pause_costs_a_read_only_a_round_trip_although_an_owner_dies_meanwhile() {
     cluster.resume(A);
     let began = cluster.now();
     assert_eq!(read_strictly(&mut cluster, A, &key, 2), "1 pen");
-    let took = cluster.now() - began;
+    assert_pause_was_cheap(cluster.now() - began);
+}
+
+/// The dead member may have become a holder, so the sleeper waits until it is silent.
+#[test]
+#[should_panic = "the pause cost more than a round trip"]
+fn a_pause_costs_a_read_only_a_round_trip_although_a_stranger_dies_meanwhile() {
+    let key = cart("k");
+    let mut cluster = at_snapshot(&key, 3);
+    let sleeper = cluster.owners(&key)[0];
+    cluster.pause(sleeper);
+    cluster.crash(crate::neighbours(&cluster, sleeper)[0]);
+    cluster.run_for(seconds(5));
+    cluster.resume(sleeper);
+    let began = cluster.now();
+    assert_eq!(read_strictly(&mut cluster, sleeper, &key, 2), "1 pen");
+    assert_pause_was_cheap(cluster.now() - began);
+}
+
+/// Its quantity is a read.
+#[test]
+#[should_panic = "the pause cost more than a round trip"]
+fn a_pause_costs_an_add_only_a_round_trip_although_an_owner_dies_meanwhile() {
+    let mut cluster = at_snapshot(&cart("k"), 1);
+    cluster.pause(A);
+    cluster.crash(B);
+    cluster.run_for(seconds(5));
+    cluster.resume(A);
+    let began = cluster.now();
+    cluster.save(A, &cart("other"), add("mug", 1));
+    assert_pause_was_cheap(cluster.now() - began);
+}
+
+fn assert_pause_was_cheap(took: Duration) {
     assert!(
         took < millis(700),
         "the pause cost more than a round trip: {took:?}"
