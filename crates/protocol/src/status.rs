@@ -212,8 +212,10 @@ pub(crate) fn of(
     let beyond_help = status.holed_partitions * usize::from(status.members.len() == 1);
     let unfinished =
         status.catching_up + status.moving_out + status.hinted_partitions - beyond_help;
-    let is_behind =
-        background.owes_records(local) || background.owes_announcement(local) || status.lacks_rows;
+    let is_behind = background.owes_records(local)
+        || background.owes_announcement(local)
+        || status.lacks_rows
+        || repair.returning().any(|it| local.is_reachable(it));
     status.settled = status.founded && status.disk_works && unfinished == 0 && !is_behind;
     status
 }

@@ -293,6 +293,11 @@ impl Repair {
         nodes
     }
 
+    /// The peers that have yet to pull what changed here while they were down.
+    pub fn returning(&self) -> impl Iterator<Item = NodeId> {
+        self.source.returning()
+    }
+
     /// How many pulls have rows to fetch.
     pub fn pulling(&self) -> usize {
         self.peers

@@ -44,6 +44,8 @@ pub(super) struct Source {
 struct Audience {
     partitions: BTreeSet<Partition>,
     has_news: bool,
+    /// It has been down while there was news, and has yet to answer a notice from after that.
+    has_missed_news: bool,
     rests_until: Time,
     notice: Option<Sent>,
     /// None of its cursors is before this.
@@ -52,6 +54,8 @@ struct Audience {
 
 struct Sent {
     id: Id,
+    /// The keeper has been down since.
+    is_old: bool,
     partitions: Vec<Partition>,
     synced: Synced,
     head: Option<Commit>,
@@ -133,6 +137,12 @@ impl Source {
     /// After [`Self::follow_disk`].
     pub fn beat(&mut self, turn: &mut Turn) {
         self.notices_left = NOTICES_PER_BEAT;
+        for (node, audience) in &mut self.audiences {
+            if (audience.has_news || audience.notice.is_some()) && (turn.is_down)(*node) {
+                audience.has_missed_news = true;
+                audience.notice.iter_mut().for_each(|it| it.is_old = true);
+            }
+        }
         self.follow_strays(turn);
         if turn.now >= self.next_trim {
             self.next_trim = turn.now + TRIM_INTERVAL;
@@ -215,6 +225,12 @@ impl Source {
             .map(|(node, _)| *node)
     }
 
+    /// The keepers that have yet to pull what changed while they were down.
+    pub fn returning(&self) -> impl Iterator<Item = NodeId> {
+        self.unfinished()
+            .filter(|node| self.audiences[node].has_missed_news)
+    }
+
     pub fn awaits(&self, peer: NodeId) -> bool {
         (self.audiences.get(&peer)).is_some_and(|it| it.notice.is_some())
     }
@@ -257,6 +273,7 @@ impl Source {
             audience.rests_until = turn.now + PULL_INTERVAL;
             audience.notice = Some(Sent {
                 id,
+                is_old: false,
                 partitions,
                 synced,
                 head: turn.store.head(),
@@ -271,6 +288,7 @@ impl Source {
         let Some(sent) = audience.notice.take_if(|it| it.id == id) else {
             return;
         };
+        audience.has_missed_news &= sent.is_old && audience.has_news;
         let standings = (release.standings.iter())
             .flat_map(|(standing, count)| std::iter::repeat_n(*standing, (*count).into()))
             .chain(std::iter::repeat(Standing::Behind));
