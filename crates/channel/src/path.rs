@@ -13,6 +13,9 @@ use crate::timing::{
     PROBE, PROBE_IN_SILENCE, SILENT,
 };
 
+/// However slow its last answer was, a peer's patience has room for so many.
+const PROBES_BEFORE_SILENCE: u32 = 6;
+
 /// How a peer is doing, best first. One that has been asked nothing is prompt.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Verdict {
@@ -198,6 +201,12 @@ impl Paths {
             + ACKNOWLEDGEMENT * u32::from(path.could_wait);
         // A long link gets several datagrams in a round trip, so that a few losses never make a silence.
         let least = overdue.min((overdue / 4).clamp(PROBE, KNOCK));
+        // A slow answer may have waited behind probes and their answers, which at a steady pace would keep that queue full.
+        let least = match (path.lag > KNOCK, in_silence) {
+            (false, _) => least,
+            (true, None) => least.max((path.lag / 2).min(self.patience() / PROBES_BEFORE_SILENCE)),
+            (true, Some(_)) => least.max((path.lag / 2).min(PROBE_IN_SILENCE)),
+        };
         let pause = match (way, in_silence) {
             (Way::Datagram, None) => waited.min(PROBE).max(least),
             (Way::Datagram, Some(longest)) => (waited / 4).min(longest).max(least),

@@ -121,6 +121,9 @@ struct Peer {
     is_probed: bool,
     next_probe: Time,
     next_alarm: NextSweep,
+    /// While it is far: when it was last probed or alarmed for a request, and when it was last only timed.
+    troubled: Time,
+    retimed: Time,
     /// When it may next be made to sync.
     next_trial: Time,
     /// It has lately answered a read without a vote.

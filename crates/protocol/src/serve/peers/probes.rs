@@ -5,7 +5,7 @@ use std::time::Duration;
 use cartwheel_channel::HANDFUL;
 use cartwheel_ring::NodeId;
 
-use super::{Duty, Peers, Standing};
+use super::{Duty, Peer, Peers, Standing};
 use crate::Time;
 use crate::serve::{Concern, Item, Request, ToReplica};
 use crate::timing::serve::{PROBE_PAUSE, RECALL_PAUSE, REJOIN};
@@ -38,6 +38,22 @@ impl NextSweep {
     }
 }
 
+impl Peer {
+    fn last_round_trip(&self) -> Duration {
+        self.answered - self.reached
+    }
+
+    /// Whether it may be probed or alarmed now. One that is far may be so for a queue, at either end, which they would keep full.
+    /// So it gets one in a round trip.
+    fn take_trouble(&mut self, now: Time) -> bool {
+        let may = !self.is_far || now - self.troubled >= self.last_round_trip();
+        if may && self.is_far {
+            self.troubled = now;
+        }
+        may
+    }
+}
+
 impl Peers {
     /// Whether asking every member something is dear.
     pub fn is_large(&self) -> bool {
@@ -56,7 +72,7 @@ impl Peers {
     pub fn probe(&mut self, node: NodeId) {
         let (now, me) = (self.now, self.me);
         let peer = self.record(node);
-        if node == me || now < peer.next_probe {
+        if node == me || now < peer.next_probe || !peer.take_trouble(now) {
             return;
         }
         (peer.next_probe, peer.is_probed) = (now + PROBE_PAUSE, true);
@@ -94,8 +110,10 @@ impl Peers {
             return self.concern = (due - self.now <= PROBE_PAUSE).then_some(concern);
         }
         self.next_sweep.put_off(concern, members.len(), self.now);
+        let now = self.now;
         for &node in members {
-            if node != self.me && self.link(node) == Standing::Prompt {
+            let is_due = |peer: &mut Peer| peer.link == Standing::Prompt && peer.take_trouble(now);
+            if node != self.me && self.records.get_mut(&node).is_none_or(is_due) {
                 self.channel.step_in_bulk(node);
             }
         }
@@ -107,7 +125,7 @@ impl Peers {
         let peer = self.record(node);
         if node == me {
             self.probe_members(concern);
-        } else if now >= peer.next_alarm.0[concern as usize] {
+        } else if now >= peer.next_alarm.0[concern as usize] && peer.take_trouble(now) {
             peer.next_alarm.put_off(concern, members, now);
             self.send(node, Item::Alarm(concern));
         }
@@ -143,7 +161,13 @@ impl Peers {
         {
             self.retimed = self.now;
             self.laggards.retain(|it| !self.silent.contains(it));
-            self.laggards.iter().for_each(|it| self.channel.call(*it));
+            for node in &self.laggards {
+                let peer = self.records.get_mut(node).expect("it has answered");
+                if self.now - peer.retimed >= peer.last_round_trip() {
+                    peer.retimed = self.now;
+                    self.channel.call(*node);
+                }
+            }
             // Another slow answer brings one back.
             self.laggards.retain(|it| self.records[it].is_far);
         }
