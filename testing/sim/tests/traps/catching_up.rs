@@ -53,6 +53,12 @@ fn an_old_disk_answers_after_one_sync_and_votes_only_after_two() {
 
 #[test]
 fn an_acknowledgement_from_before_a_wipe_does_not_complete_a_write_after_the_sync() {
+    [false, true]
+        .into_iter()
+        .for_each(acknowledge_on_both_sides_of_a_wipe);
+}
+
+fn acknowledge_on_both_sides_of_a_wipe(is_paused: bool) {
     for wait in [1000, 1500, 2500, 4000] {
         let key = cart("k");
         let (mut cluster, [a, b, c]) = nine(&key);
@@ -67,10 +73,20 @@ fn an_acknowledgement_from_before_a_wipe_does_not_complete_a_write_after_the_syn
         assert!(cluster.run_until(seconds(1), |it| it.holders(&key).contains(&a)));
         cluster.run_for(millis(50));
         assert_eq!(cluster.holders(&key), [a]);
-        stand_ins.into_iter().for_each(|it| cluster.pause(it));
+        // Either keeps the home from storing a copy of its own. After a long pause it also forgets what was confirmed.
+        stand_ins.into_iter().for_each(|it| match is_paused {
+            true => cluster.pause(it),
+            false => cluster.hang_disk(it),
+        });
         // Nor does it hear of the restart.
         cluster.cut(&[a], &stand_ins);
-        cluster.hold_if_any(|item| item.carries_write());
+        // Or the read would find the write on the home, which becomes a holder.
+        cluster.cut(&stand_ins, &[a, c]);
+        cluster.hold_if_any(move |item| {
+            item.carries_write()
+                || item.saves_at_home()
+                || (stand_ins.contains(&item.from) && item.may_bring_rows())
+        });
 
         cluster.wipe(a);
         cluster.start(a);
@@ -80,7 +96,9 @@ fn an_acknowledgement_from_before_a_wipe_does_not_complete_a_write_after_the_syn
         let late = held.find(|item| item.to == b && item.carries_write());
         cluster.deliver(late.unwrap());
         cluster.run_for(millis(50));
-        stand_ins.into_iter().for_each(|it| cluster.resume(it));
+        if is_paused {
+            stand_ins.into_iter().for_each(|it| cluster.resume(it));
+        }
         cluster.run_for(millis(400));
 
         // If the write counts as saved, a and c must not agree that there is none.

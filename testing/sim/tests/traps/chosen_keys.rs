@@ -39,6 +39,10 @@ fn keys_that_were_made_to_collide_spread_over_tables_and_trees() {
 /// too they would cancel in the tree, and a replica with neither would pass for one with both.
 #[test]
 fn equal_rows_under_such_keys_are_repaired() {
+    [false, true].into_iter().for_each(miss_two_equal_rows);
+}
+
+fn miss_two_equal_rows(is_wiped: bool) {
     let (mut cluster, [a, _, c]) = three();
     let keys = [colliding_key(1), colliding_key(2)];
     cluster.isolate(&[c]);
@@ -48,6 +52,11 @@ fn equal_rows_under_such_keys_are_repaired() {
     cluster.run_for(seconds(60));
     assert_eq!(cluster.stored(a, &keys[0]), cluster.stored(a, &keys[1]));
     assert!(cluster.stored(c, &keys[0]).is_empty());
+    // It then has no cursor in any log, so only the trees can show what it lacks.
+    if is_wiped {
+        cluster.wipe(c);
+        cluster.start(c);
+    }
     cluster.finish();
     assert!(keys.iter().all(|key| !cluster.stored(c, key).is_empty()));
 }

@@ -274,6 +274,40 @@ fn requests_do_not_pile_up_behind_a_disk_that_hangs() {
     cluster.finish();
 }
 
+/// They get no reply, so their sender cannot tell that they wait.
+#[test]
+fn the_repairs_that_follow_reads_do_not_pile_up_behind_a_disk_that_hangs() {
+    let mut cluster = uncached(1, 0);
+    let keys = filled_carts(&mut cluster, 600);
+    cluster.hold(|item| item.to == 0 && item.may_bring_write());
+    for key in &keys {
+        cluster.save(1, key, add("pen", 1));
+    }
+    cluster.run_for(seconds(3));
+    for key in &keys {
+        cluster.read_with(
+            1,
+            key,
+            Read {
+                r: 3,
+                ..Read::default()
+            },
+        );
+    }
+    cluster.run_for(seconds(3));
+    let mut mends = cluster.take_held();
+    mends.retain(|item| item.is(cartwheel_protocol::Kind::Mend));
+    assert!(mends.len() > 500, "only {}", mends.len());
+    cluster.hang_reads(0);
+    for mends in mends.chunks(200) {
+        mends.iter().for_each(|it| cluster.deliver(it.clone()));
+        cluster.run_for(seconds(3));
+        let parked = parked(&cluster, 0);
+        assert!((150..250).contains(&parked), "{parked} are parked");
+    }
+    cluster.finish();
+}
+
 #[test]
 fn a_partition_moves_and_is_let_go_though_every_read_is_cold() {
     let mut cluster = uncached(1, 100);

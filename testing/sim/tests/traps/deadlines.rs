@@ -456,6 +456,8 @@ fn an_owner_back_on_an_old_disk_does_not_vote_while_its_acknowledgement_may_coun
 
         cluster.hold_if_any(move |item| item.from == coordinator && item.may_bring_write());
         cluster.cut(&[a], &[coordinator]);
+        // Or the read would find the write on the home, which becomes a holder.
+        cluster.cut(&[coordinator], &[a, c]);
         cluster.roll_back(old);
         cluster.start(a);
         cluster.run_for(millis(wait));
@@ -566,6 +568,23 @@ fn a_coordinator_does_not_give_up_on_a_peer_whose_replies_wait_in_its_own_queue(
         assert_eq!(cluster.says(write), "saved");
         cluster.finish();
     }
+}
+
+/// It cannot tell this from a queue of its own.
+#[test]
+fn a_node_that_hears_one_peer_late_waits_longer_for_the_other() {
+    let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+    cluster.slow_link(&[b], &[a], delayed(4000));
+    cluster.slow_link(&[c], &[a], delayed(7000));
+    cluster.save(
+        a,
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 1)
+        },
+    );
+    cluster.finish();
 }
 
 #[test]

@@ -154,8 +154,11 @@ fn a_removal_ends_the_older_versions_of_its_line_where_they_turn_up_later() {
         cluster.hold(|item| item.to == C && item.may_bring_write());
         cluster.save(A, &key, add("mug", 1));
         let swap = swapping(cluster.read(A, &key), "mug", "mug");
+        // Or C would pull the first mug while the read waits.
+        cluster.cut(&[B], &[C]);
         let mut seen = show_and_lose(&mut cluster, &key, swap, "1 mug");
         cluster.isolate(&[C]);
+        assert!(cluster.stored(C, &key).is_empty());
         if has_edit_between {
             cluster.save(C, &key, on_c(set(seen, "mug", 5)));
             seen = cluster.read(C, &key);

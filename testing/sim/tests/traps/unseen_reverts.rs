@@ -663,10 +663,18 @@ fn revert_with_one_witness(key: &Key, before: impl Fn(&mut Cluster)) -> Cluster 
 
 #[test]
 fn a_reverted_node_waits_for_a_witness_that_is_only_slow() {
+    // The roll call waits out the first of these too, but takes the others for silence.
+    [400, 1000, 1500]
+        .map(millis)
+        .into_iter()
+        .for_each(revert_with_a_slow_witness);
+}
+
+fn revert_with_a_slow_witness(delay: std::time::Duration) {
     let key = cart("k");
     let mut cluster = revert_with_one_witness(&key, |cluster| {
         let link = SlowLink {
-            delay: millis(400),
+            delay,
             ..SlowLink::default()
         };
         cluster.slow_links_of(&[B], link);
