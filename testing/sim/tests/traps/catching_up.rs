@@ -53,12 +53,6 @@ fn an_old_disk_answers_after_one_sync_and_votes_only_after_two() {
 
 #[test]
 fn an_acknowledgement_from_before_a_wipe_does_not_complete_a_write_after_the_sync() {
-    [false, true]
-        .into_iter()
-        .for_each(acknowledge_on_both_sides_of_a_wipe);
-}
-
-fn acknowledge_on_both_sides_of_a_wipe(is_paused: bool) {
     for wait in [1000, 1500, 2500, 4000] {
         let key = cart("k");
         let (mut cluster, [a, b, c]) = nine(&key);
@@ -73,20 +67,10 @@ fn acknowledge_on_both_sides_of_a_wipe(is_paused: bool) {
         assert!(cluster.run_until(seconds(1), |it| it.holders(&key).contains(&a)));
         cluster.run_for(millis(50));
         assert_eq!(cluster.holders(&key), [a]);
-        // Either keeps the home from storing a copy of its own. After a long pause it also forgets what was confirmed.
-        stand_ins.into_iter().for_each(|it| match is_paused {
-            true => cluster.pause(it),
-            false => cluster.hang_disk(it),
-        });
+        stand_ins.into_iter().for_each(|it| cluster.pause(it));
         // Nor does it hear of the restart.
         cluster.cut(&[a], &stand_ins);
-        // Or the read would find the write on the home, which becomes a holder.
-        cluster.cut(&stand_ins, &[a, c]);
-        cluster.hold_if_any(move |item| {
-            item.carries_write()
-                || item.saves_at_home()
-                || (stand_ins.contains(&item.from) && item.may_bring_rows())
-        });
+        cluster.hold_if_any(|item| item.carries_write());
 
         cluster.wipe(a);
         cluster.start(a);
@@ -96,12 +80,54 @@ fn acknowledge_on_both_sides_of_a_wipe(is_paused: bool) {
         let late = held.find(|item| item.to == b && item.carries_write());
         cluster.deliver(late.unwrap());
         cluster.run_for(millis(50));
-        if is_paused {
-            stand_ins.into_iter().for_each(|it| cluster.resume(it));
-        }
+        stand_ins.into_iter().for_each(|it| cluster.resume(it));
         cluster.run_for(millis(400));
 
         // If the write counts as saved, a and c must not agree that there is none.
+        cluster.isolate(&[b]);
+        let (saved, shown) = (cluster.says(write), cluster.shows(c, &key));
+        assert!(saved != "saved" || shown != "nothing", "after {wait} ms");
+        cluster.finish();
+    }
+}
+
+/// Unlike a wipe, this leaves the owners' digest as it was. So only its age tells against the first acknowledgement.
+#[test]
+fn an_acknowledgement_from_before_a_rollback_does_not_complete_a_write_after_the_sync() {
+    for wait in [2500, 4000] {
+        let key = cart("k");
+        let (mut cluster, [a, b, c]) = nine(&key);
+        // One of these becomes the home, which so has no vote of its own.
+        let (stand_ins, old) = (neighbours(&cluster, c), cluster.snapshot(a));
+        cluster.hold(move |item| {
+            (item.asks_for_dots() && [a, b, c].contains(&item.to))
+                || (item.carries_write() && item.to != a)
+                || item.perhaps().is_background()
+        });
+        let write = cluster.begin(stand_ins[0], &key, add("mug", 1));
+        assert!(cluster.run_until(seconds(1), |it| it.holders(&key).contains(&a)));
+        cluster.run_for(millis(50));
+        assert_eq!(cluster.holders(&key), [a]);
+        // The home stores no copy, does not hear of the restart, and is not asked by the read.
+        stand_ins.into_iter().for_each(|it| cluster.hang_disk(it));
+        cluster.cut(&[a], &stand_ins);
+        cluster.cut(&stand_ins, &[a, c]);
+        cluster.hold_if_any(move |item| {
+            item.carries_write()
+                || item.saves_at_home()
+                || (stand_ins.contains(&item.to) && item.is_gossip())
+                || (stand_ins.contains(&item.from) && item.may_bring_rows())
+        });
+
+        cluster.roll_back(old);
+        cluster.start(a);
+        cluster.run_for(millis(wait));
+        cluster.hold_if_any(|item| item.may_bring_rows() || item.saves_at_home());
+        let mut held = cluster.take_held().into_iter();
+        let late = held.find(|item| item.to == b && item.carries_write());
+        cluster.deliver(late.unwrap());
+        cluster.run_for(millis(450));
+
         cluster.isolate(&[b]);
         let (saved, shown) = (cluster.says(write), cluster.shows(c, &key));
         assert!(saved != "saved" || shown != "nothing", "after {wait} ms");

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cartwheel_checker::{Read, Request, Write};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, object, put, seconds};
+use cartwheel_sim::{Cluster, Host, Kind, Shape, add, cart, millis, object, put, seconds};
 
 /// With a cache that holds only the last row used.
 fn uncached(nodes_per_dc: usize, percent_cold: u8) -> Cluster {
@@ -296,7 +296,7 @@ fn the_repairs_that_follow_reads_do_not_pile_up_behind_a_disk_that_hangs() {
     }
     cluster.run_for(seconds(3));
     let mut mends = cluster.take_held();
-    mends.retain(|item| item.is(cartwheel_protocol::Kind::Mend));
+    mends.retain(|item| item.is(Kind::Mend));
     assert!(mends.len() > 500, "only {}", mends.len());
     cluster.hang_reads(0);
     for mends in mends.chunks(200) {

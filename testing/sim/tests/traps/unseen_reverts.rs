@@ -670,7 +670,7 @@ fn a_reverted_node_waits_for_a_witness_that_is_only_slow() {
         .for_each(revert_with_a_slow_witness);
 }
 
-fn revert_with_a_slow_witness(delay: std::time::Duration) {
+fn revert_with_a_slow_witness(delay: Duration) {
     let key = cart("k");
     let mut cluster = revert_with_one_witness(&key, |cluster| {
         let link = SlowLink {
