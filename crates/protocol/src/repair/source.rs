@@ -21,6 +21,8 @@ use crate::{Map, Time};
 
 /// After an overload every node may have hints for every other.
 const NOTICES_PER_BEAT: usize = 4;
+/// The notice that was under way, one for what changed meanwhile, and one for what the end of a cut set off.
+const ROUNDS_TO_RETURN: u8 = 3;
 
 /// All of it is under one member list. So a node that has been an owner for a moment, and may have let another go of its rows,
 /// does not go on to drop its own.
@@ -44,8 +46,8 @@ pub(super) struct Source {
 struct Audience {
     partitions: BTreeSet<Partition>,
     has_news: bool,
-    /// It has been down while there was news, and has yet to answer a notice from after that.
-    has_missed_news: bool,
+    /// It has been down while there was news, and is returning until it has answered so many more notices, or lacks nothing.
+    rounds_to_return: u8,
     rests_until: Time,
     notice: Option<Sent>,
     /// None of its cursors is before this.
@@ -54,8 +56,7 @@ struct Audience {
 
 struct Sent {
     id: Id,
-    /// The keeper has been down since.
-    is_old: bool,
+
     partitions: Vec<Partition>,
     synced: Synced,
     head: Option<Commit>,
@@ -139,8 +140,7 @@ impl Source {
         self.notices_left = NOTICES_PER_BEAT;
         for (node, audience) in &mut self.audiences {
             if (audience.has_news || audience.notice.is_some()) && (turn.is_down)(*node) {
-                audience.has_missed_news = true;
-                audience.notice.iter_mut().for_each(|it| it.is_old = true);
+                audience.rounds_to_return = ROUNDS_TO_RETURN;
             }
         }
         self.follow_strays(turn);
@@ -228,7 +228,7 @@ impl Source {
     /// The keepers that have yet to pull what changed while they were down.
     pub fn returning(&self) -> impl Iterator<Item = NodeId> {
         self.unfinished()
-            .filter(|node| self.audiences[node].has_missed_news)
+            .filter(|node| self.audiences[node].rounds_to_return > 0)
     }
 
     pub fn awaits(&self, peer: NodeId) -> bool {
@@ -273,7 +273,7 @@ impl Source {
             audience.rests_until = turn.now + PULL_INTERVAL;
             audience.notice = Some(Sent {
                 id,
-                is_old: false,
+
                 partitions,
                 synced,
                 head: turn.store.head(),
@@ -288,7 +288,7 @@ impl Source {
         let Some(sent) = audience.notice.take_if(|it| it.id == id) else {
             return;
         };
-        audience.has_missed_news &= sent.is_old && audience.has_news;
+
         let standings = (release.standings.iter())
             .flat_map(|(standing, count)| std::iter::repeat_n(*standing, (*count).into()))
             .chain(std::iter::repeat(Standing::Behind));
@@ -311,6 +311,8 @@ impl Source {
                 self.releases.queue.insert(partition);
             }
         }
+        audience.rounds_to_return =
+            audience.rounds_to_return.saturating_sub(1) * u8::from(audience.has_news);
     }
 
     /// The peer may be on another disk now.
