@@ -221,6 +221,20 @@ fn nor_does_an_uplink_that_is_suddenly_seven_seconds_long() {
     cluster.finish();
 }
 
+/// The delay may be in the node's own queue, where the other's answer then waits too.
+#[test]
+fn one_slow_answer_makes_a_node_wait_longer_for_its_other_peers() {
+    let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
+    cluster.slow_link(&[b], &[a], delayed(3500));
+    cluster.slow_link(&[c], &[a], delayed(7000));
+    let to_all = cartwheel_checker::Write {
+        w: 3,
+        ..add("mug", 1)
+    };
+    cluster.save(a, &key, to_all);
+    cluster.finish();
+}
+
 #[test]
 fn a_node_that_is_cut_off_comes_to_refuse_writes_before_its_clients_resend_them() {
     for is_one_way in [false, true] {

@@ -351,3 +351,28 @@ fn two_replaced_owners_hand_off_no_row_without_the_records_that_only_they_have()
     assert_eq!(cluster.shows(c, &key), "1 mug", "a retry counts twice");
     cluster.finish();
 }
+
+/// The two were most of the cluster when they saved the first attempt, so its record lies dormant.
+#[test]
+fn two_replaced_owners_hand_on_the_records_that_they_had_settled_as_a_majority() {
+    let (key, mut cluster) = (cart("k0"), Cluster::settled(shape(1), 0));
+    let add_once = || Write {
+        idempotency_key: Some(1),
+        ..add("mug", 1)
+    };
+    let is_cut_off = |host| [A, B].contains(&host);
+    cluster.hold(move |it| is_cut_off(it.to) != is_cut_off(it.from));
+    crate::sharing::notice_the_cut(&mut cluster, A, &key);
+    cluster.save(A, &key, add_once());
+    cluster.run_for(seconds(5));
+    [A, B].into_iter().for_each(|it| _ = cluster.replace(it));
+    cluster.run_for(seconds(5));
+    cluster.save(C, &key, add_once());
+    cluster.run_for(seconds(130));
+    let retry_alone = cluster.stored(C, &key);
+    cluster.take_held();
+    cluster.hold(move |it| it.delivers_records() && is_cut_off(it.from));
+    assert!(cluster.run_until(seconds(60), |it| it.stored(C, &key) != retry_alone));
+    assert_eq!(cluster.shows(C, &key), "1 mug", "a retry counts twice");
+    cluster.finish();
+}

@@ -162,6 +162,12 @@ fn a_data_center_that_is_cut_off_keeps_each_copy_on_another_machine() {
 
 #[test]
 fn a_node_that_missed_a_join_is_sent_that_one_record() {
+    miss_a_join_for(millis(1500));
+    // By then nobody is spreading the news.
+    miss_a_join_for(seconds(10));
+}
+
+fn miss_a_join_for(time: std::time::Duration) {
     let (mut cluster, unaware) = (
         Cluster::settled(
             Shape {
@@ -174,7 +180,7 @@ fn a_node_that_missed_a_join_is_sent_that_one_record() {
     );
     cluster.hold(move |item| item.to == unaware || item.from == unaware);
     cluster.join(0);
-    cluster.run_for(millis(1500));
+    cluster.run_for(time);
     cluster.take_held();
     cluster.hold_if_any(|item| item.is(Kind::Buckets));
     cluster.run_for(seconds(2));

@@ -48,6 +48,12 @@ fn on_one_node(write: Write) -> Write {
     Write { w: 1, ..write }
 }
 
+/// Until `home` has found an owner silent, that owner's copies wait in the channel, and bring their records at the heal.
+pub fn notice_the_cut(cluster: &mut Cluster, home: Host, key: &Key) {
+    cluster.save(home, &crate::beside(key, 0), add("pen", 1));
+    cluster.run_for(seconds(3));
+}
+
 fn answer_to(cluster: &mut Cluster, host: Host, key: &Key, write: Write) -> String {
     let write = cluster.begin(host, key, write);
     cluster.wait(write);
@@ -464,11 +470,12 @@ fn pens_after_a_retry(is_mug_removed: bool) -> String {
     cluster.store_only_on_coordinator(A, &key, both.clone());
     let seen = cluster.read(A, &key);
     assert_eq!(cluster.says(seen), "1 mug, 1 pen (degraded)");
+    notice_the_cut(&mut cluster, C, &key);
     cluster.save(C, &key, both);
     if is_mug_removed {
         cluster.save(B, &key, remove(seen, "mug"));
     }
-    cluster.hold(|item| item.from == A && item.may_bring_write());
+    cluster.hold(|item| item.from == A && item.may_bring_rows());
     cluster.mend_all();
     cluster.run_for(seconds(2));
     let shown = read_strictly(&mut cluster, A, &key, 2);
@@ -631,11 +638,50 @@ fn no_copy_counts_a_retry_twice_in_the_moments_after_a_heal() {
     assert_eq!(failed, [], "a copy counts both attempts");
 }
 
+/// The other side has settled the retry's record. The first attempt's is stranded until the owners are heard.
+#[test]
+fn a_hint_that_comes_before_the_other_owners_are_heard_does_not_count_a_retry_twice() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = crate::nine(&key);
+    cluster.isolate(&[a]);
+    // It tries each stand-in in turn, until it has found them all silent.
+    cluster.save(a, &crate::beside(&key, 1), on_one_node(add("pen", 1)));
+    cluster.run_for(seconds(15));
+    cluster.save(a, &key, on_one_node(add_once("mug")));
+    notice_the_cut(&mut cluster, c, &key);
+    cluster.save(c, &key, add_once("mug"));
+    cluster.run_for(seconds(20));
+    let cut_only_from = |cluster: &mut Cluster, others: &[Host]| {
+        cluster.mend_all();
+        cluster.cut(&[a], others);
+        cluster.cut(others, &[a]);
+    };
+    // When a data center is heard again, its owner is taken to be in reach for a while.
+    let with_retry = Vec::from_iter(cluster.holders(&key).into_iter().filter(|it| *it != a));
+    assert!(with_retry.len() > 2, "no stand-in has the retry");
+    cut_only_from(&mut cluster, &with_retry);
+    cluster.run_for(seconds(20));
+    let first_alone = cluster.stored(a, &key);
+    cut_only_from(&mut cluster, &[b, c]);
+    let has_hints = |it: &Cluster| {
+        it.counters().get("loads_awaiting_records") > 0 || it.stored(a, &key) != first_alone
+    };
+    assert!(cluster.run_until(seconds(30), has_hints));
+    cluster.mend_all();
+    let counts_both = |it: &Cluster| it.stored(a, &key).quantity(b"mug") == 2;
+    assert!(
+        !cluster.run_until(seconds(12), counts_both),
+        "a copy counts both attempts"
+    );
+    cluster.finish();
+}
+
 /// B and C are a majority, so their record is settled, and repair brings A their row without it. A's own record is still on its way.
 #[test]
 fn a_degraded_read_just_after_a_heal_does_not_count_a_retry_twice() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     cluster.store_only_on_coordinator(A, &key, add_once("mug"));
+    notice_the_cut(&mut cluster, C, &key);
     cluster.save(C, &key, add_once("mug"));
     cluster.run_for(seconds(9));
     cluster.hold(|item| {
@@ -747,6 +793,7 @@ fn a_slow_read_does_not_count_a_retry_twice_whose_twin_was_reported_after_its_an
 fn a_degraded_read_does_not_count_a_retry_twice_on_an_owner_that_had_the_first_attempt_by_repair() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     cluster.isolate(&[A]);
+    notice_the_cut(&mut cluster, C, &key);
     cluster.save(C, &key, add_once("mug"));
     cluster.run_for(seconds(9));
     cluster.hold_if_any(|item| item.to == A && item.delivers_records());
