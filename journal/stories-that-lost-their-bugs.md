@@ -17,6 +17,8 @@ None was deleted, and no assertion was changed.
 
 Two that needed a shift of the seed have other stories now: `a-nodes-own-queue-explains-no-silence` and `a-lease-is-not-timed-by-the-timekeeper`.
 
+A later run missed a tenth, `a-start-begins-no-round`. Pulls that are owed also keep the owners from being settled, so it has `also`.
+
 ## Wrong guesses
 
 For `old-acknowledgements-count` we first hid the holder from the reader, then hung the home's disk in place of pausing it, and then held its gossip.
