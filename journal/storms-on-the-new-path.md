@@ -49,4 +49,42 @@ All of this is for over 25 members.
 - **A hot cart whose owners limp** began at 2.1x in place of 8.6x at 120 nodes, but still runs away, at 7.4x. Its short writes leave holders, and every read asks them all.
 - **A founding of 600** passes the storms' limit on memory.
 - **The rejoin of 60 nodes at a tenth of the load**, which is no test, was last seen at 2.2x.
-- **The rejoin of 210 with leases** reaches 2.2x, and leaves about 85 requests a second unanswered for 20 s. One earlier run with quorum reads did the same. We did not find the cause.
+- **The rejoin of 210 with leases** reaches 2.2x, and leaves about 85 requests a second unanswered for 20 s. One earlier run with quorum reads did the same. [Part of the cause](#why-a-rejoin-left-reads-unanswered) is known.
+
+## The storms of 600, before and after
+
+All three failed on the old path too, and all three are now worse. These are single runs with seed 0 and quorum reads, from a build with some printing added, whose channel lacked the change of `4d4b0761`. No answer was wrong.
+
+| Storm | Old path | New path |
+|---|---|---|
+| Cut | Ran through its heal, and had its final copies checked. Read p99 was 193 ms as the cut began, and 74 ms after the heal | 4.4x packets, then about 2.8x. 3,874 requests unanswered, read p99 4.5 s, healthy nodes found unreachable 5,308 times. Stopped after 29 s, before the heal |
+| Founding | 17x in the first 5 s. Ready after 37 s, with a read p99 of 554 ms | 21x, with 864 refusals, 88 saved writes and no read served. Stopped after 3 s, so we do not know when it would be ready |
+| Hot cart | 3.8x, and some 4,000 unanswered. Calm 5 s after the fault. Stopped for its cost after 28 s | 7.8x, then 12.6x, with 59% dropped and 51,000 dials a second. 1,631 unanswered, healthy nodes found unreachable 111,593 times. Stopped after 6 s, still rising |
+
+Each is stopped by the limit of 4 GiB, of which a calm cluster of 600 now takes 3.1. So no test sees 600 nodes heal, become ready or come to rest, and none checks their final copies.
+On an overloaded machine they took 506, 456 and 652 s of processor time, nearly four minutes of it before the fault.
+
+## Why a cut of 600 fails
+
+We printed each request that was over 3 s old, and each node whose announcement was unfinished.
+
+1. **Announcements fill the links.** Nearly all 200 nodes that are cut off become holders at once, and each must tell 599 members or find them silent. The first second has 296,000 packets against a steady 50,000, and 45% are dropped.
+2. **The ration then puts off silence.** A congested node may probe each peer only every 3 s (`PROBE_SPACING` for 600 peers), and `silent_at` waits for four probes. That makes about 9 s in place of 1.6.
+   From the second second to the tenth, 173 to 195 nodes had an unfinished announcement, and in the twelfth none had. The writes that we sampled were on three disks, and lacked only that.
+   All the unanswered requests were on the cut-off side, and 3,423 of them were writes.
+3. **The traffic stays at 2.8x**, some 65,000 channel packets and 20,000 pings and pongs a second beyond steady. Probes of 400 silent peers by 200 nodes, every 1.5 s, would be 53,000 of those. We did not count them apart.
+
+So the traffic does not grow. The verdict "ran away" is for memory, which rises by a steady 23 MiB a second.
+If silence were one fact for a data center, both the wait and the probes would go.
+
+## Why a rejoin left reads unanswered
+
+In the same build, the rejoin of 210 with leases left 1,275 requests unanswered. All that we counted were reads, a third in each data center. Only three nodes had reads over 3 s old, and they own the same partitions.
+
+From the heal on, one of the three got no reply from the other two, nor they from it. Its requests had been handed to the channel, and were not waiting for credit. The two were prompt with each other, as were the other holders with all three.
+Each end held the other late, and not silent. So the one's reads waited for a second vote. The others' reads had two votes, and waited for the one because it was a holder. Only silence excuses a node, so two stalled sessions stop about all the reads of three nodes.
+It ended about 21 s after the heal, in a second with two dials, after at least thirteen with none. No read that we sampled was waiting for a lease.
+
+**We do not know why those sessions stalled.** The dials suggest a stream whose knocks had backed off during the cut: doubling from 0.4 s puts them at 25.6 and 51.2 s. That is a guess.
+A second run, with the channel of `4d4b0761`, was to print the sessions' state, and had no stall. That may be luck. It still failed, with 2.27x the packets and a read p99 of 761 ms.
+Our first guess was wrong: 85 a second is also the rate of the hottest cart's writes through one data center.
