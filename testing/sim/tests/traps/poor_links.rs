@@ -4,11 +4,11 @@ use cartwheel_checker::{Read, Request, Write};
 use cartwheel_protocol::{List, Place, Traffic};
 use cartwheel_ring::{Partition, Space};
 use cartwheel_sim::{
-    Bottleneck, Cluster, Host, Item, SlowLink, add, cart, millis, object, put, seconds,
+    Bottleneck, Cluster, Cpu, Host, Item, SlowLink, add, cart, millis, object, put, seconds,
 };
 
 use crate::known_issues::{
-    A, B, C, add_once, assert_saved_in_time, cluster_of, write_as_peers_return,
+    A, B, C, add_once, assert_saved_in_time, cluster_of, shape, write_as_peers_return,
 };
 
 /// A hears the other owners. `DEL` and `HDEL` begin with such a read.
@@ -126,4 +126,34 @@ fn a_write_just_after_its_peers_start_waits_for_a_slow_link() {
         |cluster| [B, C].into_iter().for_each(|peer| cluster.crash(peer)),
         |cluster| [B, C].into_iter().for_each(|peer| cluster.start(peer)),
     );
+}
+
+/// The member's own writes are late, so it probes and alarms its peers, whose answers overflow its queue. At a pace that ignores
+/// the round trip, that costs some 1,700 datagrams a run, and otherwise 700.
+#[test]
+fn a_starved_member_is_probed_less_as_its_queue_grows() {
+    let dropped = |seed| {
+        let (key, mut cluster) = (cart("k"), Cluster::settled(shape(3), seed));
+        let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+        let [starved, _] = crate::neighbours(&cluster, c);
+        cluster.starve(
+            starved,
+            Cpu {
+                per_event: millis(16),
+                ..Cpu::default()
+            },
+        );
+        for number in 0..10 {
+            cluster.begin(starved, &cart(&number.to_string()), add("mug", 1));
+        }
+        cluster.run_for(seconds(5));
+        [b, c].into_iter().for_each(|owner| cluster.crash(owner));
+        let write = cluster.begin(a, &key, add("mug", 1));
+        assert!(cluster.run_until(seconds(100), |it| it.outcome(write).is_some()));
+        let dropped = cluster.faults().get("datagram dropped from a full inbox");
+        cluster.finish();
+        dropped
+    };
+    let mean = (0..6).map(dropped).sum::<u64>() / 6;
+    assert!(mean < 1100, "{mean} datagrams were dropped in a run");
 }
