@@ -60,9 +60,36 @@ Both are in `testing/sim/src/cluster/announcing.rs`, and apply only if a short `
 Nine planted bugs went with the budget, resends, probes of disks and send windows: `no-resend-is-refunded`, `an-empty-account-lends-nothing`, `old-acknowledgements-count`, `a-probe-overtakes-a-keyed-delta`,
 `probes-are-answered-before-writes`, `silent-peers-are-tried-only-by-datagram`, `a-hot-key-takes-any-fallback`, `count-a-node-twice` and `no-send-window`.
 
+## A starved member's queue
+
+A member that takes 16 ms an event handles about 30 packets a second, and more than that came, much of it answers to its own probes and alarms. Its queue overflowed, and announcements were dropped again and again.
+So a peer whose last answer took over 400 ms now gets one probe or alarm from the data path in a round trip, and the channel's probes slow down too, to no fewer than six before a silence. These were measured only together.
+
+| | Before | After |
+|---|---|---|
+| Datagrams that such a member drops, mean of 12 runs | 1,735 | 675 |
+| A degraded write beside it, mean and worst | 9.0 s, 21.6 s | 5.5 s, 11.2 s |
+| Seeds 379, 1784 and 4500000000162 | writes of 24 to 42 s | pass |
+| Seed 1402 | a write refused | passes |
+| Seeds of 0..2000 that fail | 5 | 5, all for a late write only |
+
+The worst cases are shorter, but late writes are no rarer. The change gives those seeds other runs, so their passing proves less than the first two rows.
+
+## Seeds that are expected to be late
+
+Of 2,000 fresh seeds from 700,000, **6 had a late write** and none broke another promise. That is an open bug.
+`testing/sim/tests/late-seeds.txt` names those among CI's seeds, and `scripts/late-seeds` writes it again.
+The rule for lateness is unchanged. A search now notes a late write and runs on, so all else about that seed is checked. A listed seed that passes fails the test.
+
+## A full link hides a write
+
+In seed 1000000000006, 60 nodes share 42 kB/s toward 57 others, with a queue of 28 ms, and all but a few packets are dropped. Next to nothing that the holders send reaches one member for over 1.6 s, so they pass it over.
+Its strict read is answered by voters on its own side, and lacks the write. The nodes see a one-way cut, and the checker a link that is only slow. The seed fails with and without the slower probes. It is not mended, and the list cannot excuse it.
+
 ## What is left
 
-- A thin link or a starved member can be kept full by the probes that its lateness causes. Sweeping no peer whose round trip is over 400 ms, and probing it half as often, took a starved entry's write only from 6.8 s to 6.6,
+- A starved member's queue still overflows, and a thin link can stay full: seed 1085 has a write of 15 s, with a data center behind 19 kB/s.
+  Earlier, sweeping no peer whose round trip is over 400 ms, and probing it half as often, took a starved entry's write only from 6.8 s to 6.6,
   and was dropped: half of what that node receives comes by stream, once its queue is longer than the wait before a knock. In the search it left 7 of 2,000 runs failing or too slow, against 6.
 - A clock that jumps during the wait stops the node's own for up to 300 ms.
 - A retry that meets its twin goes round again, for which continental links leave no time after a silence.
