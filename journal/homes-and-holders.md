@@ -36,6 +36,22 @@ The model was not extended for these. The simulator's random search is their evi
 A cut-off side's first write or read takes about 1.75 s. It was sooner, and a read could then miss it. A short write waits for every member that is only slow, and so can pass 2 s.
 A home merges before it stores elsewhere, so one that is put back to a snapshot with its witness can keep an edit that the other owners refuse.
 
+## Through a cut at the target's rate
+
+Nine one-core nodes took 105,000 operations a second, with a data center cut off from 21 s to 81 s. The two builds ran alternately. Latencies are read and write p99, in ms.
+
+| Build | Healthy | The cut side's first 10 s | Worst other 10 s | Unanswered | Operations per CPU-second | Wait for the host's processors, s |
+|---|---|---|---|--:|--:|--:|
+| `207d5b7c` | 61, 54 | 110, 1,221 | 30,147, 27,525 | 292,346 | 27,423 | 0.4 |
+| `207d5b7c` | 72, 65 | 494, 1,229 | 46,137, 38,011 | 284,397 | 25,388 | 61 |
+| `207d5b7c` | 179, 110 | 782, 1,237 | 40,632, 32,899 | 71,727 | 25,627 | 0.8 |
+| `077d590a` | 41, 52 | 1,827, 1,671 | 51,905, 44,040 | 186,553 | 19,686 | 275 |
+| `077d590a` | 92, 107 | 2,212, 1,729 | 3,211, 1,950 | 0 | 22,435 | 1.1 |
+| `077d590a` | 73, 88 | 2,040, 1,753 | 30,147, 21,889 | 0 | 25,098 | 50 |
+
+No answer was wrong or refused. The new path has not ended the stall around the heal, and its median costs 14% more processor time for each operation. The contended host makes that figure uncertain.
+It has not been profiled yet.
+
 ## Wrong guesses
 
 That probing every member whenever a voter is late would be cheap. From 60 nodes up, the probes filled links, which made more nodes late, and every storm collapsed.
