@@ -951,3 +951,51 @@ The five `features` runs, 520114 to 520118, made 82,324 requests with none wrong
 
 The misses and the nils have since been listed among the known issues, with tests. One fix came after this check: [a deadline in `fc66c4a`'s format](../bug-old-context-revives-a-deadline.md#independent-attack) no longer dates an emptying in the future.
 No run here has such a deadline. And [a change to the timing of resends](../bug-queued-replies-delay-a-resend.md), which this commit had, has been undone.
+
+## `08cd7b60`
+
+The read, write and repair paths are new. That touches saved writes, refusals and the 2 s bound, fresh reads, contexts, deletes, retries, catching up, agreement, expiry, merges and turns.
+The recorder as it was first written ran the dev build, up to six at once on 20 cores of a very busy machine. **Failed: 58 avoidable findings in 4 of 17 runs, 171 late writes, `sequences`, and turns.**
+The 17 lost none of 116,576 saved attempts, and had no avoidable wrong answer in 154,432 reads. Every forgery was caught, but `slow`, `overload` and the sabotage had no history fit to forge.
+[The last check](../promise-check-with-the-channel.md#again-at-e961b073) had 18 stale reads and 4 refused retries. Neither recurred, in far fewer requests.
+
+| Mode | Seed | Load average | Saved attempts | Answered reads | Broken, by the documents | Avoidable findings |
+|---|--:|---|--:|--:|---|--:|
+| `links,long` | 731301 | 104 to 261 | 7,439 | 7,754 | none | 6 |
+| `undead` | 731302 | 104 to 170 | 5,171 | 7,721 | none | 0 |
+| `all` | 731303 | 104 to 216 | 6,260 | 9,080 | D6 | 3 |
+| `disks` | 731304 | 104 to 179 | 7,677 | 10,559 | none | 0 |
+| `crashes` | 731305 | 104 to 177 | 3,745 | 5,663 | D6 | 39 |
+| `churn` | 731306 | 104 to 257 | 9,438 | 13,381 | D6 | 0 |
+| `retries` | 731307 | 216 to 284 | 4,041 | 4,736 | D6 | 0 |
+| `links` | 731308 | 216 to 284 | 4,595 | 6,602 | D6 | 0 |
+| `leases` | 731309 | 261 to 300 | 3,550 | 5,239 | D6 | 10 |
+| `slow` | 731310 | 273 to 300 | 2,276 | 3,493 | none | 0 |
+| `moves` | 731311 | 284 to 290 | 4,264 | 6,580 | D6 | 0 |
+| `overload` | 731312 | 283 to 300 | 1,495 | 2,683 | D6 | 0 |
+| `all,hot` | 731313 | 231 to 298 | 3,454 | 4,483 | none | 0 |
+| `calm` | 731314 | 224 to 300 | 13,860 | 17,835 | none | 0 |
+| `sabotage-fsync` | 731315 | 177 to 275 | 4,545 | 4,816 | D1 D2 D17 D18 D19 D20 D21 D24 D30 | 1,748 |
+| `hot,links` | 731316 | 68 to 108 | 8,349 | 10,061 | none | 0 |
+| `all,local` | 731317 | 71 to 109 | 10,494 | 13,776 | D6 | 0 |
+| `churn,few-partitions` | 731318 | 68 to 109 | 20,468 | 24,786 | none | 0 |
+
+All 58 are reads that were refused or degraded with nothing wrong: 39 some 3 s after clocks were put right, 13 from 6 to 8 s after restarts, and 6 that took 10 s after a cut of 66 s.
+The late writes took up to 8.4 s, in `moves`. They resemble known issues, but were not traced, and the load may explain some.
+
+| Run | Seed | Checked | Result |
+|---|--:|---|---|
+| `features` | 731320 | 10,332 requests | None wrong |
+| `story-degraded` | 731322 | 2,223 uses of a degraded write | None wrong |
+| `sequences` | 731321 | | **Not settled 120 s after a wipe**, at a load of up to 300. Not traced |
+| The same again, printing each status to find why | 731321 | 39,566 answers | It settled. **Two reads showed wrong lines.** Not traced |
+| `sequences` | 731323 | 20,361 answers | **A cart lacked 3 merged units**, after the guest's line was removed with a context from before the merge. That fits [a known issue](../../docs/known-issues.md#the-correction-of-a-merge-can-take-a-line-from-the-shopper) |
+
+**Turns.** Twelve groups each sent one command at once through all three eastern nodes, on a new key: a checkout, `DEL`, `SET NX`, `HSETNX`, `GETDEL`, or `HINCRBY` up or down.
+Beside 1,000 other operations a second, the other data centers were killed, paused and cut off, and then the east was cut off. That ran on two cores, and then on twelve. Of 4,740 and 4,726 races, 78 and 129 got replies that Redis cannot give.
+
+- 86 were edits. Each race took 0.21 s or more, and a hold lapses after 0.15 s. Eleven came with no fault. `cartwheel_turns_lost_total` stayed 0.
+- 121 were adds, answered 4, 4, 4 or the like for 2, 3, 4. With the east cut off that was 103 of 210 races, some in 20 ms. One group alone got 200 of 200 right, from 12 s into a cut.
+- In the second run, races at the last heal took up to 17 s.
+
+Not run: the other two sabotages, `unreadable`, and the other stories.
