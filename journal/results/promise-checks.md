@@ -988,7 +988,7 @@ The late writes took up to 8.4 s, in `moves`. They resemble known issues, but we
 | `features` | 731320 | 10,332 requests | None wrong |
 | `story-degraded` | 731322 | 2,223 uses of a degraded write | None wrong |
 | `sequences` | 731321 | | **Not settled 120 s after a wipe**, at a load of up to 300. Not traced |
-| The same again, printing each status to find why | 731321 | 39,566 answers | It settled. **Two reads showed wrong lines.** Not traced |
+| The same again, printing each status to find why | 731321 | 39,566 answers | It settled. **Two carts lacked 3 and 9 merged units**, each after a guest's line was removed with a context from before the merge, and the guest was written again |
 | `sequences` | 731323 | 20,361 answers | **A cart lacked 3 merged units**, after the guest's line was removed with a context from before the merge. That fits [a known issue](../../docs/known-issues.md#the-correction-of-a-merge-can-take-a-line-from-the-shopper) |
 
 **Turns.** Twelve groups each sent one command at once through all three eastern nodes, on a new key: a checkout, `DEL`, `SET NX`, `HSETNX`, `GETDEL`, or `HINCRBY` up or down.
