@@ -29,7 +29,7 @@ use crate::store::{
     Commit, Cursor, Description, Digest, HashRange, LargeRows, Lens, Loaded, Parcel, Print,
 };
 
-pub const WIRE_VERSION: u8 = 10;
+pub const WIRE_VERSION: u8 = 11;
 /// The oldest [`WIRE_VERSION`] that may share a cluster with this build. It may be lower than this build's own only if
 /// every change since is a new last variant, and the protocols keep their promises while older peers drop those unread.
 /// `scripts/upgrade` tests that.

@@ -26,9 +26,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::files::{create_private, failed, list, rename, sync};
 
 /// The version of everything in a data directory, the protocol's keys and rows included.
-const FORMAT: &str = "5";
+const FORMAT: &str = "6";
 /// The formats that this build reads. A directory is relabelled and not rewritten, so it may hold entries of each.
-const READABLE: [&str; 2] = ["4", FORMAT];
+const READABLE: [&str; 3] = ["4", "5", FORMAT];
 /// The format whose identity names the engine's folder in every later one, so that relabelling moves nothing.
 const FORMAT_OF_FOLDER_NAMES: &str = "4";
 const IDENTITY: &str = "identity";
@@ -68,9 +68,9 @@ pub enum OpenError {
         expected: String,
     },
     #[error(
-        "{dir} has format version {found}, and this build reads only versions {}: run the Cartwheel \
+        "{dir} has format version {found}, and this build reads only versions {} to {FORMAT}: run the Cartwheel \
          release that wrote it, or start a new cluster with an empty --data-dir and copy the data over \
-         through the API", READABLE.join(" and ")
+         through the API", READABLE[0]
     )]
     UnknownFormat { dir: PathBuf, found: String },
     #[error(
