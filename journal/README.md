@@ -69,6 +69,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Moving to the channel](moving-to-the-channel.md): messages move as they are replaced, and what the layers above can rely on.
 - [Homes and holders replace the coordinator's rounds](homes-and-holders.md): all at once, and where that departs from the model.
 - [Edits take turns by a claim on their read](turns.md): the home checks and holds, and the commands still run at the entry.
+- [A command keeps to its owner](keeping-turns.md), and an add's answer is sifted there: seven ways in which turns were lost.
 - [Fewer resets](fewer-resets.md): the clock in each nonce lets links outlive a short pause, and a full stream drops one message where it dropped the link.
 - [Signed orders](signed-orders.md): no count of witnesses tells two thieves from two survivors, so the admission key signs each leave and removal.
 - [Revocation](revocation.md): removing a node revokes the credentials that its name had until then, and the node is told why it is refused.

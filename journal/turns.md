@@ -1,6 +1,6 @@
 # Edits take turns by a claim on their read
 
-*2027-01-08. Status: current.*
+*2027-01-08. Status: current, but keys are [no longer crowded](keeping-turns.md).*
 
 **Decision.** A Redis edit is still read and worked out at its entry. Its request for dots carries the hashes of the copies that it read. The key's owner in that data center lets one edit through at a time.
 If its copy is none of those, it sends that copy and keeps the key held, and the entry works the edit out again with no new read. `serve/home/turns.rs` has the rule.

@@ -40,12 +40,10 @@ counters! {
     degraded_writes,
     /// Redis edits that this node, as their home, had worked out again because another write had come since their read
     edits_overtaken,
-    /// Redis edits that were merged although another write had come since their read, and so lost their turn
+    /// Redis writes that may have lost their turn, as all do while the owner in their data center is down
     turns_lost,
     /// Times that an edit kept others waiting for too long, and had to join the line again
     holds_lapsed,
-    /// Times that a key had too many edits for them to take turns
-    keys_crowded,
     /// Writes, or convoys of them, that this node saved as their home on too few voters, so that their nodes became holders
     short_writes,
     /// Fallbacks that reads asked, because they had said that they held degraded writes

@@ -120,6 +120,8 @@ impl Kind {
             | Self::Time
             | Self::Pass
             | Self::Again
+            | Self::Sift
+            | Self::Sifted
             | Self::Roll
             | Self::Present
             | Self::Sync

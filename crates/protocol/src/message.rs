@@ -123,6 +123,8 @@ message_kinds! {
         Body::Serve(Item::Decline(..)) => Decline: "decline",
         Body::Serve(Item::Pass(..)) => Pass: "pass",
         Body::Serve(Item::Reply(_, Reply::Again(_))) => Again: "again",
+        Body::Serve(Item::Request(_, Request::Sift { .. })) => Sift: "sift",
+        Body::Serve(Item::Reply(_, Reply::Sifted(_))) => Sifted: "sifted",
         Body::Serve(Item::Alarm(_)) => Alarm: "alarm",
         Body::Serve(Item::RecordsVerdict(_)) => RecordsVerdict: "records verdict",
         Body::Request(ReplicaRequest::Mend(_)) => Mend: "mend",

@@ -49,24 +49,16 @@ pub(crate) fn report(
     if !state.is_owner || state.readiness == Readiness::WriteOnly {
         return Ok(None);
     }
+    let own = reported_part(&turn.store.row(key)?.hiding_moves(), fields);
+    Ok(Some(own.merge(&reported_part(delta, fields))))
+}
+
+/// The part of a row that a report on these fields has.
+pub(crate) fn reported_part(row: &Row, fields: &[Field]) -> Row {
     // The deadline tells the writer whether these quantities may have expired.
-    let deadline_in = |row: &Row| {
-        is_involved(row)
-            .then_some(REPORTED_FIELDS)
-            .into_iter()
-            .flatten()
-    };
-    let only_fields = |row: &Row| {
-        row.only_fields(
-            fields
-                .iter()
-                .map(|field| &field[..])
-                .chain(deadline_in(row)),
-        )
-    };
-    Ok(Some(
-        only_fields(&turn.store.row(key)?.hiding_moves()).merge(&only_fields(delta)),
-    ))
+    let deadline = is_involved(row).then_some(REPORTED_FIELDS);
+    let fields = fields.iter().map(|field| &field[..]);
+    row.only_fields(fields.chain(deadline.into_iter().flatten()))
 }
 
 impl ReportWanted {

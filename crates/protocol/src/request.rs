@@ -114,6 +114,10 @@ pub struct Write {
     pub report: bool,
     /// Refuse it if a field that it names is known to hold no number, or the key to hold only a string.
     pub needs_numbers: bool,
+    /// Its answer depends on its order among the key's other writes. So it is slow to leave the key's owner in this data center,
+    /// and is counted if it does.
+    pub takes_turn: bool,
+    /// What such a write was worked out from, if it is an edit.
     pub turn: Option<InTurn>,
     /// The driver fills it in, if the write [assigns](Self::assigns) anything and its client has left it at 0.
     pub timestamp: Timestamp,
@@ -130,15 +134,16 @@ impl Write {
             idempotency_key: None,
             report: false,
             needs_numbers: false,
+            takes_turn: false,
             turn: None,
             timestamp: Timestamp::default(),
         }
     }
 
-    /// Its job, if it has a turn and no changes.
-    pub(crate) fn ended_turn(&self) -> Option<u64> {
+    /// Its turn, if it has no changes.
+    pub(crate) fn ended_turn(&self) -> Option<&InTurn> {
         let is_empty = matches!(&self.edit, Edit::Cart(changes) if changes.is_empty());
-        self.turn.as_ref().filter(|_| is_empty).map(|it| it.job)
+        self.turn.as_ref().filter(|_| is_empty)
     }
 
     pub fn assigns(&self) -> bool {

@@ -43,6 +43,7 @@ impl Ask {
 pub fn adding(key: Key, adds: Vec<Change>) -> Request {
     Request::Write(Write {
         report: true,
+        takes_turn: true,
         needs_numbers: true,
         ..Write::of(key, Edit::Cart(adds))
     })

@@ -47,9 +47,6 @@ impl<T: Into<Failure>> From<T> for Halt {
     }
 }
 
-/// An edit is overtaken once at most, unless its node is so slow that its turn lapses. After this it is merged as it is.
-const MOST_TIMES_OVERTAKEN: u8 = 3;
-
 /// A job's place in the line at its key's home.
 #[derive(Clone, Copy)]
 struct Place {
@@ -287,11 +284,11 @@ impl Attempt<'_> {
             replaced_versions,
         } = outcome;
         let client = self.execution.environment.client;
-        let basis = found
-            .basis
-            .clone()
-            .filter(|_| times_overtaken < MOST_TIMES_OVERTAKEN);
-        let turn = basis.map(|basis| InTurn { job, basis });
+        let turn = found.basis.clone().map(|basis| InTurn {
+            job,
+            times_overtaken,
+            basis,
+        });
         let mut unsaved = None;
         if changes.is_empty() && times_overtaken > 0 && turn.is_some() {
             let pass = Write {
@@ -313,6 +310,7 @@ impl Attempt<'_> {
             may_write.map_err(|failure| self.halt(failure))?;
             let write = Write {
                 context: Some(found.undated_context()),
+                takes_turn: true,
                 turn,
                 // Of concurrent values the latest is shown, and no one clock is to say which that is.
                 timestamp: found.moment.clocks.map(|it| it.latest).unwrap_or_default(),

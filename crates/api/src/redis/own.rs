@@ -100,6 +100,7 @@ pub fn cart_add(checker: &Checker, args: Args) -> Parsed {
     let options = Options::default().and(checker, &args[3..], CART_ADD)?;
     let write = Write {
         report: true,
+        takes_turn: true,
         ..options.write(checker, key, Edit::Cart(vec![change]))?
     };
     let shape = Shape::Quantity {

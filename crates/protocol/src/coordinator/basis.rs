@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use super::readers::Question;
-use crate::serve::Reading;
+use crate::serve::{Reading, Untaken};
 
 /// Comes with the answer to a read that is [for an edit](crate::Read::is_for_edit).
 #[derive(Clone)]
@@ -14,6 +14,8 @@ pub(super) struct Finished {
     pub question: Question,
     pub reading: Reading,
     pub was_degraded: bool,
+    /// The offers that the edit has had to give up so far.
+    pub untaken: Vec<Untaken>,
 }
 
 /// Has a write take its turn among those to its key that reach this data center.
@@ -24,6 +26,8 @@ pub(super) struct Finished {
 pub struct InTurn {
     /// Random.
     pub job: u64,
+    /// How often the job has had such a reply.
+    pub times_overtaken: u8,
     pub basis: Basis,
 }
 

@@ -169,8 +169,8 @@ impl Coordinator {
             Request::Read(read) => {
                 Readers::join(local, &mut desk.read_convoys, Asker::Client(ticket), read)
             }
-            Request::Write(write) if let Some(job) = write.ended_turn() => {
-                return write::pass(local, ticket, &write.key, Id(job));
+            Request::Write(ref write) if let Some(turn) = write.ended_turn() => {
+                return write::pass(local, ticket, &write.key, turn);
             }
             Request::Write(write) => {
                 let waiting = Writer::start(local, &mut desk.write_convoys, ticket, write, came);
@@ -261,6 +261,9 @@ impl Coordinator {
     }
 
     pub fn receive(&mut self, local: &mut Local, from: NodeId, tag: Tag, reply: serve::Reply) {
+        if let serve::Reply::Sifted(row) = reply {
+            return (self.desk.recounts).take_sifted(local, tag.id, row.as_deref());
+        }
         self.with(local, tag.id, |request, local, desk| {
             request.hear(local, desk, from, tag, reply)
         });

@@ -14,7 +14,7 @@ use super::{Desk, Progress, Unwanted, support};
 use crate::expiry::{self, Verdict};
 use crate::local::Local;
 use crate::message::Id;
-use crate::serve::Reading;
+use crate::serve::{Reading, Untaken};
 use crate::{Evidence, Found, Read, Refusal, Reply, Ticket, Time};
 
 pub(super) type ReadConvoys = Convoys<Question, Reader>;
@@ -131,6 +131,7 @@ pub(super) struct Readers {
     /// Who was known to have been removed or replaced when the read began, and which processes were its owners then.
     ousted: u32,
     owners: u64,
+    untaken: Vec<Untaken>,
 }
 
 impl Readers {
@@ -194,6 +195,7 @@ impl Readers {
             convoy,
             reading: Reading::new(&mut local.turn(), id, read, known_dead, clearance),
             ousted: local.view.ousted(),
+            untaken: Vec::new(),
         }
     }
 
@@ -204,6 +206,7 @@ impl Readers {
         ticket: Ticket,
         Basis(basis): &Basis,
         page: crate::store::Page,
+        untaken: Vec<Untaken>,
     ) -> Self {
         let reading = basis.reading.resumed(basis.was_degraded, page);
         let reader = Reader {
@@ -216,6 +219,7 @@ impl Readers {
             convoy: convoys.take_alone(local.now, basis.question.clone(), reader),
             reading,
             ousted: local.view.ousted(),
+            untaken,
         }
     }
 
@@ -282,6 +286,7 @@ impl Readers {
                 question: self.convoy.route.clone(),
                 reading: self.reading.clone(),
                 was_degraded: found.degraded,
+                untaken: take(&mut self.untaken),
             })));
         }
         if let Ok(found) = &mut outcome

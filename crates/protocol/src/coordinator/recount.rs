@@ -4,22 +4,30 @@
 //! has yet to confirm, and the add is degraded or none of the others was fit to report. And it is so if the add is degraded,
 //! and an owner that is catching up has more of the line than was reported. The add is saved, and its answer waits
 //! for a read. If that would make it late the quantity is left unknown, because a client that times out sends the add again.
+//!
+//! The read also finds the writes that have had their turns since. If it finds any news, the add's home sifts those out.
 
 use std::sync::Arc;
 
-use cartwheel_causal::Row;
+use cartwheel_causal::{Field, Row};
 use cartwheel_ring::{Key, NodeId};
+use smallvec::SmallVec;
 
 use super::expiring::own_ticket;
 use super::readers::{Asker, ReadConvoys, Readers};
 use crate::local::Local;
-use crate::serve::Standing;
+use crate::message::Id;
+use crate::report::reported_part;
+use crate::serve::{Request, Standing, Tag};
+use crate::timing::serve::TURNS_PATIENCE;
 use crate::timing::write::RECOUNT_UNTIL_AGE;
 use crate::{Map, Read, Reply, Saved, Ticket, Time};
 
 /// The adds of one convoy.
 pub(super) struct Recount {
     pub key: Key,
+    pub fields: SmallVec<[Field; 1]>,
+    /// Each with what the replicas knew at its turn.
     pub adds: Vec<(Ticket, Saved)>,
     /// What they added, and what replicas have reported.
     pub known: Arc<Row>,
@@ -27,6 +35,10 @@ pub(super) struct Recount {
     pub objections: Row,
     /// When the first of their clients asked.
     pub since: Time,
+    /// Their home, and its name for their turn, if it remembers that.
+    pub turn: Option<(NodeId, Id)>,
+    /// How many of them have kept a turn so far.
+    pub in_turn: u64,
 }
 
 #[derive(Default)]
@@ -35,6 +47,8 @@ pub(super) struct Recounts {
     pub arriving: Vec<Recount>,
     /// By the tickets of their reads.
     reading: Map<Ticket, Recount>,
+    /// Each with what its read has found.
+    sifting: Map<Id, (Recount, Row)>,
     adds: usize,
 }
 
@@ -63,33 +77,68 @@ impl Recounts {
     }
 
     pub fn take_reply(&mut self, local: &mut Local, ticket: Ticket, reply: Option<Reply>) {
-        if let Some(recount) = self.reading.remove(&ticket) {
-            self.answer(local, recount, reply);
+        let Some(recount) = self.reading.remove(&ticket) else {
+            return;
+        };
+        let found = match reply {
+            // A read in which no owner has voted may have heard only previous owners, and an add cannot say `degraded`.
+            Some(Reply::Found(found))
+                if !found.degraded
+                    || (!found.voters.is_empty()
+                        && (recount.known.merge(&found.decoded)).covers(&recount.objections)) =>
+            {
+                reported_part(&found.decoded, &recount.fields)
+            }
+            _ => return self.answer(local, recount, None),
+        };
+        match recount.turn {
+            _ if recount.known.merge(&found) == *recount.known => {
+                self.answer(local, recount, Some(&Row::default()))
+            }
+            Some((home, add)) => {
+                let (id, key, copy) = (local.new_id(), recount.key.clone(), found.clone().into());
+                let sift = Request::Sift { key, add, copy };
+                local.peers.follow_up(home, Tag { id, round: 0 }, sift);
+                self.sifting.insert(id, (recount, found));
+            }
+            None => self.answer_unsifted(local, recount, &found),
+        }
+    }
+
+    pub fn take_sifted(&mut self, local: &mut Local, id: Id, sifted: Option<&Row>) {
+        match self.sifting.remove(&id) {
+            Some((recount, _)) if sifted.is_some() => self.answer(local, recount, sifted),
+            Some((recount, found)) => self.answer_unsifted(local, recount, &found),
+            None => {}
         }
     }
 
     pub fn tick(&mut self, local: &mut Local) {
-        let late = self
-            .reading
-            .extract_if(|_, it| it.since + RECOUNT_UNTIL_AGE <= local.now);
-        for (_, recount) in Vec::from_iter(late) {
+        let now = local.now;
+        let is_late = |it: &Recount| it.since + RECOUNT_UNTIL_AGE <= now;
+        for (_, recount) in Vec::from_iter(self.reading.extract_if(|_, it| is_late(it))) {
             local.counters.recounts_given_up += 1;
             self.answer(local, recount, None);
         }
+        let is_lost = |(home, _)| local.peers.has_been_late_for(home, TURNS_PATIENCE);
+        let stuck =
+            (self.sifting).extract_if(|_, (it, _)| is_late(it) || it.turn.is_some_and(is_lost));
+        for (_, (recount, found)) in Vec::from_iter(stuck) {
+            self.answer_unsifted(local, recount, &found);
+        }
     }
 
-    fn answer(&mut self, local: &mut Local, recount: Recount, read: Option<Reply>) {
+    fn answer_unsifted(&mut self, local: &mut Local, recount: Recount, found: &Row) {
+        local.counters.turns_lost += recount.in_turn;
+        self.answer(local, recount, Some(found));
+    }
+
+    /// With no `news`, the quantities are unknown.
+    fn answer(&mut self, local: &mut Local, recount: Recount, news: Option<&Row>) {
         self.adds -= recount.adds.len();
-        let known = match read {
-            // A read in which no owner has voted may have heard only previous owners, and an add cannot say `degraded`.
-            Some(Reply::Found(found)) if !found.degraded || !found.voters.is_empty() => {
-                let known = recount.known.merge(&found.decoded);
-                (!found.degraded || known.covers(&recount.objections)).then(|| Arc::new(known))
-            }
-            _ => None,
-        };
         for (ticket, add) in recount.adds {
-            let known = known.clone();
+            let at_its_turn = add.known.as_deref().unwrap_or(&recount.known);
+            let known = news.map(|news| Arc::new(at_its_turn.merge(news)));
             local.reply(ticket, Reply::Saved(Saved { known, ..add }));
         }
     }

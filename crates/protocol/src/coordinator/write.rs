@@ -17,9 +17,9 @@ use super::writers::{self, Destination, Writer};
 use super::{Desk, Progress, Unwanted};
 use crate::local::Local;
 use crate::message::Id;
-use crate::serve::{self, Done, Errand, Grant, Holder, Number, Offer, Save, Tag, Voter};
+use crate::serve::{self, Done, Errand, Grant, Holder, Number, Offer, Outcome, Save, Tag, Voter};
 use crate::timing::write::REFUSE_AFTER;
-use crate::{Laggards, Refusal, Reply, Saved, Ticket, expiry};
+use crate::{InTurn, Laggards, Refusal, Reply, Saved, Ticket, expiry};
 
 pub(super) struct Writing {
     convoy: Convoy<Destination, Writer>,
@@ -36,13 +36,14 @@ impl Writing {
     pub fn new(local: &Local, id: Id, mut convoy: Convoy<Destination, Writer>) -> Self {
         let escorts = Vec::from_iter(convoy.riders.iter_mut().filter_map(|it| it.escort.take()));
         convoy.riders.extend(escorts.into_iter().map(|it| *it));
-        let errand = Errand::new(
+        let mut errand = Errand::new(
             id,
             convoy.since,
             local.partition_of(&convoy.route.key),
             convoy.route.w,
             convoy.riders.first().and_then(|it| it.saved_by),
         );
+        errand.takes_turn = convoy.riders.iter().any(|it| it.takes_turn);
         let holders = local
             .peers
             .holders
@@ -76,7 +77,8 @@ impl Writing {
                 (self.errand).end(&mut local.peers, Some((home, tag)), done.twins.is_empty());
                 desk.write_convoys.arrived(local.now, &self.convoy);
                 (self.convoy.riders.iter_mut()).for_each(|it| it.saved_by = Some(home));
-                self.answer(local, desk, *done);
+                self.decline_untaken(local, Outcome::SavedWithOtherDots);
+                self.answer(local, desk, home, *done);
                 return Progress::Done;
             }
             serve::Reply::Again(page)
@@ -85,7 +87,10 @@ impl Writing {
                     turn: Some((_, basis)),
                     ..
                 }) = self.convoy.riders.first()
-                    && self.errand.start_over(&mut local.peers, home, tag) =>
+                    && let mut untaken = basis.0.untaken.clone()
+                    && self
+                        .errand
+                        .start_over(&mut local.peers, (home, tag), &mut untaken) =>
             {
                 desk.write_convoys.arrived(local.now, &self.convoy);
                 desk.overtaken.push(Readers::again(
@@ -94,6 +99,7 @@ impl Writing {
                     *ticket,
                     basis,
                     page,
+                    untaken,
                 ));
                 return Progress::Done;
             }
@@ -282,16 +288,23 @@ impl Writing {
 
     fn end(&mut self, local: &mut Local, desk: &mut Desk) -> Progress {
         self.errand.end(&mut local.peers, None, false);
+        self.decline_untaken(local, Outcome::Unknown);
         desk.write_convoys.arrived(local.now, &self.convoy);
         Progress::Done
     }
 
+    fn decline_untaken(&self, local: &mut Local, outcome: Outcome) {
+        let untaken = self.convoy.riders.iter().flat_map(Writer::untaken);
+        untaken.for_each(|it| it.decline(&mut local.peers, outcome));
+    }
+
     /// Tells each writer that it is saved, unless it has a twin.
-    fn answer(&mut self, local: &mut Local, desk: &mut Desk, done: Done) {
+    fn answer(&mut self, local: &mut Local, desk: &mut Desk, home: NodeId, done: Done) {
         let Done {
             is_short,
             voters,
             has_passed_an_owner,
+            turn,
             findings,
             twins,
         } = done;
@@ -324,7 +337,10 @@ impl Writing {
             may_miss_a_holder || (may_lack_units && (is_disputed || has_passed_an_owner));
         let laggards = Laggards::new(owners.iter().copied().filter(|it| !has_reported(*it)));
 
-        let (mut again, mut adds) = (SmallVec::new(), Vec::new());
+        let has_had_turn = self.errand.takes_turn
+            && has_reported(home)
+            && self.errand.has_had_turn(&local.turn(), home);
+        let (mut again, mut adds, mut in_turn) = (SmallVec::new(), Vec::new(), 0);
         // Each add is told the sum at its own turn.
         let mut told = known.clone();
         for (place, mut writer) in convoy.riders.drain(..).enumerate().rev() {
@@ -335,6 +351,9 @@ impl Writing {
                 continue;
             }
             let (ticket, wants_report) = (writer.ticket, writer.report);
+            let has_kept_turn = has_had_turn && (turn.is_some() || !wants_report);
+            local.counters.turns_lost += u64::from(writer.takes_turn && !has_kept_turn);
+            in_turn += u64::from(writer.takes_turn && has_kept_turn);
             let has_own_dots = writer.has_own_dots();
             let saved = writer.saved(told.as_ref(), degraded, has_usual_w, laggards.clone());
             if wants_report && has_own_dots && place > 0 {
@@ -358,6 +377,9 @@ impl Writing {
                         known.merge(&add.delta).into()
                     }),
                 adds,
+                fields: (self.save.take()).map_or_else(SmallVec::new, |(it, _)| it.reported),
+                turn: turn.map(|add| (home, add)),
+                in_turn,
                 since: convoy.since,
             });
         }
@@ -366,13 +388,18 @@ impl Writing {
 }
 
 /// Lets go of the key that an edit holds, which has come to no change.
-pub(super) fn pass(local: &mut Local, ticket: Ticket, key: &Key, job: Id) {
+pub(super) fn pass(local: &mut Local, ticket: Ticket, key: &Key, turn: &InTurn) {
+    for offer in &turn.basis.0.untaken {
+        offer.decline(&mut local.peers, Outcome::Unknown);
+    }
     let owners = local
         .view
         .ring()
         .owners_in(local.dc, local.partition_of(key));
     for owner in owners {
-        local.peers.send(owner, serve::Item::Pass(key.clone(), job));
+        local
+            .peers
+            .send(owner, serve::Item::Pass(key.clone(), Id(turn.job)));
     }
     local.reply(ticket, Reply::Saved(Saved::default()));
 }

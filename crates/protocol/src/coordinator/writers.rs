@@ -17,7 +17,7 @@ use crate::expiry::{Escort, Look};
 use crate::idempotency::{self, IdempotencyId, IdempotencyRecord, KeyedRequest, Twins};
 use crate::local::Local;
 use crate::message::Id;
-use crate::serve::{Claim, Delta, Wanted};
+use crate::serve::{Claim, Delta, Untaken, Wanted};
 use crate::store::{Digest, Parcel};
 use crate::{DEADLINE, Edit, Laggards, Saved, Ticket, Time, Write, expiry};
 
@@ -37,6 +37,7 @@ pub(super) struct Destination {
 pub(super) struct Writer {
     pub ticket: Ticket,
     pub report: bool,
+    pub takes_turn: bool,
     /// An edit that takes its turn. It travels alone.
     pub turn: Option<(Claim, Basis)>,
     pub needs_numbers: bool,
@@ -88,6 +89,7 @@ impl Writer {
             needs_numbers,
             timestamp,
             has_old_context,
+            takes_turn,
             turn,
             ..
         } = write;
@@ -120,16 +122,24 @@ impl Writer {
             None => w,
         };
         let mut writer = Self::new(ticket, plan, context, timestamp);
-        writer.turn = turn.map(|InTurn { job, basis }| {
-            let copies = basis.0.reading.digests(&local.store);
-            (
-                Claim {
-                    job: Id(job),
-                    copies,
-                },
-                basis,
-            )
-        });
+        writer.takes_turn = takes_turn;
+        writer.turn = turn.map(
+            |InTurn {
+                 job,
+                 times_overtaken,
+                 basis,
+             }| {
+                let copies = basis.0.reading.digests(&local.store);
+                (
+                    Claim {
+                        job: Id(job),
+                        times_overtaken,
+                        copies,
+                    },
+                    basis,
+                )
+            },
+        );
         // A write with no new dots is the same delta at every attempt, so it needs no record.
         writer.request = request.filter(|_| writer.needs_dots());
         writer.value_hash =
@@ -162,6 +172,7 @@ impl Writer {
         let mut writer = Self {
             ticket,
             report: false,
+            takes_turn: false,
             turn: None,
             needs_numbers: false,
             request: None,
@@ -240,6 +251,10 @@ impl Writer {
     /// Whether no other attempt can share them.
     pub fn has_own_dots(&self) -> bool {
         self.request.or(self.stored_as).is_none()
+    }
+
+    pub fn untaken(&self) -> &[Untaken] {
+        self.turn.as_ref().map_or(&[], |(_, it)| &it.0.untaken)
     }
 
     pub fn has_context(&self) -> bool {

@@ -11,6 +11,9 @@
 //!
 //! Lateness takes a write to the last two only while W nodes are prompt. So an overload takes it to neither.
 //!
+//! A write that takes turns can do so only at the key's **keeper**, its first owner in this data center. So it goes there before
+//! all these, and stays unless that has been late for [`TURNS_PATIENCE`].
+//!
 //! Only the offer that was last asked for is taken, so two runs from one memory snapshot take the same. The delta is then
 //! the same at every home, and whichever saves it first will do.
 
@@ -23,13 +26,14 @@ use super::{Duty, Item, Number, Outcome, Peers, Request, Save, Standing, Tag, Tu
 use crate::Time;
 use crate::message::Id;
 use crate::timing::serve::{
-    ALARM_AFTER, LATE_ANSWER, OWNERS_PATIENCE, PATIENCE, STAND_INS_PATIENCE,
+    ALARM_AFTER, LATE_ANSWER, OWNERS_PATIENCE, PATIENCE, STAND_INS_PATIENCE, TURNS_PATIENCE,
 };
 use crate::timing::write::ANSWER_WITHIN;
 
 pub(crate) struct Errand {
     /// Such a write waits longer for a home that it has asked for dots. Only those that follow it go elsewhere at once.
     pub is_for_busy_key: bool,
+    pub takes_turn: bool,
     waiter: Waiter,
     partition: Partition,
     w: usize,
@@ -63,6 +67,17 @@ struct Visit {
     is_stranded: bool,
 }
 
+/// An offer whose delta its home has turned back. A lost past may have saved that elsewhere, so its dots are declared dead only
+/// once the edit is saved under others.
+#[derive(Clone, Copy)]
+pub(crate) struct Untaken(NodeId, Tag);
+
+impl Untaken {
+    pub fn decline(self, peers: &mut Peers, outcome: Outcome) {
+        peers.send(self.0, Item::Decline(self.1, outcome));
+    }
+}
+
 impl Errand {
     pub fn new(
         id: Id,
@@ -73,6 +88,7 @@ impl Errand {
     ) -> Self {
         Self {
             is_for_busy_key: false,
+            takes_turn: false,
             waiter: Waiter {
                 since,
                 id,
@@ -93,6 +109,13 @@ impl Errand {
 
     pub fn has_been_only_to(&self, home: NodeId) -> bool {
         self.visits.iter().all(|it| it.home == home)
+    }
+
+    /// Whether the delta has gone only to `home`, and other entries of this data center would send theirs there too.
+    pub fn has_had_turn(&self, turn: &Turn, home: NodeId) -> bool {
+        let mut owners = turn.view.ring().owners_in(turn.dc, self.partition);
+        let is_there = |it: &NodeId| turn.peers.standing(*it, Duty::Untimed) != Standing::Silent;
+        self.saves == 1 && owners.find(is_there) == Some(home)
     }
 
     /// For a write that is to have an errand, and has been waiting `since` then.
@@ -168,7 +191,12 @@ impl Errand {
     }
 
     /// A home has an edit worked out again. Ends the errand and says so, unless the delta may be saved elsewhere.
-    pub fn start_over(&mut self, peers: &mut Peers, home: NodeId, tag: Tag) -> bool {
+    pub fn start_over(
+        &mut self,
+        peers: &mut Peers,
+        (home, tag): (NodeId, Tag),
+        untaken: &mut Vec<Untaken>,
+    ) -> bool {
         let is_last = self
             .visits
             .last()
@@ -176,8 +204,8 @@ impl Errand {
         let may = is_last && self.saves <= 1;
         if may {
             if let Some((issuer, offer)) = self.taken.take() {
-                // Its dots are not buried: it is not saved yet, and a lost past may have saved it under them.
-                peers.send(issuer, Item::Decline(offer, Outcome::Unknown));
+                untaken.push(Untaken(issuer, offer));
+                Untaken(issuer, offer).decline(peers, Outcome::Withdrawn);
             }
             self.end(peers, Some((home, tag)), false);
         }
@@ -340,6 +368,25 @@ impl Errand {
                 || peers.has_steady(self.w, turn.view.present(), self.began))
     }
 
+    /// The owner at which the write is to take its turn, while there is hope of that.
+    fn keeper(&self, turn: &Turn, bytes: usize, duty: Duty) -> Option<NodeId> {
+        if !self.takes_turn || (self.visits.iter()).any(|it| it.standing != Standing::Prompt) {
+            return None;
+        }
+        let (peers, is_young) = (&*turn.peers, turn.now - self.began < OWNERS_PATIENCE);
+        let is_hopeful = |&owner: &NodeId| match peers.standing(owner, duty) {
+            _ if peers.is_clogged(owner, bytes) => false,
+            Standing::Prompt => true,
+            Standing::Silent => false,
+            _ if peers.has_been_late_for(owner, TURNS_PATIENCE) => false,
+            _ if owner == turn.me && turn.store.is_slow(turn.now) => false,
+            // An old write may have waited in a long line, and must not leave it for a moment's lateness.
+            _ => is_young || peers.link(owner) != Standing::Prompt,
+        };
+        let mut owners = turn.view.ring().owners_in(turn.dc, self.partition);
+        (owners.find(is_hopeful)).filter(|it| self.has_been_only_to(*it))
+    }
+
     /// `None` if the write is to stay where it is.
     fn next_home(&self, turn: &mut Turn, bytes: usize, duty: Duty) -> Option<NodeId> {
         let (is_save, me, age) = (duty != Duty::Numbering, turn.me, turn.now - self.began);
@@ -363,6 +410,12 @@ impl Errand {
             return None;
         }
         let route = Route::of(turn, self.partition);
+        if let Some(keeper) = self.keeper(turn, bytes, duty) {
+            if turn.peers.link(keeper) != Standing::Prompt {
+                route.look_ahead(turn, self.w);
+            }
+            return visit(turn.peers, keeper).is_none().then_some(keeper);
+        }
         let is_owed_time =
             age >= STAND_INS_PATIENCE && turn.peers.has_prompt(self.w, turn.view.present());
         let is_last_resort =

@@ -79,6 +79,12 @@ pub(crate) enum Request {
     Number(Number),
     /// Answered by [`Done`]. With an offer's tag, it takes that offer.
     Save(Box<Save>),
+    /// "Take out of this copy the writes that you have given turns to, from that add on." Answered by [`Reply::Sifted`].
+    Sift {
+        key: Key,
+        add: Id,
+        copy: Box<Row>,
+    },
     Replica(ToReplica),
     /// Answered by [`Reply::Present`], which the receiver's [`State`] precedes.
     Roll,
@@ -108,6 +114,8 @@ pub(crate) enum Reply {
     Done(Box<Done>),
     /// To an edit: "This is my copy now. Work it out again; the key is yours meanwhile."
     Again(Page),
+    /// `None` if the home cannot tell.
+    Sifted(Option<Box<Row>>),
     /// The home has fewer than W nodes that are prompt, and so many have the write. It goes on trying.
     Stranded {
         copies: usize,
@@ -149,6 +157,7 @@ pub(crate) enum Outcome {
 pub(crate) struct Claim {
     /// The same each time that it is worked out.
     pub job: Id,
+    pub times_overtaken: u8,
     /// The hashes of the copies that it was worked out from.
     pub copies: SmallVec<[Digest; 2]>,
 }
@@ -246,6 +255,8 @@ pub(crate) struct Done {
     pub voters: SmallVec<[Voter; 3]>,
     /// An owner that is not silent has yet to confirm it.
     pub has_passed_an_owner: bool,
+    /// The home's name for an add, if the findings are those of its turn.
+    pub turn: Option<Id>,
     pub findings: Findings,
     pub twins: Vec<Twins>,
 }

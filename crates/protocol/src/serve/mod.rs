@@ -30,7 +30,7 @@ use std::time::Duration;
 
 use cartwheel_ring::{Key, NodeId};
 
-pub(crate) use self::errand::Errand;
+pub(crate) use self::errand::{Errand, Untaken};
 use self::holdings::Holdings;
 use self::home::{Batches, Numbering, Saving, Step, Turns};
 pub(crate) use self::inspection::Inspection;
@@ -82,6 +82,10 @@ impl Serve {
             }
             Item::Request(tag, Request::Save(save)) => {
                 self.admit(turn, (from, tag), Step::Save(save))
+            }
+            Item::Request(tag, Request::Sift { key, add, copy }) => {
+                let sifted = self.saving.sift(&key, add, &copy).map(Box::new);
+                turn.peers.reply(from, tag, Reply::Sifted(sifted))
             }
             Item::Pass(key, job) => self.turns.pass(from, key, job),
 
@@ -144,7 +148,7 @@ impl Serve {
         self.follow_disk(turn);
         // A delta is merged as the node takes its own `Store`, and this is called again after that.
         if self.batches.is_empty() && turn.peers.is_quiet() {
-            for (asker, step) in self.turns.take_next(turn) {
+            for (asker, step) in self.turns.take_next(turn, &self.numbering) {
                 self.take_step(turn, asker, step);
             }
         }

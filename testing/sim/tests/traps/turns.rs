@@ -9,7 +9,7 @@ use cartwheel_causal::Field;
 use cartwheel_commands::{Basis, Command, Footing, Job, Kind, Run, Step, View};
 use cartwheel_protocol::{Edit, Found, InTurn, Read, Reply, Request, Time, Timestamp, Write};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Shape, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Host, Shape, SlowLink, cart, millis, seconds};
 
 use self::Order::{Add, Delete, Get, Length, Remove, Set, SetIfAbsent};
 
@@ -80,7 +80,7 @@ struct Call {
     ended: Option<(Time, Vec<String>)>,
     /// What it answers if its write is saved.
     replies: Vec<String>,
-    has_read: bool,
+    times_read: u8,
 }
 
 struct Shop {
@@ -117,11 +117,14 @@ impl Call {
         let text =
             |it: cartwheel_commands::Answer| String::from_utf8(it.reply.ok().unwrap()).unwrap();
         self.replies = outcome.answers.into_iter().map(text).collect();
-        let holds_the_key = std::mem::replace(&mut self.has_read, true);
-        (holds_the_key || !outcome.changes.is_empty()).then(|| Write {
+        let times_overtaken = self.times_read;
+        self.times_read += 1;
+        (times_overtaken > 0 || !outcome.changes.is_empty()).then(|| Write {
             context: Some(found.undated_context()),
+            takes_turn: true,
             turn: found.basis.clone().map(|basis| InTurn {
                 job: number as u64,
+                times_overtaken,
                 basis,
             }),
             ..Write::of(key.clone(), Edit::Cart(outcome.changes))
@@ -131,10 +134,14 @@ impl Call {
 
 impl Shop {
     fn new() -> Self {
+        Self::of(Shape::default())
+    }
+
+    fn of(shape: Shape) -> Self {
         let cluster = Cluster::settled(
             Shape {
                 watches_disks: false,
-                ..Shape::default()
+                ..shape
             },
             1,
         );
@@ -168,11 +175,12 @@ impl Shop {
             began: self.cluster.now(),
             ended: None,
             replies: Vec::new(),
-            has_read: false,
+            times_read: 0,
         };
         let request = match call.job().as_adds().filter(|_| orders.len() == 1) {
             Some(adds) => Request::Write(Write {
                 report: true,
+                takes_turn: true,
                 ..Write::of(key, Edit::Cart(adds))
             }),
             None => Request::Read(Read {
@@ -236,6 +244,21 @@ impl Shop {
         }
     }
 
+    /// Delays all that an entry sends and gets by so many milliseconds.
+    fn slow_down(&mut self, entry: usize, delay: u64) {
+        let link = SlowLink {
+            delay: millis(delay),
+            ..SlowLink::default()
+        };
+        self.cluster.slow_links_of(&[self.entries[entry]], link);
+    }
+
+    /// How many jobs have had just this reply.
+    fn answered(&self, reply: &str) -> usize {
+        let ended = self.calls.iter().filter_map(|it| it.ended.as_ref());
+        ended.filter(|(_, replies)| *replies == [reply]).count()
+    }
+
     /// Also reads what is left.
     fn assert_one_redis(&mut self) {
         self.wait();
@@ -272,6 +295,15 @@ impl Shop {
     }
 
     fn race(&mut self, seeds: std::ops::Range<u64>) {
+        self.race_with(seeds, |_, _| {});
+    }
+
+    /// `meanwhile` follows each job's start.
+    fn race_with(
+        &mut self,
+        seeds: std::ops::Range<u64>,
+        meanwhile: impl Fn(&mut Self, &mut fastrand::Rng),
+    ) {
         for seed in seeds {
             self.turn_to(&format!("k{seed}"));
             let mut rng = fastrand::Rng::with_seed(seed);
@@ -295,6 +327,7 @@ impl Shop {
                 }));
                 self.send(rng.usize(..3), &orders);
                 self.run_for(std::time::Duration::from_micros(rng.u64(..=longest_pause)));
+                meanwhile(self, &mut rng);
             }
             self.assert_one_redis();
         }
@@ -355,7 +388,7 @@ fn an_entry_that_stalls_in_its_turn_delays_others_for_a_moment_and_breaks_no_ord
 }
 
 #[test]
-fn a_key_with_more_edits_than_can_take_turns_has_them_merged_in_time_and_counted() {
+fn an_entry_that_stalls_with_many_edits_in_line_delays_others_once_and_no_turn_is_lost() {
     let mut shop = Shop::new();
     let slow = shop.entries[1];
     shop.cluster
@@ -367,13 +400,163 @@ fn a_key_with_more_edits_than_can_take_turns_has_them_merged_in_time_and_counted
     assert!(shop.calls[20..].iter().all(|it| it.ended.is_some()));
     shop.cluster.release();
     shop.wait();
-    assert_eq!(shop.cluster.counters().get("keys_crowded"), 1);
-    assert!(shop.cluster.counters().get("turns_lost") >= 20);
+    assert_eq!(shop.answered(":1\r\n"), 2);
+    assert_eq!(shop.cluster.counters().get("turns_lost"), 0);
 
-    shop.run_for(seconds(5));
     shop.send(0, &[Delete]);
     shop.wait();
     shop.calls.clear();
     (1..=9).for_each(|value| shop.send(value as usize % 3, &[SetIfAbsent(0, value)]));
     shop.assert_one_redis();
+}
+
+#[test]
+fn edits_keep_their_turns_in_a_line_that_takes_seconds() {
+    let mut shop = Shop::new();
+    shop.slow_down(0, 2);
+    (0..300).for_each(|call| shop.send(call % 3, &[Add(0), Length]));
+    shop.run_for(seconds(2));
+    assert!(!shop.asked.is_empty(), "the line is too short");
+    shop.wait();
+    let sums = shop.calls.iter().map(|it| &it.ended.as_ref().unwrap().1[0]);
+    assert_eq!(sums.collect::<HashSet<_>>().len(), 300);
+    assert_eq!(shop.cluster.counters().get("turns_lost"), 0);
+}
+
+/// Their `Store`s are sent again as short ones, when the home has merged them all, and a `DEL` too.
+#[test]
+fn adds_are_each_told_a_sum_of_their_own_as_a_cut_begins() {
+    let mut shop = Shop::new();
+    shop.send(0, &[Add(0)]);
+    shop.wait();
+    let late = shop.entries[2];
+    shop.cluster
+        .hold(move |item| item.from == late && item.saves_at_home());
+    shop.send(2, &[Delete]);
+    shop.run_for(millis(50));
+    shop.cluster.isolate(&shop.entries.clone());
+    for entry in [0, 1, 0] {
+        shop.send(entry, &[Add(0)]);
+        shop.run_for(millis(5));
+    }
+    shop.cluster.release();
+    shop.assert_one_redis();
+    assert_eq!(shop.cluster.counters().get("turns_lost"), 0);
+}
+
+/// The stand-ins hold a write that the owner did not send them, so each add must read its line.
+#[test]
+fn commands_take_turns_in_a_cut_off_data_center_whose_owner_has_been_away() {
+    let mut shop = Shop::of(Shape {
+        partitions: 1,
+        ..Shape::default()
+    });
+    shop.cluster.isolate(&shop.entries.clone());
+    let away = shop.cluster.isolate(&shop.entries[..1]);
+    let add = Job::of(Command::of(Add(0).step())).as_adds().unwrap();
+    let write = Write::of(shop.key.clone(), Edit::Cart(add));
+    (shop.cluster).begin_unrecorded(shop.entries[1], Request::Write(write));
+    shop.cluster.run_for(seconds(3));
+    assert!(matches!(
+        shop.cluster.take_unrecorded(),
+        Some((_, Reply::Saved(_)))
+    ));
+    away.into_iter().for_each(|cut| shop.cluster.mend(cut));
+    shop.run_for(seconds(10));
+    shop.race(600..800);
+    assert!(shop.cluster.counters().get("recounts") > 100);
+}
+
+#[test]
+fn commands_take_turns_on_nodes_so_busy_that_each_is_often_late() {
+    Shop::new().race_with(800..1000, |shop, rng| {
+        if rng.u8(..4) == 0 {
+            let busy = shop.entries[rng.usize(..3)];
+            shop.run_for(millis(rng.u64(..25)));
+            shop.cluster.pause(busy);
+            shop.run_for(millis(rng.u64(60..250)));
+            shop.cluster.resume(busy);
+            shop.run_for(millis(30));
+        }
+    });
+}
+
+#[test]
+fn commands_take_turns_in_a_data_center_with_several_owners() {
+    Shop::of(Shape {
+        replicas_per_dc: 2,
+        r: 3,
+        w: 4,
+        ..Shape::default()
+    })
+    .race(1000..1100);
+}
+
+#[test]
+fn commands_take_turns_at_rows_that_are_not_in_memory() {
+    Shop::of(Shape {
+        cache_bytes: 0,
+        percent_cold: 100,
+        ..Shape::default()
+    })
+    .race(1100..1200);
+}
+
+#[test]
+fn each_write_that_goes_to_another_home_is_counted() {
+    let mut shop = Shop::new();
+    shop.send(1, &[Add(0)]);
+    shop.wait();
+    shop.cluster.pause(shop.entries[0]);
+    for order in [Add(0), Set(1, 5), Delete] {
+        shop.send(1, &[order]);
+    }
+    shop.wait();
+    shop.cluster.resume(shop.entries[0]);
+    shop.run_for(seconds(2));
+    assert_eq!(shop.cluster.counters().get("turns_lost"), 3);
+}
+
+#[test]
+fn an_edit_whose_entry_is_too_slow_for_any_hold_is_merged_and_counted() {
+    let mut shop = Shop::new();
+    let slow = shop.entries[1];
+    shop.send(1, &[Set(0, 5)]);
+    for _ in 0..4 {
+        shop.cluster
+            .hold(move |item| item.from == slow && item.saves_at_home());
+        shop.run_for(millis(50));
+        shop.send(2, &[Add(1)]);
+        shop.run_for(millis(550));
+        assert_eq!(shop.asked.len(), 1, "only the edit waits");
+        shop.cluster.release();
+    }
+    shop.cluster
+        .hold_if_any(move |item| item.from == slow && item.saves_at_home());
+    shop.wait();
+    assert_eq!(shop.cluster.counters().get("turns_lost"), 1);
+}
+
+#[test]
+fn an_edit_that_starts_over_with_dots_in_hand_leaves_no_gap() {
+    let mut shop = Shop::new();
+    let slow = shop.entries[1];
+    for value in 1..=5 {
+        shop.cluster
+            .hold(move |item| item.from == slow && item.saves_at_home());
+        shop.send(1, &[Set(0, value)]);
+        shop.run_for(millis(50));
+        shop.send(2, &[Set(0, 100)]);
+        shop.run_for(millis(300));
+        shop.cluster.release();
+        shop.wait();
+    }
+    shop.assert_one_redis();
+    let read = Request::Read(Read::of(shop.key.clone()));
+    shop.cluster.begin_unrecorded(slow, read);
+    shop.cluster.run_for(millis(100));
+    let Some((_, Reply::Found(found))) = shop.cluster.take_unrecorded() else {
+        panic!("the cart was not read");
+    };
+    assert_eq!(found.decoded.gaps(), 0, "{:?}", found.decoded);
 }

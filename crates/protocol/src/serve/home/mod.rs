@@ -9,6 +9,7 @@ mod numbering;
 mod offers;
 mod records;
 mod saving;
+mod sequels;
 mod turns;
 mod witnesses;
 

@@ -292,6 +292,10 @@ impl Numbering {
             .sum()
     }
 
+    pub fn is_working_on(&self, asker: Asker) -> bool {
+        self.asks.contains_key(&asker)
+    }
+
     pub fn waiting(&self) -> usize {
         self.asks.len()
     }

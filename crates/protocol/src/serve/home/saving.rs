@@ -8,6 +8,7 @@ use cartwheel_ring::{Key, NodeId, Partition};
 use super::copies::{Copies, Saved};
 use super::lessees::{Lessees, Tardy};
 use super::records::RecordTally;
+use super::sequels::Sequels;
 use crate::message::Id;
 use crate::report::{ReportWanted, report};
 use crate::serve::peers::ORDINARY_BYTES;
@@ -36,6 +37,7 @@ pub(in crate::serve) struct Saving {
 struct Shared {
     wake: Wake,
     tardy: Tardy,
+    sequels: Sequels,
     /// The requests that have just been answered, for their offers to be closed.
     finished: Vec<(NodeId, Tag, Outcome)>,
 }
@@ -59,6 +61,8 @@ struct Write {
     stranded: Option<bool>,
     /// With what the home knew by itself, which a replica that has no more to report agrees with.
     report: Option<(ReportWanted, Row)>,
+    /// The replicas that have made one. A second, for a `Store` that was sent again, would have later writes.
+    reporters: smallvec::SmallVec<[NodeId; 3]>,
     findings: Findings,
     records: RecordTally,
 }
@@ -95,6 +99,7 @@ impl Saving {
             };
             (wanted, known)
         });
+        (self.shared.sequels).note(turn, tag.id, key, &row, findings.known.is_some());
         let waited = waited.saturating_add(turn.peers.round_trip(entry) / 2);
         let write = Write {
             entry: Some((entry, tag)),
@@ -113,6 +118,7 @@ impl Saving {
             rounds: 0,
             stranded: None,
             report,
+            reporters: Default::default(),
             findings,
             records: RecordTally::default(),
             delta,
@@ -143,6 +149,11 @@ impl Saving {
         self.go_on(turn, tag.id);
     }
 
+    /// `copy`, without the writes that have had their turns here from `add` on.
+    pub fn sift(&self, key: &Key, add: Id, copy: &Row) -> Option<Row> {
+        Some(self.shared.sequels.sift(key, add, copy)?.row)
+    }
+
     /// The entry no longer waits for this write.
     pub fn call_off(&mut self, turn: &mut Turn, entry: NodeId, tag: Tag) {
         if self
@@ -155,6 +166,7 @@ impl Saving {
     }
 
     pub fn advance(&mut self, turn: &mut Turn, is_reviewing: bool) {
+        self.shared.sequels.forget(turn.now);
         if self.shared.wake.is_due(turn.now, is_reviewing) {
             let mut all = Vec::from_iter(self.writes.values().map(|it| it.waiter));
             self.shared.wake.rest(all.len());
@@ -224,7 +236,10 @@ impl Write {
             self.copies.announced(from, round);
         }
         let findings = &mut self.findings;
-        if let Some(((_, own), report)) = self.report.as_ref().zip(report) {
+        if let Some(((_, own), report)) = self.report.as_ref().zip(report)
+            && !self.reporters.contains(&from)
+        {
+            self.reporters.push(from);
             let known = findings.known.get_or_insert_with(|| own.clone());
             if !report.is_empty()
                 && let Ok(row) = Row::decode(&report)
@@ -391,14 +406,30 @@ impl Write {
         }
     }
 
+    /// Takes later writes out of the reports, and says whether it could. Repair may have brought one to a replica first. It is
+    /// likelier that a replica has been told of an earlier removal, so none is undone.
+    fn sift_reports(&mut self, sequels: &Sequels) -> bool {
+        let (Some((_, own)), Some(known)) = (&self.report, &mut self.findings.known) else {
+            return false;
+        };
+        if known != own {
+            match sequels.sift(&self.delta.parcel.key, self.waiter.id, &known.beyond(own)) {
+                Some(news) if !news.had_endings => *known = own.merge(&news.row),
+                _ => return false,
+            }
+        }
+        true
+    }
+
     fn answer(&mut self, turn: &mut Turn, shared: &mut Shared, saved: Saved) {
+        let is_of_its_turn = self.sift_reports(&shared.sequels);
         let (entry, tag) = self.entry.take().expect("it is answered once");
         let owners = &self.copies.targets[..self.copies.owners.len()];
         let voters = smallvec::SmallVec::<[_; 3]>::from_iter(self.copies.voters(turn.me));
         let has_reported = |node| voters.iter().any(|it| it.node == node);
         let done = Done {
             is_short: saved == Saved::Short,
-
+            turn: is_of_its_turn.then_some(self.waiter.id),
             has_passed_an_owner: owners.iter().any(|it| {
                 !(it.has_stored() || has_reported(it.node))
                     && it.standing(turn.peers) != Standing::Silent

@@ -3,32 +3,32 @@
 //! An **edit** is a write that its entry has worked out from a read. It comes with a [`Claim`], which has the hashes of the
 //! copies that were read. At its turn, the home's copy is either one of those, and the edit goes ahead, or it is sent to the
 //! entry, which works the edit out again. Either way the edit **holds** the key until its delta comes, and other deltas wait. So an
-//! edit that meets no other costs no message, and one that does is worked out twice at most.
+//! edit that meets no other costs no message, and one that does is worked out twice.
 //!
-//! A hold lapses if its entry is slow, and its edit then joins the line again. A key whose line gets too long is
-//! **crowded**: its edits are merged as they come, like those of different data centers, until they have become few.
+//! A hold lapses if its entry is slow. That breaks no turn: the edit joins the line again, is judged like any other, and is given
+//! longer the next time. A line may be of any length, since a connection has only one job in it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use cartwheel_causal::{Dot, Row};
+use cartwheel_disk::Urgency;
 use cartwheel_ring::{Key, NodeId};
 
+use super::Numbering;
 use super::offers::Asker;
 use crate::message::Id;
-use crate::serve::{Claim, Number, Reply, Save, Turn, Wake};
-use crate::store::PageStart;
-use crate::time::millis;
+use crate::serve::{Claim, Number, Reply, Save, Standing, Turn, Wake};
+use crate::store::{self, Page, PageStart, StoreUnavailable};
+use crate::timing::serve::{LATE_WORK, OWNERS_PATIENCE};
 use crate::{Map, Time};
 
-/// A hold lapses after this.
-const LONGEST_HOLD: Duration = millis(150);
-/// A key is crowded once an edit has waited this long, or so many requests wait at all keys together.
-const LONGEST_WAIT: Duration = millis(700);
+/// A job's first hold lapses when its entry has owed the next step for this long. Each further one is longer by as much.
+const FIRST_HOLD: Duration = LATE_WORK;
+/// A job that has let so many lapse is merged as it is, so that a slow entry's writes end too.
+const MOST_HOLDS: u8 = 3;
+/// With so many waiting at all keys together, further requests are merged as they come.
 const MAX_WAITING: usize = 1 << 14;
-/// It stays so until a time of this length brings no more than so many edits.
-const CROWDED_FOR: Duration = millis(2000);
-const FEW_EDITS: u32 = 64;
 
 /// A request that takes its turn.
 pub(in crate::serve) enum Step {
@@ -38,7 +38,7 @@ pub(in crate::serve) enum Step {
 
 #[derive(Default)]
 pub(in crate::serve) struct Turns {
-    /// Only keys that are held, waited for or crowded.
+    /// Only keys that are held or waited for.
     lines: Map<Key, Line>,
     /// Those at which the next request may be able to go on.
     due: Vec<Key>,
@@ -49,17 +49,21 @@ pub(in crate::serve) struct Turns {
 #[derive(Default)]
 struct Line {
     holder: Option<Holder>,
-    edits: VecDeque<(Asker, Step, Time)>,
+    edits: VecDeque<(Asker, Step)>,
     /// The deltas that claim nothing.
     others: Vec<(Asker, Step)>,
-    /// Until when it is crowded, and how many edits have come in this time.
-    crowded: Option<(Time, u32)>,
+    /// While the first edit waits for the row to be read from the device.
+    cold: Option<store::Hold>,
 }
 
 struct Holder {
-    entry: NodeId,
+    /// Its latest request.
+    asker: Asker,
     job: Id,
+    /// Since when the next step has been up to the entry, and how long that may take.
     since: Time,
+    patience: Duration,
+    began: Time,
 }
 
 impl Step {
@@ -77,10 +81,10 @@ impl Step {
         }
     }
 
-    /// Whether this node's copy has nothing that the edit's read lacked.
-    fn is_current(&self, turn: &mut Turn) -> bool {
-        let own = turn.store.digest(self.key()).ok();
-        (own.zip(self.claim())).is_some_and(|(own, claim)| claim.copies.contains(&own))
+    /// It goes on whatever it has missed, which is counted.
+    fn out_of_turn(self, turn: &mut Turn) -> Self {
+        turn.counters.turns_lost += u64::from(matches!(self, Self::Save(_)));
+        self
     }
 }
 
@@ -92,13 +96,11 @@ impl Turns {
         asker @ (entry, _): Asker,
         step: Step,
     ) -> Option<Step> {
+        let has_room = self.waiting < MAX_WAITING;
         let Some(&Claim { job, .. }) = step.claim() else {
             return match self.lines.get_mut(step.key()) {
-                Some(line)
-                    if line.holder.is_some()
-                        && matches!(step, Step::Save(_))
-                        && self.waiting < MAX_WAITING =>
-                {
+                Some(_) if !has_room => Some(step.out_of_turn(turn)),
+                Some(line) if matches!(step, Step::Save(_)) => {
                     self.waiting += 1;
                     self.due.push(step.key().clone());
                     line.others.push((asker, step));
@@ -107,26 +109,26 @@ impl Turns {
                 _ => Some(step),
             };
         };
+        // The entry knows that this is no place to take turns, and counts that.
         let is_owner = turn.partitions.of(turn.partition_of(step.key())).is_owner;
-        if !is_owner || turn.view.dc_of(entry) != turn.dc || self.waiting >= MAX_WAITING {
-            return Some(out_of_turn(turn, step));
-        }
-        let line = self.lines.entry(step.key().clone()).or_default();
-        if let Some((_, edits)) = &mut line.crowded {
-            *edits = edits.saturating_add(1);
-            return Some(out_of_turn(turn, step));
-        }
-        self.due.push(step.key().clone());
-        if line
-            .holder
-            .as_ref()
-            .is_some_and(|it| (it.entry, it.job) == (entry, job))
-        {
-            line.holder.take_if(|_| matches!(step, Step::Save(_)));
+        if !is_owner || turn.view.dc_of(entry) != turn.dc {
             return Some(step);
         }
+        let line = self.lines.entry(step.key().clone()).or_default();
+        self.due.push(step.key().clone());
+        if let Some(holder) = line.holder.take_if(|it| it.is(entry, job)) {
+            line.holder = matches!(step, Step::Number(_)).then_some(Holder {
+                asker,
+                since: turn.now,
+                ..holder
+            });
+            return Some(step);
+        }
+        if !has_room {
+            return Some(step.out_of_turn(turn));
+        }
         self.waiting += 1;
-        line.edits.push_back((asker, step, turn.now));
+        line.edits.push_back((asker, step));
         None
     }
 
@@ -134,7 +136,7 @@ impl Turns {
     pub fn withdraw(&mut self, asker: Asker) {
         for line in self.lines.values_mut() {
             let waited = line.edits.len();
-            (line.edits).retain(|(it, step, _)| *it != asker || matches!(step, Step::Save(_)));
+            line.edits.retain(|(it, _)| *it != asker);
             self.waiting -= waited - line.edits.len();
         }
     }
@@ -142,14 +144,14 @@ impl Turns {
     /// The edit has come to no change.
     pub fn pass(&mut self, entry: NodeId, key: Key, job: Id) {
         if let Some(line) = self.lines.get_mut(&key) {
-            line.holder.take_if(|it| (it.entry, it.job) == (entry, job));
+            line.holder.take_if(|it| it.is(entry, job));
             self.due.push(key);
         }
     }
 
     /// The requests whose turn has come, of which one for each key is an edit at most. Every delta that has been let through
     /// must have been merged.
-    pub fn take_next(&mut self, turn: &mut Turn) -> Vec<(Asker, Step)> {
+    pub fn take_next(&mut self, turn: &mut Turn, numbering: &Numbering) -> Vec<(Asker, Step)> {
         let mut due = std::mem::take(&mut self.due);
         if self.wake.is_due(turn.now, false) {
             due = self.lines.keys().cloned().collect();
@@ -161,16 +163,14 @@ impl Turns {
             let Some(line) = self.lines.get_mut(&key) else {
                 continue;
             };
-            let (waited, let_through) = (line.len(), next.len());
-            let look_again = line.advance(turn, &key, &mut next);
+            let waited = line.len();
+            let look_again =
+                (line.held_until(turn, numbering)).or_else(|| line.advance(turn, &key, &mut next));
             self.waiting -= waited - line.len();
             match look_again {
                 Some(at) => self.wake.by(at),
                 None if line.len() == 0 => _ = self.lines.remove(&key),
-                None => {
-                    debug_assert!(next.len() > let_through, "a line that is free moves");
-                    self.due.push(key)
-                }
+                None => self.due.push(key),
             }
         }
         next
@@ -181,78 +181,90 @@ impl Turns {
     }
 }
 
+impl Holder {
+    fn is(&self, entry: NodeId, job: Id) -> bool {
+        (self.asker.0, self.job) == (entry, job)
+    }
+}
+
 impl Line {
     fn len(&self) -> usize {
         self.edits.len() + self.others.len()
     }
 
-    /// Says when to look again, if the key is held or crowded.
+    /// Says when to look again, or lets the hold lapse.
+    fn held_until(&mut self, turn: &mut Turn, numbering: &Numbering) -> Option<Time> {
+        let (holder, now) = (self.holder.as_mut()?, turn.now);
+        // The wait for a witness is the home's own, and the next edit's would be as long.
+        if numbering.is_working_on(holder.asker) && now - holder.began < OWNERS_PATIENCE {
+            holder.since = now;
+            return Some(now);
+        }
+        if now - holder.since < holder.patience {
+            return Some(holder.since + holder.patience);
+        }
+        let (slow, _) = self.holder.take()?.asker;
+        turn.counters.holds_lapsed += u64::from(self.len() > 0);
+        // However many edits it has in line, the others wait for it once.
+        (self.edits.make_contiguous()).sort_by_key(|((entry, _), _)| *entry == slow);
+        None
+    }
+
+    /// Lets the next requests have a key that is free. Says when to look again, unless it is left free.
     fn advance(
         &mut self,
         turn: &mut Turn,
         key: &Key,
         next: &mut Vec<(Asker, Step)>,
     ) -> Option<Time> {
-        let now = turn.now;
-        let is_too_long = self
-            .edits
-            .front()
-            .is_some_and(|(.., since)| now - *since >= LONGEST_WAIT);
-        let has_ended = self.crowded.take_if(|(until, _)| now >= *until);
-        if is_too_long || has_ended.is_some_and(|(_, edits)| edits > FEW_EDITS) {
-            turn.counters.keys_crowded += u64::from(is_too_long);
-            (self.crowded, self.holder) = (Some((now + CROWDED_FOR, 0)), None);
-            next.append(&mut self.others);
-            next.extend(
-                self.edits
-                    .drain(..)
-                    .map(|(asker, step, _)| (asker, out_of_turn(turn, step))),
-            );
-        }
-        if let Some((until, _)) = self.crowded {
-            return Some(until);
-        }
-        if let Some(holder) = &self.holder {
-            if now - holder.since < LONGEST_HOLD {
-                return Some(holder.since + LONGEST_HOLD);
-            }
-            turn.counters.holds_lapsed += u64::from(self.len() > 0);
-            self.holder = None;
-        }
         if !self.others.is_empty() {
             next.append(&mut self.others);
             return None;
         }
+        while let Some(((entry, tag), _)) =
+            (self.edits).pop_front_if(|((entry, _), _)| turn.peers.link(*entry) == Standing::Silent)
+        {
+            turn.peers.reply(entry, tag, Reply::Unable);
+        }
 
-        let (asker @ (entry, tag), step, _) = self.edits.pop_front()?;
-        let job = step.claim().expect("only edits are in line").job;
-        let start = PageStart {
-            from: Dot::FIRST,
-            unwanted: &Row::default(),
-        };
-        let is_over = match (step.is_current(turn), turn.store.page(key, start)) {
-            (false, Ok(page)) => {
+        let claim = (self.edits.front()?.1.claim()).expect("only edits are in line");
+        let (job, holds) = (claim.job, claim.times_overtaken);
+        let cold = (self.cold).get_or_insert_with(|| store::Hold::new(Urgency::Client));
+        let newer = turn.attempt(cold, |turn| newer_copy(turn, key, claim));
+        if newer.is_err() && turn.store.is_open() && !turn.store.is_slow(turn.now) {
+            return Some(turn.now);
+        }
+        self.cold = None;
+        let (asker @ (entry, tag), step) = self.edits.pop_front()?;
+        let step = match newer {
+            Ok(Some(page)) if holds < MOST_HOLDS => {
                 turn.counters.edits_overtaken += 1;
                 turn.peers.reply(entry, tag, Reply::Again(page));
-                false
+                None
             }
-            _ => {
-                let is_save = matches!(step, Step::Save(_));
-                next.push((asker, out_of_turn(turn, step)));
-                is_save
-            }
+            Ok(None) => Some(step),
+            _ => Some(step.out_of_turn(turn)),
         };
-        self.holder = (!is_over).then_some(Holder {
-            entry,
+        self.holder = (!matches!(step, Some(Step::Save(_)))).then_some(Holder {
+            asker,
             job,
-            since: now,
+            since: turn.now,
+            patience: FIRST_HOLD * (u32::from(holds.min(MOST_HOLDS - 1)) + 1),
+            began: turn.now,
         });
-        (!is_over).then_some(now + LONGEST_HOLD)
+        next.extend(step.map(|step| (asker, step)));
+        self.holder.is_some().then_some(turn.now)
     }
 }
 
-/// The edit goes on whatever it has missed, which is counted.
-fn out_of_turn(turn: &mut Turn, step: Step) -> Step {
-    turn.counters.turns_lost += u64::from(matches!(step, Step::Save(_)) && !step.is_current(turn));
-    step
+/// This node's copy, if it may have something that the edit's read lacked.
+fn newer_copy(turn: &mut Turn, key: &Key, claim: &Claim) -> Result<Option<Page>, StoreUnavailable> {
+    let start = PageStart {
+        from: Dot::FIRST,
+        unwanted: &Row::default(),
+    };
+    match claim.copies.contains(&turn.store.digest(key)?) {
+        true => Ok(None),
+        false => turn.store.page(key, start).map(Some),
+    }
 }

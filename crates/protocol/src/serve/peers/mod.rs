@@ -103,6 +103,7 @@ struct Peer {
     link: Standing,
     /// Its last round trip was [long](LONG_ROUND_TRIP).
     is_far: bool,
+    late_since: Time,
     silent_since: Time,
     known_since: Time,
     /// When it was last heard after a long time. It may be back behind a slow link.
@@ -173,6 +174,13 @@ impl Peers {
         self.records
             .get(&node)
             .map_or(Standing::Prompt, |peer| peer.link)
+    }
+
+    /// Whether it has not answered promptly for so long, or is far.
+    pub fn has_been_late_for(&self, node: NodeId, time: Duration) -> bool {
+        (self.records.get(&node)).is_some_and(|it| {
+            it.is_far || (it.link != Standing::Prompt && self.now - it.late_since >= time)
+        })
     }
 
     /// A node with no disk is as good as silent.
@@ -601,6 +609,9 @@ impl Peers {
         let now = self.now;
         let peer = self.record(node);
         let before = std::mem::replace(&mut peer.link, link);
+        if before == Standing::Prompt {
+            peer.late_since = now;
+        }
         if before != link && link == Standing::Prompt {
             peer.recovered = Some(now);
         }
