@@ -35,7 +35,7 @@ impl Node {
             self.repair.advance(turn, is_beat)
         });
         self.background.follow_pulls(local, &self.repair, is_beat);
-        if is_beat {
+        if is_beat && self.repair.has_surveyed_at(local.now) {
             note_handover(local, &self.repair);
         }
         for (peer, partitions) in self.repair.take_without_cursor() {

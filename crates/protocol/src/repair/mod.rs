@@ -278,6 +278,11 @@ impl Repair {
         })
     }
 
+    /// Whether [`Self::kept_before`] has just been brought up to date for every stray.
+    pub fn has_surveyed_at(&self, now: Time) -> bool {
+        self.source.has_surveyed_at(now)
+    }
+
     /// The keepers that may lack a row of a stray which was here at some time, once for each stray.
     pub fn lacking(&self, view: &View, partitions: &PartitionStates, time: Time) -> Vec<NodeId> {
         let is_current = self

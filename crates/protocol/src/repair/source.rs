@@ -4,6 +4,7 @@
 //! they merge per key, cost no memory, never expire, and are found again after a restart.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use cartwheel_ring::{NodeId, Partition};
 
@@ -23,6 +24,8 @@ use crate::{Map, Time};
 const NOTICES_PER_BEAT: usize = 4;
 /// The notice that was under way, one for what changed meanwhile, and one for what the end of a cut set off.
 const ROUNDS_TO_RETURN: u8 = 3;
+/// The pause after a survey of the strays, for each of them. In an outage, a node of a small cluster has thousands.
+const REST_PER_STRAY: Duration = Duration::from_micros(150);
 
 /// All of it is under one member list. So a node that has been an owner for a moment, and may have let another go of its rows,
 /// does not go on to drop its own.
@@ -36,7 +39,7 @@ pub(super) struct Source {
     synced: Option<Synced>,
     next_synced: Option<Synced>,
     releases: Releases,
-    last_beat: Time,
+    last_survey: Time,
     next_trim: Time,
     notices_left: usize,
 }
@@ -79,7 +82,7 @@ impl Source {
     }
 
     fn share(&mut self, turn: &mut Turn, partition: Partition) {
-        let mut keepers = Keepers::new(turn, partition, self.last_beat);
+        let mut keepers = Keepers::new(turn, partition, self.last_survey);
         // A notice from before it was last drained may yet be answered.
         keepers.note_change(None, self.synced.map_or(0, |it| it.batch));
         for node in keepers.nodes() {
@@ -143,7 +146,9 @@ impl Source {
                 audience.rounds_to_return = ROUNDS_TO_RETURN;
             }
         }
-        self.follow_strays(turn);
+        if turn.now - self.last_survey >= REST_PER_STRAY * turn.partitions.strays().len() as u32 {
+            self.follow_strays(turn);
+        }
         if turn.now >= self.next_trim {
             self.next_trim = turn.now + TRIM_INTERVAL;
             self.trim_log(turn);
@@ -167,7 +172,12 @@ impl Source {
                 Some(_) => {}
             }
         }
-        self.last_beat = turn.now;
+        self.last_survey = turn.now;
+    }
+
+    /// Whether every stray has just been looked at, and so has its [keepers](Self::keepers).
+    pub fn has_surveyed_at(&self, now: Time) -> bool {
+        self.last_survey == now
     }
 
     /// Drops the part of the log that all have pulled. A keeper that has had no news is made to move its cursors on.
@@ -193,7 +203,7 @@ impl Source {
         !self.releases.is_idle()
     }
 
-    /// `None` for a stray that has come since the last beat.
+    /// `None` for a stray that has come since the last survey.
     pub fn keepers(&self, partition: Partition) -> Option<(&Keepers, Synced)> {
         self.shared.get(&partition).zip(self.synced)
     }
