@@ -140,6 +140,9 @@ impl Channel {
     /// How many more bytes of requests the peer can take.
     pub fn credit(&self, to: NodeId, track: Track) -> usize {
         match self.peers.get(&to) {
+            Some(peer) if track == Track::Quick && peer.verdict != Verdict::Prompt => {
+                peer.tracks[track as usize].credit_if_late()
+            }
             Some(peer) => peer.tracks[track as usize].credit(),
             None => Credit::new(track).left(),
         }

@@ -14,6 +14,8 @@ use crate::timing::QUEUE;
 
 /// A full link takes a window no lower than this.
 const LEAST_ON_A_FULL_LINK: usize = 2 * PACKET_ROOM;
+/// A window begins at this part of the widest.
+const FIRST_SHARE: usize = 8;
 
 #[derive(Clone)]
 #[cfg_attr(test, derive(Hash))]
@@ -41,7 +43,7 @@ impl Credit {
             Track::Medium | Track::Bulk | Track::Background | Track::Giant => 4 << 20,
         };
         Self {
-            window: widest / 8,
+            window: widest / FIRST_SHARE,
             widest,
             in_use: 0,
             round_trip: Duration::ZERO,
@@ -55,6 +57,11 @@ impl Credit {
 
     pub fn left(&self) -> usize {
         self.window.saturating_sub(self.in_use)
+    }
+
+    /// The same for a peer that is late. All that it is sent may reach it at once when a cut heals, and ahead of what is then of use.
+    pub fn left_if_late(&self) -> usize {
+        (self.window.min(self.widest / FIRST_SHARE)).saturating_sub(self.in_use)
     }
 
     /// How long these requests take at a window in each round trip.

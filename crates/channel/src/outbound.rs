@@ -152,6 +152,10 @@ impl Outbound {
         self.credit.left()
     }
 
+    pub fn credit_if_late(&self) -> usize {
+        self.credit.left_if_late()
+    }
+
     /// Adds an item to the last frame, or to a new one.
     pub fn push(&mut self, item: &[u8], after: u64, is_request: bool) {
         let requested = if is_request { item.len() + 1 } else { 0 };
