@@ -1,16 +1,18 @@
 //! A source's answers. They keep no state, and can be worked out again after a cold read.
 
-use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use cartwheel_causal::{Dot, Row};
 use cartwheel_ring::{Key, KeyHash, Partition};
 
+use smallvec::SmallVec;
+
 use super::Turn;
 use super::items::{List, News, Pull, Rows, Want};
+use crate::Map;
 use crate::pacing::pacer::cost;
 use crate::store::{
-    Digest, HashRange, LARGE_ROW_BYTES, LOAD_BYTES, LargeRows, MAX_CARRIED, RowId,
+    Commit, Digest, HashRange, LARGE_ROW_BYTES, LOAD_BYTES, LargeRows, MAX_CARRIED, RowId, Store,
     StoreUnavailable, read_all,
 };
 
@@ -21,6 +23,9 @@ const MAX_CHANGES_READ: usize = 32_768;
 /// A page of a list ends after so many bytes of rows. Beginning a partition counts as some.
 const MAX_BYTES_SCANNED: usize = 512 << 10;
 const BYTES_PER_SEEK: usize = 4 << 10;
+
+/// A hint with more causes than this in a page takes fewer bytes to fetch than to list.
+const MAX_CAUSES: usize = 6;
 
 pub(super) fn news(turn: &mut Turn, pull: &Pull) -> Result<News, StoreUnavailable> {
     let (store, partitions) = (&mut *turn.store, turn.layout.partitions);
@@ -34,31 +39,55 @@ pub(super) fn news(turn: &mut Turn, pull: &Pull) -> Result<News, StoreUnavailabl
         }
     }
     let oldest = since.iter().copied().min().unwrap_or(u64::MAX);
-    let (mut changed, mut through, mut read) = (BTreeMap::new(), store.head(), 0);
+    let (mut rows, mut entries) = (Map::default(), Vec::new());
+    let (mut through, mut read) = (store.head(), 0);
     if let Some(head) = through.take_if(|head| oldest < head.place) {
         let most = pull.most_bytes.min(LOAD_BYTES) / LISTED_BYTES;
         store.scan_commits(oldest + 1, |commit, changes| {
             for (row, digest) in changes {
                 read += 1;
                 if (since.get(row.partition.index())).is_some_and(|it| *it < commit.place) {
-                    changed.insert(row, digest);
+                    rows.insert(row, ());
+                    entries.push((row, commit, digest));
                 }
             }
             through = Some(commit);
-            match commit == head || changed.len() >= most || read >= MAX_CHANGES_READ {
+            match commit == head || rows.len() >= most || read >= MAX_CHANGES_READ {
                 true => ControlFlow::Break(()),
                 false => ControlFlow::Continue(()),
             }
         })?;
     }
+    entries.sort_unstable();
+    let mut changed = Vec::with_capacity(rows.len());
+    for of_row in entries.chunk_by(|a, b| a.0 == b.0) {
+        let (row, _, last) = of_row[of_row.len() - 1];
+        match causes(store, of_row) {
+            Some(causes) => changed.extend(causes.iter().map(|it| (row, *it))),
+            None => changed.push((row, last)),
+        }
+    }
     Ok(News {
         run: turn.run,
-        changed: by_partition(&Vec::from_iter(changed)),
+        changed: by_partition(&changed),
         unknown,
         through,
         is_last: through == store.head(),
         rest: None,
     })
+}
+
+/// The deltas that make up all these changes to one row, if they are known and few.
+fn causes(
+    store: &Store,
+    changes: &[(RowId, Commit, Digest)],
+) -> Option<SmallVec<[Digest; MAX_CAUSES]>> {
+    changes
+        .iter()
+        .try_fold(SmallVec::new(), |mut all, &(row, commit, _)| {
+            all.extend_from_slice(store.causes(commit, row)?);
+            (all.len() <= MAX_CAUSES).then_some(all)
+        })
 }
 
 pub(super) fn list(turn: &mut Turn, list: &List) -> Result<News, StoreUnavailable> {

@@ -36,7 +36,10 @@ pub(super) struct Wanted {
 impl Wanted {
     /// A busy row has changed again by the time that it is listed.
     pub fn has_been_here(&self, turn: &Turn) -> bool {
-        (self.listed).is_some_and(|digest| turn.store.has_lately_had(self.row, digest))
+        (self.listed).is_some_and(|digest| {
+            turn.store.has_lately_had(self.row, digest)
+                || turn.store.has_lately_merged(self.row, digest)
+        })
     }
 }
 
@@ -104,7 +107,7 @@ impl Fetches {
                 return;
             };
             unseen -= own.len();
-            let mut asked = Vec::new();
+            let mut asked = Vec::<(Wanted, _)>::new();
             for own in own {
                 let wanted = self.wanted.pop_front().expect("it was just read");
                 let is_claimed =
@@ -117,6 +120,11 @@ impl Fetches {
                         });
                 match wanted.listed == Some(own) || wanted.has_been_here(turn) {
                     true => {}
+                    // A hint is listed once for each of its causes.
+                    false
+                        if asked
+                            .last()
+                            .is_some_and(|(it, _)| it.row == wanted.row && it.from.is_none()) => {}
                     false if is_claimed => self.wanted.push_back(wanted),
                     false if wanted.from.is_some() && !asked.is_empty() => {
                         self.wanted.push_back(wanted)

@@ -73,7 +73,7 @@ pub(crate) struct List {
 pub(crate) struct News {
     /// The life of the source's disk.
     pub run: Id,
-    /// Each row once, with the last digest that it had in the page.
+    /// Each row with the last digest that it had in the page, or a hint with each of its [causes](crate::store::Store::causes).
     pub changed: Vec<(Partition, Vec<(KeyHash, Digest)>)>,
     /// The cursors that the log does not have. Nothing is listed for those.
     pub unknown: Vec<(Commit, Steps)>,

@@ -277,6 +277,8 @@ pub(crate) struct Findings {
 pub(crate) struct Store {
     pub delta: Delta,
     pub keeping: Keeping,
+    /// A node that is no owner is sent it too.
+    pub has_stand_in: bool,
     pub report: Option<ReportWanted>,
     /// The owners that the home cannot reach. Their leases are to be revoked.
     pub revoke: SmallVec<[NodeId; 1]>,

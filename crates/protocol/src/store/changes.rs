@@ -42,7 +42,7 @@ const RECENT_DIGESTS: usize = 28_000;
 pub(crate) struct Commit {
     pub place: u64,
     #[serde(with = "postcard::fixint::le")]
-    name: u64,
+    pub(super) name: u64,
 }
 
 /// A key, as the disk knows it.

@@ -388,6 +388,7 @@ impl Write {
                 Request::Replica(ToReplica::Store(Box::new(Store {
                     delta: self.delta.clone(),
                     keeping,
+                    has_stand_in: self.copies.targets.len() > self.copies.owners.len(),
                     report,
                     revoke,
                 })))

@@ -27,6 +27,7 @@ impl Replica {
         Store {
             delta,
             keeping,
+            has_stand_in,
             report,
             revoke,
         }: &Store,
@@ -71,9 +72,14 @@ impl Replica {
 
         let news = report.as_ref().map(|report| report.news(turn, key, &row));
         let news = news.transpose()?.flatten();
-        let merged = turn.keep(parcel, &row)?.row;
+        let merged = turn.keep(parcel, &row)?;
+        let is_hint = !turn.partitions.of(partition).is_owner;
+        if *has_stand_in {
+            turn.store.note_delta(parcel, &merged, is_hint);
+        }
+        let merged = merged.row;
         turn.note_write_for_leases(partition, parcel);
-        turn.counters.hints_stored += u64::from(!turn.partitions.of(partition).is_owner);
+        turn.counters.hints_stored += u64::from(is_hint);
         let holding = match *keeping {
             Keeping::Holding { backer } => Some(holdings.hold(turn, partition, backer)),
             Keeping::Plain => None,
