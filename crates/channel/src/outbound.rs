@@ -161,6 +161,11 @@ impl Outbound {
         let requested = if is_request { item.len() + 1 } else { 0 };
         let frame = self.open_frame(item.len() + 2);
         let before = weight(&frame.items);
+        // A frame that gets a second item usually fills up.
+        frame.items.reserve_exact(match frame.items.len() {
+            0 => item.len() + 2,
+            used => FRAME_ROOM - used,
+        });
         packet::append(&mut frame.items, item);
         frame.after = after;
         frame.requested += requested;

@@ -23,7 +23,9 @@ pub(crate) enum Item {
 
 impl Item {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("every item can be written to memory")
+        const USUAL_BYTES: usize = 256;
+        postcard::to_io(self, Vec::with_capacity(USUAL_BYTES))
+            .expect("every item can be written to memory")
     }
 
     /// `None` for a kind that this release does not know.

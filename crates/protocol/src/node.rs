@@ -110,8 +110,16 @@ impl Node {
     }
 
     pub fn request(&mut self, now: Time, ticket: Ticket, request: Request) {
+        self.requests(now, [(ticket, request)]);
+    }
+
+    /// Takes on several as one event.
+    pub fn requests(&mut self, now: Time, requests: impl IntoIterator<Item = (Ticket, Request)>) {
         self.begin(now);
-        self.admit_request(ticket, request, self.local.now);
+        for (ticket, request) in requests {
+            self.admit_request(ticket, request, self.local.now);
+            self.let_go_of_failed_disk();
+        }
         self.finish();
     }
 

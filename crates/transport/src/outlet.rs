@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use crate::control::{Control, Dropped, Share};
 use crate::giant::{is_giant, unless_giant};
 use crate::loss::Loss;
-use crate::packet::SessionId;
+use crate::packet::{MAX_PACKET_BYTES, SessionId};
 use crate::parcel::Traffic;
 use crate::shaping::{Flow, Shape};
 use crate::socket::DatagramSocket;
@@ -132,7 +132,8 @@ impl Outlet {
         if route.shape.is_none() && !doubles {
             return self.socket.queue(route.addr, label, |out| seal(out, None));
         }
-        let (mut first, mut second) = (Vec::new(), doubles.then(Vec::new));
+        let (mut first, mut second) =
+            (Vec::with_capacity(MAX_PACKET_BYTES), doubles.then(Vec::new));
         seal(&mut first, second.as_mut());
         self.send_packet(now, route, label, first);
         if let Some(second) = second {

@@ -42,21 +42,25 @@ impl Node {
         self.gate.is_open() || (is_roll && self.gate.lets_frames_in())
     }
 
-    pub fn work(
+    pub fn work(&mut self, now: Time, work: Work) {
+        self.begin(now);
+        self.route_work(work);
+        self.finish();
+    }
+
+    fn route_work(
         &mut self,
-        now: Time,
         Work {
             from: node,
             traffic,
             message,
         }: Work,
     ) {
-        self.begin(now);
         match self.may_do(&message.body) {
             true => self.route(ReplyTo { node, traffic }, message.body),
             false => self.hold_message(ReplyTo { node, traffic }, message.body),
         }
-        self.finish();
+        self.let_go_of_failed_disk();
     }
 
     pub fn has_work(&self) -> bool {
@@ -66,11 +70,13 @@ impl Node {
     /// Takes and does all the work of one frame, which is the least that a turn may do. Says how many pieces that was.
     pub fn work_through_frame(&mut self, now: Time) -> usize {
         let (mut next, mut pieces) = (self.take_work(now), 0);
+        self.begin(now);
         while let Some(work) = next {
-            self.work(now, work);
+            self.route_work(work);
             pieces += 1;
             next = self.work.pop_front_if(|_| self.gate.is_open());
         }
+        self.finish();
         pieces
     }
 
