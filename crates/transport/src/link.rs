@@ -185,10 +185,7 @@ impl Link {
         if self.parcel.len() + bytes > room {
             let joins_a_train =
                 self.path.limit() == MAX_PACKET_BYTES && outlet.socket.sends_trains();
-            if joins_a_train
-                && self.route.shape.is_none()
-                && room - self.parcel.len() <= MAX_PADDING_BYTES
-            {
+            if joins_a_train && room - self.parcel.len() <= MAX_PADDING_BYTES {
                 self.parcel.resize(room, PADDING);
             }
             self.send_datagram(Instant::now(), false, outlet);

@@ -180,7 +180,9 @@ impl<Label: Copy> DatagramSocket<Label> {
         if self.queued.is_empty() {
             return;
         }
-        self.queued.sort_by_key(|queued| queued.to);
+        // A short one would end its train.
+        self.queued
+            .sort_by_key(|queued| (queued.to, queued.span.len() < MAX_PACKET_BYTES));
         let mut from = 0;
         while let Some(refused) = self.send_trains(from, &mut report) {
             report(self.queued[refused].label, self.send_alone(refused));
