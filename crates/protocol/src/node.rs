@@ -416,6 +416,11 @@ impl Node {
         self.local.settings.seeds = seeds;
     }
 
+    /// How much of its time the node has lately had nothing to do, from 0 to 1. Background work leaves clients some of that.
+    pub fn set_idle_share(&mut self, share: f64) {
+        self.local.pacer.set_idle_share(share);
+    }
+
     pub fn set_pacing(&mut self, pacing: Pacing) {
         self.local.pacer.retune(pacing);
     }

@@ -53,6 +53,9 @@ struct Pace {
 pub struct Rhythm {
     /// Shared with the runtime, which does the sleeping.
     turn_micros: Arc<AtomicU64>,
+    /// How long the runtime has been parked in this window.
+    idle_micros: Arc<AtomicU64>,
+    idle_share: f64,
     between_syncs: Duration,
     window_began: Time,
     requests: u32,
@@ -65,9 +68,17 @@ impl Rhythm {
     pub fn runtime(&self) -> io::Result<Runtime> {
         let (period, woke) = (self.turn_micros.clone(), Arc::new(AtomicU64::default()));
         let awake_since = woke.clone();
+        let (idle, parked) = (self.idle_micros.clone(), Arc::new(AtomicU64::default()));
+        let idle_since = parked.clone();
+        let note_waking = move || {
+            let now = clock::now().as_micros();
+            woke.store(now, Relaxed);
+            idle.fetch_add(now.saturating_sub(idle_since.load(Relaxed)), Relaxed);
+        };
         let sleep_out_the_period = move || {
-            let rest =
-                Time::from_micros(awake_since.load(Relaxed) + period.load(Relaxed)) - clock::now();
+            let now = clock::now();
+            parked.store(now.as_micros(), Relaxed);
+            let rest = Time::from_micros(awake_since.load(Relaxed) + period.load(Relaxed)) - now;
             if rest >= SHORTEST_SLEEP {
                 std::thread::sleep(rest);
             }
@@ -76,7 +87,7 @@ impl Rhythm {
             .enable_all()
             .max_blocking_threads(BLOCKING_THREADS)
             .on_thread_park(sleep_out_the_period)
-            .on_thread_unpark(move || woke.store(clock::now().as_micros(), Relaxed))
+            .on_thread_unpark(note_waking)
             .build()
     }
 
@@ -98,6 +109,8 @@ impl Rhythm {
             .iter()
             .find(|pace| rate >= pace.from_requests_a_second.into());
         self.is_busy = pace.is_some();
+        self.idle_share =
+            Duration::from_micros(self.idle_micros.swap(0, Relaxed)).div_duration_f64(window);
         let pace = pace.filter(|_| round_trip >= SHORTEST_ROUND_TRIP);
         let turn = pace.map_or(Duration::ZERO, |pace| {
             pace.turn.min(round_trip / TURNS_IN_A_ROUND_TRIP)
@@ -112,6 +125,11 @@ impl Rhythm {
     /// Whether the last window had many requests, however short the links are.
     pub(crate) fn is_busy(&self) -> bool {
         self.is_busy
+    }
+
+    /// Of the last window. A node with few requests may give all its time to other work, so it counts as idle.
+    pub(crate) fn idle_share(&self) -> f64 {
+        if self.is_busy { self.idle_share } else { 1.0 }
     }
 
     pub(crate) fn between_syncs(&self) -> Duration {

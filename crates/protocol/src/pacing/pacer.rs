@@ -1,7 +1,7 @@
 //! How fast this node does background work.
 //!
-//! Credit accrues at a rate that follows the foreground: it is cut when replies run late and grows while it
-//! is all being used, between a floor and a ceiling. It is counted in bytes taken in. Work that moves few
+//! Credit accrues at a rate that follows the foreground: it is cut when replies run late or the node has
+//! no time to spare, and grows while it is all being used, between a floor and a ceiling. It is counted in bytes taken in. Work that moves few
 //! bytes is charged as the bytes that would take as long, or it would have no pace at all.
 
 use std::time::Duration;
@@ -32,6 +32,10 @@ const STARTING_RATE: f64 = (4 << 20) as f64;
 const BURST: f64 = 0.025;
 /// More late replies than this share, in one beat, and the rate is cut.
 const LATE_SHARE: f64 = 0.02;
+/// It is also cut if a node with many clients is idle for less than this share of its time.
+const LEAST_IDLE_SHARE: f64 = 0.2;
+/// With less than this, the next job begins at the floor. The starting rate would stall clients for the beats that it takes to cut it.
+const AMPLE_IDLE_SHARE: f64 = 0.7;
 
 pub(crate) struct Pacer {
     pacing: Pacing,
@@ -44,6 +48,7 @@ pub(crate) struct Pacer {
     late: u32,
     ran_out: bool,
     is_strained: bool,
+    idle_share: f64,
 }
 
 impl Pacer {
@@ -58,6 +63,7 @@ impl Pacer {
             late: 0,
             ran_out: false,
             is_strained: false,
+            idle_share: 1.0,
         };
         pacer.retune(pacing);
         pacer
@@ -79,7 +85,7 @@ impl Pacer {
         self.rate as u64
     }
 
-    /// Whether the foreground ran late in the last beat.
+    /// Whether the foreground ran late in the last beat, or left no time to spare.
     pub fn is_strained(&self) -> bool {
         self.is_strained
     }
@@ -92,15 +98,20 @@ impl Pacer {
             .saturating_add((lateness > self.pacing.tolerance).into());
     }
 
+    pub fn set_idle_share(&mut self, share: f64) {
+        self.idle_share = share;
+    }
+
     /// Once a beat. Says whether it cut the rate of work that was going on.
     pub fn adjust(&mut self) -> bool {
-        self.is_strained =
-            self.late > 1 && f64::from(self.late) > LATE_SHARE * f64::from(self.samples);
+        let is_late = self.late > 1 && f64::from(self.late) > LATE_SHARE * f64::from(self.samples);
+        self.is_strained = is_late || self.idle_share < LEAST_IDLE_SHARE;
         let (before, ran_out) = (self.rate, std::mem::take(&mut self.ran_out));
         (self.samples, self.late) = (0, 0);
         self.rate = match (self.is_strained, ran_out) {
             (true, _) => self.rate * 0.75,
             (false, true) => self.rate * 1.1,
+            (false, false) if self.idle_share < AMPLE_IDLE_SHARE => self.rate * 0.9,
             // What was safe for the last job says little about the next.
             (false, false) => self.rate + (STARTING_RATE - self.rate) * 0.01,
         };
