@@ -98,3 +98,20 @@ fn a_thin_link_is_filled_with_new_items_and_not_with_copies() {
         assert!(net[B].events.iter().all(|it| it.2 != silent));
     }
 }
+
+#[test]
+fn requests_do_not_pile_up_for_a_peer_that_is_cut_off() {
+    let mut net = Net::open(2, Links::of(28));
+    net.run_with(millis(2000), |net| press(net, B, 10));
+    net[A].is_deaf = true;
+    net.run_with(millis(2000), |net| press(net, B, 10));
+    net[A].got.clear();
+    net[A].is_deaf = false;
+    net.run(millis(3000));
+    // Those of the tenth of a second in which it was not known to be late.
+    assert!(
+        (500..=1000).contains(&net[A].got.len()),
+        "{}",
+        net[A].got.len()
+    );
+}

@@ -171,3 +171,32 @@ impl Pacer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After five seconds in which no reply is late.
+    fn rate(idle_share: f64, has_work: bool) -> u64 {
+        let mut pacer = Pacer::new(Pacing::default(), Time::default());
+        pacer.set_idle_share(idle_share);
+        for _ in 0..50 {
+            assert!(!has_work || !pacer.has_credit());
+            pacer.adjust();
+        }
+        pacer.rate()
+    }
+
+    #[test]
+    fn work_speeds_up_only_while_the_node_has_time_to_spare() {
+        let pacing = Pacing::default();
+        assert_eq!(rate(0.4, true), pacing.ceiling_bytes_per_second);
+        assert_eq!(rate(0.1, true), pacing.floor_bytes_per_second);
+    }
+
+    #[test]
+    fn a_busy_node_begins_its_next_job_at_the_floor() {
+        assert_eq!(rate(0.4, false), Pacing::default().floor_bytes_per_second);
+        assert_eq!(rate(1.0, false), STARTING_RATE as u64);
+    }
+}

@@ -1,0 +1,54 @@
+//! An owner fetches a hint only if it may lack something of it.
+
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
+
+/// One owner of a cart with a line is cut off, and known to be. It is the last.
+fn outage() -> (Cluster, Key, [Host; 3]) {
+    let shape = Shape {
+        nodes_per_dc: 2,
+        repair_interval: seconds(3600),
+        ..Shape::default()
+    };
+    let (mut cluster, key) = (Cluster::settled(shape, 0), cart("k"));
+    let owners: [Host; 3] = cluster.owners(&key).try_into().unwrap();
+    cluster.save(owners[0], &key, add("mug", 1));
+    cluster.run_for(seconds(5));
+    cluster.isolate(&owners[2..]);
+    for _ in 0..2 {
+        cluster.save(owners[0], &key, add("pen", 1));
+        cluster.run_for(seconds(5));
+    }
+    (cluster, key, owners)
+}
+
+#[test]
+fn owners_fetch_no_hint_whose_deltas_they_were_sent() {
+    let (mut cluster, key, [home, ..]) = outage();
+    let before = cluster.counters();
+    for _ in 0..20 {
+        cluster.save(home, &key, add("pen", 1));
+        cluster.run_for(millis(400));
+    }
+    cluster.run_for(seconds(5));
+    let grown = |name| cluster.counters().get(name) - before.get(name);
+    assert_eq!((grown("hints_stored"), grown("rows_fetched")), (20, 0));
+    cluster.finish();
+}
+
+#[test]
+fn an_owner_that_has_only_the_last_delta_of_a_hint_fetches_it() {
+    let (mut cluster, key, [home, other, _]) = outage();
+    cluster.hold(move |item| (item.from, item.to) == (home, other) && item.may_bring_rows());
+    for item in ["ink", "cap"] {
+        cluster.begin(home, &key, add(item, 1));
+        cluster.run_for(millis(60));
+    }
+    let last = (cluster.take_held().into_iter()).rfind(|item| item.carries_write());
+    cluster.deliver(last.unwrap());
+    cluster.run_for(millis(10));
+    cluster.crash(home);
+    cluster.run_for(seconds(5));
+    let row = cluster.stored(other, &key);
+    assert!(row.has_line(b"cap") && row.has_line(b"ink"), "{row:?}");
+}
