@@ -11,6 +11,10 @@ const SHORTEST_PAUSE: Duration = millis(5);
 const PAUSE_PER_REQUEST: Duration = Duration::from_micros(10);
 /// A starved node takes longer over them, and then rests for so many times as long as it took.
 const REST_PER_LOOK: u32 = 8;
+/// While no peer's standing changes, the pause is so many times longer still, up to a limit. In an overload some request's time has
+/// always come, and looking at them all would take a tenth of the processor.
+const REST_IF_UNCHANGED: u32 = 7;
+const LONGEST_REST_IF_UNCHANGED: Duration = millis(50);
 
 /// The earliest time at which some request has more to do, even if nothing happens.
 #[derive(Default)]
@@ -18,6 +22,8 @@ pub(crate) struct Wake {
     at: Option<Time>,
     last: Time,
     rests_until: Time,
+    /// The further rest, which a change ends.
+    rest_if_unchanged: Duration,
     /// The next event shows how long the last look can have taken.
     is_untimed: bool,
 }
@@ -31,7 +37,9 @@ impl Wake {
     /// So many requests have just been looked at.
     pub fn rest(&mut self, requests: usize) {
         const FREE: usize = 100;
-        self.rests_until = self.last + PAUSE_PER_REQUEST * requests.saturating_sub(FREE) as u32;
+        let pause = PAUSE_PER_REQUEST * requests.saturating_sub(FREE) as u32;
+        self.rests_until = self.last + pause;
+        self.rest_if_unchanged = (pause * REST_IF_UNCHANGED).min(LONGEST_REST_IF_UNCHANGED);
         self.is_untimed = true;
     }
 
@@ -42,9 +50,10 @@ impl Wake {
             self.rests_until = self.rests_until.max(now + took * REST_PER_LOOK);
         }
         if is_reviewing {
-            self.at = Some(now);
+            (self.at, self.rest_if_unchanged) = (Some(now), Duration::ZERO);
         }
-        let is_due = self.at.is_some_and(|at| at.max(self.rests_until) <= now);
+        let earliest = self.rests_until + self.rest_if_unchanged;
+        let is_due = self.at.is_some_and(|at| at.max(earliest) <= now);
         if is_due {
             (self.at, self.last) = (None, now);
         }
