@@ -1,4 +1,4 @@
-"""A tiny shop with one cart and a front in each data center, on stock redis-py.
+"""A tiny shop with one cart, a wish list and a front in each data center, on stock redis-py.
 
 Usage: shop.py LISTEN_HOST:PORT DC=REDIS_HOST:PORT...
 """
@@ -12,9 +12,11 @@ from string import Template
 from urllib.parse import parse_qsl
 
 from redis.cluster import RedisCluster
+from redis.connection import Connection
 from redis.exceptions import RedisClusterException, RedisError
 
 CART = "shop:alice"
+WISHES = "shop:alice:wishes"
 SHELF = ["mug", "teapot", "tea", "biscuits"]
 PAGE = Template(Path(__file__).with_name("page.html").read_text())
 
@@ -35,19 +37,38 @@ def show(dc):
         + button("Remove", op="REMOVE", item=item, context=context)
         for item, quantity in zip(flat[::2], flat[1::2])
     ]
+    wishes = [
+        f"<li><span>♥ {escape(item)}</span>" + button("Forget", op="SREM", item=item)
+        for item in sorted(stores[dc].smembers(WISHES))
+    ]
+    shelf = [
+        f"<li><span>{item}</span>" + button("Add", op="ADD", item=item, quantity=1) + button("Wish", op="SADD", item=item)
+        for item in SHELF
+    ]
     return PAGE.substitute(
         dc=dc,
         fronts=" ".join(f'<a href="/{name}">{name}</a>' for name in stores),
         notice="<aside>This data center is cut off. Shop on: nothing will be lost.</aside>" if degraded else "",
-        shelf="".join(f"<li><span>{item}</span>" + button("Add", op="ADD", item=item, quantity=1) for item in SHELF),
+        shelf="".join(shelf),
+        wishes="".join(wishes) or "<li>Nothing yet.",
         cart="".join(lines) or "<li>Nothing yet.",
     )
 
 
 def change(dc, form):
+    if form["op"] in ("SADD", "SREM"):
+        stores[dc].execute_command(form["op"], WISHES, form["item"])
+        return
     options = ["ID", form["id"]] + (["CONTEXT", form["context"]] if "context" in form else [])
     words = [form[name] for name in ("op", "item", "quantity") if name in form]
     stores[dc].execute_command("CART.WRITE", CART, *options, *words)
+
+
+def accept_stale_reads(connection: Connection) -> None:
+    """A data center that is cut off then shows the wish list that it has, and not an error."""
+    connection.on_connect()
+    connection.send_command("CART.STALE", "ON")
+    connection.read_response()
 
 
 class Front(BaseHTTPRequestHandler):
@@ -85,7 +106,10 @@ class Front(BaseHTTPRequestHandler):
 
 if __name__ == "__main__":
     fronts = (word.split("=") for word in sys.argv[2:])
-    stores = {dc: RedisCluster.from_url(f"redis://{address}", decode_responses=True) for dc, address in fronts}
+    stores = {
+        dc: RedisCluster.from_url(f"redis://{address}", decode_responses=True, redis_connect_func=accept_stale_reads)
+        for dc, address in fronts
+    }
     host, port = sys.argv[1].rsplit(":", 1)
     server = ThreadingHTTPServer((host, int(port)), Front)
     print(*(f"http://{host}:{server.server_port}/{dc}" for dc in stores), sep="\n", flush=True)

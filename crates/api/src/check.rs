@@ -1,9 +1,13 @@
 //! What makes a request right, whichever door it came in by.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 pub use cartwheel_causal::whole_number as integer;
-use cartwheel_causal::{BadSignature, Change, Dot, Field, PageCursor, Row, Span};
-pub use cartwheel_commands::MAX_CHANGES;
+use cartwheel_causal::{
+    BadSignature, Change, Context, Dot, Field, PageCursor, Row, SCORED_MEMBERS, Span, increments_of,
+};
+pub use cartwheel_commands::{MAX_CHANGES, MAX_VALUE_BYTES};
 use cartwheel_protocol::{Edit, Write};
 use cartwheel_ring::{Key, WrongKeyLength};
 use cartwheel_runtime::ContextKeys;
@@ -11,7 +15,8 @@ use cartwheel_runtime::ContextKeys;
 use crate::fields;
 
 pub const MAX_ITEM_BYTES: usize = 1024;
-pub const MAX_VALUE_BYTES: usize = 1 << 20;
+/// Shops put whole JSON objects in sets.
+const MAX_MEMBER_BYTES: usize = 16 << 10;
 pub const MAX_QUANTITY: u32 = 1_000_000;
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
 const DOT_DIGITS: usize = 32;
@@ -29,9 +34,9 @@ pub enum Wrong {
     )]
     LongItem(usize),
     #[error(
-        "an item must be UTF-8 text, so that JSON can show it; write binary names in hex or base64"
+        "a member may have at most {MAX_MEMBER_BYTES} bytes, and this one has {0}; keep the rest in a hash"
     )]
-    BinaryItem,
+    LongMember(usize),
     #[error("a value may have at most {MAX_VALUE_BYTES} bytes (1 MiB); split it over several keys")]
     LargeValue,
     #[error("a write must have 1 to {MAX_CHANGES} changes, and this one has {0}")]
@@ -105,8 +110,13 @@ impl Checker {
     ) -> Result<Write, Wrong> {
         let needs_context = match &mut edit {
             Edit::Cart(changes) => {
-                let is_details = |change: &&Change| matches!(change, Change::Set { field, .. } if fields::item_detailed_by(field).is_some());
-                let asked_for = changes.iter().filter(|change| !is_details(change));
+                // These come with another: a line's details, and the removal of a member from the sorted set too.
+                let is_implied = |change: &&Change| match change {
+                    Change::Set { field, .. } => fields::item_detailed_by(field).is_some(),
+                    Change::Remove { field } => field.first() == Some(&SCORED_MEMBERS),
+                    _ => false,
+                };
+                let asked_for = changes.iter().filter(|change| !is_implied(change));
                 change_count(asked_for.clone().count())?;
                 let only_adds = { asked_for }.all(|change| matches!(change, Change::Add { .. }));
                 remove_details_with_lines(changes);
@@ -124,6 +134,9 @@ impl Checker {
         idempotency_key.map(self::idempotency_key).transpose()?;
         let verify = |signed| self.keys.signer().verify_context(key.as_bytes(), signed);
         let context = context.map(verify).transpose().map_err(Wrong::Context)?;
+        if let (Edit::Cart(changes), Some(context)) = (&mut edit, &context) {
+            replace_increments(changes, context);
+        }
         let idempotency_key = idempotency_key.map(Bytes::copy_from_slice);
         Ok(Write {
             has_old_context: context.is_some(),
@@ -147,9 +160,23 @@ pub fn item(name: &[u8]) -> Result<Field, Wrong> {
     if name.len() > MAX_ITEM_BYTES {
         return Err(Wrong::LongItem(name.len()));
     }
-    str::from_utf8(name)
-        .map(|_| Field::from_slice(name))
-        .or(Err(Wrong::BinaryItem))
+    Ok(fields::item_named(name))
+}
+
+/// Of a set.
+pub fn member(name: &[u8]) -> Result<Field, Wrong> {
+    member_name(name).map(fields::member)
+}
+
+/// Of a sorted set.
+pub fn scored_member(name: &[u8]) -> Result<Field, Wrong> {
+    member_name(name).map(fields::scored_member)
+}
+
+fn member_name(name: &[u8]) -> Result<&[u8], Wrong> {
+    (name.len() <= MAX_MEMBER_BYTES)
+        .then_some(name)
+        .ok_or(Wrong::LongMember(name.len()))
 }
 
 /// `quantity` is `None` if the client sent something other than an integer.
@@ -196,6 +223,20 @@ fn remove_details_with_lines(changes: &mut Vec<Change>) {
                 change => changes.push(change),
             }
         }
+    }
+}
+
+/// Makes every change that replaces the string or a score take what its context saw added to that.
+fn replace_increments(changes: &mut Vec<Change>, context: &Context) {
+    let replaced = changes.iter().filter_map(|change| match change {
+        Change::Set { field, .. } | Change::Remove { field } => increments_of(field),
+        _ => None,
+    });
+    for prefix in BTreeSet::from_iter(replaced) {
+        let seen = context.short_fields_under(&prefix);
+        changes.extend(seen.map(|field| Change::Remove {
+            field: field.into(),
+        }));
     }
 }
 
@@ -269,7 +310,7 @@ pub fn decode_page(text: &[u8]) -> Result<PageCursor, Wrong> {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use cartwheel_causal::{Allocation, Context, Lane, Plan};
+    use cartwheel_causal::{Allocation, Lane, Plan};
     use cartwheel_ring::Space;
 
     use super::*;

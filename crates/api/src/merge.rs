@@ -4,7 +4,7 @@
 //! guest's owners, and that cart is read from a majority, so of two attempts one sees the other. With fewer in reach the merge is
 //! degraded, and moves what it can see. Either way it leaves [a record](Moves), by which the store corrects it.
 
-use cartwheel_causal::{Attempt, Change, Moves, Row, Step};
+use cartwheel_causal::{Attempt, Change, KeyType, Moves, Row, Step};
 use cartwheel_protocol::{Edit, Evidence, Found, Read, Refusal, Reply, Request, Source, Write};
 use cartwheel_ring::Key;
 use cartwheel_runtime::clock;
@@ -312,10 +312,11 @@ fn check_movable(guest: &Row) -> Result<(), Wrong> {
             "a merge cannot move a number as far from 0 as 2^48, so nothing was moved".into(),
         ));
     }
-    if lines == 0 && guest.has_line(fields::STRING) {
-        return Err(Wrong::Syntax(
-            "the guest's key holds a string, which cannot be merged".into(),
-        ));
+    if let Some(other) = guest.key_type().filter(|it| *it != KeyType::Hash) {
+        return Err(Wrong::Syntax(format!(
+            "the guest's key holds a {}, which cannot be merged",
+            other.name()
+        )));
     }
     Ok(())
 }

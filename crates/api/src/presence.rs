@@ -15,7 +15,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, OnceLock};
 
-use cartwheel_causal::{Change, Row};
+use cartwheel_causal::{Change, Row, makes_a_key};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use crate::fields;
@@ -132,7 +132,9 @@ impl Client {
     pub fn ensure_may_write(&self, read: &Row, changes: &[Change]) -> Result<(), Failure> {
         let only_adds = |change: &Change| match change {
             Change::Add { .. } => true,
-            Change::Set { field, .. } => fields::is_item(field) && read.line(field).is_none(),
+            Change::Set { field, .. } => {
+                makes_a_key(field) && **field != *fields::STRING && !read.has_line(field)
+            }
             _ => false,
         };
         if changes.iter().all(only_adds) {

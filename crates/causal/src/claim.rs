@@ -23,7 +23,7 @@ use crate::encoding::{Malformed, put, take};
 use crate::labels::Kind;
 use crate::moves::{Move, Moves, among, meet};
 use crate::row::{DEAD, Run};
-use crate::{Actor, Assignment, Row, STRING_FIELD, Span, Timestamp};
+use crate::{Actor, Assignment, Row, Span, Timestamp, is_item, item_detailed_by};
 
 /// The reserved field whose values are the claims.
 pub(crate) const CLAIMS: &[u8] = &[0xFD];
@@ -315,7 +315,7 @@ impl Attempt {
 }
 
 fn is_movable(field: &[u8]) -> bool {
-    field < STRING_FIELD && field != CLAIMS
+    is_item(field) || item_detailed_by(field).is_some()
 }
 
 /// The live dots that a merge would move, and the aliases.

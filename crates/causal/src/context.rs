@@ -108,6 +108,15 @@ impl Context {
             .is_some()
     }
 
+    /// The fields that begin with `prefix`, of those that are short enough to be known by name.
+    pub fn short_fields_under(&self, prefix: &[u8]) -> impl Iterator<Item = &[u8]> + use<'_> {
+        let labels = &self.row.labels;
+        let fields = labels
+            .states_under(prefix)
+            .filter_map(|it| Some(labels.get(it)?.field));
+        fields.filter(|field| !Self::may_be_hash(field))
+    }
+
     /// Whether anything may have been seen in a field that begins with this byte. The hash of a long name does not tell.
     pub(crate) fn may_have_a_field_under(&self, first: u8) -> bool {
         let mut names = self.row.labels.iter().map(|label| label.field);

@@ -108,6 +108,10 @@ pub struct Contents {
     details: BTreeMap<String, Box<RawValue>>,
     concurrent_details: BTreeMap<String, Vec<Box<RawValue>>>,
     strings: Vec<FieldValue>,
+    binary_fields: Vec<BinaryField>,
+    set: Vec<FieldValue>,
+    sorted_set: Vec<ScoredMember>,
+    list: Vec<FieldValue>,
     expires_at: Option<u64>,
     context: String,
     degraded: bool,
@@ -124,6 +128,18 @@ enum FieldValue {
 struct Concurrent {
     values: Vec<FieldValue>,
     added: u64,
+}
+
+#[derive(Deserialize)]
+struct BinaryField {
+    item_base64: String,
+    value: FieldValue,
+}
+
+#[derive(Deserialize)]
+struct ScoredMember {
+    member: FieldValue,
+    score: String,
 }
 
 impl FieldValue {
@@ -151,8 +167,30 @@ impl Contents {
         let deadline = self.expires_at.map(|time| format!("expires at {time}"));
         (lines
             .chain(self.strings.iter().map(FieldValue::summary))
+            .chain(
+                self.other_tables()
+                    .into_iter()
+                    .flat_map(|(_, rows)| rows)
+                    .map(|row| row.join(": ")),
+            )
             .chain(deadline))
         .collect()
+    }
+
+    /// The headings and rows for what only Redis's commands make.
+    fn other_tables(&self) -> [([&'static str; 2], Vec<[String; 2]>); 4] {
+        let numbered = |all: &[FieldValue]| {
+            Vec::from_iter((1u64..).zip(all).map(|(n, it)| [count(n), it.summary()]))
+        };
+        let fields = (self.binary_fields.iter())
+            .map(|it| [summarise_value(&it.item_base64), it.value.summary()]);
+        let scored = (self.sorted_set.iter()).map(|it| [it.member.summary(), harmless(&it.score)]);
+        [
+            (["BINARY FIELD", "VALUE"], fields.collect()),
+            (["#", "MEMBER"], numbered(&self.set)),
+            (["MEMBER", "SCORE"], scored.collect()),
+            (["#", "ELEMENT"], numbered(&self.list)),
+        ]
     }
 
     fn print(&self) {
@@ -198,6 +236,9 @@ impl Contents {
             .zip(&self.strings)
             .map(|(n, string): (u64, _)| [count(n), string.summary()]);
         section(["VERSION", "STRING"], strings.collect());
+        for (headings, rows) in self.other_tables() {
+            section(headings, rows);
+        }
         sections.extend(
             self.expires_at
                 .filter(|_| !sections.is_empty())

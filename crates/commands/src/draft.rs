@@ -2,13 +2,16 @@
 //!
 //! Every command that reads before it writes is worked out here, whether alone or with others.
 
+mod contents;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use cartwheel_causal::{CannotLower, Change, Field, Lowering, Plan, Row, Value, whole_number};
+use cartwheel_causal::{
+    CannotLower, Change, Field, KeyType, Lowering, Plan, Row, Value, whole_number,
+};
 use cartwheel_expiry::{DEADLINE, Deadline, Moment, is_expiry_field};
-use itertools::Itertools;
 
 use crate::{
     Basis, Command, Contents, Footing, NewDeadline, Now, Reply, ReplyTooLarge, Scale, SetString,
@@ -185,15 +188,26 @@ impl<'a> Draft<'a> {
                 reply.flag(self.exists());
                 self.clear();
             }
-            Step::DeleteIfString(_) if self.is_only_a_hash() => _ = reply.wrong_type(),
-            Step::DeleteIfString(string) if self.string() == Some(string) => {
+            Step::DeleteIfString(_) if self.refuses(KeyType::String) => _ = reply.wrong_type(),
+            Step::DeleteIfString(string) if self.string().as_deref() == Some(string) => {
                 self.apply(&Step::Delete, reply)?
             }
             Step::DeleteIfString(_) => _ = reply.flag(false),
             Step::SetString(set) => self.set_string(set, reply)?,
+            Step::SetStringIfAbsent(stored) => {
+                reply.flag(!self.exists());
+                self.set_quietly(stored.clone(), false, NewDeadline::None);
+            }
+            Step::Edit(edit) => {
+                edit.apply(self, reply);
+                if edit.shows_contents() {
+                    reply.fits(self.max_reply_bytes)?;
+                }
+            }
             Step::TakeString => {
                 self.show(&View::String, reply)?;
-                if !self.is_only_a_hash() {
+                if !self.refuses(KeyType::String) {
+                    self.remove_increments(fields::STRING);
                     self.put(&fields::STRING.into(), None);
                     self.record(Change::Remove {
                         field: fields::STRING.into(),
@@ -205,7 +219,11 @@ impl<'a> Draft<'a> {
             }
             Step::TouchString(deadline) => {
                 self.show(&View::String, reply)?;
-                match deadline.as_ref().ok().filter(|_| !self.is_only_a_hash()) {
+                match deadline
+                    .as_ref()
+                    .ok()
+                    .filter(|_| !self.refuses(KeyType::String))
+                {
                     Some(NewDeadline::Is(when)) => self.expire(*when),
                     Some(NewDeadline::None) => self.persist(),
                     Some(NewDeadline::Unchanged) | None => {}
@@ -229,10 +247,12 @@ impl<'a> Draft<'a> {
                 self.persist();
             }
             Step::ShowDeadline(scale) => _ = reply.integer(self.time_to_show(*scale)),
-            Step::Add { field, quantity } if self.may_be_gone(fields::STRING) => {
+            Step::Add { field, quantity }
+                if self.may_be_gone(fields::STRING) && !self.has_written_contents() =>
+            {
                 self.add(field, *quantity, reply)
             }
-            _ if self.is_only_a_string() => _ = reply.wrong_type(),
+            _ if self.refuses(KeyType::Hash) => _ = reply.wrong_type(),
             Step::Add { field, quantity } => self.add(field, *quantity, reply),
             Step::Lower { field, by } => self.lower(field, *by, reply),
             Step::Set { pairs, says_ok } => {
@@ -284,10 +304,10 @@ impl<'a> Draft<'a> {
         } else {
             reply.value(None);
         }
-        if goes_ahead && !(set.shows_old_value && self.is_only_a_hash()) {
+        if goes_ahead && !(set.shows_old_value && self.refuses(KeyType::String)) {
             if let Some(string) = self.row().and_then(|row| row.line(fields::STRING)) {
                 let others = fields::versions(&string).len().saturating_sub(1);
-                self.replaced_versions += others + usize::from(self.read.has_lines());
+                self.replaced_versions += others + usize::from(self.read.holds(KeyType::Hash));
             }
             self.needs_the_key |= set.only_if_exists == Some(true);
             let keeps = matches!(set.deadline, NewDeadline::Unchanged);
@@ -422,7 +442,7 @@ impl<'a> Draft<'a> {
         };
     }
 
-    fn assign(&mut self, field: &Field, value: &Bytes) {
+    pub(crate) fn assign(&mut self, field: &Field, value: &Bytes) {
         self.put(field, Some(value.clone()));
         self.record(Change::Set {
             field: field.clone(),
@@ -468,36 +488,6 @@ impl<'a> Draft<'a> {
             Some(Value::Number(number)) => Ok(number),
             Some(Value::Bytes(bytes)) => whole_number(bytes).ok_or(NOT_AN_INTEGER),
         }
-    }
-}
-
-impl Contents for Draft<'_> {
-    fn value(&self, field: &[u8]) -> Option<Value<'_>> {
-        match self.overlay.get(field) {
-            Some(value) => value.as_deref().map(Value::Bytes),
-            None => self.row()?.value(field),
-        }
-    }
-
-    fn lines(&self) -> impl Iterator<Item = (&[u8], Value<'_>)> {
-        let read = self.row().into_iter().flat_map(Contents::lines);
-        let written = (self.overlay.iter())
-            .filter(|(field, _)| fields::is_item(field))
-            .filter_map(|(field, value)| Some((&field[..], Value::Bytes(value.as_ref()?))));
-        read.filter(|(field, _)| !self.overlay.contains_key(*field))
-            .merge_by(written, |read, written| read.0 < written.0)
-    }
-
-    fn line_count(&self) -> usize {
-        self.line_count
-    }
-
-    fn has_lines(&self) -> bool {
-        self.line_count > 0
-    }
-
-    fn is_only_a_string(&self) -> bool {
-        self.line_count == 0 && self.string().is_some()
     }
 }
 

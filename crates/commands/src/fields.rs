@@ -1,28 +1,44 @@
 //! The fields of a row that are not lines of the cart.
 //!
-//! An item's name is UTF-8, which never has a byte above 0xF4. So a field that begins with such a byte can be
-//! named by no client, and the API keeps its own data there. To the rest of the node these are ordinary fields.
-//! The exception is a cart's [deadline](cartwheel_expiry::DEADLINE), which the node acts on. 0xFD holds the claims of [merges](cartwheel_causal::Attempt),
-//! [another field](cartwheel_causal::MOVES_FIELD) their moves, and 0xFC the dots that were issued twice.
-//! Their values are never whole numbers, so of concurrent values the latest is shown, and none is a quantity.
+//! A field's first byte says what it is for, and an item whose name begins with such a byte is [escaped](item_named). To the rest of
+//! the node, those of strings, lists and sets are ordinary fields. No value that is assigned to one is a whole number, so of
+//! concurrent values the latest is shown.
 
 use bytes::Bytes;
-use cartwheel_causal::{Change, Field, Line, Row, Value};
-pub use cartwheel_causal::{STRING_FIELD as STRING, details_of, is_item, item_detailed_by};
+use cartwheel_causal::{Change, Field, Line, MEMBERS, Row, SCORED_MEMBERS, Value, field_under};
+pub use cartwheel_causal::{
+    STRING_FIELD as STRING, details_of, is_item, item_detailed_by, item_named, name_of,
+};
 
 /// Stored in front of a string, so that `SET k 2` can show instead of a concurrent, earlier `SET k 5`.
 const STRING_TAG: u8 = b's';
 
 /// The lines that clients see.
 pub fn lines(row: &Row) -> impl Iterator<Item = Line<'_>> {
-    row.lines().filter(|line| is_item(line.field))
+    row.lines().take_while(|line| is_item(line.field))
 }
 
+/// The field of a set's member.
+pub fn member(name: &[u8]) -> Field {
+    field_under(MEMBERS, name)
+}
+
+/// The field of a sorted set's member.
+pub fn scored_member(name: &[u8]) -> Field {
+    field_under(SCORED_MEMBERS, name)
+}
+
+/// What these names count for in the size of a job.
+pub(crate) fn bytes_of(fields: &[Field]) -> usize {
+    fields.iter().map(|field| field.len() + 1).sum()
+}
+
+/// The value that holds a string, or an element of a list.
 pub fn stored_string(string: &[u8]) -> Bytes {
     [&[STRING_TAG], string].concat().into()
 }
 
-/// The string in a value of the field [`STRING`].
+/// The string in a value from [`stored_string`].
 pub fn string_in(value: Value<'_>) -> Option<&[u8]> {
     match value {
         Value::Bytes([STRING_TAG, string @ ..]) => Some(string),

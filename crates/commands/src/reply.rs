@@ -5,6 +5,8 @@ use std::fmt::Display;
 use cartwheel_causal::Value;
 use serde::{Deserialize, Serialize};
 
+use crate::numbers::score_text;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Protocol {
     Resp2 = 2,
@@ -45,6 +47,18 @@ impl Reply {
         self
     }
 
+    pub fn bulks(&mut self, all: impl IntoIterator<Item = impl AsRef<[u8]>>) -> &mut Self {
+        all.into_iter().fold(self, Self::bulk)
+    }
+
+    /// A member's score, or nil.
+    pub fn score(&mut self, score: Option<f64>) -> &mut Self {
+        match (score.map(score_text), self.protocol) {
+            (Some(text), Protocol::Resp3) => self.line(b',', text.as_bytes()),
+            (text, _) => self.optional(text),
+        }
+    }
+
     pub fn optional(&mut self, bytes: Option<impl AsRef<[u8]>>) -> &mut Self {
         match (bytes, self.protocol) {
             (Some(bytes), _) => self.bulk(bytes),
@@ -75,6 +89,21 @@ impl Reply {
 
     pub fn array(&mut self, length: usize) -> &mut Self {
         self.number(b'*', length)
+    }
+
+    /// The nil of a command that otherwise answers with an array.
+    pub fn no_array(&mut self) -> &mut Self {
+        match self.protocol {
+            Protocol::Resp2 => self.line(b'*', b"-1"),
+            Protocol::Resp3 => self.value(None),
+        }
+    }
+
+    pub fn set(&mut self, length: usize) -> &mut Self {
+        match self.protocol {
+            Protocol::Resp2 => self.array(length),
+            Protocol::Resp3 => self.number(b'~', length),
+        }
     }
 
     pub fn map(&mut self, pairs: usize) -> &mut Self {

@@ -10,8 +10,9 @@ use cartwheel_expiry::Moment;
 use serde::{Deserialize, Serialize};
 
 use crate::draft::Draft;
+use crate::entries::entries;
 use crate::pattern::Search;
-use crate::{Command, Contents, Footing, Job, Protocol, Reply, ReplyTooLarge, Step, View};
+use crate::{Command, Footing, Job, Protocol, Reply, ReplyTooLarge, Step, View};
 
 /// Only a job's first reply may be longer. So a job takes little memory beyond what that command would take alone.
 pub const LATER_REPLY_BYTES: usize = 16 << 10;
@@ -146,16 +147,23 @@ impl<'a> Run<'a> {
                 self.reply.error("UNAVAILABLE", "the writes of this transaction are saved, but this read may have been stale; send it again by itself");
             }
             Some(Step::Match {
+                of,
                 pattern,
                 with_values,
             }) => {
-                let fields = || self.draft.lines().map(|(field, _)| field.into()).collect();
+                let fields = || {
+                    entries(&self.draft, *of)
+                        .iter()
+                        .map(|it| it.name.into())
+                        .collect()
+                };
                 let search = self.search.get_or_insert_with(|| Search::among(fields()));
                 let matches @ Some(_) = search.advance(pattern) else {
                     return Ok(());
                 };
                 self.search = None;
                 let scan = View::Scan {
+                    of: *of,
                     matches,
                     with_values: *with_values,
                 };

@@ -1,17 +1,18 @@
 //! What each of Redis's commands asks for, once its arguments have been checked.
 
 use bytes::Bytes;
-use cartwheel_causal::Field;
+use cartwheel_causal::{Field, KeyType};
 use serde::{Deserialize, Serialize};
 
-use crate::{Conditions, Pattern, Scale, View, When};
+use crate::{Conditions, Edit, Pattern, Scale, View, When, fields};
 
 /// One command on one key.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Step {
     Show(View),
-    /// `HSCAN` with a pattern. It is slow, so it is matched a little at a time, and then shown.
+    /// `HSCAN` or its kin with a pattern. It is slow, so it is matched a little at a time, and then shown.
     Match {
+        of: KeyType,
         pattern: Pattern,
         with_values: bool,
     },
@@ -51,6 +52,9 @@ pub enum Step {
     },
     Persist,
     ShowDeadline(Scale),
+    /// `SETNX`, with a [stored string](fields::stored_string).
+    SetStringIfAbsent(Bytes),
+    Edit(Edit),
 }
 
 /// The deadline that a string command leaves its key with.
@@ -73,12 +77,13 @@ pub struct SetString {
 }
 
 impl Step {
-    /// The most fields that it changes.
+    /// The most fields that it names to be changed.
     pub fn changes(&self) -> usize {
         match self {
             Self::Show(_) | Self::Match { .. } | Self::Fail(_) | Self::ShowDeadline(_) => 0,
             Self::Set { pairs, .. } => pairs.len(),
             Self::Remove(items) => items.len(),
+            Self::Edit(edit) => edit.changes(),
             _ => 1,
         }
     }
@@ -95,12 +100,21 @@ impl Step {
                     shows_old_value: false,
                     ..
                 })
-        )
+        ) || self.is_edit_that(Edit::is_blind)
+    }
+
+    /// Whether it adds an amount, and answers with the total.
+    pub fn counts(&self) -> bool {
+        self.as_add().is_some() || self.is_edit_that(Edit::counts)
+    }
+
+    fn is_edit_that(&self, is: fn(&Edit) -> bool) -> bool {
+        matches!(self, Self::Edit(edit) if is(edit))
     }
 
     /// Whether it only takes out what was read, and says no more than how much that was.
     pub fn is_removal(&self) -> bool {
-        matches!(self, Self::Remove(_) | Self::Delete)
+        matches!(self, Self::Remove(_) | Self::Delete) || self.is_edit_that(Edit::is_removal)
     }
 
     /// Whether its reply is what the key holds, and not just an account of what it changed.
@@ -116,7 +130,7 @@ impl Step {
                     shows_old_value: true,
                     ..
                 })
-        )
+        ) || self.is_edit_that(Edit::shows_contents)
     }
 
     /// Whether it does the same to any key that exists. After a blind write, it is then blind too.
@@ -142,9 +156,12 @@ impl Step {
             Self::Show(View::Has(field) | View::One(field) | View::ValueLength(field))
             | Self::Add { field, .. }
             | Self::Lower { field, .. } => field.len(),
-            Self::Show(View::Some(fields)) | Self::Remove(fields) => {
-                fields.iter().map(|field| field.len() + 1).sum()
-            }
+            Self::Show(View::Some(fields)) | Self::Remove(fields) => fields::bytes_of(fields),
+            Self::Show(View::List(view)) => view.bytes(),
+            Self::Show(View::Set(view)) => view.bytes(),
+            Self::Show(View::Sorted(view)) => view.bytes(),
+            Self::Edit(edit) => edit.bytes(),
+            Self::SetStringIfAbsent(stored) => stored.len(),
             Self::Set { pairs, .. } => pairs.iter().map(|it| it.0.len() + it.1.len()).sum(),
             Self::SetIfAbsent { field, value } => field.len() + value.len(),
             Self::DeleteIfString(string) => string.len(),

@@ -1,6 +1,6 @@
 //! A job does what its commands would do one by one.
 
-use cartwheel_causal::{Allocation, Context, Field, Lane, Plan, Row, Span, Timestamp};
+use cartwheel_causal::{Allocation, Context, Field, KeyType, Lane, Plan, Row, Span, Timestamp};
 use cartwheel_commands::{
     Basis, Command, Conditions, Fields, Footing, Job, Kind, NewDeadline, Outcome, Pattern, Scale,
     SetString, Step, Unfounded, View, When, fields,
@@ -155,6 +155,7 @@ fn random_step(random: &mut Rng) -> Step {
         16 => Step::Persist,
         17 => TTL,
         18 => Step::Match {
+            of: KeyType::Hash,
             pattern: Pattern::new(b"m*").unwrap(),
             with_values: true,
         },

@@ -4,7 +4,7 @@
 //! otherwise report units that were deleted long ago, and a previous owner would lack all that has been added since the move began.
 
 use bytes::Bytes;
-use cartwheel_causal::{Field, KeyType, Row, STRING_FIELD};
+use cartwheel_causal::{Field, KeyType, Row};
 use cartwheel_ring::{Key, Partition};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -21,7 +21,7 @@ pub fn why_no_number<'a>(
     mut fields: impl Iterator<Item = &'a Field>,
 ) -> Option<Refusal> {
     let cart = cart.hiding_moves();
-    if cart.has_line(STRING_FIELD) && cart.key_type() == Some(KeyType::String) {
+    if cart.key_type().is_some_and(|it| it != KeyType::Hash) {
         return Some(Refusal::OnlyAString);
     }
     // No add counts beside text, even if a concurrent number is what shows.

@@ -10,7 +10,8 @@ use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use bytes::Bytes;
-use cartwheel_causal::{Change, Line, Value};
+use cartwheel_causal::{Change, KeyType, Line, MEMBERS, Row, Value};
+use cartwheel_commands::{Contents, float, numbered_position, stored_score};
 use cartwheel_protocol::{Deadline, Edit, Found, Write};
 use cartwheel_ring::Key;
 use serde::{Deserialize, Serialize, Serializer};
@@ -19,6 +20,7 @@ use serde_json::value::RawValue;
 use smallvec::SmallVec;
 use utoipa::ToSchema;
 
+use super::collections::{self, BinaryField, ScoredMember};
 use super::extract::{self, CartKey, IDEMPOTENCY_KEY, Query};
 use super::parameters::{KeyPath, ReadQuery, WriteHeaders, WriteQuery};
 use super::{Problem, Receipt, Reservation, details, save};
@@ -58,6 +60,22 @@ pub struct Cart<'a> {
     #[schema(required = false)]
     #[serde(skip_serializing_if = "Vec::is_empty")]
     strings: Vec<FieldValue>,
+    /// The members of the key's Redis set. Absent if there are none.
+    #[schema(required = false)]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    set: Vec<FieldValue>,
+    /// The same for its sorted set, from the lowest score.
+    #[schema(required = false)]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    sorted_set: Vec<ScoredMember>,
+    /// The same for its list, from the left.
+    #[schema(required = false)]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    list: Vec<FieldValue>,
+    /// The fields whose names are not UTF-8, whatever they hold. Absent if there are none.
+    #[schema(required = false)]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    binary_fields: Vec<BinaryField>,
     /// When the cart expires, in milliseconds since 1970. Absent if it does not.
     #[schema(nullable = false)]
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -73,7 +91,7 @@ pub struct Cart<'a> {
 /// A field's bytes: as text if they are UTF-8, and otherwise in base64.
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
-enum FieldValue {
+pub enum FieldValue {
     Text(String),
     Base64(String),
 }
@@ -102,40 +120,42 @@ impl<'a> Cart<'a> {
             concurrent: BTreeMap::new(),
             details: BTreeMap::new(),
             concurrent_details: BTreeMap::new(),
-            strings: Vec::new(),
+            strings: strings(&found.decoded),
+            set: collections::set(&found.decoded),
+            sorted_set: collections::sorted_set(&found.decoded),
+            list: collections::list(&found.decoded),
+            binary_fields: Vec::new(),
             expires_at: now_of(found).expiry_of(Deadline::of(&found.decoded)),
             context: String::new(),
             degraded: found.degraded,
         };
         for line in found.decoded.lines() {
             if !fields::is_item(line.field) {
-                cart.show_reserved(&line);
+                cart.show_details(&line);
                 continue;
             }
-            let name = String::from_utf8_lossy(line.field);
+            let Ok(name) = str::from_utf8(line.field).map(Cow::Borrowed) else {
+                cart.binary_fields.push(BinaryField {
+                    item_base64: BASE64.encode(fields::name_of(line.field)),
+                    value: line.value().into(),
+                });
+                continue;
+            };
             if line.has_hidden_writes() {
                 cart.concurrent.insert(name.clone(), Concurrent::of(&line));
             }
             match line.value() {
                 Value::Number(quantity @ 1..) => cart.items.push((name, quantity.unsigned_abs())),
-                Value::Number(number) => {
-                    _ = cart
-                        .values
-                        .insert(name, FieldValue::Text(number.to_string()))
-                }
-                Value::Bytes(bytes) => _ = cart.values.insert(name, FieldValue::of(bytes)),
+                value => _ = cart.values.insert(name, value.into()),
             }
         }
         cart
     }
 
     /// Reserved fields sort after all items, so the lines are already there, in order.
-    fn show_reserved(&mut self, line: &Line<'a>) {
+    fn show_details(&mut self, line: &Line<'a>) {
         let versions = fields::versions(line).into_iter();
-        if line.field == fields::STRING {
-            let strings = versions.filter_map(|stored| fields::string_in(Value::Bytes(stored)));
-            self.strings = strings.map(FieldValue::of).collect();
-        } else if let Some(item) = fields::item_detailed_by(line.field).map(String::from_utf8_lossy)
+        if let Some(item) = fields::item_detailed_by(line.field).map(String::from_utf8_lossy)
             && (self
                 .items
                 .binary_search_by(|(name, _)| name.cmp(&item))
@@ -152,8 +172,32 @@ impl<'a> Cart<'a> {
     }
 }
 
+/// The last is what `GET` shows, with whatever has been added to it.
+fn strings(row: &Row) -> Vec<FieldValue> {
+    let Some(shown) = row.holds(KeyType::String).then(|| row.string()).flatten() else {
+        return Vec::new();
+    };
+    let mut earlier = row
+        .line(fields::STRING)
+        .map_or_else(Vec::new, |it| fields::versions(&it));
+    earlier.pop();
+    let earlier = earlier
+        .into_iter()
+        .filter_map(|it| fields::string_in(Value::Bytes(it)));
+    earlier.chain([&*shown]).map(FieldValue::of).collect()
+}
+
+impl From<Value<'_>> for FieldValue {
+    fn from(value: Value) -> Self {
+        match value {
+            Value::Number(number) => Self::Text(number.to_string()),
+            Value::Bytes(bytes) => Self::of(bytes),
+        }
+    }
+}
+
 impl FieldValue {
-    fn of(bytes: &[u8]) -> Self {
+    pub(super) fn of(bytes: &[u8]) -> Self {
         str::from_utf8(bytes).map_or_else(
             |_| Self::Base64(BASE64.encode(bytes)),
             |text| Self::Text(text.into()),
@@ -263,6 +307,13 @@ pub fn decode_write(
         let details = details
             .map(|details| assigning_details(&change, &details))
             .transpose()?;
+        if let Change::Remove { field } = &change
+            && let [MEMBERS, name @ ..] = &field[..]
+        {
+            checked.push(Change::Remove {
+                field: fields::scored_member(name),
+            });
+        }
         checked.push(change);
         checked.extend(details);
     }
@@ -311,6 +362,9 @@ struct CartWrite {
 struct Fields {
     op: String,
     item: Option<String>,
+    item_base64: Option<String>,
+    score: Option<String>,
+    position: Option<u32>,
     quantity: Option<Number>,
     value: Option<FieldValue>,
     details: Option<Box<RawValue>>,
@@ -324,6 +378,7 @@ impl Fields {
                 .filter(|number| number.fract() == 0.0)
                 .map(|number| number as i64)
         };
+        let binary_item = |name| check::item(&FieldValue::Base64(name).check()?);
         // A client with one type for all changes sends every field. But a clear that names an item may
         // have meant only that one.
         match (self.op.as_str(), self.item.as_deref(), self.quantity, self.value) {
@@ -338,13 +393,40 @@ impl Fields {
                 field: fields::STRING.into(),
                 value: fields::stored_string(&value.check()?),
             }),
+            ("set_binary_field", .., Some(value)) if let Some(name) = self.item_base64 => {
+                Ok(Change::Set { field: binary_item(name)?, value: value.check()?.into() })
+            }
+            ("remove_binary_field", ..) if let Some(name) = self.item_base64 => Ok(Change::Remove { field: binary_item(name)? }),
+            ("add_member", .., Some(value)) => adding_member(&value.check()?, self.score.as_deref()),
+            ("remove_member", .., Some(value)) => Ok(Change::Remove { field: check::member(&value.check()?)? }),
+            ("set_element", .., Some(value)) if let Some(position) = self.position => {
+                Ok(Change::Set { field: numbered_position(position), value: fields::stored_string(&value.check()?) })
+            }
             _ => Err(Wrong::Syntax(
                 "a change's op must be add or set (with an item and a quantity), remove (with an item), \
-                 clear (with no item), set_value (with an item and a value) or set_string (with a value)"
+                 clear (with no item), set_value (with an item and a value), set_string, add_member or remove_member (with a value), \
+                 set_element (with a position and a value), set_binary_field (with an item_base64 and a value) \
+                 or remove_binary_field (with an item_base64)"
                     .into(),
             )),
         }
     }
+}
+
+fn adding_member(name: &[u8], score: Option<&str>) -> Result<Change, Wrong> {
+    let (field, value) = match score
+        .filter(|it| !it.is_empty())
+        .map(|it| float(it.as_bytes()))
+    {
+        None => (check::member(name)?, Bytes::new()),
+        Some(Some(score)) => (check::scored_member(name)?, stored_score(score)),
+        Some(None) => {
+            return Err(Wrong::Syntax(
+                r#"a score must be a number in quotes, such as "1.5" or "-inf""#.into(),
+            ));
+        }
+    };
+    Ok(Change::Set { field, value })
 }
 
 /// An item is any text of at most 1,024 bytes.
@@ -390,4 +472,21 @@ enum Shape {
     },
     /// Replaces what the context saw of the string that Redis's `GET` shows.
     SetString { value: FieldValue },
+    /// Like `set_value`, for a field whose name need not be UTF-8.
+    SetBinaryField {
+        item_base64: String,
+        value: FieldValue,
+    },
+    /// Like `remove`, for such a field.
+    RemoveBinaryField { item_base64: String },
+    /// As Redis's `SADD`, or with a score `ZADD`.
+    AddMember {
+        value: FieldValue,
+        #[schema(example = "1.5")]
+        score: Option<String>,
+    },
+    /// Takes out what the context saw of a member of the set or the sorted set.
+    RemoveMember { value: FieldValue },
+    /// For filling a list after a `clear`. Such elements are in the order of their positions, and later pushes go around them.
+    SetElement { position: u32, value: FieldValue },
 }

@@ -2,6 +2,7 @@
 
 mod body;
 mod carts;
+mod collections;
 mod connection;
 mod deadline;
 mod details;

@@ -9,7 +9,7 @@ use super::cluster::Question;
 use super::freshness::Freshness;
 use super::keys::{self, Counting};
 use super::scan::{self, Survey};
-use super::{deadlines, hashes, own, quote, scripts, strings, syntax};
+use super::{deadlines, hashes, lists, own, quote, scripts, sets, sorted_sets, strings, syntax};
 use crate::auth::Role;
 use crate::check::{Checker, MAX_CHANGES, Wrong};
 use crate::merge::Merge;
@@ -87,6 +87,8 @@ pub enum Chore {
 enum Keys {
     None,
     First,
+    /// After the number of keys.
+    Second,
     /// After a script and the number of its keys.
     Third,
     All,
@@ -213,6 +215,99 @@ static SPECS: &[Spec] = &[
     chore("readwrite", 1, Chore::Ok),
     // Any node serves any key, so this has nothing to switch.
     chore("asking", 1, Chore::Ok),
+    keyed("incr", 2, Role::Write, strings::incr),
+    keyed("incrby", 3, Role::Write, strings::incrby),
+    keyed("decr", 2, Role::Write, strings::decr),
+    keyed("decrby", 3, Role::Write, strings::decrby),
+    keyed("incrbyfloat", 3, Role::Write, strings::incrbyfloat),
+    keyed("setnx", 3, Role::Write, strings::setnx),
+    keyed("getset", 3, Role::Write, strings::getset),
+    keyed("append", 3, Role::Write, strings::append),
+    keyed("setrange", 4, Role::Write, strings::setrange),
+    keyed("strlen", 2, Role::Read, strings::strlen),
+    keyed("getrange", 4, Role::Read, strings::getrange),
+    keyed("substr", 4, Role::Read, strings::getrange),
+    keyed("sadd", -3, Role::Write, sets::sadd),
+    keyed("srem", -3, Role::Write, sets::srem),
+    keyed("smembers", 2, Role::Read, sets::smembers),
+    keyed("sismember", 3, Role::Read, sets::sismember),
+    keyed("smismember", -3, Role::Read, sets::smismember),
+    keyed("scard", 2, Role::Read, sets::scard),
+    keyed("spop", -2, Role::Write, sets::spop),
+    keyed("srandmember", -2, Role::Read, sets::srandmember),
+    keyed("sscan", -3, Role::Read, sets::sscan),
+    keyed("lpush", -3, Role::Write, lists::lpush),
+    keyed("rpush", -3, Role::Write, lists::rpush),
+    keyed("ltrim", 4, Role::Write, lists::ltrim),
+    keyed("lrange", 4, Role::Read, lists::lrange),
+    keyed("lrem", 4, Role::Write, lists::lrem),
+    keyed("llen", 2, Role::Read, lists::llen),
+    keyed("lindex", 3, Role::Read, lists::lindex),
+    keyed("lpos", -3, Role::Read, lists::lpos),
+    keyed("lpushx", -3, Role::Write, lists::lpushx),
+    keyed("rpushx", -3, Role::Write, lists::rpushx),
+    keyed("lpop", -2, Role::Write, lists::lpop),
+    keyed("rpop", -2, Role::Write, lists::rpop),
+    keyed("lset", 4, Role::Write, lists::lset),
+    keyed("linsert", 5, Role::Write, lists::linsert),
+    keyed("lmove", 5, Role::Write, lists::lmove),
+    keyed("rpoplpush", 3, Role::Write, lists::rpoplpush),
+    Spec {
+        keys: Keys::Second,
+        ..keyed("lmpop", -4, Role::Write, lists::lmpop)
+    },
+    keyed("zadd", -4, Role::Write, sorted_sets::zadd),
+    keyed("zincrby", 4, Role::Write, sorted_sets::zincrby),
+    keyed("zrem", -3, Role::Write, sorted_sets::zrem),
+    keyed("zrange", -4, Role::Read, sorted_sets::zrange),
+    keyed("zrevrange", -4, Role::Read, sorted_sets::zrevrange),
+    keyed("zscore", 3, Role::Read, sorted_sets::zscore),
+    keyed("zmscore", -3, Role::Read, sorted_sets::zmscore),
+    keyed("zcard", 2, Role::Read, sorted_sets::zcard),
+    keyed("zrank", -3, Role::Read, sorted_sets::zrank),
+    keyed("zrevrank", -3, Role::Read, sorted_sets::zrevrank),
+    keyed("zcount", 4, Role::Read, sorted_sets::zcount),
+    keyed("zlexcount", 4, Role::Read, sorted_sets::zlexcount),
+    keyed("zrangebyscore", -4, Role::Read, sorted_sets::zrangebyscore),
+    keyed(
+        "zrevrangebyscore",
+        -4,
+        Role::Read,
+        sorted_sets::zrevrangebyscore,
+    ),
+    keyed("zrangebylex", -4, Role::Read, sorted_sets::zrangebylex),
+    keyed(
+        "zrevrangebylex",
+        -4,
+        Role::Read,
+        sorted_sets::zrevrangebylex,
+    ),
+    keyed(
+        "zremrangebyrank",
+        4,
+        Role::Write,
+        sorted_sets::zremrangebyrank,
+    ),
+    keyed(
+        "zremrangebyscore",
+        4,
+        Role::Write,
+        sorted_sets::zremrangebyscore,
+    ),
+    keyed(
+        "zremrangebylex",
+        4,
+        Role::Write,
+        sorted_sets::zremrangebylex,
+    ),
+    keyed("zpopmin", -2, Role::Write, sorted_sets::zpopmin),
+    keyed("zpopmax", -2, Role::Write, sorted_sets::zpopmax),
+    keyed("zrandmember", -2, Role::Read, sorted_sets::zrandmember),
+    keyed("zscan", -3, Role::Read, sorted_sets::zscan),
+    Spec {
+        keys: Keys::Second,
+        ..keyed("zmpop", -4, Role::Write, sorted_sets::zmpop)
+    },
 ];
 
 const fn keyed(
@@ -270,6 +365,7 @@ impl Spec {
         let (first, last, step) = match self.keys {
             Keys::None => (0, 0, 0),
             Keys::First => (1, 1, 1),
+            Keys::Second => (2, 2, 1),
             Keys::Third => (3, 3, 1),
             Keys::All => (1, -1, 1),
         };

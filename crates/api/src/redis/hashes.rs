@@ -1,16 +1,12 @@
 //! The arguments of Redis's hash commands.
 
 use bytes::Bytes;
-use cartwheel_causal::Field;
-use cartwheel_commands::{Step, View};
+use cartwheel_causal::{Field, KeyType};
+use cartwheel_commands::{NOT_AN_INTEGER, Step, View};
 
-use super::commands::{Args, Parsed, bad_argument, each, is, parse_pattern, show, step};
-use super::syntax;
+use super::commands::{Args, Parsed, bad_argument, each, show, step};
+use super::{entries, syntax};
 use crate::check::{self, Checker, MAX_QUANTITY, Wrong};
-
-const BAD_INTEGER: &str = "value is not an integer or out of range";
-/// The most fields that `HRANDFIELD` picks when it may repeat them.
-const MAX_PICKS: i64 = 10_000;
 
 pub fn hgetall(_: &Checker, args: Args) -> Parsed {
     show(args[0], View::All)
@@ -45,73 +41,11 @@ pub fn hstrlen(_: &Checker, args: Args) -> Parsed {
 }
 
 pub fn hscan(_: &Checker, args: Args) -> Parsed {
-    if str::from_utf8(args[1])
-        .ok()
-        .and_then(|cursor| cursor.parse::<u64>().ok())
-        .is_none()
-    {
-        return bad_argument("invalid cursor");
-    }
-    let (mut options, mut pattern, mut with_values) = (&args[2..], None, true);
-    while !options.is_empty() {
-        options = match options {
-            [word, text, rest @ ..] if is(word, "match") => {
-                pattern = Some(parse_pattern(text)?);
-                rest
-            }
-            [word, count, rest @ ..] if is(word, "count") => match check::integer(count) {
-                Some(1..) => rest,
-                Some(_) => return bad_argument("syntax error"),
-                None => return bad_argument(BAD_INTEGER),
-            },
-            [word, rest @ ..] if is(word, "novalues") => {
-                with_values = false;
-                rest
-            }
-            _ => return bad_argument("syntax error"),
-        };
-    }
-    match pattern {
-        Some(pattern) => step(
-            args[0],
-            Step::Match {
-                pattern,
-                with_values,
-            },
-        ),
-        None => show(
-            args[0],
-            View::Scan {
-                matches: None,
-                with_values,
-            },
-        ),
-    }
+    entries::scan(KeyType::Hash, args)
 }
 
 pub fn hrandfield(_: &Checker, args: Args) -> Parsed {
-    let [count, options @ ..] = &args[1..] else {
-        return show(args[0], View::RandomField);
-    };
-    let Some(count) = check::integer(count) else {
-        return bad_argument(BAD_INTEGER);
-    };
-    let with_values = match options {
-        [] => false,
-        [word] if is(word, "withvalues") => true,
-        _ => return bad_argument("syntax error"),
-    };
-    if count < -MAX_PICKS {
-        return syntax(format!(
-            "value is out of range; pick at most {MAX_PICKS} fields with repeats"
-        ));
-    }
-    // The reply may be far larger than the row, and only a draft makes room for that.
-    let count = count.try_into().unwrap_or(i32::MAX);
-    step(
-        args[0],
-        Step::Show(View::RandomFields { count, with_values }),
-    )
+    entries::pick(KeyType::Hash, Some("withvalues"), args)
 }
 
 pub fn hdel(_: &Checker, args: Args) -> Parsed {
@@ -121,14 +55,14 @@ pub fn hdel(_: &Checker, args: Args) -> Parsed {
 pub fn hincrby(_: &Checker, args: Args) -> Parsed {
     let (key, field) = (args[0], check::item(args[1])?);
     let Some(amount) = check::integer(args[2]) else {
-        return bad_argument(BAD_INTEGER);
+        return bad_argument(NOT_AN_INTEGER);
     };
     let Some(size) = u32::try_from(amount.unsigned_abs())
         .ok()
         .filter(|size| *size <= MAX_QUANTITY)
     else {
         return syntax(format!(
-            "{BAD_INTEGER}; use -{MAX_QUANTITY} to {MAX_QUANTITY}"
+            "{NOT_AN_INTEGER}; use -{MAX_QUANTITY} to {MAX_QUANTITY}"
         ));
     };
     match amount {

@@ -4,7 +4,7 @@
 //! bytes ─frame─▶ words ─session, commands─▶ work ─pipeline─▶ replies
 //! ```
 //!
-//! The commands are parsed in `hashes`, `strings`, `keys`, `deadlines`, `scan`, `scripts`, `own`, `cluster` and `info`. Those that wait for
+//! The commands are parsed in `hashes`, `strings`, `lists`, `sets`, `sorted_sets`, `entries`, `keys`, `deadlines`, `scan`, `scripts`, `own`, `cluster` and `info`. Those that wait for
 //! one key are gathered by `key_order`, and run by `jobs`. [`cartwheel_commands`] has what they do. A command is dropped only if its client
 //! has closed the connection: see `presence`, `pauses` and `look_ahead`. When the node stops, see `farewell`.
 
@@ -15,6 +15,7 @@ mod cluster;
 mod commands;
 mod connection;
 mod deadlines;
+mod entries;
 mod errors;
 mod execution;
 mod farewell;
@@ -25,6 +26,7 @@ mod info;
 mod jobs;
 mod key_order;
 mod keys;
+mod lists;
 mod look_ahead;
 mod output;
 mod own;
@@ -35,6 +37,8 @@ mod request_memory;
 mod scan;
 mod scripts;
 mod session;
+mod sets;
+mod sorted_sets;
 mod strings;
 mod transaction;
 mod unsupported;

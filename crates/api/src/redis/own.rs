@@ -105,7 +105,7 @@ pub fn cart_add(checker: &Checker, args: Args) -> Parsed {
     };
     let shape = Shape::Quantity {
         key: write.key.clone(),
-        field: args[1].into(),
+        field: check::item(args[1])?,
     };
     Ok(Work::Own(Ask {
         request: Request::Write(write),

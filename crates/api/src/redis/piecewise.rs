@@ -4,7 +4,7 @@
 
 use std::task::Poll;
 
-use cartwheel_causal::Field;
+use cartwheel_causal::{Field, KeyType};
 use cartwheel_commands::{Contents, Reply};
 use cartwheel_protocol::Found;
 
@@ -21,7 +21,7 @@ pub struct Piecewise {
 impl Piecewise {
     /// Writes as much as was reserved for, which is nearly always everything, and returns the rest.
     pub fn begin(found: Found, fields: Vec<Field>, output: &mut Reply) -> Option<Self> {
-        if found.decoded.is_only_a_string() {
+        if found.decoded.refuses(KeyType::Hash) {
             output.wrong_type();
             return None;
         }

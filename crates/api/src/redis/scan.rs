@@ -30,8 +30,7 @@ pub struct Scan {
     cursor: Place,
     count: usize,
     pattern: Option<Pattern>,
-    lists_hashes: bool,
-    lists_strings: bool,
+    types: Vec<KeyType>,
 }
 
 pub fn scan(_: &Checker, args: Args) -> Parsed {
@@ -45,8 +44,7 @@ pub fn scan(_: &Checker, args: Args) -> Parsed {
         cursor: Place(cursor),
         count: DEFAULT_COUNT,
         pattern: None,
-        lists_hashes: true,
-        lists_strings: true,
+        types: KeyType::ALL.into(),
     };
     for option in args[1..].chunks(2) {
         match option {
@@ -57,7 +55,8 @@ pub fn scan(_: &Checker, args: Args) -> Parsed {
                 None => return syntax("value is not an integer or out of range"),
             },
             [word, name] if is(word, "type") => {
-                (scan.lists_hashes, scan.lists_strings) = (is(name, "hash"), is(name, "string"));
+                scan.types =
+                    Vec::from_iter(KeyType::ALL.into_iter().filter(|it| is(name, it.name())));
             }
             _ => return syntax("syntax error"),
         }
@@ -112,11 +111,7 @@ impl Survey {
 
 impl Scan {
     fn wants(&self, name: &[u8], key_type: KeyType) -> bool {
-        let is_wanted_type = match key_type {
-            KeyType::Hash => self.lists_hashes,
-            KeyType::String => self.lists_strings,
-        };
-        is_wanted_type
+        self.types.contains(&key_type)
             && self
                 .pattern
                 .as_ref()

@@ -1,6 +1,9 @@
 //! Redis's string commands. A string is one reserved field of the key's row, so it shares a key space with hashes.
 
-use cartwheel_commands::{Contents, NewDeadline, Reply, Scale, SetString, Step, View, When};
+use bytes::Bytes;
+use cartwheel_commands::{
+    Contents, Edit, NewDeadline, Reply, Scale, SetString, Step, StringEdit, View, When,
+};
 use cartwheel_protocol::{self as node, Read, Request};
 use cartwheel_ring::{Key, Space};
 use futures_util::{StreamExt, stream};
@@ -8,6 +11,7 @@ use futures_util::{StreamExt, stream};
 use super::attempt::MAX_REPLY_BYTES;
 use super::commands::{Args, Parsed, Work, bad_argument, each, is, show, step};
 use super::deadlines::{MILLIS, SECONDS, positive_time, scale_of_option};
+use super::entries::integer;
 use super::execution::Execution;
 use super::freshness::{self, Freshness};
 use super::keys::KEYS_AT_ONCE;
@@ -22,6 +26,70 @@ const GUESSED_ROW_BYTES: usize = 2 << 10;
 
 pub fn get(_: &Checker, args: Args) -> Parsed {
     show(args[0], View::String)
+}
+
+pub fn strlen(_: &Checker, args: Args) -> Parsed {
+    show(args[0], View::StringLength)
+}
+
+pub fn getrange(_: &Checker, args: Args) -> Parsed {
+    show(
+        args[0],
+        View::StringPart(integer(args[1])?, integer(args[2])?),
+    )
+}
+
+fn edit(key: &[u8], edit: StringEdit) -> Parsed {
+    step(key, Step::Edit(Edit::String(edit)))
+}
+
+pub fn incr(_: &Checker, args: Args) -> Parsed {
+    edit(args[0], StringEdit::Count(1))
+}
+
+pub fn decr(_: &Checker, args: Args) -> Parsed {
+    edit(args[0], StringEdit::Count(-1))
+}
+
+pub fn incrby(_: &Checker, args: Args) -> Parsed {
+    edit(args[0], StringEdit::Count(integer(args[1])?))
+}
+
+pub fn decrby(_: &Checker, args: Args) -> Parsed {
+    match integer(args[1])?.checked_neg() {
+        Some(amount) => edit(args[0], StringEdit::Count(amount)),
+        None => bad_argument("decrement would overflow"),
+    }
+}
+
+pub fn incrbyfloat(_: &Checker, args: Args) -> Parsed {
+    let amount = Bytes::copy_from_slice(check::value(args[1])?);
+    edit(args[0], StringEdit::CountFraction(amount))
+}
+
+pub fn append(_: &Checker, args: Args) -> Parsed {
+    write(args[0], None, args[1])
+}
+
+pub fn setrange(_: &Checker, args: Args) -> Parsed {
+    match integer(args[1])?.try_into() {
+        Ok(offset) => write(args[0], Some(offset), args[2]),
+        Err(_) => bad_argument("offset is out of range"),
+    }
+}
+
+fn write(key: &[u8], offset: Option<usize>, part: &[u8]) -> Parsed {
+    let part = Bytes::copy_from_slice(check::value(part)?);
+    edit(key, StringEdit::Write { offset, part })
+}
+
+pub fn setnx(_: &Checker, args: Args) -> Parsed {
+    let stored = fields::stored_string(check::value(args[1])?);
+    step(args[0], Step::SetStringIfAbsent(stored))
+}
+
+pub fn getset(checker: &Checker, args: Args) -> Parsed {
+    set(checker, &[args[0], args[1], b"get"])
 }
 
 pub fn getdel(_: &Checker, args: Args) -> Parsed {

@@ -40,7 +40,7 @@ impl Transaction {
     pub fn queue(&mut self, command: Command, bytes: usize) -> Result<(), Wrong> {
         let Some((key, step)) = step_of(command) else {
             return syntax(
-                "a transaction may have only hash, string and expiry commands, DEL, EXISTS and TYPE, all on one key",
+                "a transaction may have only Redis's commands on one key, and all on the same",
             );
         };
         if !self.is_doomed && *self.key.get_or_insert_with(|| key.clone()) != key {

@@ -18,15 +18,21 @@ const ADVICE: &[(&str, &str)] = &[
         "there is no compare-and-set, but a CART.WRITE replaces only what its context saw",
     ),
     (
-        "hincrbyfloat incrbyfloat",
-        "only whole numbers add up across replicas, so count cents with HINCRBY",
+        "hincrbyfloat",
+        "a hash adds up only whole numbers, so count cents with HINCRBY, or use ZINCRBY",
     ),
     (
-        "incr incrby decr decrby",
-        "concurrent changes to a string do not add up; use HINCRBY",
+        "sinter sintercard sunion sdiff zinter zintercard zunion zdiff sort sort_ro",
+        "read each key, and work it out in the client",
     ),
-    ("setnx", "use SET key value NX, which is no lock"),
-    ("getset", "use SET key value GET"),
+    (
+        "smove sinterstore sunionstore sdiffstore zinterstore zunionstore zdiffstore zrangestore msetnx copy",
+        "no write spans two keys; read the one, and write the other",
+    ),
+    (
+        "blpop brpop blmpop blmove brpoplpush bzpopmin bzpopmax bzmpop",
+        "no command blocks, and two clients may pop one element; keep queues elsewhere",
+    ),
     ("mset", "send a SET for each key"),
     (
         "rename renamenx",
@@ -44,7 +50,7 @@ pub fn complaint(name: &[u8]) -> String {
     {
         Some((_, advice)) => format!("{} is not supported; {advice}", quote(name)),
         None => format!(
-            "unknown command {}; Cartwheel has hashes, strings and objects, and COMMAND lists the commands",
+            "unknown command {}; COMMAND lists those that Cartwheel has",
             quote(name)
         ),
     }

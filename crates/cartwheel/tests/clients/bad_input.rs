@@ -301,8 +301,8 @@ fn over_the_redis_protocol() -> Result<()> {
             "{command:.80}: {reply}"
         );
     }
-    redis.send(&frame([&b"HINCRBY"[..], b"k", b"\xff", b"1"]))?;
-    assert_has(redis.receive()?, "UTF-8");
+    redis.send(&frame([&b"HINCRBY"[..], b"k", &[0xff; 1025], b"1"]))?;
+    assert_has(redis.receive()?, "at most 1024 bytes");
     assert_eq!(redis.say("PING")?, "+PONG");
 
     // After a broken frame nothing can be trusted to be a command, so the connection ends there.

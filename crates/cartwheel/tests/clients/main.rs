@@ -33,7 +33,9 @@ mod strings;
 mod tls_close;
 mod transactions;
 mod transfer;
+mod types_versus_redis;
 mod versus_redis;
+mod wish_lists;
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};

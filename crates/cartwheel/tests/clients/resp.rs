@@ -8,18 +8,19 @@ use anyhow::{Context, Result, bail};
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Value {
-    /// A status, an error, an integer or a null, with its marker.
+    /// A status, an error, a number or a null, with its marker.
     Line(String),
     Bulk(Vec<u8>),
     Array(Vec<Value>),
     /// Keys and values in turn.
     Map(Vec<Value>),
+    Set(Vec<Value>),
 }
 
 impl Value {
     pub fn parts(&self) -> &[Value] {
         match self {
-            Self::Array(parts) | Self::Map(parts) => parts,
+            Self::Array(parts) | Self::Map(parts) | Self::Set(parts) => parts,
             _ => panic!("{self} has no parts"),
         }
     }
@@ -38,7 +39,7 @@ impl fmt::Display for Value {
             Self::Line(line) => f.write_str(line),
             Self::Bulk(bytes) => f.write_str(&String::from_utf8_lossy(bytes)),
             Self::Array(_) => write!(f, "[{}]", joined()),
-            Self::Map(_) => write!(f, "{{{}}}", joined()),
+            Self::Map(_) | Self::Set(_) => write!(f, "{{{}}}", joined()),
         }
     }
 }
@@ -86,6 +87,7 @@ impl Redis {
         let mut parts = |count| (0..count).map(|_| self.receive()).collect::<Result<_>>();
         Ok(match (&line[..1], line[1..].parse::<usize>()) {
             ("*", Ok(count)) => Value::Array(parts(count)?),
+            ("~", Ok(count)) => Value::Set(parts(count)?),
             ("%", Ok(count)) => Value::Map(parts(2 * count)?),
             ("$" | "=", Ok(length)) => {
                 let mut bytes = vec![0; length + 2];
@@ -97,7 +99,7 @@ impl Redis {
                         .into(),
                 )
             }
-            ("+" | "-" | ":" | "_" | "$", _) => Value::Line(line.into()),
+            ("+" | "-" | ":" | "," | "_" | "$" | "*", _) => Value::Line(line.into()),
             _ => bail!("{line:?} is not RESP"),
         })
     }

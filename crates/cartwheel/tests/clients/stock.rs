@@ -339,11 +339,18 @@ fn two_windows_of_the_storefront_edit_one_cart_across_a_cut() -> Result<()> {
     let (mut east, mut west) = (Window::open(&shop.hear()?)?, Window::open(&shop.hear()?)?);
 
     east.reload()?;
+    east.press("Wish", "teapot")
+        .and(east.press("Wish", "biscuits"))?;
     east.press("Add", "mug").and(east.press("Add", "mug"))?;
     assert_has(west.reload()?, "1 × mug");
     cluster.wait_for("west to have the mug", |cluster| {
         let copies = cluster.client(NODE).replicas("carts/shop:alice")?;
         ensure!(copies.iter().all(|(_, items)| *items == json!({"mug": 1})));
+        let copies = cluster
+            .client(NODE)
+            .get("/v1/admin/replicas/carts/shop:alice:wishes")?
+            .json()?;
+        ensure!((0..3).all(|it| copies["replicas"][it]["cart"]["set"][1].is_object()));
         Ok(())
     })?;
 
@@ -351,6 +358,9 @@ fn two_windows_of_the_storefront_edit_one_cart_across_a_cut() -> Result<()> {
     assert_has(west.reload()?, "cut off");
     west.press("Remove", "mug").and(west.press("Add", "tea"))?;
     east.reload()?;
+    east.press("Wish", "teapot")?;
+    west.press("Forget", "teapot")
+        .and(west.press("Forget", "biscuits"))?;
     east.press("Add", "mug")?;
     assert_has(east.reload()?, "2 × mug");
     assert!(!west.reload()?.contains("× mug"));
@@ -360,6 +370,10 @@ fn two_windows_of_the_storefront_edit_one_cart_across_a_cut() -> Result<()> {
         for page in [east.reload()?, west.reload()?] {
             ensure!(
                 page.contains("1 × mug") && page.contains("1 × tea") && !page.contains("cut off"),
+                "{page}"
+            );
+            ensure!(
+                page.contains("♥ teapot") && !page.contains("♥ biscuits"),
                 "{page}"
             );
         }

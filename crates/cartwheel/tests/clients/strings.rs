@@ -67,9 +67,9 @@ fn a_string_is_no_line_and_no_client_can_name_its_field() -> Result<()> {
     let (mut redis, mut http) = (redis(&cluster)?, cluster.client(NODE));
     redis.call("SET k 7")?;
     redis.call("CART.ADD k mug 1")?;
-    for command in [&b"HGET"[..], b"HDEL"] {
+    for (command, nothing) in [(&b"HGET"[..], "$-1"), (b"HDEL", ":0")] {
         redis.send(&frame([command, b"k", b"\xff"]))?;
-        assert_has(redis.receive()?, "UTF-8");
+        assert_eq!(redis.receive()?.to_string(), nothing);
     }
     let cart = http.cart("k")?.json()?;
     assert_eq!(

@@ -31,7 +31,7 @@ fn cartwheel(cluster: &Cluster, words: &[&str]) -> Command {
 }
 
 /// The command's report, or else what it complained of.
-fn run(cluster: &Cluster, words: &[&str]) -> Result<Json> {
+pub fn run(cluster: &Cluster, words: &[&str]) -> Result<Json> {
     let output = cartwheel(cluster, words).output()?;
     ensure!(
         output.status.success(),
@@ -82,7 +82,7 @@ impl Drop for Running {
     }
 }
 
-fn url_of(redis: &Redis) -> Result<String> {
+pub fn url_of(redis: &Redis) -> Result<String> {
     Ok(format!("redis://{}", redis.0.get_ref().peer_addr()?))
 }
 
@@ -94,7 +94,7 @@ fn fill(redis: &mut Redis, carts: usize) -> Result<()> {
         .try_for_each(|commands| redis.pipeline(commands).map(drop))
 }
 
-fn sorted_lines(path: &Path) -> Result<Vec<String>> {
+pub fn sorted_lines(path: &Path) -> Result<Vec<String>> {
     let mut lines = Vec::from_iter(fs::read_to_string(path)?.lines().map(String::from));
     lines.sort();
     Ok(lines)
@@ -266,11 +266,11 @@ fn an_import_names_what_it_cannot_copy_and_deletes_only_when_told_to() -> Result
     let cluster = three_nodes()?;
     let ((_server, mut real), mut ours) = (real_redis(&cluster)?, redis(&cluster)?);
     let (url, huge) = (url_of(&real)?, format!("SET huge {}", "x".repeat(2 << 20)));
-    real.pipeline(&["HSET cart:1 mug 1", "RPUSH queue job", &huge])?;
+    real.pipeline(&["HSET cart:1 mug 1", "XADD queue * job 1", &huge])?;
     let complaint = run(&cluster, &["import", &url]).unwrap_err();
     for part in [
         "cannot hold 2 of the keys",
-        "\"queue\": it is neither",
+        "\"queue\": it is a stream",
         "\"huge\": a value may",
     ] {
         assert_has(&complaint, part);

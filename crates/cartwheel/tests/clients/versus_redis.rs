@@ -630,6 +630,7 @@ fn every_command_is_documented_and_compared() -> Result<()> {
     let mut random = StdRng::seed_from_u64(0);
     let compared: Vec<_> = (0..2000)
         .flat_map(|_| random_commands(&mut random))
+        .chain(crate::types_versus_redis::templates().map(String::from))
         .collect();
     for command in redis(&crate::one_node(&[])?)?.call("COMMAND")?.parts() {
         let name = command.parts()[0].to_string().to_uppercase();

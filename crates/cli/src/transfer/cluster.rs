@@ -1,6 +1,6 @@
 //! Cartwheel's side of a transfer: listing, reading and replacing keys over HTTP, through whichever nodes answer.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Mutex;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,7 +17,7 @@ use serde_json::json;
 use serde_json::value::RawValue;
 
 use super::clock::Clock;
-use super::record::{Blob, Contents, Name, Record};
+use super::record::{Blob, Contents, Name, Record, Score};
 use super::{in_parallel, settling};
 use crate::client::{Client, Connection, JSON, fetch_overview};
 use crate::text::warn;
@@ -103,6 +103,12 @@ struct Change<'a> {
     op: &'static str,
     #[serde(skip_serializing_if = "Option::is_none")]
     item: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    item_base64: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    score: Option<Score>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    position: Option<usize>,
     #[serde(skip_serializing_if = "Option::is_none")]
     quantity: Option<u32>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -300,22 +306,46 @@ impl Cluster {
             values: BTreeMap<String, Blob>,
             details: BTreeMap<String, Box<RawValue>>,
             strings: Vec<Blob>,
+            binary_fields: Vec<BinaryField>,
+            set: BTreeSet<Blob>,
+            sorted_set: Vec<ScoredMember>,
+            list: Vec<Blob>,
             expires_at: Option<u64>,
             context: String,
         }
+        #[derive(Deserialize)]
+        struct BinaryField {
+            item_base64: String,
+            value: Blob,
+        }
+        #[derive(Deserialize)]
+        struct ScoredMember {
+            member: Blob,
+            score: Score,
+        }
         let Cart {
             items,
-            values: mut fields,
+            values,
             mut details,
             mut strings,
+            binary_fields,
+            set,
+            sorted_set,
+            list,
             expires_at,
             context,
         } = self.get(&format!("{path}?strict=true"))?;
-        fields.extend(
+        let items = items
+            .into_iter()
+            .map(|(item, quantity)| (item, Blob(quantity.to_string().into())));
+        let mut fields = BTreeMap::from_iter(
             items
-                .into_iter()
-                .map(|(item, quantity)| (item, Blob(quantity.to_string().into()))),
+                .chain(values)
+                .map(|(item, value)| (Blob(item.into()), value)),
         );
+        for field in binary_fields {
+            fields.insert(Blob(BASE64.decode(field.item_base64)?), field.value);
+        }
         // Details keep their client's white space, and a record must be one line. No JSON string has a raw line break.
         for details in details
             .values_mut()
@@ -327,6 +357,12 @@ impl Cluster {
             fields,
             details,
             string: strings.pop(),
+            set,
+            sorted_set: sorted_set
+                .into_iter()
+                .map(|it| (it.member, it.score))
+                .collect(),
+            list,
             expires_at,
             versions: Vec::new(),
         };
@@ -379,6 +415,14 @@ impl Cluster {
         }
         let value = |blob: &Blob| Some(json!({"base64": BASE64.encode(&blob.0)}));
         let fields = wanted.fields.iter().map(|(item, blob)| {
+            let Ok(item) = str::from_utf8(&item.0) else {
+                return Change {
+                    op: "set_binary_field",
+                    item_base64: Some(BASE64.encode(&item.0)),
+                    value: value(blob),
+                    ..Change::default()
+                };
+            };
             let details = wanted.details.get(item).map(|details| &**details);
             let quantity = addable(blob).filter(|_| quantities == Quantities::Added);
             Change {
@@ -387,6 +431,7 @@ impl Cluster {
                 quantity,
                 value: value(blob).filter(|_| quantity.is_none()),
                 details,
+                ..Change::default()
             }
         });
         let string = wanted.string.iter().map(|blob| Change {
@@ -394,13 +439,36 @@ impl Cluster {
             value: value(blob),
             ..Change::default()
         });
+        let scored = wanted
+            .sorted_set
+            .iter()
+            .map(|(member, score)| (member, Some(*score)));
+        let members = wanted.set.iter().map(|member| (member, None)).chain(scored);
+        let members = members.map(|(member, score)| Change {
+            op: "add_member",
+            value: value(member),
+            score,
+            ..Change::default()
+        });
+        let elements = wanted
+            .list
+            .iter()
+            .enumerate()
+            .map(|(position, element)| Change {
+                op: "set_element",
+                position: Some(position),
+                value: value(element),
+                ..Change::default()
+            });
         let changes = [Change {
             op: "clear",
             ..Change::default()
         }]
         .into_iter()
         .chain(fields)
-        .chain(string);
+        .chain(string)
+        .chain(members)
+        .chain(elements);
         let changes = changes
             .map(|change| serde_json::value::to_raw_value(&change))
             .collect::<Result<Vec<_>, _>>()?;

@@ -3,10 +3,14 @@
 //! ```text
 //! {"cart":"ada","fields":{"mug":"2"},"details":{"mug":{"cents":899}},"expires_at":1799074650000}
 //! {"cart":"session:1","string":{"base64":"/w=="}}
+//! {"cart":"wishes","set":["mug","pen"]}
+//! {"cart":"dated","sorted_set":[["mug","1.5"]]}
+//! {"cart":"seen","list":["pen","mug"]}
+//! {"cart":"java","binary_fields":[[{"base64":"rO0="},"2"]]}
 //! {"object":"photo","versions":["one","another"]}
 //! ```
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use anyhow::{bail, ensure};
@@ -28,6 +32,11 @@ const EARLIEST_DEADLINE: u64 = 100_000_000_000;
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Blob(pub Vec<u8>);
 
+/// A member's score. In JSON it is written as a string, since it may be infinite, and read from a number too.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "Box<RawValue>")]
+pub struct Score(pub f64);
+
 /// A key, and the key space that it is in.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub enum Name {
@@ -38,9 +47,12 @@ pub enum Name {
 /// What a key holds. It is all empty if the key does not exist.
 #[derive(Debug, Clone, Default)]
 pub struct Contents {
-    pub fields: BTreeMap<String, Blob>,
+    pub fields: BTreeMap<Blob, Blob>,
     pub details: BTreeMap<String, Box<RawValue>>,
     pub string: Option<Blob>,
+    pub set: BTreeSet<Blob>,
+    pub sorted_set: BTreeMap<Blob, Score>,
+    pub list: Vec<Blob>,
     /// Milliseconds since 1970.
     pub expires_at: Option<u64>,
     /// An object's, sorted.
@@ -57,7 +69,15 @@ pub struct Record {
 
 impl Contents {
     pub fn is_empty(&self) -> bool {
-        self.fields.is_empty() && self.string.is_none() && self.versions.is_empty()
+        self.has_only_versions() && self.versions.is_empty()
+    }
+
+    fn has_only_versions(&self) -> bool {
+        self.fields.is_empty()
+            && self.string.is_none()
+            && self.set.is_empty()
+            && self.sorted_set.is_empty()
+            && self.list.is_empty()
     }
 
     /// Whether a key that holds this needs no write in order to hold `wanted`.
@@ -72,6 +92,8 @@ impl Contents {
         has_same_deadline
             && (&self.fields, &self.string, &self.versions)
                 == (&wanted.fields, &wanted.string, &wanted.versions)
+            && (&self.set, &self.sorted_set, &self.list)
+                == (&wanted.set, &wanted.sorted_set, &wanted.list)
             && self.details_as_text().eq(wanted.details_as_text())
     }
 
@@ -122,6 +144,14 @@ struct Line {
     details: BTreeMap<String, Box<RawValue>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     string: Option<Blob>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    binary_fields: Vec<(Blob, Blob)>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    set: BTreeSet<Blob>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    sorted_set: Vec<(Blob, Score)>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    list: Vec<Blob>,
     #[serde(skip_serializing_if = "Option::is_none")]
     expires_at: Option<u64>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -130,77 +160,109 @@ struct Line {
 
 impl From<Record> for Line {
     fn from(Record { name, contents }: Record) -> Self {
-        let Contents {
-            fields,
-            details,
-            string,
-            expires_at,
-            versions,
-        } = contents;
         let (cart, object) = match name {
             Name::Cart(key) => (Some(key), None),
             Name::Object(key) => (None, Some(key)),
         };
+        let (mut fields, mut binary_fields) = (BTreeMap::new(), Vec::new());
+        for (name, value) in contents.fields {
+            match String::from_utf8(name.0) {
+                Ok(text) => _ = fields.insert(text, value),
+                Err(binary) => binary_fields.push((Blob(binary.into_bytes()), value)),
+            }
+        }
         Self {
             cart,
             object,
             fields,
-            details,
-            string,
-            expires_at,
-            versions,
+            details: contents.details,
+            string: contents.string,
+            binary_fields,
+            set: contents.set,
+            sorted_set: contents.sorted_set.into_iter().collect(),
+            list: contents.list,
+            expires_at: contents.expires_at,
+            versions: contents.versions,
         }
     }
+}
+
+fn each_once<T>(pairs: impl IntoIterator<Item = (Blob, T)>) -> anyhow::Result<BTreeMap<Blob, T>> {
+    let mut map = BTreeMap::new();
+    for (name, value) in pairs {
+        ensure!(
+            !map.contains_key(&name),
+            "it has \"{}\" twice",
+            name.0.escape_ascii()
+        );
+        map.insert(name, value);
+    }
+    Ok(map)
 }
 
 impl TryFrom<Line> for Record {
     type Error = anyhow::Error;
 
-    fn try_from(line: Line) -> Result<Self, Self::Error> {
-        let Line {
-            cart,
-            object,
-            fields,
-            details,
-            string,
-            expires_at,
-            mut versions,
-        } = line;
-        let name = match (cart, object) {
-            (Some(key), None) if versions.is_empty() => Name::Cart(key),
-            (None, Some(key)) if fields.is_empty() && string.is_none() && expires_at.is_none() => {
+    fn try_from(mut line: Line) -> Result<Self, Self::Error> {
+        ensure!(
+            line.details
+                .keys()
+                .all(|item| line.fields.contains_key(item)),
+            "only an item that is in fields can have details"
+        );
+        line.versions.sort_unstable();
+        let fields = line
+            .fields
+            .into_iter()
+            .map(|(name, value)| (Blob(name.into()), value));
+        let contents = Contents {
+            fields: each_once(fields.chain(line.binary_fields))?,
+            details: line.details,
+            string: line.string,
+            set: line.set,
+            sorted_set: each_once(line.sorted_set)?,
+            list: line.list,
+            expires_at: line.expires_at,
+            versions: line.versions,
+        };
+        let name = match (line.cart, line.object) {
+            (Some(key), None) if contents.versions.is_empty() => Name::Cart(key),
+            (None, Some(key)) if contents.has_only_versions() && contents.expires_at.is_none() => {
                 Name::Object(key)
             }
             _ => bail!(
-                "a line must name either a cart, with fields or a string, or an object, with versions"
+                "a line must name either a cart, with fields, a string, a set, a sorted_set or a list, or an object, with versions"
             ),
         };
-        ensure!(
-            details.keys().all(|item| fields.contains_key(item)),
-            "only an item that is in fields can have details"
-        );
-        if let Some(time) = expires_at {
+        if let Some(time) = contents.expires_at {
             ensure!(
                 time >= EARLIEST_DEADLINE,
                 "expires_at must be in milliseconds since 1970, and {time} is before 1974. Multiply seconds by 1,000, \
                  and leave it out for a key that never expires"
             );
             ensure!(
-                !fields.is_empty() || string.is_some(),
+                !contents.is_empty(),
                 "a line replaces all that its key holds, so one with only a deadline would delete it"
             );
         }
-        versions.sort_unstable();
-        Ok(Self {
-            name,
-            contents: Contents {
-                fields,
-                details,
-                string,
-                expires_at,
-                versions,
-            },
-        })
+        Ok(Self { name, contents })
+    }
+}
+
+impl From<Score> for String {
+    fn from(Score(score): Score) -> Self {
+        format!("{score:?}")
+    }
+}
+
+impl TryFrom<Box<RawValue>> for Score {
+    type Error = &'static str;
+
+    fn try_from(json: Box<RawValue>) -> Result<Self, Self::Error> {
+        let score = cartwheel_commands::float(json.get().trim_matches('"').as_bytes());
+        score
+            .map(Self)
+            .ok_or(r#"a score must be a number, "inf" or "-inf""#)
     }
 }
 

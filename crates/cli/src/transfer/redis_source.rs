@@ -13,7 +13,7 @@ use redis::{
 };
 
 use super::cluster::BATCH_KEYS;
-use super::record::{Blob, Contents};
+use super::record::{Blob, Contents, Score};
 use super::redis_connection::{TIMEOUT, TimedConnection};
 
 /// A connection to one Redis server.
@@ -108,9 +108,9 @@ impl Redis {
         Ok((next, keys.into_iter().map(Blob).collect()))
     }
 
-    /// Reads each key in a transaction of its own, as a hash and as a string, since its type may change at any time.
+    /// Reads each key in a transaction of its own, as every type, since its type may change at any time.
     pub fn read(&mut self, keys: &[Blob]) -> Result<Vec<Held>> {
-        const COMMANDS_FOR_A_KEY: usize = 6;
+        const COMMANDS_FOR_A_KEY: usize = 9;
         let mut pipeline = redis::pipe();
         for Blob(key) in keys {
             pipeline
@@ -119,6 +119,10 @@ impl Redis {
                 .arg(key)
                 .cmd("GET")
                 .arg(key);
+            pipeline
+                .smembers(key)
+                .zrange_withscores(key, 0, -1)
+                .lrange(key, 0, -1);
             pipeline.cmd("PTTL").arg(key).cmd("TIME").cmd("EXEC");
         }
         if keys.is_empty() {
@@ -149,7 +153,7 @@ impl Redis {
                     .arg(key)
                     .arg("FIELDS")
                     .arg(fields.len())
-                    .arg(Vec::from_iter(fields.keys()));
+                    .arg(Vec::from_iter(fields.keys().map(|field| &field.0)));
                 hashes.push(held);
             }
         }
@@ -251,25 +255,43 @@ fn held_in(replies: &[Value]) -> Result<Held> {
         ),
         None => {}
     }
-    let Some([hash, string, Value::Int(lifetime), time]) =
-        replies.last().and_then(Value::as_sequence)
+    let Some(
+        [
+            hash,
+            string,
+            set,
+            sorted_set,
+            list,
+            Value::Int(lifetime),
+            time,
+        ],
+    ) = replies.last().and_then(Value::as_sequence)
     else {
         bail!("Redis's answer to a transaction makes no sense");
     };
     let mut contents = Contents::default();
-    match (hash, string) {
-        (Value::Map(entries), _) => {
+    match [hash, string, set, sorted_set, list] {
+        [Value::Map(entries), ..] => {
             for (field, value) in entries {
-                let Ok(field) = String::from_utf8(bytes_in(field)?.0) else {
-                    return Ok(Held::Unsupported(
-                        "the name of one of its fields is not UTF-8",
-                    ));
-                };
-                contents.fields.insert(field, bytes_in(value)?);
+                contents.fields.insert(bytes_in(field)?, bytes_in(value)?);
             }
         }
-        (_, Value::BulkString(string)) => contents.string = Some(Blob(string.clone())),
-        _ => return Ok(Held::Unsupported("it is neither a hash nor a string")),
+        [_, Value::BulkString(string), ..] => contents.string = Some(Blob(string.clone())),
+        [_, _, Value::Set(members), ..] => {
+            contents.set = members.iter().map(bytes_in).collect::<Result<_>>()?
+        }
+        [.., Value::Array(pairs), _] => {
+            for pair in pairs {
+                let Some([member, Value::Double(score)]) = pair.as_sequence() else {
+                    bail!("Redis sent something else where a member and its score were due");
+                };
+                contents.sorted_set.insert(bytes_in(member)?, Score(*score));
+            }
+        }
+        [.., Value::Array(elements)] => {
+            contents.list = elements.iter().map(bytes_in).collect::<Result<_>>()?
+        }
+        _ => return Ok(Held::Unsupported("it is a stream, or of a module's type")),
     }
     let now = millis_in(time)?;
     contents.expires_at = u64::try_from(*lifetime).ok().map(|lifetime| now + lifetime);
