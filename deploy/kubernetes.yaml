@@ -119,11 +119,14 @@ spec:
             capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: data, mountPath: /var/lib/cartwheel }
+            - { name: run, mountPath: /run/cartwheel }
             - { name: tls, mountPath: /etc/cartwheel-tls, readOnly: true }
             - { name: secrets, mountPath: /etc/cartwheel, readOnly: true }
             # The container sees its own credential and no other.
             - { name: credentials, mountPath: /etc/cartwheel-credential, subPathExpr: $(POD_NAME), readOnly: true }
       volumes:
+        - name: run
+          emptyDir: { medium: Memory }
         - name: credentials
           secret: { secretName: cartwheel-credentials, defaultMode: 0440 }
         - name: tls

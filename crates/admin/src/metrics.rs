@@ -131,6 +131,8 @@ impl Page {
             ("disk_works", "0 while the disk has failed, and the node confirms no write", status.disk_works.into()),
             ("owned_partitions", "Partitions that this node owns", status.owned_partitions as u64),
             ("leased_partitions", "Owned partitions whose reads it can answer alone", status.leased_partitions as u64),
+            ("paired_partitions", "Owned partitions that it shares with one partner, while the third owner is away or new", status.paired_partitions as u64),
+            ("covered_partitions", "Owned partitions whose reads go on if that partner restarts", status.covered_partitions as u64),
             ("holed_partitions", "Partitions in which it cannot vote, because a saved write may be only in files that a salvage could not read", status.holed_partitions as u64),
             ("catching_up_partitions", "Owner partitions in which it does not vote yet", status.catching_up as u64),
             ("moving_in_partitions", "Owner partitions that it has yet to copy", status.moving_in as u64),

@@ -198,6 +198,10 @@ counters! {
     previous_owner_lists_overflowed,
     /// Partitions that began to vote after syncing with every member
     caught_up_by_census,
+    /// Partitions that began to vote with an owner away, after syncing with one that had every write
+    caught_up_from_a_cover,
+    /// Reads that one owner answered alone, since it had every write and no other was prompt
+    covered_reads,
     /// Times that late replies slowed the background work
     pace_cuts,
     /// Changes to the member list

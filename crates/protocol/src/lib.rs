@@ -18,6 +18,7 @@
 //! - `membership`: the member list and its ring. `identity`: whether the process has been paused, reverted or replaced.
 //! - `health`: the failure detector. `pacing`: holds background work back.
 //! - `readiness`: how far this node's copy of each partition can be trusted. `leases`: let an owner answer a read alone.
+//! - `pairs`: let an owner vote while another is away.
 //! - `store`: rows and their Merkle trees, laid out on a disk.
 //! - `idempotency` and `expiry`: the rules for retried writes, and for deadlines.
 
@@ -45,6 +46,7 @@ mod message_kinds;
 mod node;
 mod output;
 mod pacing;
+mod pairs;
 mod parked;
 mod readiness;
 mod repair;
@@ -77,6 +79,7 @@ pub use message::{Kind, Message, NotAMessage, OLDEST_PEER_VERSION, WIRE_VERSION}
 pub use message_kinds::{KindSent, MessagesSent};
 pub use node::{Node, Work};
 pub use output::{Destination, Output, Traffic};
+pub use pairs::Voucher;
 pub use report::why_no_number;
 pub use request::{
     Edit, Found, Inspected, Laggards, Read, Refusal, Reply, Request, Saved, Source, Ticket, Write,

@@ -16,6 +16,7 @@ use crate::leases::Leases;
 use crate::membership::{Panel, View};
 use crate::message::{Body, ForExpiry, Id};
 use crate::pacing::{Links, Markers, Pacer};
+use crate::pairs::{Pairs, Voucher};
 use crate::readiness::PartitionStates;
 use crate::serve::{Peers, Turn};
 use crate::store::{Hold, MAX_CARRIED, Recovered, Store, StoreUnavailable};
@@ -239,6 +240,11 @@ impl Local {
             is_same_ring,
             &mut self.store,
         );
+        if stored.covers.take_if(|_| !is_same_ring).is_some() {
+            self.store.put_covers(None);
+        }
+        let (note, voucher) = (stored.covers.unwrap_or_default(), self.settings.voucher);
+        self.partitions.pairs = Pairs::restored(note, voucher, self.view.ring(), self.me);
         self.partitions
             .follow(&self.view, self.dc, self.me, &mut self.store);
     }
@@ -302,6 +308,13 @@ impl Local {
         self.fenced_at = self.now;
         self.late_check = None;
         self.partitions.distrust();
+        self.give_voucher(None);
+    }
+
+    pub fn give_voucher(&mut self, voucher: Option<Voucher>) {
+        if std::mem::replace(&mut self.settings.voucher, voucher) != voucher {
+            self.outputs.push_back(Output::Voucher(voucher));
+        }
     }
 
     /// Drops the messages that wait to be handled, now or after an fsync.
@@ -375,9 +388,9 @@ impl Local {
         if !news.is_empty() && self.store.is_open() {
             self.partitions
                 .follow(&self.view, self.dc, self.me, &mut self.store);
-            self.counters.previous_owner_lists_overflowed += self
-                .partitions
-                .note_previous_owners(&ring_before, &self.view);
+            self.counters.previous_owner_lists_overflowed +=
+                self.partitions
+                    .note_previous_owners(&ring_before, &self.view, self.me);
             if has_dc_changed {
                 self.partitions.move_in_again(&mut self.store);
             }

@@ -124,6 +124,8 @@ impl Kind {
             | Self::Sifted
             | Self::Roll
             | Self::Present
+            | Self::Free
+            | Self::Freed
             | Self::Sync
             | Self::Synced
             | Self::Merged

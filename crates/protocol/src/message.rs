@@ -22,6 +22,7 @@ use crate::idempotency::IdempotencyRecord;
 use crate::identity::Envelope;
 use crate::leases::LeaseMessage;
 use crate::message_kinds::message_kinds;
+use crate::pairs::Pairing;
 use crate::readiness::{PartitionState, PreviousOwners};
 use crate::serve::{CopyNews, Item, Reply, Request, ToReplica};
 use crate::steps::Steps;
@@ -125,6 +126,8 @@ message_kinds! {
         Body::Serve(Item::Reply(_, Reply::Again(_))) => Again: "again",
         Body::Serve(Item::Request(_, Request::Sift { .. })) => Sift: "sift",
         Body::Serve(Item::Reply(_, Reply::Sifted(_))) => Sifted: "sifted",
+        Body::Serve(Item::Free(..)) => Free: "free",
+        Body::Serve(Item::Freed(_)) => Freed: "freed",
         Body::Serve(Item::Alarm(_)) => Alarm: "alarm",
         Body::Serve(Item::RecordsVerdict(_)) => RecordsVerdict: "records verdict",
         Body::Request(ReplicaRequest::Mend(_)) => Mend: "mend",
@@ -309,6 +312,8 @@ pub(crate) enum RepairMessage {
         /// The sender founded the cluster, and has yet to vote in any partition.
         is_founding: bool,
         states: Vec<(PartitionState, u16)>,
+        /// Runs, like those. The last is left out if it has nothing to say.
+        pairings: Vec<(Pairing, u16)>,
         /// Sorted. A partition in which the sender votes has none unless it is listed. Any other is listed only by a former voter.
         previous_owners: Vec<(Partition, PreviousOwners)>,
         roots: Vec<(u16, Vec<Print>)>,

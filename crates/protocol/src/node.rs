@@ -2,6 +2,7 @@
 
 mod channel;
 mod local_reads;
+mod pairs;
 mod repair;
 mod waking;
 
@@ -175,6 +176,7 @@ impl Node {
             leases::beat(local);
 
             self.background.beat(local);
+            self.beat_pairs();
             // A read can end without being made, as when the disk fails.
             self.resume();
         }
@@ -682,6 +684,7 @@ impl Node {
         self.advance_gate();
         self.deliver_loopback();
         self.local.turn().update_leases();
+        self.save_pairs();
         let awaits_time = self.local.leases.timekeeper.is_awaited();
         if awaits_time || self.coordinator.in_flight() > 0 || self.serve.is_busy() {
             self.next_tick = self.next_tick.min(self.local.real_now + BUSY_TICK);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cartwheel_disk::DiskError;
 use cartwheel_ring::{Member, NodeId};
 
-use crate::{Message, Reply, Ticket};
+use crate::{Message, Reply, Ticket, Voucher};
 
 #[derive(Debug)]
 pub enum Output {
@@ -27,6 +27,8 @@ pub enum Output {
     /// The node is part of a founded cluster. Remember that somewhere other than its disk, for
     /// [`Settings::expects_new_cluster`](crate::Settings::expects_new_cluster).
     Founded,
+    /// Keep this in place of the last, for [`Settings::voucher`](crate::Settings::voucher), before acting on any later output or batch.
+    Voucher(Option<Voucher>),
     /// The node has left or been removed, has handed everything over, and may exit.
     Left,
     /// The process may have been put back to a snapshot. Stop using keys and nonces that it may have used

@@ -7,8 +7,8 @@ use std::time::Duration;
 use cartwheel_ring::{Layout, Member};
 use serde::{Deserialize, Serialize};
 
-use crate::Authority;
 use crate::timing::retries::LONG_MEMORY;
+use crate::{Authority, Voucher};
 
 /// See [`Settings::max_cart_bytes`].
 pub const DEFAULT_MAX_CART_BYTES: usize = 1 << 20;
@@ -33,6 +33,8 @@ pub struct Settings {
     /// Whether the driver is sure that no earlier life of this node knew a founded cluster. Only then may
     /// one be founded with some seeds down, since those may be the ones that remember.
     pub expects_new_cluster: bool,
+    /// The last [`Output::Voucher`](crate::Output::Voucher) of any process with this name, since the machine was booted.
+    pub voucher: Option<Voucher>,
     /// Set by the driver after [`Output::Replaced`](crate::Output::Replaced). The node then only hands over what its disk holds.
     pub is_executor: bool,
     /// Memory for recently used rows.
@@ -80,6 +82,7 @@ impl Settings {
             reads: Reads::default(),
             seeds: BTreeMap::new(),
             expects_new_cluster: false,
+            voucher: None,
             is_executor: false,
             cache_bytes: 128 << 20,
             max_cart_bytes: DEFAULT_MAX_CART_BYTES,

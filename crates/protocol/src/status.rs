@@ -29,6 +29,10 @@ pub struct Status {
     pub owned_partitions: usize,
     /// Those of them for which it holds a lease just now.
     pub leased_partitions: usize,
+    /// Those in which it counts toward a write only together with a partner, since the third owner is away or new.
+    pub paired_partitions: usize,
+    /// Those in which it has every write that was not degraded, so that another owner can restart and reads go on.
+    pub covered_partitions: usize,
     /// Those in which it does not vote yet.
     pub catching_up: usize,
     /// Those of them for which it is also new, or has lost its disk.
@@ -148,6 +152,8 @@ pub(crate) fn of(
         members_untold: background.members_untold(),
         owned_partitions: 0,
         leased_partitions: 0,
+        paired_partitions: 0,
+        covered_partitions: 0,
         catching_up: local.partitions.catching_up().len(),
         moving_in: 0,
         holed_partitions: local.partitions.held_up_by_holes().len(),
@@ -188,6 +194,8 @@ pub(crate) fn of(
         );
         if state.is_owner {
             status.owned_partitions += 1;
+            status.paired_partitions += usize::from(local.partitions.pairs.has_promised(partition));
+            status.covered_partitions += usize::from(local.partitions.pairs.is_cover(partition));
             status.leased_partitions += usize::from(
                 local
                     .leases
@@ -215,6 +223,7 @@ pub(crate) fn of(
     let is_behind = background.owes_records(local)
         || background.owes_announcement(local)
         || status.lacks_rows
+        || local.partitions.pairs.is_parting()
         || repair.returning().any(|it| local.is_reachable(it));
     status.settled = status.founded && status.disk_works && unfinished == 0 && !is_behind;
     status

@@ -55,6 +55,19 @@ pub(crate) mod write {
     const _: () = assert!(!is_rising(&[ACKNOWLEDGEMENT_LIFE, ANSWER_WITHIN]));
 }
 
+/// Those of [pairs](crate::pairs). No promise depends on any.
+pub(crate) mod pairs {
+    use super::{Duration, millis};
+
+    /// A move that is over within this time makes no pairs.
+    pub const QUICK_MOVE: Duration = millis(5000);
+    /// Between two inquiries of one owner.
+    pub const SHORTEST_REST: Duration = millis(100);
+    pub const LONGEST_REST: Duration = millis(2000);
+    /// A copy of a disk that is older than this is not vouched for.
+    pub const RENAME_NOTE: Duration = millis(2000);
+}
+
 /// The data path's. The channel has those that say when a peer is late or silent.
 pub(crate) mod serve {
     use super::{Duration, is_rising, millis, write};

@@ -26,6 +26,7 @@ mod readers;
 mod revocation;
 mod rhythm;
 mod seeds;
+mod voucher;
 
 pub use barrier::{Barrier, PendingCut};
 pub use cartwheel_protocol::{Departure, PauseEpoch};

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use cartwheel_sim::search::{
     FIRST_EXPIRY_SEED, FIRST_FULL_CART_SEED, FIRST_LARGE_SEED, FIRST_OLD_CONTEXT_SEED,
-    FIRST_RENEWAL_SEED, FIRST_REVERT_SEED, Report, run, search,
+    FIRST_OUTAGE_SEED, FIRST_RENEWAL_SEED, FIRST_REVERT_SEED, Report, run, search,
 };
 
 /// An open bug: these seeds are expected to fail, for a late write and nothing else. Any change to the protocol gives every
@@ -106,6 +106,17 @@ fn clusters_of_over_a_hundred_nodes_keep_the_promises() {
 #[should_panic(expected = "is not degraded, yet lacks write")]
 fn a_read_finds_a_degraded_write_beyond_a_full_link() {
     check(FULL_LINK_SEED..FULL_LINK_SEED + 1);
+}
+
+#[test]
+fn restarts_in_long_outages_keep_the_promises() {
+    let report = check(FIRST_OUTAGE_SEED..FIRST_OUTAGE_SEED + 200);
+    for path in ["caught_up_from_a_cover", "covered_reads"] {
+        assert!(
+            report.runs_reaching(path) >= 50,
+            "the search no longer reaches {path}\n{report}"
+        );
+    }
 }
 
 #[test]

@@ -39,6 +39,7 @@ use crate::Time;
 use crate::local::{Local, ReplyTo};
 use crate::message::{Id, RepairMessage};
 use crate::pacing::{links, markers};
+use crate::pairs::Approach;
 use crate::repair::Order;
 use crate::store::StoreUnavailable;
 use crate::timing::background::STALLED_AFTER;
@@ -228,6 +229,23 @@ impl Background {
             self.syncs
                 .start(local, peer, Purpose::Cursor, 0, partitions);
         }
+    }
+
+    pub fn can_approach(&self, peer: NodeId, approach: Approach) -> bool {
+        self.syncs.can_start(peer, approach.into())
+    }
+
+    /// Begins what a [pair](crate::pairs) wants. Its inquiries are in no epoch of catching up.
+    pub fn approach(
+        &mut self,
+        local: &mut Local,
+        peer: NodeId,
+        approach: Approach,
+        epoch: u64,
+        partitions: &[Partition],
+    ) {
+        let epoch = epoch * u64::from(approach == Approach::Sync);
+        (self.syncs).start(local, peer, approach.into(), epoch, partitions);
     }
 
     /// Gives the pulls that syncs are waiting for.

@@ -63,6 +63,18 @@ pub(super) fn compare(
     if is_catching_up && !groups.is_empty() {
         (partitions.iter()).for_each(|it| local.partitions.note_sync_answered(*it));
     }
+    let asked_about = if is_catching_up { &partitions[..] } else { &[] };
+    // Nobody is to vote by a cover that may have been put back to a snapshot.
+    let askers_run = local
+        .peers
+        .run(from.node)
+        .filter(|_| local.late_check.is_none());
+    let pairings = (local.partitions.pairs).pairings(
+        (from.node, askers_run),
+        asked_about,
+        &mut local.store,
+        &mut local.entropy,
+    );
     let is_wanted = |it: &&Partition| is_catching_up && local.partitions.is_guide(**it);
     let previous_owners = partitions
         .iter()
@@ -104,6 +116,7 @@ pub(super) fn compare(
             is_fencing: local.is_fencing(),
             is_founding: local.is_founding,
             states,
+            pairings,
             previous_owners,
             roots,
 

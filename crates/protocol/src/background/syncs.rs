@@ -20,7 +20,8 @@ use super::serve::MAX_NAMED;
 use crate::local::{Local, ReplyTo};
 use crate::membership::reconcile;
 use crate::message::{Id, RepairMessage};
-use crate::readiness::{PartitionState, PreviousOwners, Readiness};
+use crate::pairs::{Approach, Pairing};
+use crate::readiness::{PartitionState, PartitionStates, PreviousOwners, Readiness};
 use crate::repair::Repair;
 use crate::steps::Steps;
 use crate::store::{Commit, Digest, HashRange, Lens, Print};
@@ -54,12 +55,24 @@ pub(super) enum Purpose {
     Settling,
     /// So that [pulls](crate::repair) have a cursor to begin from.
     Cursor,
+    /// So that this node becomes a [cover](crate::pairs).
+    Cover,
+}
+
+impl From<Approach> for Purpose {
+    fn from(approach: Approach) -> Self {
+        match approach {
+            Approach::Sync => Self::Cover,
+            Approach::Inquiry | Approach::Freedom => Self::Inquiry,
+        }
+    }
 }
 
 /// What a peer says of itself and a partition, when it is asked to compare.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(super) struct Testimony {
     pub state: PartitionState,
+    pub pairing: Pairing,
     pub previous_owners: PreviousOwners,
     pub is_founding: bool,
     pub run: Option<Id>,
@@ -88,6 +101,12 @@ pub(super) struct Synced {
 }
 
 impl Synced {
+    fn make_cover(&self, partitions: &mut PartitionStates) {
+        if let Some(epoch) = self.epoch {
+            partitions.note_sync_with_partner(self.partition, self.peer, epoch);
+        }
+    }
+
     fn set_cursor(&self, local: &mut Local) {
         if let Some((commit, since)) = self.cursor {
             (local.store).set_cursor(self.peer, self.partition, commit, since);
@@ -199,6 +218,7 @@ impl Syncs {
             Purpose::CatchUp
             | Purpose::Inquiry
             | Purpose::Lease
+            | Purpose::Cover
             | Purpose::Cursor
             | Purpose::Settling => Lens::Whole,
             Purpose::Repair => Lens::Short {
@@ -273,6 +293,7 @@ impl Syncs {
                 is_fencing,
                 is_founding,
                 states,
+                pairings,
                 previous_owners,
                 roots,
                 owes_records,
@@ -294,6 +315,7 @@ impl Syncs {
                     let testimonies = testimonies(
                         &comparison.partitions,
                         &states,
+                        &pairings,
                         &previous_owners,
                         is_founding,
                         run,
@@ -383,6 +405,13 @@ impl Syncs {
                         && theirs.readiness < Readiness::Quorum => {}
                 Purpose::CatchUp if root == sent || root == Print::EMPTY => {
                     self.finished.push(synced)
+                }
+                Purpose::Cover if epoch.is_none() || self.awaits_large_rows(purpose, &synced) => {}
+                Purpose::Cover if !synced.testimony.pairing.has_promised() => {
+                    (local.partitions.pairs).hear(partition, peer, theirs, synced.testimony.pairing)
+                }
+                Purpose::Cover if root == sent || root == Print::EMPTY => {
+                    synced.make_cover(&mut local.partitions)
                 }
                 Purpose::Cursor if root == sent || root == Print::EMPTY => {}
                 Purpose::Lease | Purpose::Settling if epoch.is_none() => {}
@@ -693,6 +722,9 @@ impl Syncs {
         match job.purpose {
             Some(Purpose::CatchUp) if step == Step::Finished => self.finished.push(job.synced),
             Some(Purpose::Settling) if step == Step::Finished => self.settled.push(job.synced),
+            Some(Purpose::Cover) if step == Step::Finished => {
+                job.synced.make_cover(&mut local.partitions)
+            }
             Some(Purpose::Lease) if step == Step::Finished => {
                 lease_syncs::credit(local, job.synced)
             }
@@ -730,6 +762,7 @@ impl Syncs {
 fn testimonies(
     partitions: &[(Partition, Digest)],
     states: &[(PartitionState, u16)],
+    pairings: &[(Pairing, u16)],
     previous_owners: &[(Partition, PreviousOwners)],
     is_founding: bool,
     run: Id,
@@ -738,6 +771,8 @@ fn testimonies(
     let states = states
         .iter()
         .flat_map(|(state, count)| std::iter::repeat_n(*state, (*count).into()));
+    let mut pairings =
+        (pairings.iter()).flat_map(|(it, count)| std::iter::repeat_n(*it, (*count).into()));
     partitions
         .iter()
         .zip(states)
@@ -753,6 +788,7 @@ fn testimonies(
                 };
             Testimony {
                 state,
+                pairing: pairings.next().unwrap_or_default(),
                 previous_owners,
                 is_founding,
                 run: Some(run),

@@ -47,6 +47,10 @@ impl Node {
                 self.local.contacts.begin_new_life(&mut self.local.rng);
             }
             self.local.catch_up_again();
+            self.local
+                .partitions
+                .pairs
+                .note_revert(finding == Finding::Reverted);
             if finding == Finding::Reverted {
                 self.refuse_requests_under_way();
             }
@@ -457,6 +461,9 @@ impl Node {
     }
 
     fn conclude(&mut self, finding: Finding) {
+        if self.gate.is_open() {
+            self.local.partitions.pairs.taint();
+        }
         if finding == Finding::Hiccup {
             self.open_gate();
         } else {

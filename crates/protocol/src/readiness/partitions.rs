@@ -11,6 +11,7 @@ use super::{
     CopyNote, GuideRun, Ownership, PartitionState, PreviousOwners, Readiness, Seats, Wholeness,
 };
 use crate::membership::View;
+use crate::pairs::{self, Pairs};
 use crate::store::Store;
 
 /// One [`PartitionState`] for each partition of the ring, owned or not.
@@ -25,6 +26,7 @@ pub(crate) struct PartitionStates {
     /// The partitions in which only holes have kept this node from voting.
     held_up: BTreeSet<Partition>,
     pub everywhere: Everywhere,
+    pub pairs: Pairs,
 }
 
 impl PartitionStates {
@@ -39,6 +41,7 @@ impl PartitionStates {
             holes: Holes::default(),
             held_up: BTreeSet::new(),
             everywhere: Everywhere::default(),
+            pairs: Pairs::default(),
         }
     }
 
@@ -66,6 +69,7 @@ impl PartitionStates {
     /// Takes up and gives up partitions as a new ring says.
     pub fn follow(&mut self, view: &View, dc: usize, me: NodeId, store: &mut Store) {
         let ring = view.ring();
+        self.pairs.follow(ring, me);
         self.everywhere = Everywhere::default();
         self.previous_owners
             .follow_member_list(|node| view.is_present(node));
@@ -120,7 +124,7 @@ impl PartitionStates {
 
     /// After [`Self::follow`], notes who has lost the partitions for which this node keeps a list. Returns how many
     /// lists have overflowed.
-    pub fn note_previous_owners(&mut self, before: &Ring, view: &View) -> u64 {
+    pub fn note_previous_owners(&mut self, before: &Ring, view: &View, me: NodeId) -> u64 {
         let is_previous_owner = |Seats { partition, dc }, node| {
             view.ring()
                 .owners_in(dc, partition)
@@ -130,6 +134,9 @@ impl PartitionStates {
         self.previous_owners.retain(is_previous_owner);
         let mut overflowed = 0;
         for (partition, state) in (0..).map(Partition).zip(&self.all) {
+            if state.readiness == Readiness::Quorum {
+                (self.pairs).note_new_owners(partition, before, view.ring(), me);
+            }
             if state.readiness == Readiness::Quorum
                 || self.previous_owners.is_kept_without_a_vote(partition)
             {
@@ -198,10 +205,27 @@ impl PartitionStates {
 
     pub fn forget_previous_owners(&mut self, seats: Seats) {
         self.previous_owners.forget(seats);
+        if self.previous_owners(seats.partition) == PreviousOwners::NONE {
+            self.pairs.note_no_previous_owners(seats.partition);
+        }
+    }
+
+    pub fn beat_pairs(&mut self, turn: &mut pairs::Turn) {
+        if self.catching_up.is_empty() {
+            self.pairs.note_caught_up();
+        }
+        self.pairs.beat(turn, &self.all);
+    }
+
+    /// As [`Pairs::synced`].
+    pub fn note_sync_with_partner(&mut self, partition: Partition, partner: NodeId, epoch: u64) {
+        let has_previous_owners = self.previous_owners(partition) != PreviousOwners::NONE;
+        (self.pairs).synced(partition, partner, epoch, has_previous_owners);
     }
 
     /// As at a start: no copy is read until it has caught up.
     pub fn distrust(&mut self) {
+        self.pairs.distrust();
         self.everywhere = Everywhere::default();
         self.previous_owners = PreviousOwnerLists::default();
         for (partition, state) in (0..).map(Partition).zip(&mut self.all) {

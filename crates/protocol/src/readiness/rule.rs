@@ -14,6 +14,8 @@
 //! 3. Otherwise nobody knows where the writes are, as when a cluster is founded, or the guides and the new owners have all restarted during a move.
 //!    The node takes a **census**: it syncs with every member. That needs them all to be up.
 //!
+//! One owner of three is excused if the node has synced with a [cover](crate::pairs), which has all such writes. No previous owner is.
+//!
 //! Before it votes, a node may give degraded answers once it has synced with an owner that votes. Nothing less will do,
 //! since any node that does not vote may be on an old or empty disk. Only while a cluster is being founded is there no such
 //! disk, and there a census of the members in reach is enough.
@@ -101,6 +103,8 @@ pub(crate) struct Facts {
     /// Whether every other owner, and every likely previous owner, has said what its state is or is out of reach.
     pub has_inquired: bool,
     pub guide: Guide,
+    /// Whether it has synced with a cover, or with a partner with which it resumes.
+    pub is_covered: bool,
     /// The previous owners that the guides name.
     pub previous_owners: Coverage,
     /// Those of the owners and previous owners that are in this node's data center.
@@ -129,6 +133,11 @@ impl Facts {
         has_a_source && self.moved_in_owners >= needed
     }
 
+    /// The third owner may yet fill a hole.
+    fn may_rely_on_cover(&self) -> bool {
+        self.is_covered && self.previous_owners == Coverage::All && !has_unfilled_holes(self)
+    }
+
     /// Whether the cluster may be as new as the node, for all that the other owners have shown it.
     fn may_be_founding(&self) -> bool {
         self.is_first_run && self.own.readiness == Readiness::WriteOnly && self.synced_owners > 0
@@ -141,6 +150,7 @@ pub(crate) enum Grounds {
     Owners,
     Guide,
     Census,
+    Cover,
 }
 
 pub(crate) fn grounds_to_vote(facts: &Facts) -> Option<Grounds> {
@@ -156,6 +166,8 @@ pub(crate) fn grounds_to_vote(facts: &Facts) -> Option<Grounds> {
         Some(Grounds::Guide)
     } else if facts.members == Coverage::All {
         Some(Grounds::Census)
+    } else if facts.may_rely_on_cover() {
+        Some(Grounds::Cover)
     } else {
         None
     }

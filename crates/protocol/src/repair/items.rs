@@ -124,6 +124,6 @@ pub(crate) enum Standing {
     Behind,
     /// It is all on the puller's disk.
     Kept,
-    /// And the puller votes.
+    /// And the puller votes. It counts only if neither end has a [promise](crate::pairs).
     KeptByVoter,
 }

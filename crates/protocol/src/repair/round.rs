@@ -284,6 +284,7 @@ impl Round {
         let standing = |partition: &Partition| match turn.partitions.of(*partition) {
             _ if self.pulled.binary_search(partition).is_err() => Standing::Behind,
             state if state.readiness < Readiness::Quorum => Standing::Kept,
+            _ if turn.partitions.pairs.has_promised(*partition) => Standing::Kept,
             _ => Standing::KeptByVoter,
         };
         let all = Vec::from_iter(self.named.iter().map(standing));

@@ -313,6 +313,12 @@ impl Source {
             let Some(keepers) = self.shared.get_mut(&partition) else {
                 continue;
             };
+            let standing = match standing {
+                Standing::KeptByVoter if turn.partitions.pairs.has_promised(partition) => {
+                    Standing::Kept
+                }
+                standing => standing,
+            };
             let (before, except) = (keepers.released(), except.remove(&partition));
             audience.has_news |=
                 !keepers.confirm(peer, sent.synced, standing, except.unwrap_or_default());

@@ -12,6 +12,7 @@ use crate::expiry::{Evidence, Witness};
 use crate::idempotency::{IdempotencyRecord, KeyedRequest, RecordReport, Twins};
 use crate::leases::Holders;
 use crate::message::{Id, ListRequest, ListResponse};
+use crate::pairs::Covering;
 use crate::readiness::Readiness;
 use crate::report::ReportWanted;
 use crate::steps::Steps;
@@ -52,6 +53,10 @@ pub(crate) enum Item {
     Decline(Tag, Outcome),
     /// "The job that holds this key writes nothing."
     Pass(Key, Id),
+    /// "Stop relying on my [promise](crate::pairs) for these partitions."
+    Free(Id, Steps),
+    /// "My disk no longer does."
+    Freed(Id),
     /// "We may be cut off. Find out who is silent, before a write has to."
     Alarm(Concern),
     RecordsVerdict(RecordsVerdict),
@@ -341,6 +346,8 @@ pub(crate) struct Acknowledgement {
     pub is_vouched_for: bool,
     /// Those who answer reads of the partition on the node's word, and so must have the write too.
     pub lessees: Holders,
+    /// Its copy makes the write full only if these have it on disk too. Each has the latest run that it knows of.
+    pub promised: Vec<(NodeId, Option<Id>)>,
 }
 
 /// Whether the idempotency records of a write are safe, or the replica must deliver them.
@@ -379,6 +386,7 @@ pub(crate) struct Vote {
     pub is_vouched_for: bool,
     /// How many other owners it speaks for, under leases.
     pub leased_votes: u8,
+    pub covering: Covering,
     /// Its disk has voted for the partition, in this run or an earlier one. So its copy may be old, but is not a fragment.
     pub has_moved_in: bool,
     /// That of its state when it last let go of rows there, or 0.

@@ -244,6 +244,7 @@ impl Group {
             is_strict,
             age: turn.now - began,
             votes: poll.voters().count(),
+            is_covered: poll.is_covered(turn),
             has_tokens: true,
             ..Tally::default()
         };

@@ -107,6 +107,8 @@ impl Serve {
                     }
                 }
             }
+            Item::Free(id, partitions) => turn.partitions.pairs.free(from, id, &partitions),
+            Item::Freed(id) => turn.partitions.pairs.freed(from, id),
             Item::Decline(tag, outcome) => {
                 self.turns.withdraw((from, tag));
                 self.numbering.close(turn, from, tag, outcome);

@@ -16,6 +16,7 @@ use super::route::{Few, Route};
 use super::{Duty, Peers, Request, Standing, Tag, ToReplica, Turn, Vote, Voter, Waiter};
 
 use crate::message::Id;
+use crate::pairs::Covering;
 use crate::readiness::Readiness;
 
 /// In a large cluster, more than so many are asked only once an owner has voted or is silent. A founding leaves that many, and no voter.
@@ -32,6 +33,7 @@ pub(crate) struct Poll {
     /// A voter must answer this round or a later one.
     needed_round: u16,
     is_idle: bool,
+    covering: Covering,
 }
 
 /// A node that the poll has turned to.
@@ -77,6 +79,7 @@ impl Poll {
             round: 0,
             needed_round: 0,
             is_idle: false,
+            covering: Covering::Nothing,
         };
         poll.follow_holders(turn);
         poll
@@ -132,6 +135,22 @@ impl Poll {
         voices.map(|it| it.node)
     }
 
+    /// Whether a [cover](crate::pairs) has voted, and is to count twice since no other voter is prompt. It is not while the others are
+    /// both only late: this node may have just been cut off with it.
+    pub fn is_covered(&self, turn: &Turn) -> bool {
+        let others = || {
+            let others = (self.owners.iter()).filter(|it| self.readiness(**it) < Readiness::Quorum);
+            others.map(|it| match self.has_replied(*it) {
+                true => Standing::Silent,
+                false => turn.peers.standing(*it, Duty::Reading),
+            })
+        };
+        self.covering == Covering::Covers
+            && !turn.may_be_reverted
+            && others().all(|it| it != Standing::Prompt)
+            && others().any(|it| it == Standing::Silent)
+    }
+
     /// Takes a reply, which has no vote if the node was unable. Says how far it counts.
     pub fn hear(&mut self, from: NodeId, round: u16, vote: Option<&Vote>) -> Readiness {
         let is_first = self.voice(from).is_none_or(|it| it.answered.is_none());
@@ -150,6 +169,12 @@ impl Poll {
         if readiness >= voice.readiness {
             (voice.readiness, voice.answered) = (readiness, Some((vote.run, round)));
         }
+        // A change of owners ends a cover, which may not have heard of it.
+        self.covering = self.covering.max(if at_most == Readiness::Quorum {
+            vote.covering
+        } else {
+            Covering::Doubted
+        });
         let may_have_let_go = |it: &Holder| it.node == from && it.may_have_let_go(vote);
         if is_first && self.holders.iter().any(may_have_let_go) {
             self.round = self.round.saturating_add(1);

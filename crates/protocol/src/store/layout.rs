@@ -14,6 +14,7 @@
 //! 'm' node:8                                   a member record
 //! 'n'                                          the sequence number of the next 'u' (u64)
 //! 'o'                                          the incarnation that last used this disk
+//! 'p'                                          the partitions that this node covers, by partner
 //! 'q' generation:4 partition:2 node:8 sequence:8   dormant idempotency records, which that owner lacks
 //! 'r' partition:2 hash:12                      a row, behind its key if anything in it is live
 //! 's'                                          the partitions in which this node may hold short writes
@@ -51,6 +52,7 @@ pub const LEAVES: u8 = b'l';
 pub const MEMBERS: u8 = b'm';
 pub const NEXT_SEQUENCE: &[u8] = b"n";
 pub const NAME: &[u8] = b"o";
+pub const COVERS: &[u8] = b"p";
 pub const DORMANT: u8 = b'q';
 pub const ROWS: u8 = b'r';
 pub const HELD_PARTITIONS: &[u8] = b"s";

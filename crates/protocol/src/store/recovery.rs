@@ -13,6 +13,7 @@ use super::layout::StoredRow;
 use super::{Digest, OldDisk, Store, StoreUnavailable, layout};
 use crate::identity::StoredName;
 use crate::membership::decode_record;
+use crate::pairs::Note;
 use crate::readiness::{CopyNote, Ownership};
 
 const AUDIT_BATCHES: u16 = 1024;
@@ -26,6 +27,7 @@ pub(crate) struct Stored {
     pub founded: bool,
     pub ownerships: Vec<(Partition, Ownership)>,
     pub copy_notes: Vec<(Partition, CopyNote)>,
+    pub covers: Option<Note>,
     pub rows_salvaged: u64,
 }
 
@@ -129,6 +131,7 @@ impl Store {
         if is_salvaged {
             // The list may have holes and so may any partition, so neither is vouched for.
             stored.rows_salvaged = self.audit()?;
+            self.put_covers(None);
             return Ok(stored);
         }
 
@@ -136,6 +139,9 @@ impl Store {
         let held = held.and_then(|it| postcard::from_bytes::<crate::steps::Steps>(&it).ok());
         let exists = |it: &Partition| it.0 < self.layout.partitions;
         self.held_partitions = held.map(|it| it.partitions().filter(exists).collect());
+        let covers = self.staging.get(layout::COVERS)?;
+        stored.covers = (covers.and_then(|it| postcard::from_bytes::<Note>(&it).ok()))
+            .filter(|it| it.is_within(self.layout.partitions));
         stored.founded = self.staging.get(layout::FOUNDED)?.is_some();
         let partitions = self.layout.partitions;
         self.staging.scan_all(layout::TENURES, |entry, value| {
@@ -178,6 +184,14 @@ impl Store {
             }
         }
         Ok(notes)
+    }
+
+    pub(crate) fn put_covers(&mut self, note: Option<&Note>) {
+        let encode = |note| postcard::to_stdvec(note).expect("a note can be written to memory");
+        (self.staging).set(
+            Bytes::from_static(layout::COVERS),
+            note.map(encode).map(Bytes::from),
+        );
     }
 
     pub fn put_copy_note(&mut self, partition: Partition, note: Option<CopyNote>) {

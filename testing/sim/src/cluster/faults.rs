@@ -73,6 +73,12 @@ impl Cluster {
 
     /// A power cut. What the node has already sent still arrives.
     pub fn crash(&mut self, host: Host) {
+        self.kill(host);
+        self.machines[host].voucher = None;
+    }
+
+    /// Only the process dies. It is as hard on the disk as a power cut.
+    pub fn kill(&mut self, host: Host) {
         if self.node(host).is_some() {
             trace!(self, "{} CRASHES", self.name(host));
             self.faults.count("crash");
@@ -273,7 +279,7 @@ impl Cluster {
 
     /// Crashes the node and gives it an empty disk.
     pub fn wipe(&mut self, host: Host) {
-        self.crash(host);
+        self.kill(host);
         self.swap_disk(host, VirtualDisk::default(), 0, "disk wiped");
     }
 
@@ -293,7 +299,7 @@ impl Cluster {
             taken,
         }: Snapshot,
     ) {
-        self.crash(host);
+        self.kill(host);
         self.swap_disk(
             host,
             VirtualDisk::holding(entries, is_salvaged),

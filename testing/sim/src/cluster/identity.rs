@@ -56,6 +56,7 @@ impl Cluster {
         let down = self.machines[host].down.take();
         self.end_fault(down);
         let machine = &mut self.machines[host];
+        machine.voucher = past.machines[host].voucher;
         let process = past.machines[host].process.take().expect("it was running");
         machine.process = Some(Process {
             tick_at: None,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cartwheel_protocol::{Node, Time};
+use cartwheel_protocol::{Node, Time, Voucher};
 use cartwheel_ring::Member;
 
 use super::cold_reads::Device;
@@ -25,6 +25,8 @@ pub struct Machine {
     pub device: Device,
     /// It lies beside the cluster file, so it outlasts the disk.
     pub has_founding_note: bool,
+    /// It outlasts the process and the disk, but not a power cut.
+    pub voucher: Option<Voucher>,
     pub disk_speed: DiskSpeed,
     pub disk_slow_since: Time,
     /// When the latest fsync ends, or ended, unless the disk hangs.

@@ -398,6 +398,7 @@ impl Cluster {
             repair_interval,
             pacing,
             expects_new_cluster,
+            voucher: self.machines[host].voucher,
             authority: self.authority(),
             long_memory: self.shape.long_memory.unwrap_or(usual.long_memory),
             ..usual

@@ -77,6 +77,7 @@ impl Cluster {
                 .machines
                 .iter()
                 .any(|machine| machine.has_founding_note),
+            voucher: None,
             disk_speed: DiskSpeed::default(),
             disk_slow_since: self.now,
             fsync_ends: self.now,

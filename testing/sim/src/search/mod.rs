@@ -6,6 +6,7 @@
 mod expiry;
 mod identity;
 mod nemesis;
+mod outages;
 mod report;
 mod shoppers;
 mod slowness;
@@ -29,6 +30,9 @@ use crate::{Cluster, Cpu, KnownIssues, Shape, Tally, Weather, any_duration, mill
 
 /// Enough for faults that last seconds.
 const LONG_MEMORY: Duration = seconds(180);
+
+/// Seeds from here on have three owners for each key, and long outages with restarts, lost disks, joins and leaves in them.
+pub const FIRST_OUTAGE_SEED: u64 = 400_000_000_000;
 
 /// Seeds from here on put machines back to snapshots at any moment, in mid-request and beside any other faults.
 pub const FIRST_REVERT_SEED: u64 = 500_000_000_000;
@@ -179,7 +183,14 @@ impl World {
             },
             ..shape
         };
+        let has_outages = (FIRST_OUTAGE_SEED..FIRST_REVERT_SEED).contains(&seed);
         let shape = match seed {
+            _ if has_outages && shape.replicas_per_dc > 1 => Shape {
+                replicas_per_dc: 1,
+                r: 2,
+                w: 2,
+                ..shape
+            },
             ..FIRST_LARGE_SEED | FIRST_EXPIRY_SEED.. => shape,
             FIRST_LARGE_SEED..FIRST_FULL_CART_SEED => enlarged(shape, &mut rng),
             FIRST_FULL_CART_SEED..FIRST_EXPIRY_SEED => Shape {
@@ -204,7 +215,8 @@ impl World {
         // only in a request that involves one of them. So reads are judged after one only in runs with few nodes and no other fault.
         let is_small = cluster.hosts().len() == 3 && cluster.shape().r == 2;
         let has_any_reverts = (FIRST_REVERT_SEED..FIRST_LARGE_SEED).contains(&seed);
-        let has_unseen_reverts = !has_any_reverts && is_founded && is_small && rng.u8(..8) == 0;
+        let has_unseen_reverts =
+            !has_any_reverts && !has_outages && is_founded && is_small && rng.u8(..8) == 0;
         if rng.bool() && !has_unseen_reverts {
             cluster.set_weather(Weather {
                 loss: 0.01 * rng.f64(),
@@ -217,12 +229,14 @@ impl World {
         shoppers.keeps_to_usual_quorums = has_unseen_reverts;
         let nemesis = if has_unseen_reverts {
             Nemesis::of_unseen_reverts()
+        } else if has_outages {
+            Nemesis::in_outages(&mut rng)
         } else if has_any_reverts {
             Nemesis::new(&mut rng, is_founded).with_reverts_at_any_moment()
         } else {
             Nemesis::new(&mut rng, is_founded)
         };
-        let length = seconds(rng.u64(4..=16));
+        let length = seconds(rng.u64(4..=16) + 16 * u64::from(has_outages));
         let end = cluster.now() + length;
         let snapshots = Snapshots::default();
         let mut world = World {
@@ -238,6 +252,9 @@ impl World {
         };
         world.plan_faults(length);
         world.plan_shopping(length);
+        if has_outages {
+            world.plan_outages(length);
+        }
         if seed >= FIRST_EXPIRY_SEED {
             world.plan_expiry(length);
         }

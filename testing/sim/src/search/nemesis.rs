@@ -75,6 +75,28 @@ impl Nemesis {
         }
     }
 
+    pub fn in_outages(rng: &mut Rng) -> Self {
+        let mut allowed: Vec<Fault> = vec![
+            World::kill,
+            World::kill_all,
+            World::crash,
+            World::wipe,
+            World::roll_back,
+            World::join,
+            World::leave,
+        ];
+        allowed.extend([(); 3].map(|()| pick(rng, FAULTS)));
+        rng.shuffle(&mut allowed);
+        allowed.truncate(rng.usize(2..=allowed.len()));
+        Self {
+            allowed,
+            planned: rng.usize(2..10),
+            ambushes: rng.usize(..3),
+            disks_to_lose: pick(rng, &[1, 2, 4]),
+            may_run_short: false,
+        }
+    }
+
     /// Half of the faults are such reverts, and many of those are sprung on a write.
     pub fn with_reverts_at_any_moment(mut self) -> Self {
         let others = self.allowed.len();

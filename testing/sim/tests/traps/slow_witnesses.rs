@@ -59,6 +59,8 @@ pub fn revert_behind_an_owner_that_was_down(back_for: Duration, is_heard_by_c: b
     let key = cart("k");
     let at_snapshot = || {
         let mut cluster = at_snapshot(&key, 1);
+        // So that A and C make no pair, under which the removal would be degraded.
+        cluster.hold(|item| item.to == C && item.is_background());
         cluster.isolate(&[B]);
         cluster.run_for(seconds(20));
         assert!(cluster.run_until(seconds(1), |cluster| cluster.can_snapshot_machine(A)));
@@ -71,6 +73,7 @@ pub fn revert_behind_an_owner_that_was_down(back_for: Duration, is_heard_by_c: b
         cluster.run_for(seconds(3));
     }
     cluster.isolate(&[C]);
+    cluster.release();
     cluster.run_for(back_for);
     let seen = cluster.read(B, &key);
     assert_eq!(

@@ -860,6 +860,8 @@ fn a_reverted_node_that_waits_for_a_slow_witness_gives_no_vote_and_saves_writes(
             ..SlowLink::default()
         };
         cluster.slow_links_of(&[B], link);
+        // A message that was still on its way would give the revert away.
+        cluster.run_for(millis(50));
     });
     assert_saves_promptly(&mut cluster, seconds(2));
     let shown = read_strictly(&mut cluster, C, &key, 2);

@@ -445,6 +445,12 @@ impl CatchUp {
             owners: Coverage::least(owners().map(coverage_of)),
             has_inquired: self.unheard(local, partition, progress, absent).is_empty(),
             guide: progress.guide(local.partitions.inheritance(partition).map(|it| it.0)),
+            is_covered: progress.synced_owners().any(|(owner, it)| {
+                // A voter that has lost count of the previous owners is no help.
+                (it.is_of_guide() || it.state.readiness < Readiness::Quorum)
+                    && (local.partitions.pairs)
+                        .is_covered_by(partition, owner, it.pairing, local.run)
+            }),
             previous_owners: Coverage::least(previous_owners().map(coverage_of)),
             nearby: Coverage::least(
                 owners()
@@ -480,6 +486,9 @@ impl CatchUp {
         } in finished
         {
             let counts = epoch == Some(self.epoch);
+            if is_inquiry && epoch.is_some() {
+                (local.partitions.pairs).hear(partition, peer, testimony.state, testimony.pairing);
+            }
             for (purpose, is_fruitful) in
                 [(Purpose::CatchUp, !is_inquiry), (Purpose::Inquiry, counts)]
             {
@@ -589,7 +598,14 @@ impl CatchUp {
             Some(Grounds::Owners) => local.counters.caught_up_from_owners += 1,
             Some(Grounds::Guide) => local.counters.caught_up_from_previous_owners += 1,
             Some(Grounds::Census) => local.counters.caught_up_by_census += 1,
+            Some(Grounds::Cover) => local.counters.caught_up_from_a_cover += 1,
         }
+        let said = Vec::from_iter(
+            progress
+                .synced_owners()
+                .map(|(owner, it)| (owner, it.pairing)),
+        );
+        (local.partitions.pairs).inherit(partition, &said, local.view.ring(), local.me);
         local.partitions.start_voting(partition, &mut local.store);
         local.is_founding = false;
         if local.store.row_count(partition) > 0 {

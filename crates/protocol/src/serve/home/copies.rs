@@ -4,6 +4,8 @@
 //! told every member that they hold it. A write waits for voters that are only late. It becomes short when they cannot
 //! make it full, or have had [`PATIENCE`] while others are prompt.
 //!
+//! A voter that has [promised](crate::pairs) counts only together with its partner.
+//!
 //! Lateness adds no copy. A stand-in gets one only in the place of a node that is silent or stuck, or for a write that is short.
 
 use std::time::Duration;
@@ -84,6 +86,19 @@ impl Target {
             Standing::Prompt
         };
         peers.standing(self.node, Duty::Storing).max(at_best)
+    }
+
+    fn partners(&self) -> impl Iterator<Item = NodeId> {
+        self.word
+            .iter()
+            .flat_map(|it| &it.promised)
+            .map(|(node, _)| *node)
+    }
+
+    /// Whether it had promised that node alone when it merged the write, and knew of no later run than the one which has confirmed.
+    fn is_paired_with(&self, other: &Self) -> bool {
+        (self.word.as_ref().zip(other.word.as_ref()))
+            .is_none_or(|(own, theirs)| own.promised == [(other.node, Some(theirs.run))])
     }
 
     /// Whether nothing more is needed of it.
@@ -204,12 +219,52 @@ impl Copies {
         })
     }
 
-    fn counts(&self, target: &Target) -> bool {
-        self.is_kept || target.stored == Some(true)
+    /// The most votes that count together. `prospect` says whether a node has the write on disk or is expected to, and whether early.
+    ///
+    /// A voter may confirm, lose its disk, and vote again by a cover that has yet to get the write. That takes longer than early
+    /// confirmations can lie apart. Nor can it happen if the cover is the home, or has synced from that since it merged the write.
+    /// Any other cover would have known of the later run.
+    fn votes(&self, home: NodeId, prospect: impl Fn(&Target) -> Option<bool>) -> usize {
+        let voters = || {
+            let may_vote = |it: &&Target| {
+                (it.word.as_ref()).is_none_or(|word| self.is_from_voter(it.node, word))
+            };
+            self.targets[..self.owners.len()].iter().filter(may_vote)
+        };
+        // A write to one node is promised only to a read of all.
+        if self.w == 1 || voters().all(|it| it.partners().next().is_none()) {
+            return voters()
+                .filter_map(prospect)
+                .filter(|is_early| self.is_kept || *is_early)
+                .count();
+        }
+        let of = |node: NodeId| self.target(node).and_then(&prospect);
+        let is_early = |it: &&Target| {
+            it.partners()
+                .chain([it.node])
+                .all(|node| of(node) == Some(true))
+        };
+        let early = voters().filter(is_early).count();
+        let Some(own) =
+            voters().find(|it| it.node == home && self.is_kept && prospect(it).is_some())
+        else {
+            return early;
+        };
+        let others = || voters().filter(|it| it.node != home && prospect(it).is_some());
+        let counts_with_home = |it: &&Target| {
+            own.partners().all(|node| node == it.node)
+                && (it.partners().all(|node| node == home)
+                    || others().any(|other| {
+                        other.node != it.node
+                            && it.is_paired_with(other)
+                            && other.is_paired_with(it)
+                    }))
+        };
+        early.max(1 + others().filter(counts_with_home).count())
     }
 
     pub fn verdict(&self, turn: &Turn) -> Option<Saved> {
-        if self.voting().filter(|(it, _)| self.counts(it)).count() >= self.votes_needed() {
+        if self.votes(turn.me, |it| it.stored) >= self.votes_needed() {
             return Some(Saved::Full);
         }
         let keeping = self.keeping(turn);
@@ -250,16 +305,11 @@ impl Copies {
     /// Whether so many of the owners that may vote stand at least this well that they can make it full.
     pub fn can_be_full(&self, turn: &Turn, at_worst: Standing) -> bool {
         let is_early = turn.real_now - self.began < ACKNOWLEDGEMENT_LIFE;
-        let may_count = |it: &&Target| match &it.word {
-            Some(word) if !self.is_from_voter(it.node, word) => false,
-            _ if it.has_stored() => self.counts(it),
-            _ => it.standing(turn.peers) <= at_worst && (self.is_kept || is_early),
+        let prospect = |it: &Target| {
+            it.stored
+                .or_else(|| (it.standing(turn.peers) <= at_worst).then_some(is_early))
         };
-        self.targets[..self.owners.len()]
-            .iter()
-            .filter(may_count)
-            .count()
-            >= self.votes_needed()
+        self.votes(turn.me, prospect) >= self.votes_needed()
     }
 
     /// Decides whether a write that is not saved yet is short, and adds the nodes that it then needs.

@@ -353,6 +353,7 @@ impl Reading {
         tally.owners_are_most = support.owners_are_most;
         if quorum::is_complete(&tally) {
             turn.counters.leased_reads += u64::from(quorum::is_leased(&tally));
+            turn.counters.covered_reads += u64::from(quorum::counts_cover_twice(&tally));
             return self.conclude(turn, wake);
         }
         // A token's write may reach the near owners before the far ones can answer.
@@ -444,6 +445,7 @@ impl Reading {
             votes: self.poll.voters().count(),
             has_vouched_vote: self.has_vouched_vote,
             leased_votes: self.leased_votes,
+            is_covered: self.poll.is_covered(turn),
             needs_evidence: self.read.evidence != Evidence::None,
             has_copy: self.answered.iter().any(|asked| asked.copy.is_some()),
             awaits_holders: self.poll.awaits_holders(turn.peers),

@@ -39,6 +39,8 @@ pub(crate) struct Tally {
     pub owners_are_most: bool,
     /// The most other owners that one of them speaks for, under its leases.
     pub leased_votes: usize,
+    /// One of them is a [cover](crate::pairs), and no other voter is prompt.
+    pub is_covered: bool,
     /// Some replica that is fit to answer has answered.
     pub has_copy: bool,
     /// The copies include every write whose token the client sent.
@@ -95,8 +97,13 @@ pub(crate) fn is_leased(tally: &Tally) -> bool {
     may_use_leases(tally) && 1 + tally.leased_votes >= tally.r
 }
 
+/// A cover has all that a second voter could add, but for its clock and notes.
+pub(crate) fn counts_cover_twice(tally: &Tally) -> bool {
+    tally.is_covered && !tally.needs_evidence && tally.votes == 1 && tally.r == 2
+}
+
 fn has_votes(tally: &Tally) -> bool {
-    is_leased(tally) || tally.votes >= votes_needed(tally)
+    is_leased(tally) || counts_cover_twice(tally) || tally.votes >= votes_needed(tally)
 }
 
 pub(crate) fn awaits_backing(tally: &Tally, backing: Backing) -> bool {

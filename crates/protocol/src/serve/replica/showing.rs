@@ -54,6 +54,7 @@ impl Turn<'_> {
             readiness: state.readiness,
             is_vouched_for: self.is_vouched_for(&owners),
             leased_votes: self.leased_votes(partition) as u8,
+            covering: self.partitions.pairs.covering(partition),
             has_moved_in: state.has_moved_in(),
             released_in: 0,
         }

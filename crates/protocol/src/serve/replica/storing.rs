@@ -93,11 +93,13 @@ impl Replica {
         // An owner that does not vote yet may be one that readers do not know to ask: it is new, or its
         // disk is old and so is its ring.
         let (votes, owners) = (turn.votes_in(partition), turn.view.ring().owners(partition));
+        let partners = turn.partitions.pairs.promised(partition);
         let acknowledgement = Acknowledgement {
             run: turn.run,
             owners: votes.then(|| owners.digest()),
             is_vouched_for: turn.is_vouched_for(&owners),
             lessees: turn.leases.granted.holders(partition, turn.steady_now),
+            promised: Vec::from_iter(partners.iter().map(|it| (*it, turn.peers.run(*it)))),
         };
         if from == turn.me {
             self.confirming.report(
