@@ -163,6 +163,16 @@ pub fn item(name: &[u8]) -> Result<Field, Wrong> {
     Ok(fields::item_named(name))
 }
 
+/// Those that a merge is given.
+pub fn items(names: &[impl AsRef<[u8]>]) -> Result<BTreeSet<Field>, Wrong> {
+    if names.len() > MAX_CHANGES {
+        return Err(Wrong::Syntax(format!(
+            "a merge may name at most {MAX_CHANGES} fields"
+        )));
+    }
+    names.iter().map(|name| item(name.as_ref())).collect()
+}
+
 /// Of a set.
 pub fn member(name: &[u8]) -> Result<Field, Wrong> {
     member_name(name).map(fields::member)

@@ -4,7 +4,7 @@
 //! guest's owners, and that cart is read from a majority, so of two attempts one sees the other. With fewer in reach the merge is
 //! degraded, and moves what it can see. Either way it leaves [a record](Moves), by which the store corrects it.
 
-use cartwheel_causal::{Attempt, Change, KeyType, Moves, Row, Step};
+use cartwheel_causal::{Attempt, Change, KeyType, Moves, Row, Step, Terms};
 use cartwheel_protocol::{Edit, Evidence, Found, Read, Refusal, Reply, Request, Source, Write};
 use cartwheel_ring::Key;
 use cartwheel_runtime::clock;
@@ -27,6 +27,10 @@ pub enum Inexact {
         "too few owners of the guest's cart are in reach and caught up; this attempt moved nothing, so try again later"
     )]
     OwnerMissing,
+    #[error(
+        "too few owners of the receiving cart are in reach to tell what it has; this attempt moved nothing, so try again later"
+    )]
+    ShopperUnread,
     #[error("the guest's cart kept changing; this attempt moved nothing, so try again")]
     KeptChanging,
     #[error(
@@ -43,6 +47,7 @@ pub struct Merge {
     /// Refuse rather than move what a degraded read has shown.
     strict: bool,
     idempotency_key: Option<Vec<u8>>,
+    terms: Terms,
 }
 
 /// The outcome of a merge.
@@ -75,6 +80,7 @@ impl Merge {
         w: Option<usize>,
         strict: bool,
         idempotency_key: Option<&[u8]>,
+        terms: Terms,
     ) -> Result<Self, Wrong> {
         if cart == guest {
             return Err(Wrong::Syntax("a cart cannot be merged into itself".into()));
@@ -86,6 +92,7 @@ impl Merge {
             w,
             strict,
             idempotency_key: idempotency_key.map(Vec::from),
+            terms,
         })
     }
 
@@ -102,6 +109,7 @@ impl Merge {
             self.idempotency_key.as_deref(),
             rand::random(),
         );
+        attempt.terms = self.terms.clone();
         let planned = match self.claim(store, memory, own_writes, &mut attempt).await {
             Ok(planned) => planned,
             Err(failure) => {
@@ -153,7 +161,7 @@ impl Merge {
             // The writes are built on that read. Once the graft is made, the clearing must follow.
             client.ensure_present(guest)?;
             own_writes.ensure_seen_in(&self.guest, guest)?;
-            check_movable(guest)?;
+            check_movable(guest, &self.terms)?;
             attempt.is_degraded |= carts.guest.degraded;
             let moment = &carts.guest.moment;
             let stored = moment.revealing_moves(guest).merge(&claims);
@@ -172,6 +180,16 @@ impl Merge {
                     mut graft,
                     mut clearing,
                 } => {
+                    if self.terms.depend_on_the_shopper() && graft.has_contents() {
+                        let shopper = carts
+                            .shopper
+                            .as_ref()
+                            .filter(|it| !(it.degraded && self.strict));
+                        let shopper = shopper.ok_or(Inexact::ShopperUnread)?;
+                        own_writes.ensure_seen_in(&self.cart, &shopper.decoded)?;
+                        attempt.is_degraded |= shopper.degraded;
+                        graft = self.terms.fit(&graft, guest, &shopper.decoded);
+                    }
                     if let Some(shopper) = &carts.shopper {
                         let limit = store.handle.cluster().max_cart_bytes;
                         check_room(shopper, &graft, limit)?;
@@ -264,7 +282,7 @@ impl Merge {
                 });
             }
             let read = Read {
-                or_any_copy: true,
+                or_any_copy: !self.terms.depend_on_the_shopper(),
                 max_bytes,
                 ..Read::of(self.cart.clone())
             };
@@ -296,18 +314,17 @@ fn majority(store: &Store) -> usize {
     store.checker.replicas / 2 + 1
 }
 
-fn check_movable(guest: &Row) -> Result<(), Wrong> {
-    let lines = fields::lines(guest).count();
-    if lines > MAX_CHANGES
-        || guest
-            .items()
-            .any(|(_, quantity)| quantity > MAX_QUANTITY.into())
+fn check_movable(guest: &Row, terms: &Terms) -> Result<(), Wrong> {
+    let lines = || fields::lines(guest).filter(|line| terms.include(line.field));
+    let quantities = || lines().filter(|line| !terms.plain.contains(line.field));
+    if lines().count() > MAX_CHANGES
+        || quantities().any(|line| line.quantity() > Some(MAX_QUANTITY.into()))
     {
         return Err(Wrong::Syntax(format!(
-            "a merge can move at most {MAX_CHANGES} lines, with quantities of at most {MAX_QUANTITY}"
+            "a merge can move at most {MAX_CHANGES} lines, with quantities of at most {MAX_QUANTITY}; name as plain the fields that are no quantities"
         )));
     }
-    if !fields::lines(guest).all(|line| line.can_be_grafted()) {
+    if !quantities().all(|line| line.can_be_grafted()) {
         return Err(Wrong::Syntax(
             "a merge cannot move a number as far from 0 as 2^48, so nothing was moved".into(),
         ));

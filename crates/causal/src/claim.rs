@@ -23,7 +23,7 @@ use crate::encoding::{Malformed, put, take};
 use crate::labels::Kind;
 use crate::moves::{Move, Moves, among, meet};
 use crate::row::{DEAD, Run};
-use crate::{Actor, Assignment, Row, Span, Timestamp, is_item, item_detailed_by};
+use crate::{Actor, Assignment, Row, Span, Terms, Timestamp, is_item, item_detailed_by};
 
 /// The reserved field whose values are the claims.
 pub(crate) const CLAIMS: &[u8] = &[0xFD];
@@ -49,6 +49,7 @@ pub struct Attempt {
     held: Option<Held>,
     /// Its driver sets this once any of its reads or writes has been degraded.
     pub is_degraded: bool,
+    pub terms: Terms,
 }
 
 /// The latest claim that an attempt has made.
@@ -145,6 +146,7 @@ impl Attempt {
             next_dot: first_dot(random),
             held: None,
             is_degraded: false,
+            terms: Terms::default(),
         }
     }
 
@@ -203,7 +205,7 @@ impl Attempt {
 
     /// The live lines and details. After a merge with the same key has finished, only those that are half moved.
     fn wanted(&self, guest: &Row, ours: &[&Entry]) -> Row {
-        let lines = live_lines(guest);
+        let lines = live_lines(guest, &self.terms);
         if self.receipt.is_none() || !guest.covers(&Row::killing(self.receipt)) {
             return lines;
         }
@@ -319,10 +321,11 @@ fn is_movable(field: &[u8]) -> bool {
 }
 
 /// The live dots that a merge would move, and the aliases.
-fn live_lines(guest: &Row) -> Row {
+fn live_lines(guest: &Row, terms: &Terms) -> Row {
     let lines = guest.rewrite(|run| {
         let label = guest.labels.get(run.state)?;
-        (label.kind != Kind::Superseded && is_movable(label.field)).then_some(run)
+        (label.kind != Kind::Superseded && is_movable(label.field) && terms.include(label.field))
+            .then_some(run)
     });
     Row {
         aliases: guest.aliases.clone(),

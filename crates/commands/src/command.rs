@@ -65,6 +65,11 @@ impl Command {
         self.adds().count() == self.steps.len()
     }
 
+    /// Whether it answers with a counter or a score that it has added to.
+    pub fn counts(&self) -> bool {
+        self.steps.iter().any(Step::counts)
+    }
+
     pub fn shows_contents(&self) -> bool {
         self.steps.iter().any(Step::shows_contents)
     }

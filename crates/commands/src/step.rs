@@ -103,9 +103,9 @@ impl Step {
         ) || self.is_edit_that(Edit::is_blind)
     }
 
-    /// Whether it adds an amount, and answers with the total.
+    /// Whether it is `ZINCRBY`, or `INCR` or its kin.
     pub fn counts(&self) -> bool {
-        self.as_add().is_some() || self.is_edit_that(Edit::counts)
+        self.is_edit_that(Edit::counts)
     }
 
     fn is_edit_that(&self, is: fn(&Edit) -> bool) -> bool {

@@ -11,7 +11,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use bytes::Bytes;
 use cartwheel_causal::{Change, KeyType, Line, MEMBERS, Row, Value};
-use cartwheel_commands::{Contents, float, numbered_position, stored_score};
+use cartwheel_commands::{Contents, When, float, numbered_position, stored_score};
 use cartwheel_protocol::{Deadline, Edit, Found, Write};
 use cartwheel_ring::Key;
 use serde::{Deserialize, Serialize, Serializer};
@@ -21,6 +21,7 @@ use smallvec::SmallVec;
 use utoipa::ToSchema;
 
 use super::collections::{self, BinaryField, ScoredMember};
+use super::deadline::write_and_renew;
 use super::extract::{self, CartKey, IDEMPOTENCY_KEY, Query};
 use super::parameters::{KeyPath, ReadQuery, WriteHeaders, WriteQuery};
 use super::{Problem, Receipt, Reservation, details, save};
@@ -277,29 +278,39 @@ pub async fn write_cart(
     let (head, body) = request.into_parts();
     let idempotency_key = extract::header(&head.headers, IDEMPOTENCY_KEY)?;
     let body = extract::body(body).await;
-    save(
-        &shared,
-        &reservation,
-        decode_write(&shared.store.checker, key, &body, query.w, idempotency_key)?,
-    )
-    .await
+    match decode_write(&shared.store.checker, key, &body, query.w, idempotency_key)? {
+        (write, None) => save(&shared, &reservation, write).await,
+        (write, Some(lifetime)) => Box::pin(write_and_renew(
+            &shared.store,
+            &reservation,
+            write,
+            lifetime,
+        ))
+        .await
+        .map(Json),
+    }
 }
 
+/// Also gives the lifetime that is asked for.
 pub fn decode_write(
     checker: &Checker,
     key: Key,
     body: &[u8],
     w: Option<usize>,
     idempotency_key: Option<&[u8]>,
-) -> Result<Write, Wrong> {
-    let CartWrite { context, changes } = serde_json::from_slice(body).map_err(|error| {
-        let example = r#"{"changes": [{"op": "add", "item": "mug", "quantity": 1}]}"#;
-        Wrong::Syntax(format!(
-            "{:.300}; a body looks like {example}",
-            error.to_string()
-        ))
-    })?;
+) -> Result<(Write, Option<When>), Wrong> {
+    let example = r#"{"changes": [{"op": "add", "item": "mug", "quantity": 1}]}"#;
+    let CartWrite {
+        context,
+        changes,
+        expires_in,
+    } = extract::json(body, example)?;
     check::change_count(changes.len())?;
+    if expires_in.is_some_and(|seconds| seconds < 1) {
+        return Err(Wrong::Syntax(
+            "expires_in must be at least 1 second; leave it out to keep the deadline".into(),
+        ));
+    }
     let mut checked = Vec::with_capacity(changes.len());
     for mut fields in changes {
         let details = fields.details.take();
@@ -317,13 +328,17 @@ pub fn decode_write(
         checked.push(change);
         checked.extend(details);
     }
-    checker.write(
+    let write = checker.write(
         key,
         Edit::Cart(checked),
         context.as_deref().map(str::as_bytes),
         w,
         idempotency_key,
-    )
+    )?;
+    Ok((
+        write,
+        expires_in.map(|seconds| When::In(i64::from(seconds) * 1000)),
+    ))
 }
 
 /// The change that stores the details which came with `change`. They are kept as the client wrote them.
@@ -354,6 +369,9 @@ struct CartWrite {
     context: Option<String>,
     #[schema(value_type = Vec<Shape>, min_items = 1, max_items = 1000)]
     changes: Vec<Fields>,
+    /// Afterwards, have the cart expire in so many seconds.
+    #[schema(minimum = 1)]
+    expires_in: Option<i32>,
 }
 
 /// A change as it is read. Reading straight into [`Shape`] would first buffer whatever a client put there.

@@ -8,20 +8,24 @@ use std::time::Instant;
 
 use axum::Json;
 use axum::extract::{Request, State};
+use axum::http::StatusCode;
 use axum::http::request::Parts;
-use cartwheel_causal::Change;
+use cartwheel_causal::{Change, Row};
 use cartwheel_commands::When;
-use cartwheel_protocol::{Deadline, Edit, Evidence, Read, Write};
-use cartwheel_ring::Space;
+use cartwheel_protocol::{Deadline, Edit, Evidence, Found, Read, Write};
+use cartwheel_ring::{Key, Space};
+use futures_util::TryFutureExt;
+use futures_util::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::extract::{self, IDEMPOTENCY_KEY, Query, key_in};
 use super::parameters::{KeyPath, WriteQuery};
-use super::{Problem, Reservation};
+use super::{Problem, Receipt, Reservation, is_safe_to_repeat};
 use crate::check::Wrong;
 use crate::lifetime::{check_renewal, now_of};
 use crate::listener::Shared;
+use crate::store::{Failure, Store};
 
 /// When a cart is to expire. A time that has passed deletes it.
 #[derive(Deserialize, ToSchema)]
@@ -126,6 +130,70 @@ async fn replace_deadline(
     };
     let began = Instant::now();
     let found = reservation.read(store, read).await?;
+    Ok(Json(
+        save_deadline(store, reservation, key, query.w, (found, began), when).await?,
+    ))
+}
+
+/// Makes a write, and then gives its cart this `lifetime`.
+pub(super) async fn write_and_renew(
+    store: &Store,
+    reservation: &Reservation,
+    write: Write,
+    lifetime: When,
+) -> Result<Receipt, Problem> {
+    let (key, w, only_adds) = (write.key.clone(), write.w, write.context.is_none());
+    let status = match is_safe_to_repeat(&write) {
+        true => StatusCode::SERVICE_UNAVAILABLE,
+        false => StatusCode::GATEWAY_TIMEOUT,
+    };
+    let read = |after| {
+        let read = Read {
+            evidence: Evidence::Clocks,
+            after,
+            ..Read::of(key.clone())
+        };
+        let began = Instant::now();
+        reservation
+            .read(store, read)
+            .map_ok(move |found| (found, began))
+    };
+    // A read beside an add saves a round trip, and is in time for the old deadline if the add was.
+    let beside = OptionFuture::from(only_adds.then(|| read(Row::default())));
+    let (beside, receipt) = tokio::join!(beside, Receipt::of(store, reservation.client(), write));
+    let receipt = receipt?;
+    let renewal = async {
+        let basis = match beside
+            .and_then(Result::ok)
+            .filter(|(found, _)| found.decoded.key_type().is_some())
+        {
+            Some(basis) => basis,
+            None => read(store.checker.after(&key, &[&receipt.token])?).await?,
+        };
+        save_deadline(store, reservation, key.clone(), w, basis, Some(lifetime)).await
+    };
+    match renewal.await {
+        Ok(renewed) => Ok(Receipt {
+            expires_at: renewed.expires_at,
+            degraded: receipt.degraded || renewed.degraded,
+            ..receipt
+        }),
+        Err(failure) => Err(Problem::new(
+            status,
+            format_args!("the changes are saved, but the deadline may not be: {failure}"),
+        )),
+    }
+}
+
+/// Replaces the deadline that a read has `found`, which `began` then.
+async fn save_deadline(
+    store: &Store,
+    reservation: &Reservation,
+    key: Key,
+    w: Option<usize>,
+    (found, began): (Found, Instant),
+    when: Option<When>,
+) -> Result<DeadlineReceipt, Failure> {
     let (row, now) = (&*found.decoded, now_of(&found));
     let empty = row.key_type().is_none();
     let mut receipt = DeadlineReceipt {
@@ -136,12 +204,12 @@ async fn replace_deadline(
     };
     let deadline = when.map_or(Some(Deadline::Never), |when| now.deadline(when));
     if empty && deadline.is_none() {
-        return Ok(Json(receipt));
+        return Ok(receipt);
     }
     let change = deadline.map_or(Change::Clear, |deadline| found.moment.assigning(deadline));
     let write = Write {
         context: Some(found.undated_context()),
-        w: query.w,
+        w,
         ..Write::of(key.clone(), Edit::Cart(vec![change]))
     };
     reservation.client().ensure_present(row)?;
@@ -154,5 +222,5 @@ async fn replace_deadline(
         receipt.expires_at = now.expiry_of(deadline);
         receipt.token = Some(store.receipt(&key, &saved).0);
     }
-    Ok(Json(receipt))
+    Ok(receipt)
 }

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use cartwheel_causal::PageCursor;
 use cartwheel_protocol::Read;
 use cartwheel_ring::{Key, Space};
+use serde::de::DeserializeOwned;
 
 use super::Problem;
 use crate::check::{self, Checker, Wrong};
@@ -48,7 +49,7 @@ pub fn key_in(space: Space, path: &str) -> Result<Key, Wrong> {
 }
 
 /// One set of parameters for all requests, so that a client can add the same quorums to each.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Query {
     r: Option<usize>,
     pub w: Option<usize>,
@@ -139,6 +140,16 @@ pub fn header<'a>(headers: &'a HeaderMap, name: &'static str) -> Result<Option<&
         (value, None) => Ok(value.map(|value| value.as_bytes())),
         _ => Err(Wrong::Syntax(format!("give the {name} header only once"))),
     }
+}
+
+/// The error shows the `example`.
+pub fn json<T: DeserializeOwned>(body: &[u8], example: &str) -> Result<T, Wrong> {
+    serde_json::from_slice(body).map_err(|error| {
+        Wrong::Syntax(format!(
+            "{:.300}; a body looks like {example}",
+            error.to_string()
+        ))
+    })
 }
 
 /// The body, whatever its Content-Type. By now it is in memory, and no larger than it may be.

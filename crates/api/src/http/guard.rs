@@ -10,7 +10,7 @@ use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::uri::Authority;
 use axum::http::{HeaderValue, Method, Request, StatusCode};
 
-use super::{Problem, READY_PATH};
+use super::{Problem, READY_PATH, batch};
 use crate::Options;
 use crate::auth::{Proof, Role};
 use crate::limits::Rejection;
@@ -106,6 +106,7 @@ fn role_for(method: &Method, path: &str) -> Option<Role> {
         Method::GET | Method::HEAD if is_open => None,
         Method::GET | Method::HEAD if path == "/metrics" => Some(Role::Metrics),
         Method::GET | Method::HEAD => Some(Role::Read),
+        Method::POST if path == batch::PATH => Some(Role::Read),
         _ if path.starts_with("/v1/carts/") || path.starts_with("/v1/objects/") => {
             Some(Role::Write)
         }

@@ -3,18 +3,62 @@
 use std::sync::Arc;
 
 use axum::Json;
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, Uri};
+use cartwheel_causal::Terms;
 use cartwheel_ring::Space;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::extract::{CartKey, IDEMPOTENCY_KEY, Query, header, key_in};
+use super::extract::{self, CartKey, IDEMPOTENCY_KEY, Query, header, key_in};
 use super::parameters::{KeyPath, WriteQuery};
 use super::{Problem, Reservation};
+use crate::check::{self, Wrong};
 use crate::listener::Shared;
 use crate::merge::{Merge, Merged};
 use crate::own_writes::OwnWrites;
+
+/// With no body every line moves, and quantities add up.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields, expecting = "an object")]
+struct MergeTerms {
+    /// Move only these lines, as when one is saved for later.
+    #[schema(max_items = 1000)]
+    items: Option<Vec<String>>,
+    /// Fields that are no quantities, such as a postcode. Each is copied if this cart lacks it.
+    #[schema(max_items = 1000)]
+    plain: Option<Vec<String>>,
+    quantities: Option<Quantities>,
+}
+
+/// What a line ends with if both carts have it.
+#[derive(PartialEq, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+enum Quantities {
+    Sum,
+    Max,
+}
+
+fn terms_in(body: &[u8]) -> Result<Terms, Wrong> {
+    if body.trim_ascii().is_empty() {
+        return Ok(Terms::default());
+    }
+    let example = r#"{"items": ["hat"], "plain": ["zip"], "quantities": "max"}"#;
+    let Some(MergeTerms {
+        items,
+        plain,
+        quantities,
+    }) = extract::json(body, example)?
+    else {
+        return Ok(Terms::default());
+    };
+    Ok(Terms {
+        items: items.as_deref().map(check::items).transpose()?,
+        plain: check::items(&plain.unwrap_or_default())?,
+        takes_larger: quantities == Some(Quantities::Max),
+    })
+}
 
 /// The guest's lines are saved in the cart, and have left the guest's.
 #[derive(Serialize, ToSchema)]
@@ -42,6 +86,7 @@ pub struct MergeReceipt {
         ("Idempotency-Key" = Option<String>, Header, min_length = 1, max_length = 255, nullable = false,
             description = "Once a merge of these carts with this key has finished, another leaves what the guest has added since"),
     ),
+    request_body = Option<MergeTerms>,
     responses((status = 200, body = MergeReceipt, description = "Merged"), Problem),
 )]
 pub async fn merge_carts(
@@ -51,6 +96,7 @@ pub async fn merge_carts(
     headers: HeaderMap,
     query: Query,
     reservation: Reservation,
+    body: Body,
 ) -> Result<Json<MergeReceipt>, Problem> {
     let cart = key_in(
         Space::Cart,
@@ -63,6 +109,7 @@ pub async fn merge_carts(
         query.w,
         strict,
         header(&headers, IDEMPOTENCY_KEY)?,
+        terms_in(&extract::body(body).await)?,
     )?;
     // An HTTP request follows no other, whatever connection it comes on.
     let no_writes = OwnWrites::new(&shared.limits);

@@ -1,5 +1,6 @@
 //! The HTTP door. Its OpenAPI document is generated from the handlers.
 
+mod batch;
 mod body;
 mod carts;
 mod collections;
@@ -63,6 +64,7 @@ pub(crate) fn router(shared: &Arc<Shared>, admin: OpenApiRouter) -> Router {
         .routes(routes!(carts::read_cart, carts::write_cart))
         .routes(routes!(deadline::put_deadline, deadline::delete_deadline))
         .routes(routes!(merge::merge_carts))
+        .routes(routes!(batch::read_carts))
         .routes(routes!(listing::list_carts))
         .routes(routes!(listing::list_objects))
         .routes(routes!(
@@ -147,6 +149,10 @@ struct Receipt {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     context: Option<String>,
+    /// The new deadline in milliseconds since 1970, if the write had `expires_in` and left something in the cart.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    expires_at: Option<i64>,
     /// A fallback counted toward W, or those that confirmed disagree about the ring.
     degraded: bool,
 }
@@ -164,6 +170,7 @@ impl Receipt {
         Ok(Self {
             token,
             context,
+            expires_at: None,
             degraded: saved.degraded,
         })
     }

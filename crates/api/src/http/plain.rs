@@ -122,7 +122,8 @@ impl<'a> Plain<'a> {
             Method::GET => query.read(checker, key).ok().map(Request::Read),
             _ => decode_write(checker, key, self.body, query.w, self.idempotency_key)
                 .ok()
-                .map(Request::Write),
+                .filter(|(_, lifetime)| lifetime.is_none())
+                .map(|(write, _)| Request::Write(write)),
         }
     }
 }

@@ -10,8 +10,10 @@ use axum::response::Response;
 use cartwheel_protocol::{Found, Read};
 
 use super::extract;
+use crate::check::Wrong;
 use crate::limits::{
-    ALLOWANCE_BYTES, Client, MemoryPermit, ReplyMemory, memory_to_read, read_within_budget,
+    ALLOWANCE_BYTES, Client, MemoryPermit, ReplyMemory, memory_to_read, read_together,
+    read_within_budget,
 };
 use crate::store::{self, Failure, Store};
 
@@ -46,6 +48,19 @@ impl Reservation {
         let (outcome, permit) = read_within_budget(&store.handle, &self.client, read, None).await;
         self.replace(permit);
         store::found(outcome)
+    }
+
+    pub(super) async fn read_together(
+        &self,
+        store: &Store,
+        reads: Vec<Read>,
+    ) -> Result<Vec<Found>, Failure> {
+        let outcome = read_together(&store.handle, &self.client, reads, |_, _| {}).await?;
+        let (found, permit) = outcome.ok_or_else(|| {
+            Wrong::Syntax("these carts are too large for one batch; send several".into())
+        })?;
+        self.replace(Some(permit));
+        Ok(found)
     }
 
     /// Turns the reservation into a charge for the answer as it really is.

@@ -41,7 +41,9 @@ use self::meters::{Buffers, Rejections};
 pub use self::meters::{Meters, PoolReading, Reading, Rejection};
 use self::queue::Lines;
 use self::reads::SizeHints;
-pub use self::reads::{ReplyMemory, SMALL_ROW_BYTES, memory_to_read, read_within_budget};
+pub use self::reads::{
+    ReplyMemory, SMALL_ROW_BYTES, memory_to_read, read_together, read_within_budget,
+};
 pub use self::scheduler::Scheduler;
 use crate::auth::Credentials;
 

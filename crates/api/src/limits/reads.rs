@@ -8,16 +8,22 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use cartwheel_protocol::{Read, Reply, Request};
+use cartwheel_protocol::{Found, Read, Reply, Request};
 use cartwheel_ring::{Key, Space};
 use cartwheel_runtime::{Handle, Stopped};
+use futures_util::{StreamExt, stream};
 
 use super::{Client, MemoryPermit, Pool};
+use crate::store::{self, Failure};
 
 /// Any read may find this much: a cart of some 300 ordinary lines.
 pub const SMALL_ROW_BYTES: usize = 8 << 10;
 /// While memory is plentiful, an object of unknown size is given room for this much.
 const OBJECT_GUESS_BYTES: usize = 64 << 10;
+/// The size that is first expected of each of many rows, and the most that they may have in all.
+const GUESSED_ROW_BYTES: usize = 2 << 10;
+const MOST_BYTES_TOGETHER: usize = 32 << 20;
+const READS_AT_ONCE: usize = 16;
 const HINTS: usize = 4096;
 
 /// A row is held encoded and decoded, and then as a reply.
@@ -132,6 +138,42 @@ pub async fn read_within_budget(
                 }
                 return (outcome, permit);
             }
+        }
+    }
+}
+
+/// Reads many carts. `None` if they are too large together. Each outcome is first given to `amend`.
+///
+/// A request may hold only one permit, so it reserves for all the rows together. If some turn out larger, it gives
+/// that permit back, reserves more, and reads again.
+pub async fn read_together(
+    handle: &Handle,
+    memory: &(impl ReplyMemory + Sync),
+    mut reads: Vec<Read>,
+    amend: impl Fn(&Read, &mut Result<Reply, Stopped>),
+) -> Result<Option<(Vec<Found>, MemoryPermit)>, Failure> {
+    reads
+        .iter_mut()
+        .for_each(|read| read.max_bytes = GUESSED_ROW_BYTES);
+    loop {
+        let bytes: usize = reads.iter().map(|read| read.max_bytes).sum();
+        if bytes > MOST_BYTES_TOGETHER {
+            return Ok(None);
+        }
+        let permit = memory.reserve(memory_to_read(bytes)).await;
+        let calls = stream::iter(reads.clone())
+            .map(|read| memory.client().call(handle, Request::Read(read)));
+        let outcomes: Vec<_> = calls.buffered(READS_AT_ONCE).collect().await;
+        let mut found = Vec::new();
+        for (read, mut outcome) in reads.iter_mut().zip(outcomes) {
+            amend(read, &mut outcome);
+            match outcome {
+                Ok(Reply::TooLarge { bytes, .. }) => read.max_bytes = bytes + bytes / 8,
+                outcome => found.push(store::found(outcome)?),
+            }
+        }
+        if found.len() == reads.len() {
+            return Ok(Some((found, permit)));
         }
     }
 }

@@ -147,8 +147,9 @@ impl Attempt<'_> {
 
     /// It is strict only if no command could use a degraded answer.
     pub fn first_read(self) -> Read {
-        // A read that takes any copy waits for no slow owner, and an `HINCRBY` would then be told too little.
-        let takes_any = |it: &Command| it.needs() == Footing::Fragments && !it.only_adds();
+        // A read that takes any copy waits for no slow owner, and an increment would then be told too little.
+        let takes_any =
+            |it: &Command| it.needs() == Footing::Fragments && !it.only_adds() && !it.counts();
         let least = self.job.least_footing();
         let mut read = Read {
             or_any_copy: self.job.commands().iter().all(takes_any),

@@ -1,7 +1,7 @@
 //! Cartwheel's own commands: contexts, tokens, quorums and objects, in words that any Redis client can send.
 
 use bytes::Bytes;
-use cartwheel_causal::Change;
+use cartwheel_causal::{Change, Terms};
 use cartwheel_protocol::{Edit, Read, Request, Write};
 use cartwheel_ring::{Key, Space};
 
@@ -15,7 +15,8 @@ const CART_GET: &str = "CART.GET key [R n] [STRICT] [AFTER token]...";
 const CART_WRITE: &str =
     "CART.WRITE key [CONTEXT c] [W n] [ID k] (ADD item n | SET item n | REMOVE item | CLEAR)...";
 const CART_ADD: &str = "CART.ADD key item n [ID k] [W n]";
-const CART_MERGE: &str = "CART.MERGE key guest [W n] [ID k] [STRICT]";
+const CART_MERGE: &str =
+    "CART.MERGE key guest [W n] [ID k] [STRICT] [PLAIN count field...] [ITEMS count item...] [MAX]";
 const OBJ_GET: &str = "OBJ.GET key [R n] [STRICT] [AFTER token]... [PAGE p]";
 const OBJ_PUT: &str = "OBJ.PUT key value [CONTEXT c] [W n] [ID k]";
 const OBJ_DEL: &str = "OBJ.DEL key context [W n] [ID k]";
@@ -119,17 +120,31 @@ pub fn cart_merge(checker: &Checker, args: Args) -> Parsed {
         Key::new(Space::Cart, args[1])?,
     );
     let (mut options, mut rest) = (Options::default(), &args[2..]);
-    let mut strict = false;
+    let (mut strict, mut terms) = (false, Terms::default());
     while let [word, later @ ..] = options.take(checker, rest)? {
-        if !is(word, "strict") {
-            return out_of_place(word, CART_MERGE);
+        rest = later;
+        match counted(later) {
+            _ if is(word, "strict") => strict = true,
+            _ if is(word, "max") => terms.takes_larger = true,
+            Some((names, later)) if is(word, "plain") && terms.plain.is_empty() => {
+                (terms.plain, rest) = (check::items(names)?, later)
+            }
+            Some((names, later)) if is(word, "items") && terms.items.is_none() => {
+                (terms.items, rest) = (Some(check::items(names)?), later)
+            }
+            _ => return out_of_place(word, CART_MERGE),
         }
-        (strict, rest) = (true, later);
     }
     if options.context.is_some() {
         return out_of_place(b"CONTEXT", CART_MERGE);
     }
-    Merge::new(cart, guest, options.w, strict, options.id).map(Work::Merge)
+    Merge::new(cart, guest, options.w, strict, options.id, terms).map(Work::Merge)
+}
+
+/// So many words as the first says, and the rest.
+fn counted(args: Args) -> Option<(Args, Args)> {
+    let (count, rest) = args.split_first()?;
+    rest.split_at_checked(check::integer(count)?.try_into().ok()?)
 }
 
 pub fn obj_put(checker: &Checker, args: Args) -> Parsed {

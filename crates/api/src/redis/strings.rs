@@ -4,25 +4,19 @@ use bytes::Bytes;
 use cartwheel_commands::{
     Contents, Edit, NewDeadline, Reply, Scale, SetString, Step, StringEdit, View, When,
 };
-use cartwheel_protocol::{self as node, Read, Request};
+use cartwheel_protocol::Read;
 use cartwheel_ring::{Key, Space};
-use futures_util::{StreamExt, stream};
 
-use super::attempt::MAX_REPLY_BYTES;
 use super::commands::{Args, Parsed, Work, bad_argument, each, is, show, step};
 use super::deadlines::{MILLIS, SECONDS, positive_time, scale_of_option};
 use super::entries::integer;
-use super::execution::Execution;
+use super::execution::{Environment, Execution};
 use super::freshness::{self, Freshness};
-use super::keys::KEYS_AT_ONCE;
 use crate::check::{self, Checker, Wrong};
 use crate::fields;
-use crate::limits::{MemoryPermit, ReplyMemory, memory_to_read};
+use crate::limits::{MemoryPermit, read_together};
 use crate::own_writes::Demands;
-use crate::store::{self, Failure};
-
-/// The size that `MGET` first expects of each row.
-const GUESSED_ROW_BYTES: usize = 2 << 10;
+use crate::store::Failure;
 
 pub fn get(_: &Checker, args: Args) -> Parsed {
     show(args[0], View::String)
@@ -198,55 +192,32 @@ impl<'a> DeadlineOptions<'a> {
 }
 
 /// Answers `MGET`, and gives the permit for its reply.
-///
-/// A command may hold only one permit, so it reserves for all the rows together. If some turn out larger, it gives
-/// that permit back, reserves more, and reads again.
 pub async fn read_strings(
     execution: Execution<'_>,
     keys: Vec<Key>,
     freshness: Freshness,
     reply: &mut Reply,
 ) -> Result<MemoryPermit, Failure> {
-    let (client, handle) = (
-        execution.environment.client,
-        &execution.environment.store.handle,
-    );
-    let mut reads: Vec<_> = keys
-        .into_iter()
-        .map(|key| Read {
-            max_bytes: GUESSED_ROW_BYTES,
-            ..Read::of(key)
-        })
-        .collect();
+    let Environment {
+        client,
+        store,
+        own_writes,
+        ..
+    } = execution.environment;
+    let mut reads = Vec::from_iter(keys.into_iter().map(Read::of));
     reads.iter_mut().for_each(|read| freshness.apply(read));
-    loop {
-        let bytes: usize = reads.iter().map(|read| read.max_bytes).sum();
-        if bytes > MAX_REPLY_BYTES / 2 {
-            return Err(Wrong::Syntax(
-                "these strings are too large for one MGET; send several".into(),
-            )
-            .into());
-        }
-        let permit = execution.reserve(memory_to_read(bytes)).await;
-        let calls =
-            stream::iter(reads.clone()).map(|read| client.call(handle, Request::Read(read)));
-        let outcomes: Vec<_> = calls.buffered(KEYS_AT_ONCE).collect().await;
-        let mut rows = Vec::new();
-        for (read, mut outcome) in reads.iter_mut().zip(outcomes) {
-            let own_writes = &execution.environment.own_writes;
-            own_writes.take_in(&read.key, Demands::of(read), &mut outcome);
-            match outcome {
-                Ok(node::Reply::TooLarge { bytes, .. }) => read.max_bytes = bytes + bytes / 8,
-                outcome => rows.push(store::found(outcome).map_err(freshness::explain)?.decoded),
-            }
-        }
-        if rows.len() == reads.len() {
-            reply.array(rows.len());
-            for row in rows {
-                reply.optional(row.string());
-                client.limits.scheduler.take_break().await;
-            }
-            return Ok(permit);
-        }
+    let amend =
+        |read: &Read, outcome: &mut _| own_writes.take_in(&read.key, Demands::of(read), outcome);
+    let outcome = read_together(&store.handle, &execution, reads, amend)
+        .await
+        .map_err(freshness::explain)?;
+    let (found, permit) = outcome.ok_or_else(|| {
+        Wrong::Syntax("these strings are too large for one MGET; send several".into())
+    })?;
+    reply.array(found.len());
+    for found in found {
+        reply.optional(found.decoded.string());
+        client.limits.scheduler.take_break().await;
     }
+    Ok(permit)
 }

@@ -17,6 +17,7 @@ mod listing;
 mod lowering;
 mod merging;
 mod merging_in_splits;
+mod moves;
 mod own_order;
 mod php;
 mod pipelining;

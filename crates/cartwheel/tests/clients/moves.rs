@@ -1,0 +1,170 @@
+//! A merge's terms, a write that renews its cart, and a read of many carts.
+
+use anyhow::Result;
+use cartwheel_harness::Client;
+use serde_json::{Value, json};
+
+use crate::{NODE, assert_has, one_node, redis, three_nodes};
+
+fn post(http: &mut Client, path: &str, body: Value) -> Result<(u16, Value)> {
+    let answer = http.send("POST", path, &[], body.to_string().as_bytes())?;
+    Ok((answer.status, serde_json::from_slice(&answer.body)?))
+}
+
+#[test]
+fn a_line_is_saved_for_later_once_and_can_be_moved_back() -> Result<()> {
+    let cluster = three_nodes()?;
+    let http = &mut cluster.client(NODE);
+    http.add("ada", "mug", 1)?.json()?;
+    let hat = json!({"op": "add", "item": "hat", "quantity": 2, "details": {"cents": 900}});
+    http.change("ada", &Value::Null, hat)?.json()?;
+    for (path, ada, later) in [
+        ("later/merge-from/ada", json!({"mug": 1}), json!({"hat": 2})),
+        (
+            "ada/merge-from/later",
+            json!({"hat": 2, "mug": 1}),
+            json!({}),
+        ),
+        ("later/merge-from/ada", json!({"mug": 1}), json!({"hat": 2})),
+    ] {
+        for _click in 0..2 {
+            assert_eq!(
+                post(
+                    http,
+                    &format!("/v1/carts/{path}"),
+                    json!({"items": ["hat"]})
+                )?
+                .0,
+                200
+            );
+        }
+        assert_eq!(http.cart("ada")?.json()?["items"], ada);
+        assert_eq!(http.cart("later")?.json()?["items"], later);
+    }
+    assert_eq!(
+        http.cart("later")?.json()?["details"],
+        json!({"hat": {"cents": 900}})
+    );
+    Ok(())
+}
+
+#[test]
+fn a_login_copies_plain_fields_and_can_take_the_larger_quantity() -> Result<()> {
+    let cluster = three_nodes()?;
+    let mut redis = redis(&cluster)?;
+    redis.pipeline(&[
+        "HSET guest mug 3 pen 1 tea 2 zip 10115 note gift seen_at 1799074650123456 coupon x",
+        "HSET ada mug 1 pen 4 zip 94110 note rush",
+    ])?;
+    assert_has(redis.say("CART.MERGE ada guest")?, "name as plain");
+    for _retry in 0..2 {
+        assert_has(
+            redis.say("CART.MERGE ada guest PLAIN 4 zip note seen_at coupon MAX")?,
+            "[:0 ",
+        );
+        assert_eq!(
+            redis.say("HGETALL ada")?,
+            "[coupon x mug 3 note rush pen 4 seen_at 1799074650123456 tea 2 zip 94110]"
+        );
+    }
+    assert_eq!(redis.say("EXISTS guest")?, ":0");
+    Ok(())
+}
+
+#[test]
+fn wrong_terms_move_nothing() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
+    redis.call("HSET guest mug 1")?;
+    for terms in [
+        "PLAIN",
+        "PLAIN 2 zip",
+        "ITEMS -1",
+        "ITEMS 1 mug ITEMS 1 pen",
+    ] {
+        assert_has(
+            redis.say(&format!("CART.MERGE ada guest {terms}"))?,
+            "-ERR syntax",
+        );
+    }
+    for terms in [
+        json!({"item": ["hat"]}),
+        json!({"items": "mug"}),
+        json!({"quantities": "min"}),
+    ] {
+        assert_eq!(post(http, "/v1/carts/ada/merge-from/guest", terms)?.0, 400);
+    }
+    assert_eq!(
+        post(http, "/v1/carts/ada/merge-from/guest", json!({"items": []}))?.0,
+        200
+    );
+    assert_eq!(redis.say("HGETALL guest")?, "[mug 1]");
+    assert_eq!(redis.say("EXISTS ada")?, ":0");
+    Ok(())
+}
+
+#[test]
+fn a_write_with_expires_in_gives_a_new_cart_a_deadline_and_moves_an_old_ones() -> Result<()> {
+    let cluster = three_nodes()?;
+    let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
+    let add = |seconds: i64| json!({"changes": [{"op": "add", "item": "mug", "quantity": 1}], "expires_in": seconds});
+    for seconds in [20_000, 30_000, 10_000] {
+        let (_, receipt) = post(http, "/v1/carts/ada", add(seconds))?;
+        assert_eq!(
+            receipt["expires_at"],
+            http.cart("ada")?.json()?["expires_at"]
+        );
+        let left: i64 = redis.say("TTL ada")?[1..].parse()?;
+        assert!(left.abs_diff(seconds) < 1000, "{left}");
+    }
+    assert_eq!(post(http, "/v1/carts/ada", add(0))?.0, 400);
+    for _retry in 0..2 {
+        http.send(
+            "POST",
+            "/v1/carts/ada",
+            &[("Idempotency-Key", "k")],
+            add(5000).to_string().as_bytes(),
+        )?
+        .json()?;
+    }
+    assert_eq!(redis.say("HGET ada mug")?, "4");
+
+    let context = http.cart("ada")?.json()?["context"].take();
+    let clear = json!({"context": context, "changes": [{"op": "clear"}], "expires_in": 5000});
+    let (status, receipt) = post(http, "/v1/carts/ada", clear)?;
+    assert_eq!((status, receipt.get("expires_at")), (200, None));
+    Ok(())
+}
+
+#[test]
+fn a_batch_gives_each_cart_as_a_read_would() -> Result<()> {
+    let cluster = three_nodes()?;
+    let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
+    let note = "x".repeat(100_000);
+    redis.pipeline(&["HSET a/%41 mug 2", &format!("HSET large note {note}")])?;
+    let (_, batch) = post(
+        http,
+        "/v1/batch/read?strict=true",
+        json!({"carts": ["large", "none", "a/%41"]}),
+    )?;
+    let [large, none, small] = [0, 1, 2].map(|place| &batch["carts"][place]);
+    assert_eq!(large["values"]["note"]["text"], note);
+    assert_eq!(
+        [&none["items"], &small["items"]],
+        [&json!({}), &json!({"mug": 2})]
+    );
+    http.change("a%2F%2541", &small["context"], json!({"op": "clear"}))?
+        .json()?;
+    assert_eq!(redis.say("EXISTS a/%41")?, ":0");
+    for (carts, status) in [
+        (vec!["k"; 100], 200),
+        (vec!["k"; 101], 400),
+        (vec![""], 400),
+    ] {
+        assert_eq!(
+            post(http, "/v1/batch/read", json!({"carts": carts}))?.0,
+            status
+        );
+    }
+    Ok(())
+}
