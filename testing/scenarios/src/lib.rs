@@ -38,6 +38,8 @@ pub enum Scenario {
     Repair(repair::Args),
     /// 20 GB of carts on a node with 2 GiB of memory. Needs the right to make a memory cgroup
     LargerThanMemory(large::Args),
+    /// A node of 3 and of 30 million keys comes back after a kill, on an old disk and on an empty one. Needs the same right
+    AtSize(large::at_size::Args),
     /// 600 nodes on this machine: founding, idle cost, a join, a leave and a light load. Needs some 20 GiB
     ManyNodes(many_nodes::Args),
 }
@@ -51,6 +53,7 @@ impl Scenario {
             Self::HotObject(args) => hot_object::run(args)?.publish(&args.stage),
             Self::Churn(args) => churn::run(args)?.publish(&args.stage),
             Self::LargerThanMemory(args) => large::run(args)?.publish(&args.stage),
+            Self::AtSize(args) => large::at_size::run(args)?.publish(&args.stage),
             Self::ManyNodes(args) => many_nodes::run(args)?.publish(&args.stage),
             Self::Repair(args) => repair::run(args)?.publish(&args.stage),
         }

@@ -14,7 +14,9 @@ pub const HINTS: &str = "cartwheel_hints";
 pub const ROWS_FETCHED: &str = "cartwheel_rows_fetched_total";
 pub const COMPACTION_BACKLOG: &str = "cartwheel_disk_pending_compaction_bytes";
 pub const STALLED_COMMITS: &str = "cartwheel_disk_stalled_commits_total";
-const KEPT: [&str; 7] = [
+pub const ROWS_SCANNED: &str = "cartwheel_rows_scanned_total";
+const KEPT: [&str; 8] = [
+    ROWS_SCANNED,
     CPU_SECONDS,
     RESIDENT_BYTES,
     SENT_BYTES,

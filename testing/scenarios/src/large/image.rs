@@ -11,7 +11,7 @@ use bytes::Bytes;
 use cartwheel_bench::{CartId, starting_items};
 use cartwheel_causal::{Actor, Row, Span};
 use cartwheel_protocol::StoredCarts;
-use cartwheel_ring::{Key, Partition, SLOTS, Space};
+use cartwheel_ring::{Key, Layout, Partition, SLOTS, Space};
 use cartwheel_runtime::{ClusterFile, Secret};
 use cartwheel_storage::{Identity, Options, Storage};
 use rayon::prelude::*;
@@ -31,28 +31,70 @@ pub struct Carts {
     pub ranks: u64,
     /// Their keys and rows, estimated from a sample.
     pub bytes: u64,
+    layout: Layout,
     by_partition: Vec<Vec<u32>>,
 }
 
 impl Carts {
     pub fn of_at_least(bytes: u64, seed: u64) -> Result<Self> {
-        let size = |(key, row): (Key, Row)| (key.name().len() + row.encode().len()) as u64;
-        let sample: u64 = (0..SAMPLED_RANKS)
-            .filter_map(|rank| cart(seed, rank))
-            .map(size)
-            .sum();
         // A hundredth more makes up for the sample's error.
-        let ranks =
-            u32::try_from(bytes * SAMPLED_RANKS / sample * 101 / 100).context("too many carts")?;
-        let mut by_partition = vec![Vec::new(); SLOTS.into()];
-        (0..ranks)
-            .for_each(|rank| by_partition[CartId::new(seed, rank.into()).partition()].push(rank));
+        let ranks = bytes * SAMPLED_RANKS / sampled_sizes(seed).sum::<u64>() * 101 / 100;
+        Self::of_ranks(ranks, seed, SLOTS)
+    }
+
+    /// About so many, in a cluster with so many partitions.
+    pub fn numbering(keys: u64, seed: u64, partitions: u16) -> Result<Self> {
+        let ranks = keys * SAMPLED_RANKS / sampled_sizes(seed).count() as u64;
+        Self::of_ranks(ranks, seed, partitions)
+    }
+
+    fn of_ranks(ranks: u64, seed: u64, partitions: u16) -> Result<Self> {
+        let mut by_partition = vec![Vec::new(); partitions.into()];
+        for rank in 0..u32::try_from(ranks).context("too many carts")? {
+            let slot = CartId::new(seed, rank.into()).partition();
+            by_partition[slot / usize::from(SLOTS / partitions)].push(rank);
+        }
         Ok(Self {
             seed,
-            ranks: ranks.into(),
-            bytes: sample * u64::from(ranks) / SAMPLED_RANKS,
+            ranks,
+            bytes: sampled_sizes(seed).sum::<u64>() * ranks / SAMPLED_RANKS,
+            layout: Layout {
+                partitions,
+                ..with_hash_key(ClusterFile::generate(Vec::new())).layout()
+            },
             by_partition,
         })
+    }
+
+    /// Fills one disk with all but one cart in a thousand, and another, which shares its tables, with all.
+    pub fn fill_both(&self, lacking: &Path, whole: &Path) -> Result<()> {
+        let (storage, partitions) = (open(lacking)?, Vec::from_iter(self.layout.all_partitions()));
+        let import = |&partition: &Partition| {
+            let most = self.stored(partition, |index| index % 1000 != 0);
+            let rows_per_table = (TABLE_BYTES * self.ranks / self.bytes) as usize;
+            (most.rows.chunks(rows_per_table)).try_for_each(|rows| storage.import(rows))?;
+            Ok(most.leaves)
+        };
+        let leaves: Vec<_> = partitions.par_iter().map(import).collect::<Result<_>>()?;
+        drop(storage);
+        copy(lacking, whole)?;
+        open(lacking)?.import(&leaves.concat())?;
+        let storage = open(whole)?;
+        partitions.par_iter().try_for_each(|&partition| {
+            storage.import(&self.stored(partition, |index| index % 1000 == 0).rows)?;
+            Ok(storage.import(&self.stored(partition, |_| true).leaves)?)
+        })
+    }
+
+    /// Those of a partition whose places in it, from the coldest on, are picked.
+    fn stored(&self, partition: Partition, is_picked: impl Fn(usize) -> bool) -> StoredCarts {
+        let ranks = self.by_partition[partition.index()]
+            .iter()
+            .rev()
+            .enumerate();
+        let picked = ranks.filter(|(index, _)| is_picked(*index));
+        let carts = picked.filter_map(|(_, &rank)| cart(self.seed, rank.into()));
+        StoredCarts::new(&self.layout, partition, carts)
     }
 
     pub fn fill(&self, dir: &Path) -> Result<()> {
@@ -76,17 +118,11 @@ impl Carts {
     /// Imports one cart in `step`, and returns the leaves that those would make.
     fn import(&self, storage: &Storage, step: usize) -> Result<Vec<(Bytes, Bytes)>> {
         let tables = (self.bytes / step as u64).div_ceil(TABLE_BYTES) as usize;
-        let partitions: Vec<u16> = (0..SLOTS).collect();
-        let layout = with_hash_key(ClusterFile::generate(Vec::new())).layout();
-        let import = |partitions: &[u16]| {
+        let partitions = Vec::from_iter(self.layout.all_partitions());
+        let import = |partitions: &[Partition]| {
             let (mut rows, mut leaves) = (Vec::new(), Vec::new());
             for &partition in partitions {
-                let ranks = self.by_partition[usize::from(partition)]
-                    .iter()
-                    .rev()
-                    .step_by(step);
-                let carts = ranks.filter_map(|&rank| cart(self.seed, rank.into()));
-                let stored = StoredCarts::new(&layout, Partition(partition), carts);
+                let stored = self.stored(partition, |index| index % step == 0);
                 rows.extend(stored.rows);
                 leaves.extend(stored.leaves);
             }
@@ -107,6 +143,12 @@ pub fn with_hash_key(cluster: ClusterFile) -> ClusterFile {
         hash_key: Secret([0; 32]),
         ..cluster
     }
+}
+
+/// Of the keys and rows among the first ranks.
+fn sampled_sizes(seed: u64) -> impl Iterator<Item = u64> {
+    let carts = (0..SAMPLED_RANKS).filter_map(move |rank| cart(seed, rank));
+    carts.map(|(key, row)| (key.name().len() + row.encode().len()) as u64)
 }
 
 /// As one write would leave it. An issuer has an actor for each partition.

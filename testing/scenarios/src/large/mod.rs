@@ -3,30 +3,31 @@
 //! Each part starts on the same disk, with nothing of it in memory. One node alone shows speed. Voting needs
 //! three, and those share their tables to save space, so that one's read warms the page for the others.
 
+pub mod at_size;
 mod cgroup;
 mod image;
+mod site;
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use cartwheel_bench::{Bench, Load, Percentiles, Report, Window, sleep_until};
 use cartwheel_harness::{Cluster, Spec};
-use cartwheel_runtime::ClusterFile;
+
 use clap::ValueEnum;
 
 use self::cgroup::Cgroup;
 use self::image::Carts;
+use self::site::{Memory, Site, peak_resident_bytes};
 use crate::findings::{Findings, megabytes};
 use crate::metrics::{COMPACTION_BACKLOG, ROWS_FETCHED, STALLED_COMMITS, Watch};
 use crate::plot::windows;
 use crate::stage::{Stage, addresses};
 
 const SERVING_TARGET: Duration = Duration::from_secs(5);
-/// Enough for a salvage.
-const PATIENCE: Duration = Duration::from_secs(3600);
 
 #[derive(clap::Args)]
 #[group(id = "larger-than-memory")]
@@ -34,9 +35,6 @@ pub struct Args {
     /// Of keys and rows. Leave as much disk free, and a fifth more
     #[arg(long, default_value_t = 20.0)]
     gigabytes: f64,
-    /// For each node, page cache included; 0 for no limit, which needs no cgroup
-    #[arg(long, default_value_t = 2048)]
-    memory_mib: u64,
     /// The carts that shoppers use, by Zipf 0.99. They lie scattered among the rest
     #[arg(long, default_value_t = 10_000_000)]
     active_carts: u64,
@@ -53,14 +51,13 @@ pub struct Args {
         default_value = "saturation,steady,compaction,rejoin"
     )]
     parts: Vec<Part>,
-    /// Make the nodes' cgroups in this one [default: the one that this command is in]
-    #[arg(long, value_name = "DIR")]
-    cgroup: Option<PathBuf>,
     /// Keep the filled disk here, or use the one that an earlier run of the same size and seed left
     #[arg(long, value_name = "DIR", requires = "seed")]
     image: Option<PathBuf>,
     #[arg(long)]
     seed: Option<u32>,
+    #[command(flatten)]
+    memory: Memory,
     #[command(flatten)]
     pub stage: Stage,
 }
@@ -90,7 +87,7 @@ pub fn run(args: &Args) -> Result<Findings> {
         eprintln!("filling {}", image.display());
         carts.fill(&image)?;
     }
-    let (stored, memory) = (carts.bytes as f64, args.memory_mib);
+    let (stored, memory) = (carts.bytes as f64, args.memory.memory_mib);
     let mut findings = Findings::new(format!(
         "{:.1} GB of carts in {memory} MiB of memory",
         stored / 1e9
@@ -150,33 +147,7 @@ impl Trial {
             spec.datacenters.truncate(1);
             spec.links = Default::default();
         }
-        let cgroup = |_| Cgroup::limited_to(args.memory_mib << 20, args.cgroup.as_deref());
-        let cgroups = spec
-            .datacenters
-            .iter()
-            .filter(|_| args.memory_mib > 0)
-            .map(cgroup)
-            .collect::<Result<Vec<_>>>()?;
-        let paths = cgroups.iter().map(|cgroup| cgroup.0.clone()).collect();
-        let mut cluster = Cluster::plan(Spec {
-            nodes_per_dc: 1,
-            cgroups: paths,
-            patience: PATIENCE,
-            ..spec
-        })?;
-        let file = cluster.cluster_file();
-        image::with_hash_key(ClusterFile::load(&file)?).replace(&file)?;
-
-        // The nodes make their own directories, which say whose they are.
-        let names = cluster.names();
-        cluster.restart_all(&names)?;
-        cluster.kill_all(&names)?;
-        for node in cluster.nodes() {
-            image::install(image, &node.data_dir)?;
-            image::evict(&node.data_dir)?;
-        }
-        cluster.restart_all(&names)?;
-        cluster.settle()?;
+        let Site { cluster, cgroups } = Site::start(spec, &args.memory, image)?;
         Ok(Self {
             part,
             cluster,
@@ -208,7 +179,7 @@ impl Trial {
             .next()
             .unwrap_or("")
             .to_owned();
-        let resident = self.peak_resident_bytes(&name)?;
+        let resident = peak_resident_bytes(&self.cluster, &name)?;
         if matches!(self.part, Part::Compaction | Part::Salvage) {
             self.cluster.kill(&name)?;
             if self.part == Part::Salvage {
@@ -225,7 +196,7 @@ impl Trial {
             load_average,
         );
         self.speed(&report, load, &watch, findings);
-        let resident = megabytes(resident.max(self.peak_resident_bytes(&name)?));
+        let resident = megabytes(resident.max(peak_resident_bytes(&self.cluster, &name)?));
         let peak = self.cgroups.last().map(Cgroup::peak_bytes).transpose()?;
         let peak = peak.map_or("no limit".into(), |bytes| megabytes(bytes as f64));
         findings.note(
@@ -295,23 +266,6 @@ impl Trial {
                 last.sum(ROWS_FETCHED, &[]).to_string(),
             );
         }
-    }
-
-    fn peak_resident_bytes(&self, name: &str) -> Result<f64> {
-        let pid = self
-            .cluster
-            .node(name)
-            .pid()
-            .context("the node is not running")?;
-        let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
-        let kib = status
-            .lines()
-            .find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
-        Ok(1024.0
-            * kib
-                .context("the kernel gives no peak")?
-                .trim()
-                .parse::<f64>()?)
     }
 
     fn start_cold(&mut self, name: &str) -> Result<Start> {
