@@ -825,13 +825,15 @@ fn ping_witnesses(local: &mut Local) {
     }
 }
 
-/// A write is refused only when every member has been asked in vain for seconds. A node that hears nobody asks them all
+/// A write is refused only when every member has been asked in vain for seconds. A node that hears nobody, or one neighbour, asks them all
 /// now, so that its first write does not have to.
 fn probe_everybody_if_alone(local: &mut Local) {
     let (view, detector) = (&local.view, &local.detector);
     let is_silent = |dc: usize| {
         let own = usize::from(dc == local.dc && view.is_present(local.me));
-        view.size_of_dc(dc) == own || detector.has_long_been_silent(dc, local.now)
+        view.size_of_dc(dc) == own
+            || detector.has_long_been_silent(dc, local.now)
+            || dc == local.dc && detector.has_long_had_one_voice(dc, local.now)
     };
     if !(0..local.settings.layout.datacenters.len()).all(is_silent) {
         return;

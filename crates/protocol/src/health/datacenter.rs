@@ -29,6 +29,9 @@ pub(super) struct Datacenter {
     /// The members that have been asked something since anything last came from there, and when the first was.
     ignored_by: SmallVec<[NodeId; WITNESSES]>,
     silent_since: Time,
+    /// The last member to be heard. Then the same two again, as if it had not been.
+    last_voice: Option<NodeId>,
+    but_for_it: (SmallVec<[NodeId; WITNESSES]>, Time),
     is_down: bool,
 }
 
@@ -39,21 +42,32 @@ impl Datacenter {
             min_round_trip: None,
             ignored_by: SmallVec::new(),
             silent_since: Time::default(),
+            last_voice: None,
+            but_for_it: Default::default(),
             is_down: false,
         }
     }
 
     pub fn asked(&mut self, member: NodeId, now: Time) {
-        if self.ignored_by.is_empty() {
-            self.silent_since = now;
-        }
-        if self.ignored_by.len() < WITNESSES && !self.ignored_by.contains(&member) {
-            self.ignored_by.push(member);
-        }
+        let note = |ignored_by: &mut SmallVec<[NodeId; WITNESSES]>, since: &mut Time| {
+            if ignored_by.is_empty() {
+                *since = now;
+            }
+            if ignored_by.len() < WITNESSES && !ignored_by.contains(&member) {
+                ignored_by.push(member);
+            }
+        };
+        note(&mut self.ignored_by, &mut self.silent_since);
+        note(&mut self.but_for_it.0, &mut self.but_for_it.1);
     }
 
-    /// Something has come from there. Says whether the data center was down until now.
-    pub fn heard(&mut self) -> bool {
+    /// Something has come from a member there, or may have from any. Says whether the data center was down until now.
+    pub fn heard(&mut self, member: Option<NodeId>) -> bool {
+        if member.is_none() {
+            self.but_for_it.0.clear();
+        } else if std::mem::replace(&mut self.last_voice, member) != member {
+            self.but_for_it = (self.ignored_by.clone(), self.silent_since);
+        }
         self.ignored_by.clear();
         std::mem::take(&mut self.is_down)
     }
@@ -72,6 +86,10 @@ impl Datacenter {
 
     pub fn has_long_been_silent(&self, now: Time) -> bool {
         !self.ignored_by.is_empty() && now - self.silent_since >= UNREACHABLE_SILENCE
+    }
+
+    pub fn has_long_had_one_voice(&self, now: Time) -> bool {
+        self.but_for_it.0.len() == WITNESSES && now - self.but_for_it.1 >= UNREACHABLE_SILENCE
     }
 
     pub fn is_down(&self) -> bool {

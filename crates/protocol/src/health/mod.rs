@@ -67,7 +67,7 @@ impl FailureDetector {
         if node == self.me {
             return;
         }
-        if self.datacenters[dc].heard() {
+        if self.datacenters[dc].heard(Some(node)) {
             self.peers
                 .values_mut()
                 .filter(|peer| peer.dc == dc)
@@ -103,7 +103,7 @@ impl FailureDetector {
         }
         self.datacenters
             .iter_mut()
-            .for_each(|datacenter| _ = datacenter.heard());
+            .for_each(|datacenter| _ = datacenter.heard(None));
     }
 
     pub fn forget(&mut self, node: NodeId) {
@@ -162,6 +162,11 @@ impl FailureDetector {
     /// Whether nothing has come from a data center for seconds, however few of its members were asked.
     pub fn has_long_been_silent(&self, dc: usize, now: Time) -> bool {
         self.datacenters[dc].has_long_been_silent(now)
+    }
+
+    /// Whether only one of its members has been heard for seconds, though several were asked.
+    pub fn has_long_had_one_voice(&self, dc: usize, now: Time) -> bool {
+        self.datacenters[dc].has_long_had_one_voice(now)
     }
 
     /// Whether it has fallen silent, and too few of its members have been asked to call it cut off.
