@@ -32,6 +32,11 @@ pub trait Disk: Send {
     /// older than its neighbours, though each is one that was really written.
     fn is_salvaged(&self) -> bool;
 
+    /// Whether it has room left only for the node's own notes, and for deletions.
+    fn is_full(&self) -> bool {
+        false
+    }
+
     /// Whether files are kept that a salvage could not read in full, in this run or an earlier one.
     fn has_unread_files(&self) -> bool {
         false

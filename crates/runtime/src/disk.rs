@@ -1,4 +1,4 @@
-//! The disk work that blocks: syncing batches, cutting for a backup, opening the disk again after a failure, the scrub, and erasing.
+//! The disk work that blocks: syncing batches, cutting for a backup, opening the disk again after a failure, the scrub, erasing, and looking at the room that is left.
 
 use std::io;
 use std::sync::mpsc as blocking;
@@ -19,6 +19,7 @@ const LAST_BACKOFF: Duration = Duration::from_secs(2);
 /// A disk that has worked for this long is given the short backoff again.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(30);
 const SLOW_COMMIT: Duration = Duration::from_millis(25);
+const RESERVE_INTERVAL: Duration = Duration::from_secs(1);
 const SCRUB_STEP_BYTES: u64 = 256 << 10;
 /// A node that has just started has better things to do.
 const FIRST_SCRUB_AFTER: Duration = Duration::from_secs(5);
@@ -61,8 +62,9 @@ pub(crate) struct DiskThreads {
     is_reopening: bool,
     _scrubbing: blocking::Sender<()>,
     _erasing: blocking::Sender<()>,
+    _reserving: blocking::Sender<()>,
     /// Last, so that the channels which end the threads are closed first.
-    _threads: [Joined; 3],
+    _threads: [Joined; 4],
 }
 
 impl DiskThreads {
@@ -71,6 +73,7 @@ impl DiskThreads {
         let (jobs, job_queue) = blocking::channel();
         let (_scrubbing, stop) = blocking::channel();
         let (_erasing, stop_erasing) = blocking::channel();
+        let ((_reserving, stop_reserving), reserved) = (blocking::channel(), storage.clone());
         let worker = || Worker {
             storage: storage.clone(),
             reports: reporter.clone(),
@@ -80,6 +83,11 @@ impl DiskThreads {
             Joined::spawn("disk-writer", move || writer.write(&job_queue))?,
             Joined::spawn("disk-scrub", move || scrubber.scrub(pace, &stop))?,
             Joined::spawn("disk-eraser", move || eraser.erase(&stop_erasing))?,
+            Joined::spawn("disk-reserve", move || {
+                while rest(&stop_reserving, RESERVE_INTERVAL) {
+                    reserved.tend_reserve();
+                }
+            })?,
         ];
         Ok(Self {
             storage: storage.clone(),
@@ -88,6 +96,7 @@ impl DiskThreads {
             is_reopening: false,
             _scrubbing,
             _erasing,
+            _reserving,
             _threads,
         })
     }

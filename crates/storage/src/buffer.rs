@@ -53,6 +53,7 @@ pub struct Buffer {
     range_bytes: usize,
 }
 
+#[derive(Clone)]
 struct Entry {
     /// Kept so that the table can grow without reading every key.
     hash: u32,
@@ -119,6 +120,36 @@ impl Buffer {
             bytes: Vec::with_capacity(self.bytes.len() / 4 * 5),
             ..Self::default()
         }
+    }
+
+    /// A copy with room for these changes and more, unless this has enough.
+    pub fn with_room_for<'a>(&self, changes: impl Iterator<Item = Change<'a>>) -> Option<Self> {
+        let (mut entries, mut bytes) = (self.entries.len(), self.bytes.len());
+        for change in changes {
+            entries += 1;
+            bytes += Slot::BYTES
+                + match change {
+                    Change::Put { key, value } => key.len() + value.len(),
+                    Change::Delete { key } => key.len(),
+                    Change::DeleteRange { .. } => 0,
+                };
+        }
+        if entries <= self.entries.capacity() && bytes <= self.bytes.capacity() {
+            return None;
+        }
+        let mut copy = Self {
+            entries: HashTable::with_capacity(entries.max(self.entries.capacity())),
+            hasher: self.hasher.clone(),
+            order: self.order.clone(),
+            deleted_ranges: self.deleted_ranges.clone(),
+            bytes: Vec::with_capacity((bytes / 2 * 3).max(self.bytes.capacity())),
+            range_bytes: self.range_bytes,
+        };
+        copy.bytes.extend_from_slice(&self.bytes);
+        for entry in &self.entries {
+            (copy.entries).insert_unique(widen(entry.hash), entry.clone(), |it| widen(it.hash));
+        }
+        Some(copy)
     }
 
     /// Roughly the memory it takes.
@@ -268,5 +299,26 @@ impl Buffer {
                 None => Change::Delete { key },
             },
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_buffer_that_has_been_given_room_moves_nothing_as_it_takes_the_changes() {
+        let (mut buffer, mut copies) = (Buffer::default(), 0);
+        for number in 0..100_000_u32 {
+            let (key, value) = (&number.to_be_bytes()[..], &[7; 100][..]);
+            if let Some(larger) = buffer.with_room_for([Change::Put { key, value }].into_iter()) {
+                (buffer, copies) = (larger, copies + 1);
+            }
+            let room = (buffer.entries.capacity(), buffer.bytes.capacity());
+            buffer.apply(Change::Put { key, value });
+            assert_eq!((buffer.entries.capacity(), buffer.bytes.capacity()), room);
+            assert_eq!(buffer.get(&(number / 2).to_be_bytes()), Some(Some(value)));
+        }
+        assert!(copies < 60 && buffer.changes().count() == 100_000);
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 use std::mem;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -28,8 +28,11 @@ const QUIET_FLUSH_LOG_BYTES: usize = 1 << 20;
 /// Memory is taken as it is needed, up to these bounds.
 #[derive(Debug, Clone)]
 pub struct Options {
-    /// Blocks that have been read. Indexes and filters take another 2% of the tables' size.
+    /// Blocks that have been read.
     pub cache_bytes: usize,
+    /// The cache grows by up to this much, for indexes and filters. Those take some 2.5 bytes a key. Beyond it, they are read
+    /// again as they are needed.
+    pub index_bytes: usize,
     /// Recent writes, before they become a table. While one buffer is flushed, writes take up to
     /// three and a half times this. The log takes up to four times this on disk.
     pub write_buffer_bytes: usize,
@@ -50,6 +53,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             cache_bytes: 16 << 20,
+            index_bytes: 512 << 20,
             write_buffer_bytes: 32 << 20,
             erase_within: Duration::from_secs(24 * 3600),
         }
@@ -61,8 +65,9 @@ impl Default for Options {
 pub struct Stats {
     pub table_bytes: u64,
     pub write_buffer_bytes: u64,
+    /// With indexes and filters.
     pub cache_bytes: u64,
-    /// The tables' indexes and filters, in memory.
+    /// What the open tables take besides.
     pub index_bytes: u64,
     pub pending_compaction_bytes: u64,
     /// In the tables only.
@@ -78,6 +83,7 @@ pub struct Engine {
     writer: Mutex<Writer>,
     salvaged: AtomicBool,
     write_buffer_bytes: usize,
+    log_bytes: AtomicUsize,
     _index_loader: IndexLoader,
 }
 
@@ -183,6 +189,7 @@ impl Engine {
         Ok(Self {
             _index_loader: IndexLoader::start(layers.clone())?,
             layers,
+            log_bytes: writer.log.bytes().into(),
             writer: Mutex::new(writer),
             salvaged: mark.salvaged.into(),
             write_buffer_bytes: options.write_buffer_bytes,
@@ -200,7 +207,7 @@ impl Engine {
         assert!(!changes.clone().any(is_mark), "the empty key is reserved");
 
         let mut writer = self.writer.lock();
-        let full = self.is_full(&writer);
+        let full = self.is_due_a_flush(&writer);
         let stalled = full && writer.latest_flush.get().is_none();
         if full {
             self.start_flush(&mut writer, OldLog::Keep)?;
@@ -214,15 +221,31 @@ impl Engine {
             .append(changes.clone(), flushed)
             .map_err(failed)?;
         self.salvaged.store(false, Relaxed);
+        self.log_bytes.store(writer.log.bytes(), Relaxed);
 
+        // The node's thread waits for this lock, so the buffer is moved, and its old memory freed, outside it.
+        let mut spare = self
+            .layers
+            .buffers
+            .read()
+            .filling
+            .with_room_for(changes.clone());
         let mut buffers = self.layers.buffers.write();
+        if let Some(larger) = &mut spare {
+            mem::swap(&mut buffers.filling, larger);
+        }
         changes.for_each(|change| buffers.filling.apply(change));
         buffers.committed_bytes += (writer.log.bytes_since_switch() - start) as u64;
         buffers.stalled_commits += u64::from(stalled);
         Ok(())
     }
 
-    fn is_full(&self, writer: &Writer) -> bool {
+    /// The most that opening it again could have to put in a table.
+    pub fn most_unflushed_bytes(&self) -> u64 {
+        (self.log_bytes.load(Relaxed)).min(2 * self.write_buffer_bytes) as u64
+    }
+
+    fn is_due_a_flush(&self, writer: &Writer) -> bool {
         let log_bytes = writer.log.bytes_since_switch();
         self.layers.buffers.read().filling.bytes() >= self.write_buffer_bytes
             || log_bytes >= 2 * self.write_buffer_bytes

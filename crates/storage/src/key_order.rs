@@ -78,7 +78,7 @@ impl Key {
 }
 
 /// A set of keys. Each method takes the `bytes` that the keys' spans refer to.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct KeyOrder {
     keys: Vec<Key>,
 }

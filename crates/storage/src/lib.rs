@@ -10,6 +10,7 @@
 //! Everything on disk is checksummed. Damage is found at a start, by a read or by the `scrub`, and
 //! is never served. Opening the disk again then runs a `salvage`, which keeps whatever is readable.
 //! A read that fails is not damage: the disk stays closed until it works again, or its `sectors` are given up.
+//! A `reserve` of room lets a disk that is full be opened.
 
 mod buffer;
 mod cut;
@@ -20,6 +21,7 @@ mod inventory;
 mod key_order;
 mod log;
 mod original;
+mod reserve;
 mod salvage;
 mod scrub;
 mod sectors;

@@ -147,6 +147,11 @@ impl Log {
         self.last_commit
     }
 
+    /// Of both files.
+    pub fn bytes(&self) -> usize {
+        self.current.bytes + self.other.bytes
+    }
+
     pub fn bytes_since_switch(&self) -> usize {
         self.position - PAGE
     }

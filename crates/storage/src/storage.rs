@@ -14,6 +14,7 @@ use crate::directory::{Directory, Identity, OpenError};
 use crate::engine::{Engine, Options, Stats, Unflushed};
 use crate::files::failed;
 use crate::original::{self, Reread};
+use crate::reserve::Reserve;
 use crate::salvage;
 use crate::scrub::{Scrub, Scrubbed};
 use crate::sectors::BadSectors;
@@ -32,6 +33,7 @@ struct Shared {
     closed: Mutex<Closed>,
     /// Never held while waiting for the device.
     trouble: Mutex<Trouble>,
+    reserve: Reserve,
     options: Options,
     /// Last, so that its lock outlives the engine.
     directory: Directory,
@@ -87,6 +89,7 @@ impl Storage {
             open: RwLock::default(),
             closed: Mutex::default(),
             trouble: Mutex::default(),
+            reserve: Reserve::in_directory(directory.root()),
             options,
             directory,
         }));
@@ -129,7 +132,7 @@ impl Storage {
     /// Makes sorted entries a table, past the log and the buffer, so that a benchmark can fill a large
     /// disk in minutes. Such a table does not say how old it is, so a key must be new or keep its value.
     pub fn import(&self, entries: &[(Bytes, Bytes)]) -> Result<(), DiskError> {
-        self.guarded(|open| open.engine.tables().import(entries, &self.0.options))
+        self.guarded(|open| open.engine.tables().import(entries))
     }
 
     /// Closes the disk and opens it again, for every clone, salvaging it if it is damaged.
@@ -145,6 +148,7 @@ impl Storage {
                 Some(DiskError::Failed(_)) | None => {}
             }
         }
+        self.0.reserve.spend().map_err(failed)?;
         let may_give_up = std::mem::take(&mut self.0.trouble.lock().may_give_up);
         let opened = self.open_engine(&mut closed, may_give_up);
         if let Err(DiskError::Unreadable(how)) = &opened {
@@ -153,6 +157,9 @@ impl Storage {
             trouble.unreadable_since.get_or_insert_with(Instant::now);
         }
         let engine = opened?;
+        if let Err(error) = self.tend_reserve_of(&engine) {
+            tracing::warn!(%error, "cannot reserve room, so this disk may not open once it is full");
+        }
         if let Err(error) = original::finish_deleting(&self.0.directory.engine()) {
             tracing::warn!(%error, "cannot delete what is left of a salvage's old files");
         }
@@ -194,6 +201,15 @@ impl Storage {
             closed.damage = None;
         }
         salvage::open(&folder, &self.0.options, &closed.unflushed, &bad)
+    }
+
+    /// Brings [`Disk::is_full`] up to date, and the room that is kept back. Call it about once a second.
+    pub fn tend_reserve(&self) {
+        _ = self.guarded(|open| Ok(self.tend_reserve_of(&open.engine)));
+    }
+
+    fn tend_reserve_of(&self, engine: &Engine) -> std::io::Result<()> {
+        (self.0.reserve).tend(engine.most_unflushed_bytes(), engine.tables().bytes())
     }
 
     /// For how long every attempt to open the disk has found that a file cannot be read.
@@ -319,6 +335,10 @@ impl Disk for Storage {
             .read_recursive()
             .as_ref()
             .is_some_and(|open| open.engine.is_salvaged())
+    }
+
+    fn is_full(&self) -> bool {
+        self.0.reserve.is_full()
     }
 
     fn has_unread_files(&self) -> bool {

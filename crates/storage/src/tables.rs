@@ -4,17 +4,19 @@ use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cartwheel_disk::{DiskError, TryError, Visitor};
 use parking_lot::Mutex;
 use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{
-    BlockBasedOptions, Cache, ChecksumType, DB, DBCompressionType, DataBlockIndexType, Env,
-    ErrorKind, IngestExternalFileOptions, LogLevel, ReadOptions, ReadTier, SstFileWriter,
-    WriteBatch,
+    BlockBasedIndexType, BlockBasedOptions, Cache, ChecksumType, DB, DBCompressionType,
+    DataBlockIndexType, Env, ErrorKind, IngestExternalFileOptions, LogLevel, ReadOptions, ReadTier,
+    SstFileWriter, WriteBatch,
 };
+
+use rustix::io::Errno;
 
 use crate::buffer::{Buffer, Change, Scanned};
 use crate::engine::Options;
@@ -31,6 +33,18 @@ const BACKGROUND_NICENESS: i32 = 6;
 
 /// Each of these tables costs every read a look at its filter.
 const MAX_UNCOMPACTED_TABLES: u64 = 24;
+/// Compaction may owe as many bytes as the tables have, and this many more.
+const SPARE_DEBT_BYTES: u64 = 16 << 30;
+/// Compaction that has once failed, is too far behind, and does nothing for this long, has not recovered.
+const COMPACTION_PATIENCE: Duration = Duration::from_secs(2);
+
+/// The cache has room for indexes and filters of this share of the tables. That is twice what carts need, since half of it may go to
+/// other blocks.
+const TABLE_BYTES_PER_INDEX_BYTE: u64 = 48;
+const INDEX_BYTES_PER_ENTRY: u64 = 4;
+
+/// That is 250 GB of them. They never take over an eighth of the descriptors that the process may have.
+const MAX_OPEN_TABLES: u64 = 4096;
 
 /// A scan that has to step over more deleted entries in a row than this is made on another thread.
 const MAX_SKIPPED_DELETES: u64 = 4096;
@@ -60,6 +74,8 @@ impl Mark {
 
 pub struct Tables {
     db: DB,
+    cache: Cache,
+    options: Options,
     waiting: ReadOptions,
     never_waiting: ReadOptions,
     /// RocksDB's count of changes when the inventory was last written. `None` until it has been.
@@ -78,19 +94,25 @@ impl Drop for Tables {
 
 impl Tables {
     pub fn create(folder: &Path, options: &Options) -> Result<Self, DiskError> {
-        let mut tuning = tuning(options)?;
-        tuning.create_if_missing(true);
-        Self::around(DB::open(&tuning, folder))
+        Self::around(options, |mut tuning| {
+            tuning.create_if_missing(true);
+            DB::open(&tuning, folder).map_err(classify)
+        })
     }
 
     pub fn open(folder: &Path, options: &Options) -> Result<Self, DiskError> {
-        Self::around(DB::open(&tuning(options)?, folder))
+        Self::around(options, |tuning| {
+            DB::open(&tuning, folder).map_err(|error| classify_opening(folder, error))
+        })
     }
 
     /// Changes nothing. A real open deletes the tables that the manifest does not list, and takes a
     /// manifest that was cut short for a whole one.
     pub fn open_read_only(folder: &Path, options: &Options) -> Result<Self, DiskError> {
-        Self::around(DB::open_for_read_only(&tuning(options)?, folder, false))
+        Self::around(options, |tuning| {
+            DB::open_for_read_only(&tuning, folder, false)
+                .map_err(|error| classify_opening(folder, error))
+        })
     }
 
     pub fn mark(&self) -> Result<Mark, DiskError> {
@@ -99,20 +121,39 @@ impl Tables {
             .ok_or_else(|| DiskError::Damaged("the tables have no mark".into()))
     }
 
-    fn around(db: Result<DB, rocksdb::Error>) -> Result<Self, DiskError> {
-        Ok(Self {
-            db: db.map_err(classify)?,
+    fn around(
+        options: &Options,
+        open: impl FnOnce(rocksdb::Options) -> Result<DB, DiskError>,
+    ) -> Result<Self, DiskError> {
+        let cache = Cache::new_lru_cache(options.cache_bytes);
+        let tables = Self {
+            db: open(tuning(options, &cache)?)?,
+            cache,
+            options: options.clone(),
             waiting: ReadOptions::default(),
             never_waiting: never_waiting(),
             inventoried: Mutex::default(),
-        })
+        };
+        tables.size_cache();
+        Ok(tables)
+    }
+
+    fn size_cache(&self) {
+        let for_entries = INDEX_BYTES_PER_ENTRY * self.property("rocksdb.estimate-num-keys");
+        let wanted = for_entries.max(self.bytes() / TABLE_BYTES_PER_INDEX_BYTE) as usize;
+        (self.cache.clone())
+            .set_capacity(self.options.cache_bytes + wanted.min(self.options.index_bytes));
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.property("rocksdb.live-sst-files-size")
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         self.get_with(&self.waiting, key).map_err(classify)
     }
 
-    /// Filters are in memory, so this answers for nearly every absent key.
+    /// Filters are in the cache, so this answers for nearly every absent key.
     pub fn try_get(&self, key: &[u8]) -> Result<Option<Bytes>, TryError> {
         self.get_with(&self.never_waiting, key)
             .map_err(classify_try)
@@ -159,7 +200,7 @@ impl Tables {
         entries.status().map(ControlFlow::Continue)
     }
 
-    /// Loads each table's index and filter, a megabyte, which the first read of it would have to wait for.
+    /// Opens each table, and so brings its index and filter into the cache, which the first read of it would have to wait for.
     /// Trouble is left for that read to find.
     pub fn load_indexes(&self, is_closing: &AtomicBool) {
         let files = self.db.live_files().unwrap_or_default();
@@ -190,6 +231,7 @@ impl Tables {
             .write_without_wal(batch)
             .and_then(|()| self.db.flush())
             .map_err(classify)?;
+        self.size_cache();
         self.take_inventory()
     }
 
@@ -212,9 +254,9 @@ impl Tables {
     }
 
     /// Adds a finished table, at the oldest level where it overlaps nothing.
-    pub fn import(&self, entries: &[(Bytes, Bytes)], options: &Options) -> Result<(), DiskError> {
+    pub fn import(&self, entries: &[(Bytes, Bytes)]) -> Result<(), DiskError> {
         let (tuning, path) = (
-            tuning(options)?,
+            tuning(&self.options, &self.cache)?,
             self.db
                 .path()
                 .join(format!("{}.import", rand::random::<u64>())),
@@ -241,8 +283,17 @@ impl Tables {
     ///
     /// RocksDB's own stalls are turned off, because on a full disk they never end.
     pub fn wait_for_compaction(&self) -> Result<(), DiskError> {
-        while self.property("rocksdb.num-files-at-level0") >= MAX_UNCOMPACTED_TABLES {
-            if self.property("rocksdb.background-errors") > 0 {
+        let debt = || self.property("rocksdb.estimate-pending-compaction-bytes");
+        let errors = || self.property("rocksdb.background-errors");
+        let (earlier_errors, mut at_work) = (errors(), Instant::now());
+        while self.property("rocksdb.num-files-at-level0") >= MAX_UNCOMPACTED_TABLES
+            || debt() > self.bytes() + SPARE_DEBT_BYTES
+        {
+            if earlier_errors == 0 || self.property("rocksdb.num-running-compactions") > 0 {
+                at_work = Instant::now();
+            }
+            // The count of errors only grows, so the earlier ones may be long over.
+            if errors() > earlier_errors || at_work.elapsed() > COMPACTION_PATIENCE {
                 return Err(DiskError::Failed(
                     "compaction keeps failing: is the disk full?".into(),
                 ));
@@ -294,14 +345,17 @@ pub fn give_way() {
 }
 
 /// `journal/storage-engine.md` has the measurements behind these.
-fn tuning(options: &Options) -> Result<rocksdb::Options, DiskError> {
+fn tuning(options: &Options, cache: &Cache) -> Result<rocksdb::Options, DiskError> {
     let mut tuning = rocksdb::Options::default();
     tuning.set_env(&background_threads()?);
-    tuning.set_block_based_table_factory(&table_format(options));
+    tuning.set_block_based_table_factory(&table_format(cache));
     tuning.set_max_background_jobs(2);
     tuning.set_max_file_opening_threads(1);
     // With a limit, the start does not wait for every table to be opened. See `load_indexes`.
-    tuning.set_max_open_files(4096);
+    let descriptors = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    tuning.set_max_open_files(
+        descriptors.map_or(MAX_OPEN_TABLES, |it| MAX_OPEN_TABLES.min(it / 8)) as i32,
+    );
 
     // A buffer arrives sorted and from one thread, so each insert starts where the last one ended.
     tuning.set_allow_concurrent_memtable_write(false);
@@ -341,7 +395,7 @@ fn tuning(options: &Options) -> Result<rocksdb::Options, DiskError> {
         .map_err(classify)
 }
 
-fn table_format(options: &Options) -> BlockBasedOptions {
+fn table_format(cache: &Cache) -> BlockBasedOptions {
     let mut format = BlockBasedOptions::default();
     // These four are what `table_file` reads.
     format.set_format_version(table_file::FORMAT_VERSION);
@@ -349,9 +403,14 @@ fn table_format(options: &Options) -> BlockBasedOptions {
     format.set_checksum_type(ChecksumType::XXH3);
     format.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
 
-    // Indexes and filters stay in memory, outside the cache: about 2% of the tables' size.
+    // Indexes and filters are cut into blocks, so that one which the cache lacks costs a small read. Every read looks at those of the
+    // newest tables, which therefore stay.
     format.set_bloom_filter(10.0, false);
-    format.set_block_cache(&Cache::new_lru_cache(options.cache_bytes));
+    format.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    format.set_partition_filters(true);
+    format.set_cache_index_and_filter_blocks(true);
+    format.set_pin_l0_filter_and_index_blocks_in_cache(true);
+    format.set_block_cache(cache);
     format
 }
 
@@ -384,24 +443,45 @@ fn classify_try(error: rocksdb::Error) -> TryError {
     }
 }
 
+/// RocksDB takes a folder that has lost its `CURRENT` for a mistake in its arguments.
+fn classify_opening(folder: &Path, error: rocksdb::Error) -> DiskError {
+    match folder.join("CURRENT").try_exists() {
+        Ok(false) => DiskError::Damaged(error.into_string()),
+        _ => classify(error),
+    }
+}
+
+/// Its C interface gives only text. The words for the system's own error are asked of the same C library that it asks.
 fn classify(error: rocksdb::Error) -> DiskError {
-    let says = |words| error.as_ref().contains(words);
+    let says = |words: &str| error.as_ref().contains(words);
+    let is = |errno: Errno| errno.to_string().split(" (").next().is_some_and(says);
     // RocksDB reports some of these as corruption.
-    if says("Input/output error") && (says("While pread") || says("While reading file")) {
+    if is(Errno::IO) && (says("While pread") || says("While reading file")) {
         return DiskError::Unreadable(error.into_string());
     }
     let damaged = match error.kind() {
-        // The last three are what RocksDB makes of a missing CURRENT or a garbled footer.
-        ErrorKind::Corruption
-        | ErrorKind::NotFound
-        | ErrorKind::InvalidArgument
-        | ErrorKind::NotSupported => true,
-        ErrorKind::IOError => says("No such file"),
+        // The last two are what RocksDB makes of a missing manifest or a garbled footer.
+        ErrorKind::Corruption | ErrorKind::NotFound | ErrorKind::NotSupported => true,
+        ErrorKind::IOError => is(Errno::NOENT),
         _ => false,
     };
     if damaged {
         DiskError::Damaged(error.into_string())
     } else {
         DiskError::Failed(error.into_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mistake_in_the_options_is_no_reason_to_salvage() {
+        let wrong = rocksdb::Options::default().get_options_from_string("no_such_option=1");
+        assert!(matches!(
+            wrong.map(drop).map_err(classify),
+            Err(DiskError::Failed(_))
+        ));
     }
 }

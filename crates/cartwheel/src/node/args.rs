@@ -95,6 +95,9 @@ pub struct Memory {
     /// For blocks of the storage engine's files that have been read
     #[arg(long, value_name = "MIB", default_value_t = 16, value_parser = mebibytes())]
     block_cache_mib: u64,
+    /// The most for the indexes of those files. They take up to 2% of the data on disk
+    #[arg(long, value_name = "MIB", default_value_t = 512, value_parser = mebibytes())]
+    index_cache_mib: u64,
     /// For recent writes; a second buffer fills while one is written out
     #[arg(long, value_name = "MIB", default_value_t = 32, value_parser = mebibytes())]
     write_buffer_mib: u64,
@@ -174,6 +177,7 @@ impl Args {
     pub fn storage(&self) -> cartwheel_storage::Options {
         cartwheel_storage::Options {
             cache_bytes: (self.memory.block_cache_mib * MIB) as usize,
+            index_bytes: (self.memory.index_cache_mib * MIB) as usize,
             write_buffer_bytes: (self.memory.write_buffer_mib * MIB) as usize,
             erase_within: Duration::from_secs(self.background.erase_within.into()),
         }

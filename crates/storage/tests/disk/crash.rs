@@ -107,8 +107,8 @@ fn a_salvage_can_be_killed_at_any_point() {
         assert!(storage.is_salvaged() && found == node.expected);
         assert_eq!(
             fs::read_dir(copy.dir.path()).unwrap().count(),
-            2,
-            "something was left behind"
+            3,
+            "something was left beside the identity, the engine and the reserve"
         );
     }
 }

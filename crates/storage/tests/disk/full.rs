@@ -103,6 +103,8 @@ fn a_start_or_a_salvage_waits_for_room() {
     };
     [0, 8_192, 16_384].into_iter().for_each(refused_with);
     open(&dir).commit(&rows(0..5_000, 0)).unwrap();
+    // As on a file system that cannot reserve room.
+    fs::remove_file(dir.join("reserve")).unwrap();
     [0, 100_000].into_iter().for_each(refused_with);
     assert!(!open(&dir).is_salvaged());
 
@@ -113,8 +115,50 @@ fn a_start_or_a_salvage_waits_for_room() {
             .unwrap(),
     )
     .unwrap();
+    fs::remove_file(dir.join("reserve")).unwrap();
     [0, 100_000, 1_000_000].into_iter().for_each(refused_with);
     let storage = open(&dir);
     assert!(storage.is_salvaged());
     assert!(everything(&storage).unwrap() == (0..5_000).map(|n| (key(n), value(n, 0))).collect());
+}
+
+#[test]
+fn it_opens_with_no_room_at_all_and_says_that_it_is_full() {
+    let Some(disk) = small_disk("full::it_opens_with_no_room_at_all_and_says_that_it_is_full")
+    else {
+        return;
+    };
+    let dir = disk.join("node");
+    let mut storage = open(&dir);
+    storage.commit(&rows(0..5_000, 0)).unwrap();
+    storage.tend_reserve();
+    assert!(!storage.is_full());
+    let ballast = fill(&disk, 0);
+    storage.tend_reserve();
+    for restart in 0..10 {
+        assert!(storage.is_full() && !storage.is_salvaged());
+        assert_eq!(
+            everything(&storage).unwrap().len(),
+            5_000 + restart as usize
+        );
+        drop(storage);
+        storage = open(&dir);
+        storage.commit(&rows([5_000 + restart], 0)).unwrap();
+    }
+    fs::remove_file(ballast).unwrap();
+    storage.tend_reserve();
+    assert!(!storage.is_full());
+}
+
+#[test]
+fn it_says_that_it_is_full_before_a_commit_fails() {
+    let Some(disk) = small_disk("full::it_says_that_it_is_full_before_a_commit_fails") else {
+        return;
+    };
+    let storage = open_with_buffer(&disk.join("node"), 64 << 10);
+    for from in (0..).step_by(100).take_while(|_| !storage.is_full()) {
+        storage.commit(&rows(from..from + 100, 0)).unwrap();
+        storage.tend_reserve();
+    }
+    assert!(storage.stats().table_bytes > 2 << 20);
 }

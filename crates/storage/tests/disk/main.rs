@@ -7,4 +7,5 @@ mod directory;
 mod erasure;
 mod fixture;
 mod full;
+mod memory;
 mod model;
