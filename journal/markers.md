@@ -1,6 +1,6 @@
 # Telling a lost background request from a late one
 
-*2027-01-04. Status: current.*
+*2027-01-04. Status: replaced by [walks on the channel](growing-trees.md).*
 
 **Decision.** A background request, for repair or handoff, is sent again only when it is proved lost. The proof is a
 *marker*: a small message that follows the request along the same ordered streams, and is echoed back. If the echo

@@ -42,7 +42,7 @@ groups:
         annotations: { summary: "{{ $labels.instance }} does not answer" }
 
       - alert: CartwheelDiskFailed
-        expr: cartwheel_disk_works == 0 or cartwheel_holed_partitions > 0 or increase(cartwheel_disk_failures_total[15m]) > 0
+        expr: cartwheel_disk_works == 0 or cartwheel_disk_full == 1 or cartwheel_holed_partitions > 0 or increase(cartwheel_disk_failures_total[15m]) > 0
         labels: { severity: ticket }
         annotations: { summary: "the disk of {{ $labels.instance }} has failed or was found damaged" }
 

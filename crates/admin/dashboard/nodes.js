@@ -11,6 +11,7 @@ const STATES = {
   moving: "moving",
   leaving: "leaving",
   disk_failed: "disk failed",
+  disk_full: "disk full",
   unreachable: "unreachable",
 };
 

@@ -61,7 +61,7 @@ pub(crate) fn judge(overview: &Overview) -> Health {
     }
     let writable = overview
         .nodes()
-        .filter(|node| node.state > State::DiskFailed)
+        .filter(|node| node.state > State::DiskFull)
         .count();
     if writable < shape.w {
         note(
@@ -159,6 +159,11 @@ pub(crate) fn judge(overview: &Overview) -> Health {
             Level::Impaired,
             in_state(State::DiskFailed).collect(),
             "Disk failed",
+        ),
+        (
+            Level::Impaired,
+            in_state(State::DiskFull).collect(),
+            "Disk full",
         ),
         (
             Level::Impaired,

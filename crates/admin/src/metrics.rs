@@ -129,6 +129,7 @@ impl Page {
             ("founded", "1 once the node knows that its member list is the real cluster's", status.founded.into()),
             ("settled", "1 if the node has nothing to catch up on, hand off or move", status.settled.into()),
             ("disk_works", "0 while the disk has failed, and the node confirms no write", status.disk_works.into()),
+            ("disk_full", "1 while the disk is short of room, and the node stores no write", status.disk_is_full.into()),
             ("owned_partitions", "Partitions that this node owns", status.owned_partitions as u64),
             ("leased_partitions", "Owned partitions whose reads it can answer alone", status.leased_partitions as u64),
             ("paired_partitions", "Owned partitions that it shares with one partner, while the third owner is away or new", status.paired_partitions as u64),
@@ -374,12 +375,12 @@ impl Page {
             ),
             (
                 "cache_bytes",
-                "Memory in the engine's block cache",
+                "Memory in the engine's block cache, with indexes and filters",
                 stats.cache_bytes,
             ),
             (
                 "index_bytes",
-                "Memory in the indexes and filters of the engine's tables",
+                "Memory that the engine's open tables take outside its cache",
                 stats.index_bytes,
             ),
             (

@@ -168,6 +168,7 @@ fn state(member: &Member, report: Option<&Report>) -> State {
 fn state_of_reachable(member: &Member, vitals: &Vitals) -> State {
     match &vitals.backlog {
         _ if !vitals.disk_works => State::DiskFailed,
+        _ if vitals.disk_is_full => State::DiskFull,
         _ if member.phase == Phase::Leaving => State::Leaving,
         _ if vitals.settled => State::Settled,
         backlog if backlog.moving_in + backlog.moving_out > 0 => State::Moving,

@@ -59,6 +59,7 @@ impl Admin {
             lacks_rows: status.lacks_rows,
             holed_partitions: status.holed_partitions as u64,
             disk_works: status.disk_works,
+            disk_is_full: status.disk_is_full,
             tokens_file_fault: self.clients.read().tokens_file_fault,
             rejected: self.handle.is_rejected(),
             rows: status.owned_rows,

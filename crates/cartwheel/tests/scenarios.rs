@@ -71,6 +71,11 @@ fn carts_that_were_loaded_in_bulk_are_served_through_a_kill_and_a_salvage() {
 }
 
 #[test]
+fn a_node_that_was_loaded_in_bulk_comes_back_on_an_old_disk_and_an_empty_one() {
+    run("at-size --keys 50000 --memory-mib 0 --links none --parts old-disk,empty-disk --rate 100");
+}
+
+#[test]
 fn mirrored_nodes_found_a_cluster_take_a_join_and_a_leave_and_serve_a_load() {
     run(
         "many-nodes --nodes-per-dc 2 --links none --partitions 64 --idle 1 --rate 500 \

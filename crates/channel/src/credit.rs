@@ -40,7 +40,7 @@ impl Credit {
     pub fn new(track: Track) -> Self {
         let widest = match track {
             Track::Quick => 256 << 10,
-            Track::Medium | Track::Bulk | Track::Background | Track::Giant => 4 << 20,
+            Track::Medium | Track::Bulk | Track::Background | Track::Giant | Track::Sync => 4 << 20,
         };
         Self {
             window: widest / FIRST_SHARE,

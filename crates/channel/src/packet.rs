@@ -31,15 +31,18 @@ pub enum Track {
     Background,
     /// For a background item that may take minutes, or never get through a bad link.
     Giant,
+    /// For background work that may go on for hours, and is in no order with the rest.
+    Sync,
 }
 
 impl Track {
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::Quick,
         Self::Medium,
         Self::Bulk,
         Self::Background,
         Self::Giant,
+        Self::Sync,
     ];
 }
 
@@ -55,10 +58,11 @@ pub enum Way {
     Bulk,
     Background,
     Giant,
+    Sync,
 }
 
 impl Way {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Datagram,
         Self::Stream,
         Self::Medium,
@@ -66,6 +70,7 @@ impl Way {
         Self::Bulk,
         Self::Background,
         Self::Giant,
+        Self::Sync,
     ];
 
     pub(crate) fn track(self) -> Track {
@@ -75,6 +80,7 @@ impl Way {
             Self::Bulk => Track::Bulk,
             Self::Background => Track::Background,
             Self::Giant => Track::Giant,
+            Self::Sync => Track::Sync,
         }
     }
 }

@@ -210,7 +210,7 @@ impl Paths {
         let pause = match (way, in_silence) {
             (Way::Datagram, None) => waited.min(PROBE).max(least),
             (Way::Datagram, Some(longest)) => (waited / 4).min(longest).max(least),
-            (Way::Background | Way::Giant, None) => {
+            (Way::Background | Way::Giant | Way::Sync, None) => {
                 // Probes would otherwise keep a thin stream full by themselves.
                 let least = (2 * path.lag.max(round_trip)).min(KNOCK_IN_SILENCE);
                 waited.clamp(KNOCK, BACKGROUND_PROBE).max(least)

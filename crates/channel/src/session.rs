@@ -57,6 +57,7 @@ impl Session {
                 Way::Bulk,
                 Way::Background,
                 Way::Giant,
+                Way::Sync,
             ],
         }
     }

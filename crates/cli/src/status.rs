@@ -145,6 +145,7 @@ fn describe(state: State) -> String {
     let word = match state {
         State::Unreachable => style("unreachable").red(),
         State::DiskFailed => style("disk failed").red(),
+        State::DiskFull => style("disk full").red(),
         State::Leaving => style("leaving").magenta(),
         State::Moving => style("moving").magenta(),
         State::CatchingUp => style("catching up").blue(),

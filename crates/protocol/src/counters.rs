@@ -182,12 +182,6 @@ counters! {
     repairs,
     /// Syncs given up because the peer fell silent or restarted, or because something could not be fetched
     syncs_abandoned,
-    /// Markers sent to learn whether a late background request was lost
-    markers_sent,
-    /// Background requests sent again because a marker proved them lost
-    background_requests_lost,
-    /// Background requests that were lost so often that the work went on without them, to try again in its next round
-    background_requests_given_up,
     /// Rows of over 2 MiB that a sync or a handoff left until after the others
     large_rows_put_off,
     /// Partitions that began to vote after syncing with enough other owners

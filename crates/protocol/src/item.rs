@@ -3,22 +3,21 @@
 //! The channel keeps each item's length, so a reader passes over a variant that it does not know, and over further fields
 //! at the end of one that it does. A release that is to share a cluster with the one before may change nothing else.
 
+use cartwheel_channel::{SMALL_ITEM_BYTES, Track};
 use serde::{Deserialize, Serialize};
 
+use crate::message::RepairMessage;
 use crate::repair::RepairItem;
 use crate::serve;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-#[expect(
-    clippy::large_enum_variant,
-    reason = "the largest is the usual one, and none is kept"
-)]
 pub(crate) enum Item {
     /// "I have started, perhaps on an older copy of my disk, which lacks hints."
     Started,
     State(serve::State),
     Serve(serve::Item),
     Repair(RepairItem),
+    Sync(RepairMessage),
 }
 
 impl Item {
@@ -31,6 +30,14 @@ impl Item {
     /// `None` for a kind that this release does not know.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         postcard::from_bytes(bytes).ok()
+    }
+}
+
+/// For an encoded [`Item::Sync`]. A census asks every member a small question, which is not worth a stream to each.
+pub(crate) fn track_of_sync(item: &[u8]) -> Track {
+    match item.len() <= SMALL_ITEM_BYTES {
+        true => Track::Quick,
+        false => Track::Sync,
     }
 }
 

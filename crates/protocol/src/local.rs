@@ -12,10 +12,11 @@ use crate::expiry::{self, Agreement, Asked, Clearance, Handover, Horizon, Machin
 use crate::health::{FailureDetector, Health};
 use crate::identity::{Contacts, Name, StoredName, WakeCheck};
 
+use crate::item::{Item, track_of_sync};
 use crate::leases::Leases;
 use crate::membership::{Panel, View};
 use crate::message::{Body, ForExpiry, Id};
-use crate::pacing::{Links, Markers, Pacer};
+use crate::pacing::{Links, Pacer};
 use crate::pairs::{Pairs, Voucher};
 use crate::readiness::PartitionStates;
 use crate::serve::{Peers, Turn};
@@ -82,7 +83,6 @@ pub(crate) struct Local {
 
     pub pacer: Pacer,
     pub links: Links,
-    pub markers: Markers,
 
     pub counters: Counters,
     /// For choices that may repeat after a revert.
@@ -150,7 +150,6 @@ impl Local {
 
             pacer: Pacer::new(settings.pacing, now),
             links: Links::new(dc, layout.datacenters.len()),
-            markers: Markers::default(),
 
             counters: Counters::default(),
             outputs: VecDeque::new(),
@@ -374,7 +373,6 @@ impl Local {
                 self.peers.forget(record.id());
                 self.detector.forget(record.id());
 
-                self.markers.forget(record.id());
                 self.horizon.forget(record.id());
             } else {
                 let is_stranger = strangers.contains(&record.id());
@@ -611,7 +609,14 @@ impl Local {
             ));
         }
 
-        let message = Message::new(body);
+        let message = match body {
+            Body::Background(it) if it.is_on_channel() => {
+                let item = Item::Sync(it).encode();
+                self.peers.channel.send(to, track_of_sync(&item), &item);
+                return;
+            }
+            body => Message::new(body),
+        };
         self.outputs.push_back(Output::Send {
             to: Destination::Member(to),
             traffic,

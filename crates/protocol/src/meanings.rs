@@ -7,8 +7,8 @@ use cartwheel_channel::Packet;
 use cartwheel_ring::Key;
 
 use crate::item::Item;
-use crate::message::{Body, RepairMessage, ReplicaRequest};
-use crate::repair::RepairItem;
+use crate::message::{Body, ReplicaRequest};
+use crate::repair::{Answer, Finding, Query, RepairItem, Sought};
 use crate::serve;
 use crate::{Kind, Message, Traffic};
 
@@ -45,6 +45,8 @@ pub enum Meaning {
     CarriesRows,
     /// Carries rows at once and unasked: a write, or the repair that follows a read.
     PushesRows,
+    /// Asks for digests from below the root of a Merkle tree.
+    WalksTree,
     /// Asks for rows that the sender lacks.
     PullsRows,
     /// Brings the rows that were pulled.
@@ -96,10 +98,12 @@ impl Kind {
                 AnnouncesHolder,
                 HandsOff,
                 Releases,
+                WalksTree,
+                PullsRows,
+                AnswersPull,
+                CarriesRows,
             ],
             Self::Mend => &[PushesRows, CarriesRows],
-            Self::Fetch => &[PullsRows],
-            Self::Fetched => &[AnswersPull, CarriesRows],
             Self::Deliver => &[DeliversRecords],
             Self::Share => &[SharesRecords],
 
@@ -137,13 +141,10 @@ impl Kind {
             | Self::FoundAgain
             | Self::Shared
             | Self::Glance
+            | Self::Borrow
+            | Self::Lend
             | Self::Compare
             | Self::Compared
-            | Self::Describe
-            | Self::Described
-            | Self::Nudge
-            | Self::Marker
-            | Self::Echo
             | Self::Delivered => &[],
         }
     }
@@ -185,12 +186,23 @@ fn packet_means(packet: &Packet, meaning: Meaning) -> bool {
             Meaning::AnswersPull,
             Meaning::CarriesRows,
         ],
+        Item::Repair(RepairItem::Walk(_, Query { sought, .. })) => match sought {
+            Sought::Describe(_) => &[Meaning::WalksTree],
+            Sought::Fetch(_) => &[Meaning::PullsRows],
+        },
+        Item::Repair(RepairItem::Walked(
+            _,
+            Answer {
+                finding: Finding::Fetched(_),
+                ..
+            },
+        )) => &[Meaning::AnswersPull, Meaning::CarriesRows],
         Item::Repair(RepairItem::Release(..)) => &[Meaning::Releases],
         Item::Repair(RepairItem::Rows(_, rows)) if !rows.parcels.is_empty() => {
             &[Meaning::AnswersPull, Meaning::CarriesRows]
         }
         Item::State(state) if !state.holdings.is_empty() => &[Meaning::AnnouncesHolder],
-        Item::Repair(_) | Item::State(_) | Item::Serve(_) => &[],
+        Item::Repair(_) | Item::State(_) | Item::Serve(_) | Item::Sync(_) => &[],
     };
     match meaning {
         Meaning::AsksWitness => packet.has_step(),
@@ -213,7 +225,10 @@ impl Message {
 
     /// Whether it is [work](crate::Work), which travels inside other messages.
     pub fn is_work(&self) -> bool {
-        matches!(self.body, Body::Serve(_))
+        match &self.body {
+            Body::Background(message) => message.is_on_channel(),
+            body => matches!(body, Body::Serve(_)),
+        }
     }
 
     /// The key of a short write that this takes to a node, which must then announce that it holds it.
@@ -234,6 +249,13 @@ impl Message {
             Body::Channel(packet) => {
                 let parcels = |item| match item {
                     Item::Repair(RepairItem::Rows(_, rows)) => rows.parcels,
+                    Item::Repair(RepairItem::Walked(
+                        _,
+                        Answer {
+                            finding: Finding::Fetched(loaded),
+                            ..
+                        },
+                    )) => loaded.parcels,
                     _ => Vec::new(),
                 };
                 pulled = packet
@@ -248,7 +270,6 @@ impl Message {
                 serve::Request::Replica(serve::ToReplica::Store(store)),
             )) => std::slice::from_ref(&store.delta.parcel),
             Body::Request(ReplicaRequest::Mend(parcel)) => std::slice::from_ref(parcel),
-            Body::Background(RepairMessage::Fetched { load, .. }) => &load.parcels[..],
             _ => {
                 let kind = self.kind();
                 assert!(

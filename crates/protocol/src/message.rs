@@ -26,9 +26,7 @@ use crate::pairs::Pairing;
 use crate::readiness::{PartitionState, PreviousOwners};
 use crate::serve::{CopyNews, Item, Reply, Request, ToReplica};
 use crate::steps::Steps;
-use crate::store::{
-    Commit, Cursor, Description, Digest, HashRange, LargeRows, Lens, Loaded, Parcel, Print,
-};
+use crate::store::{Commit, Digest, Lens, Parcel, Print};
 
 pub const WIRE_VERSION: u8 = 11;
 /// The oldest [`WIRE_VERSION`] that may share a cluster with this build. It may be lower than this build's own only if
@@ -133,15 +131,10 @@ message_kinds! {
         Body::Request(ReplicaRequest::Mend(_)) => Mend: "mend",
         Body::Request(ReplicaRequest::Backfill(_)) => Backfill: "backfill",
         Body::Background(RepairMessage::Glance { .. }) => Glance: "glance",
+        Body::Background(RepairMessage::Borrow { .. }) => Borrow: "borrow",
+        Body::Background(RepairMessage::Lend { .. }) => Lend: "lend",
         Body::Background(RepairMessage::Compare { .. }) => Compare: "compare",
         Body::Background(RepairMessage::Compared { .. }) => Compared: "compared",
-        Body::Background(RepairMessage::Describe { .. }) => Describe: "describe",
-        Body::Background(RepairMessage::Described { .. }) => Described: "described",
-        Body::Background(RepairMessage::Fetch { .. }) => Fetch: "fetch",
-        Body::Background(RepairMessage::Fetched { .. }) => Fetched: "fetched",
-        Body::Background(RepairMessage::Nudge { .. }) => Nudge: "nudge",
-        Body::Background(RepairMessage::Marker { .. }) => Marker: "marker",
-        Body::Background(RepairMessage::Echo { .. }) => Echo: "echo",
         Body::Background(RepairMessage::Deliver { .. }) => Deliver: "deliver",
         Body::Background(RepairMessage::Delivered { .. }) => Delivered: "delivered",
     }
@@ -290,6 +283,14 @@ pub(crate) enum RepairMessage {
         members: Digest,
         shared: Digest,
     },
+    /// "Can you spare any of the cap on the link to this data center?" No reply if not.
+    Borrow {
+        dc: usize,
+    },
+    Lend {
+        dc: usize,
+        bytes: u64,
+    },
     /// Sorted partitions, and a hash for each group of their roots. With no hashes it asks only for their states.
     Compare {
         id: Id,
@@ -323,54 +324,6 @@ pub(crate) enum RepairMessage {
         /// The last commit in the sender's log. A whole sync makes it the asker's cursor.
         head: Option<Commit>,
     },
-    Describe {
-        id: Id,
-        partition: Partition,
-        lens: Lens,
-        branches: Vec<HashRange>,
-    },
-    /// The first few branches, or all of them, and how many rows had to be scanned for that.
-    Described {
-        id: Id,
-        run: Id,
-        partition: Partition,
-        descriptions: Vec<Description>,
-        scanned: u32,
-    },
-    /// The rows in some stretches, except those whose digests the asker says that it holds.
-    Fetch {
-        id: Id,
-        partition: Partition,
-        stretches: Vec<HashRange>,
-        held: Vec<Digest>,
-        resume: Option<Cursor>,
-        /// The reply ends with the row that takes it past this size.
-        most_bytes: usize,
-        large_rows: LargeRows,
-    },
-    /// `strained`: the sender's own requests are running late, so the receiver should ease off.
-    Fetched {
-        id: Id,
-        run: Id,
-        partition: Partition,
-        load: Loaded,
-        strained: bool,
-    },
-    /// "I have something here that you lack; fetch it when you can."
-    Nudge {
-        partition: Partition,
-        stretches: Vec<HashRange>,
-    },
-    /// "Echo this behind every reply that you owe me." `run` and `sent` are the sender's own.
-    Marker {
-        run: Id,
-        sent: Time,
-    },
-    Echo {
-        run: Id,
-        sent: Time,
-        has_disk: bool,
-    },
     /// Idempotency records that may not have reached this owner.
     Deliver {
         id: Id,
@@ -396,15 +349,16 @@ pub(crate) struct Meeting {
 }
 
 impl RepairMessage {
-    pub fn is_reply(&self) -> bool {
-        matches!(
+    /// Nothing waits for the others, so they may be lost.
+    pub fn is_on_channel(&self) -> bool {
+        !matches!(
             self,
-            Self::Compared { .. }
-                | Self::Described { .. }
-                | Self::Fetched { .. }
-                | Self::Echo { .. }
-                | Self::Delivered { .. }
+            Self::Glance { .. } | Self::Borrow { .. } | Self::Lend { .. }
         )
+    }
+
+    pub fn is_reply(&self) -> bool {
+        matches!(self, Self::Compared { .. } | Self::Delivered { .. })
     }
 }
 

@@ -9,7 +9,7 @@ mod waking;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use cartwheel_disk::{Batch, Disk, FinishedRead, Read};
+use cartwheel_disk::{Batch, Disk, FinishedRead, Read, Urgency};
 use cartwheel_ring::{Layout, Member, Members, NodeId, Order, Partition, Phase, Ring, SignedOrder};
 
 pub use self::channel::Work;
@@ -24,7 +24,7 @@ use crate::local::{Local, ReplyTo};
 use crate::mending::{self, Backfills};
 use crate::serve::{self, Serve, ToReplica};
 
-use crate::message::{Body, RepairMessage};
+use crate::message::Body;
 use crate::parked::{Parked, Waiting};
 use crate::readiness::Readiness;
 use crate::repair::Repair;
@@ -579,7 +579,10 @@ impl Node {
         match body {
             Body::Gossip(message) => self.gossip.receive(local, from, message),
 
-            Body::Background(message) => self.background.replied(local, from.node, message),
+            Body::Background(message) => {
+                self.background.replied(local, from.node, message);
+                self.advance_busy_repair();
+            }
             Body::Request(_) | Body::Serve(_) => unreachable!("these have been handled"),
             Body::Lease(message) => leases::receive(local, from.node, message),
             Body::Channel(packet) => self.receive_packet(from.node, packet),
@@ -590,12 +593,6 @@ impl Node {
 
     /// Serves a request that has just come, or parks it if it has to wait for the device and there is room.
     fn admit(&mut self, mut request: Waiting) {
-        // An echo would say that the requests before the marker were lost. The peer will send another.
-        if let Body::Background(RepairMessage::Marker { .. }) = request.body
-            && self.parked.has_background_from(request.from.node)
-        {
-            return;
-        }
         if self.serve(&mut request).is_ok() {
             return;
         }
@@ -609,6 +606,9 @@ impl Node {
             self.parked.park(request);
         } else {
             local.counters.requests_not_parked += 1;
+            if urgency == Urgency::Background {
+                local.peers.hang_up(request.from.node);
+            }
         }
     }
 
@@ -625,8 +625,6 @@ impl Node {
         if hold.is_waiting() {
             return outcome;
         }
-        // The peer learns what became of a background request from its next marker.
-
         Ok(())
     }
 

@@ -1,7 +1,6 @@
 //! Requests that are waiting for the device. To their senders they have only been delayed.
 
 use cartwheel_disk::Urgency;
-use cartwheel_ring::NodeId;
 
 use crate::local::ReplyTo;
 use crate::message::Body;
@@ -64,13 +63,6 @@ impl Parked {
             }
         }
         ready
-    }
-
-    pub fn has_background_from(&self, peer: NodeId) -> bool {
-        self.lines[Urgency::Background as usize]
-            .requests
-            .iter()
-            .any(|place| place.request.from.node == peer)
     }
 
     pub fn len(&self) -> usize {

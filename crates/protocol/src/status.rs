@@ -22,6 +22,8 @@ pub struct Status {
     /// There is such a row, or a member has started or lost its disk and this node has yet to sync from the other owners since.
     pub lacks_rows: bool,
     pub disk_works: bool,
+    /// The node serves reads and hands rows over, and stores no more.
+    pub disk_is_full: bool,
     /// Members that have yet to hear that this node has started.
     pub members_untold: usize,
 
@@ -149,6 +151,7 @@ pub(crate) fn of(
         lacks_rows: background.lacks_rows(local)
             || repair.lacks_rows(&local.store, &local.partitions, |it| local.is_reachable(it)),
         disk_works: local.store.is_open(),
+        disk_is_full: local.store.is_full(),
         members_untold: background.members_untold(),
         owned_partitions: 0,
         leased_partitions: 0,
@@ -225,6 +228,10 @@ pub(crate) fn of(
         || status.lacks_rows
         || local.partitions.pairs.is_parting()
         || repair.returning().any(|it| local.is_reachable(it));
-    status.settled = status.founded && status.disk_works && unfinished == 0 && !is_behind;
+    status.settled = status.founded
+        && status.disk_works
+        && !status.disk_is_full
+        && unfinished == 0
+        && !is_behind;
     status
 }

@@ -225,16 +225,8 @@ pub(crate) mod background {
     /// A row that has only just changed is fetched if it still differs after this.
     pub const IN_FLIGHT: Duration = millis(150);
 
-    /// When a request is overdue, at the soonest, by how often it has been lost.
-    pub const OVERDUE: Backoff = Backoff {
-        first: millis(600),
-        doublings: 3,
-    };
-    /// Between the markers to one peer.
-    pub const MARKERS: Backoff = Backoff {
-        first: millis(300),
-        doublings: 4,
-    };
+    /// Other work no longer waits for a request of this age whose peer seems down.
+    pub const OVERDUE: Duration = millis(600);
     /// Other work no longer waits for a request whose peer has answered none for this long.
     pub const STALLED_AFTER: Duration = millis(8800);
     /// Work with a peer that has not even answered a ping for this long is dropped, to free its memory.
@@ -248,7 +240,7 @@ pub(crate) mod background {
 
     const _: () = assert!(is_rising(&[
         health::LONG_SILENCE,
-        OVERDUE.first,
+        OVERDUE,
         STALLED_AFTER,
         GIVE_UP_SILENCE
     ]));

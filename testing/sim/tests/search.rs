@@ -77,7 +77,7 @@ fn two_thousand_seeds_keep_the_promises_and_reach_the_rare_paths() {
         "removal of a running node",
         "replacement",
         "unsynced batch lost",
-        "background_requests_lost",
+        "syncs_abandoned",
         "datagram dropped from a full inbox",
         "datagram dropped from a full link",
         "message too large for its path's datagrams",

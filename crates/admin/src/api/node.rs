@@ -68,6 +68,9 @@ pub struct Vitals {
     #[serde(default)]
     pub holed_partitions: u64,
     pub disk_works: bool,
+    /// It serves reads and hands rows over, and stores no more.
+    #[serde(default)]
+    pub disk_is_full: bool,
     /// What is wrong with its tokens file. Tokens that have no good line there do not work.
     pub tokens_file_fault: Option<String>,
     /// It is not ready, because its peers are listening and yet do not talk to it.

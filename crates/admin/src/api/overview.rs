@@ -97,6 +97,7 @@ pub struct Node {
 pub enum State {
     Unreachable,
     DiskFailed,
+    DiskFull,
     Leaving,
     Moving,
     CatchingUp,

@@ -127,10 +127,10 @@ impl Peer {
     fn next_probe(&self, way: Way, pace: Pace) -> Option<Time> {
         let (paths, track) = (&self.paths, self.track(way.track()));
         // No client waits for background work, and probes at the usual pace would fill a thin link.
-        let are_idle = |tracks: [Track; 2]| tracks.iter().all(|it| self.track(*it).is_idle());
+        let are_idle = |tracks: &[Track]| tracks.iter().all(|it| self.track(*it).is_idle());
         let is_urgent = self.is_watched
-            || !are_idle([Track::Quick, Track::Bulk])
-            || are_idle([Track::Background, Track::Giant]);
+            || !are_idle(&[Track::Quick, Track::Bulk])
+            || are_idle(&[Track::Background, Track::Giant, Track::Sync]);
         let (rationed, knock_delay) = match self.is_pressing() {
             true => (PROBE_IN_A_CROWD.min(pace.always / 4), Duration::ZERO),
             false => (pace.always, 2 * pace.always.saturating_sub(PROBE)),
@@ -236,6 +236,7 @@ impl Peer {
                 Track::Bulk => Way::Bulk,
                 Track::Background => Way::Background,
                 Track::Giant => Way::Giant,
+                Track::Sync => Way::Sync,
             };
             let mut bytes = 0;
             let fitting = rest.iter().take_while(|(number, _)| {

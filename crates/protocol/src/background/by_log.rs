@@ -1,12 +1,12 @@
 //! The syncs that need no walk of the trees, because this node has a cursor in their peer's log.
 //!
-//! A [pull](crate::repair) that begins after the peer has compared roots, in the same life of its disk, brings all that a descent would.
+//! A [pull](crate::repair) that begins after the peer has compared roots, in the same life of its disk, brings all that a walk would.
 
 use std::collections::BTreeMap;
 
 use cartwheel_ring::NodeId;
 
-use super::syncs::{Job, Start};
+use super::syncs::Job;
 use crate::message::Id;
 use crate::repair::Order;
 
@@ -17,12 +17,12 @@ pub(super) struct ByLog(BTreeMap<(NodeId, Id), Waiting>);
 struct Waiting {
     run: Id,
     is_ordered: bool,
-    jobs: Vec<(Job, Start)>,
+    jobs: Vec<Job>,
 }
 
 impl ByLog {
     /// The partitions of one comparison must come in order.
-    pub fn add(&mut self, comparison: Id, run: Id, job: Job, start: Start) {
+    pub fn add(&mut self, comparison: Id, run: Id, job: Job) {
         let waiting = self.0.entry((job.synced.peer, comparison));
         let (is_ordered, jobs) = (false, Vec::new());
         waiting
@@ -32,7 +32,11 @@ impl ByLog {
                 jobs,
             })
             .jobs
-            .push((job, start));
+            .push(job);
+    }
+
+    pub fn has_orders(&self) -> bool {
+        self.0.values().any(|it| !it.is_ordered)
     }
 
     pub fn take_orders(&mut self) -> Vec<(NodeId, Order)> {
@@ -42,7 +46,7 @@ impl ByLog {
             let partitions = waiting
                 .jobs
                 .iter()
-                .map(|(job, _)| job.synced.partition)
+                .map(|job| job.synced.partition)
                 .collect();
             (
                 peer,
@@ -56,14 +60,10 @@ impl ByLog {
     }
 
     /// The jobs of the orders that `have_ended`, each with its order.
-    pub fn take_ended(&mut self, have_ended: impl Fn(NodeId, Id) -> bool) -> Vec<(Id, Job, Start)> {
+    pub fn take_ended(&mut self, have_ended: impl Fn(NodeId, Id) -> bool) -> Vec<(Id, Job)> {
         let ended =
             (self.0).extract_if(.., |&(peer, id), it| it.is_ordered && have_ended(peer, id));
-        let jobs = |((_, id), it): (_, Waiting)| {
-            it.jobs
-                .into_iter()
-                .map(move |(job, start)| (id, job, start))
-        };
+        let jobs = |((_, id), it): (_, Waiting)| it.jobs.into_iter().map(move |job| (id, job));
         ended.flat_map(jobs).collect()
     }
 

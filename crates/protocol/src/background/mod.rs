@@ -1,7 +1,7 @@
 //! The work that brings replicas together without any client's help.
 //!
-//! Most of it is done by [pulls](crate::repair), which need a cursor. A **sync** needs none: it compares Merkle trees, and fetches what a peer
-//! has in a partition and this node lacks. Catching up, moving in and Merkle repair are all syncs, begun for different reasons.
+//! Most of it is done by [pulls](crate::repair), which need a cursor. A **sync** compares the roots of Merkle trees, and has what differs
+//! pulled, or walked if there is no cursor. Catching up, moving in and Merkle repair are all syncs, begun for different reasons.
 //! Rows move only when their receiver asks for them, and it asks only when its **pacer** has credit.
 //! Idempotency records are no part of any row, so they have a **delivery** of their own, under the same pacer.
 //! So has the **sweep** for carts that have fallen due.
@@ -10,8 +10,6 @@
 mod announcement;
 mod by_log;
 mod catch_up;
-mod descent;
-mod large_rows;
 mod lease_syncs;
 mod pending_request;
 mod record_delivery;
@@ -35,14 +33,14 @@ use self::{
 };
 use cartwheel_ring::{Key, NodeId, Partition};
 
-use crate::Time;
 use crate::local::{Local, ReplyTo};
 use crate::message::{Id, RepairMessage};
-use crate::pacing::{links, markers};
+use crate::pacing::links;
 use crate::pairs::Approach;
-use crate::repair::Order;
-use crate::store::StoreUnavailable;
+use crate::repair::{Errand, Order};
+use crate::store::{Lens, StoreUnavailable};
 use crate::timing::background::STALLED_AFTER;
+use crate::{Time, Traffic};
 
 #[derive(Default)]
 pub(crate) struct Background {
@@ -55,6 +53,8 @@ pub(crate) struct Background {
     announcement: Announcement,
     records: RecordDelivery,
     sweeper: Sweeper,
+    /// The last neighbour to be asked for some of a link's cap.
+    last_lender: Option<NodeId>,
 }
 
 impl Background {
@@ -80,6 +80,13 @@ impl Background {
     pub fn tick(&mut self, local: &mut Local) {
         let seconds = local.pacer.refill(local.now);
         local.links.refill(seconds);
+        for dc in local.links.take_asks() {
+            let after = self.last_lender.unwrap_or(local.me).0.wrapping_add(1);
+            self.last_lender = local.dc_peers().min_by_key(|it| it.0.wrapping_sub(after));
+            if let Some(lender) = self.last_lender {
+                local.send(lender, Traffic::Gossip, RepairMessage::Borrow { dc });
+            }
+        }
         if self.is_ready(local) {
             // Before any rows, since twins count twice until their records meet.
             self.records.tick(local);
@@ -104,10 +111,12 @@ impl Background {
         from: ReplyTo,
         request: &RepairMessage,
     ) -> Result<(), StoreUnavailable> {
-        self.repair.overhear(local, request);
-        if let RepairMessage::Marker { run, sent } = *request {
-            markers::echo(local, from, run, sent);
-            return Ok(());
+        if let RepairMessage::Compare {
+            lens: Lens::Short { .. },
+            ..
+        } = request
+        {
+            self.note_walk(local.now);
         }
         if !self.is_ready(local) {
             return Ok(());
@@ -132,46 +141,21 @@ impl Background {
                 moving_in,
                 &mut self.records,
             ),
-            RepairMessage::Describe {
-                id,
-                partition,
-                lens,
-                ref branches,
-            } => serve::describe(local, from, id, partition, lens, branches)?,
-            RepairMessage::Fetch {
-                id,
-                partition,
-                ref stretches,
-                ref held,
-                ref resume,
-                most_bytes,
-                large_rows,
-            } => serve::fetch(
-                local,
-                from,
-                id,
-                partition,
-                stretches,
-                held.clone(),
-                resume.clone(),
-                most_bytes,
-                large_rows,
-            )?,
             RepairMessage::Deliver {
                 id,
                 partition,
                 owners,
                 ref records,
             } => serve::take_records(local, from, id, partition, owners, records)?,
+            RepairMessage::Borrow { dc } => {
+                if let Some(bytes) = local.links.lend(dc) {
+                    local.answer(from, RepairMessage::Lend { dc, bytes });
+                }
+            }
+            RepairMessage::Lend { dc, bytes } => local.links.take_loan(dc, bytes),
             RepairMessage::Glance { members, shared } => {
                 self.repair.glanced(local, from.node, members, shared)
             }
-            RepairMessage::Nudge {
-                partition,
-                ref stretches,
-            } => self
-                .syncs
-                .nudged(local, from.node, partition, stretches.clone()),
             _ => debug_assert!(request.is_reply()),
         }
         Ok(())
@@ -181,15 +165,9 @@ impl Background {
         local
             .links
             .pay(local.view.dc_of(from), links::bytes_of(&reply));
-        self.repair.overhear(local, &reply);
 
         if self.is_ready(local) {
             match reply {
-                RepairMessage::Echo {
-                    run,
-                    sent,
-                    has_disk,
-                } => markers::echoed(local, from, run, sent, has_disk),
                 RepairMessage::Delivered {
                     id,
                     partition,
@@ -216,8 +194,6 @@ impl Background {
     pub fn resume(&mut self, local: &mut Local) {
         if self.is_ready(local) {
             self.records.resume(local);
-            self.syncs.resume(local);
-            self.catch_up.credit(local, self.syncs.take_finished());
         }
     }
 
@@ -253,10 +229,24 @@ impl Background {
         self.syncs.by_log.take_orders()
     }
 
+    /// And the walks.
+    pub fn take_errands(&mut self) -> Vec<Errand> {
+        std::mem::take(&mut self.syncs.errands)
+    }
+
+    pub fn has_orders(&self) -> bool {
+        !self.syncs.errands.is_empty() || self.syncs.by_log.has_orders()
+    }
+
+    /// This node is at one end of a walk.
+    pub fn note_walk(&mut self, now: Time) {
+        self.repair.note_walk(now);
+    }
+
     pub fn follow_pulls(
         &mut self,
         local: &mut Local,
-        pulls: &crate::repair::Repair,
+        pulls: &mut crate::repair::Repair,
         is_beat: bool,
     ) {
         if self.is_ready(local) {
@@ -292,10 +282,9 @@ impl Background {
         self.syncs.len()
     }
 
-    /// Whether a peer is known to have rows that this node has yet to fetch because they are large, or has failed to. Or
-    /// whether a peer may have rows whose hints were lost with a disk.
+    /// Whether a peer may have rows whose hints were lost with a disk.
     pub fn lacks_rows(&self, local: &Local) -> bool {
-        self.syncs.lacks_rows() || self.settling.may_lack_rows(local)
+        self.settling.may_lack_rows(local)
     }
 
     /// Whether a member in reach has yet to hear that this node has started.

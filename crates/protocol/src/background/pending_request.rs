@@ -1,49 +1,47 @@
-//! A background request that is waiting for its reply, or for room on its link.
+//! A background request that is waiting for room on its link, or for its reply.
 //!
-//! Being late is never held against it. It is sent again only when a [marker](super::markers) proves it lost, and
-//! given up only when its peer is gone. One that is very late is **stalled**: it goes on waiting, but other work no
-//! longer waits for it. One that is lost again and again is **hopeless**, and whoever made it can go on without it.
+//! It travels on the channel, so it is sent once, and being late is never held against it. It ends with its session, or with the life
+//! of its peer's disk. One that is very late is **stalled**: it goes on waiting, but other work no longer waits for it.
 
-use std::time::Duration;
-
+use cartwheel_channel::{Fate, Position};
 use cartwheel_ring::NodeId;
 
-use crate::backoff::Backoff;
+use crate::item::{Item, track_of_sync};
 use crate::local::Local;
 use crate::message::{Id, RepairMessage};
 use crate::pacing::links;
-use crate::pacing::markers::{self, Fate};
-use crate::store::HashRange;
-use crate::timing::background::{GIVE_UP_SILENCE, OVERDUE, STALLED_AFTER};
+use crate::serve::Life;
+use crate::timing::background::{GIVE_UP_SILENCE, OVERDUE, PULL_INTERVAL, STALLED_AFTER};
 use crate::{Time, Traffic};
 
-/// What is set aside for a reply before its size is known: for each thing that the request names.
-const DESCRIPTION_BYTES: usize = 128;
-const ROW_BYTES: usize = 256;
-const LEAF_BYTES: usize = 1 << 10;
-const BRANCH_BYTES: usize = 16 << 10;
-
-/// A request is hopeless when it has been lost this often, though its peer echoes markers.
-const MOST_TRIES: u32 = 4;
+/// What is set aside for a reply before its size is known, and for each group of roots in it.
+const REPLY_BYTES: usize = 128;
+const GROUP_BYTES: usize = 64;
 
 /// One request, from when it is made until it is answered.
 pub(super) struct PendingRequest {
     peer: NodeId,
     id: Id,
-    request: RepairMessage,
-    bytes: i64,
-    /// How often it has been sent, and when that was first and last.
-    tries: u32,
-    first_sent: Time,
-    last_sent: Time,
-    is_in_flight: bool,
-    /// In flight, when it is overdue. Otherwise, when it may be sent.
-    due: Time,
-    /// On the link, for the replies to the tries so far.
+    item: Vec<u8>,
+    stage: Stage,
+    /// When it was sent, or since when it may be.
+    since: Time,
+    /// On the link, for the reply.
     set_aside: i64,
 }
 
-/// The peer has been silent for long, has left the cluster, or has lost the use of its disk.
+enum Stage {
+    /// The node has asked itself.
+    Own,
+    HeldBack,
+    Sent {
+        position: Position,
+        life: Life,
+        called: Time,
+    },
+}
+
+/// No reply will come.
 pub(super) struct PeerGone;
 
 impl PendingRequest {
@@ -54,28 +52,30 @@ impl PendingRequest {
     ) -> Self {
         let id = local.new_id();
         let request = request(id);
+        let groups = match &request {
+            RepairMessage::Compare { groups, .. } => groups.len(),
+            _ => 0,
+        };
+        let stage = if peer == local.me {
+            local.send(peer, Traffic::Background, request.clone());
+            Stage::Own
+        } else {
+            Stage::HeldBack
+        };
         let mut pending = Self {
             peer,
             id,
-            bytes: links::bytes_of(&request),
-            request,
-            tries: 0,
-            first_sent: local.now,
-            last_sent: local.now,
-            is_in_flight: false,
-            due: local.now,
-            set_aside: 0,
+            item: Item::Sync(request).encode(),
+            stage,
+            since: local.now,
+            set_aside: (REPLY_BYTES + GROUP_BYTES * groups) as i64,
         };
-        pending.send_if_admitted(local);
+        _ = pending.advance(local);
         pending
     }
 
     pub fn id(&self) -> Id {
         self.id
-    }
-
-    pub fn request(&self) -> &RepairMessage {
-        &self.request
     }
 
     pub fn is_answered_by(&self, from: NodeId, id: Id) -> bool {
@@ -84,86 +84,59 @@ impl PendingRequest {
 
     /// The reply has been paid for, so what was set aside for it is free.
     pub fn answered(&mut self, local: &mut Local) {
-        local.links.pay(
-            local.view.dc_of(self.peer),
-            -std::mem::take(&mut self.set_aside),
-        );
-        local.markers.replied(self.peer, local.now);
+        let set_aside = std::mem::take(&mut self.set_aside);
+        local.links.pay(local.view.dc_of(self.peer), -set_aside);
     }
 
     /// The peer was busy, and is to be asked again later.
     pub fn postpone(&mut self, until: Time) {
-        self.tries = 0;
-        self.is_in_flight = false;
-        self.due = until;
+        (self.stage, self.since) = (Stage::HeldBack, until);
     }
 
-    /// Whether it is overdue, and its peer shows no sign of working through what it has been asked.
     pub fn is_stalled(&self, local: &Local) -> bool {
-        let is_overdue = self.is_in_flight && local.now >= self.due;
-        (is_overdue && local.is_down(self.peer))
-            || (self.tries > 0 && self.waited(local) >= STALLED_AFTER)
+        let waited = local.now - self.since;
+        matches!(self.stage, Stage::Sent { .. })
+            && (waited >= STALLED_AFTER || waited >= OVERDUE && local.is_down(self.peer))
     }
 
-    /// Whether its last try has just proved lost too. [`Self::advance`] would send it yet again.
-    pub fn is_hopeless(&self, local: &Local) -> bool {
-        self.is_in_flight
-            && self.tries >= MOST_TRIES
-            && local.markers.fate(self.peer, self.last_sent) == Some(Fate::Lost)
-    }
-
-    /// Since it was sent, or since its peer answered another request.
-    fn waited(&self, local: &Local) -> Duration {
-        local.now - self.first_sent.max(local.markers.last_reply(self.peer))
-    }
-
-    /// Sends whatever is due: the request, or a marker to find out what became of it.
     pub fn advance(&mut self, local: &mut Local) -> Result<(), PeerGone> {
-        if local.now < self.due {
-            return Ok(());
-        }
-        if is_gone(local, self.peer) {
+        let (peer, item) = (self.peer, &self.item);
+        if local.now - self.since >= OVERDUE && is_gone(local, peer) {
             return Err(PeerGone);
         }
-        if self.is_in_flight {
-            match local.markers.fate(self.peer, self.last_sent) {
-                None => markers::send(local, self.peer),
-                Some(Fate::Unserved) => return Err(PeerGone),
-                Some(Fate::Lost) => {
-                    local.counters.background_requests_lost += 1;
-                    self.is_in_flight = false;
+        match &mut self.stage {
+            Stage::Own => {}
+            Stage::HeldBack if local.now < self.since => {}
+            Stage::HeldBack if peer == local.me => return Err(PeerGone),
+            Stage::HeldBack => {
+                let price = links::on_channel(item.len()) + self.set_aside;
+                if local.links.admit(local.view.dc_of(peer), self.since, price) {
+                    self.since = local.now;
+                    self.stage = Stage::Sent {
+                        position: local.peers.channel.send(peer, track_of_sync(item), item),
+                        life: local.peers.life(peer),
+                        called: local.now,
+                    };
+                }
+            }
+            Stage::Sent {
+                position,
+                life,
+                called,
+            } => {
+                let fate = local.peers.channel.fate(*position);
+                let is_unserved = fate == Fate::Acknowledged && local.peers.lacks_disk(peer);
+                if fate == Fate::Void || is_unserved || local.peers.life(peer) != *life {
+                    return Err(PeerGone);
+                }
+                // A peer can take a request and then lose the session, which only a probe would show.
+                if local.now - *called >= 2 * PULL_INTERVAL && !local.is_down(peer) {
+                    *called = local.now;
+                    local.peers.channel.call(peer);
                 }
             }
         }
-        if !self.is_in_flight {
-            self.send_if_admitted(local);
-        }
         Ok(())
-    }
-
-    fn send_if_admitted(&mut self, local: &mut Local) {
-        let reply = likely_reply_bytes(&self.request);
-        if !local
-            .links
-            .admit(local.view.dc_of(self.peer), self.due, self.bytes + reply)
-        {
-            return;
-        }
-        self.set_aside += reply;
-
-        let usual = local.detector.timeout(self.peer);
-        let overdue = Backoff {
-            first: OVERDUE.first.max(4 * usual),
-            ..OVERDUE
-        };
-        self.due = local.now + overdue.pause(self.tries);
-        if self.tries == 0 {
-            self.first_sent = local.now;
-        }
-        self.last_sent = local.now;
-        self.tries = self.tries.saturating_add(1);
-        self.is_in_flight = true;
-        local.ask(self.peer, Traffic::Background, self.request.clone());
     }
 }
 
@@ -176,27 +149,4 @@ pub(super) fn is_gone(local: &Local, peer: NodeId) -> bool {
         .is_none_or(|member| member.phase.is_gone());
     let is_silent = local.detector.silence(peer, local.now) >= GIVE_UP_SILENCE;
     has_left || (is_silent && !local.detector.may_yet_answer(peer, local.now))
-}
-
-pub(super) fn likely_reply_bytes(request: &RepairMessage) -> i64 {
-    let rows_in = |stretch: &HashRange| match stretch.is_narrow() {
-        true if stretch.first() == stretch.last() => ROW_BYTES,
-        true => LEAF_BYTES,
-        false => BRANCH_BYTES,
-    };
-    let bytes = match request {
-        RepairMessage::Fetch {
-            stretches,
-            most_bytes,
-            ..
-        } => stretches
-            .iter()
-            .map(rows_in)
-            .sum::<usize>()
-            .min(*most_bytes),
-        RepairMessage::Compare { groups, .. } => DESCRIPTION_BYTES / 2 * groups.len(),
-        RepairMessage::Describe { branches, .. } => DESCRIPTION_BYTES * branches.len(),
-        _ => 0,
-    };
-    (DESCRIPTION_BYTES + bytes) as i64
 }

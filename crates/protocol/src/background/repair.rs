@@ -1,7 +1,7 @@
 //! Merkle repair: every pair of replicas compares trees at an interval, whatever else has happened.
 //!
 //! It is the net under everything else. Hints and read repair only make convergence sooner. A pair that
-//! agrees exchanges one hash, for all the partitions that it shares.
+//! agrees exchanges one hash, for all the partitions that it shares. Otherwise each fetches from the other in turn.
 //!
 //! A replica that is behind differs from all its peers, and would pay for the same hashes with each. So while
 //! one repair is walking a node's trees, the next waits, and usually finds that there is nothing left to do.
@@ -14,7 +14,7 @@ use cartwheel_ring::{NodeId, Partition};
 use super::syncs::{Purpose, Syncs};
 use crate::local::Local;
 use crate::message::RepairMessage;
-use crate::store::{Digest, Lens};
+use crate::store::Digest;
 use crate::time::millis;
 use crate::{Time, Traffic};
 
@@ -23,10 +23,10 @@ const LULL: Duration = millis(500);
 
 struct Pair {
     shared: Vec<Partition>,
-    /// Only one of a pair keeps the time, the one with the lower id.
-    due: Option<Time>,
-    /// The peer's hash, if it differed and has yet to be followed up, and when the first such came.
-    glance: Option<(Digest, Time)>,
+    /// When this node is to send its hash. A peer that sends the same one puts that off.
+    due: Time,
+    /// The peer's hash, if it differed and has yet to be followed up, and when the first such came. An operator's order has none.
+    glance: Option<(Option<Digest>, Time)>,
 }
 
 #[derive(Default)]
@@ -49,14 +49,11 @@ impl Repair {
             // A busy node may never have a lull, so nothing waits longer than one interval.
             let (now, walked_until) = (local.now, self.walked_until);
             let is_time = |due: Time| due <= now && (walked_until <= now || now - due >= interval);
-            if is_ordered || pair.due.is_some_and(is_time) {
-                pair.due = pair.due.map(|due| {
-                    if is_ordered {
-                        now + interval
-                    } else {
-                        (due + interval).max(now)
-                    }
-                });
+            if is_ordered {
+                (pair.due, pair.glance) = (now, Some((None, now)));
+            }
+            if is_ordered || is_time(pair.due) {
+                pair.due = (pair.due + interval).max(now);
                 let glance = RepairMessage::Glance {
                     members: self.members,
                     shared: sum(local, &pair.shared),
@@ -65,7 +62,7 @@ impl Repair {
                 local.send(peer, Traffic::Gossip, glance);
             }
             if let Some((theirs, _)) = pair.glance.take_if(|(_, came)| is_time(*came)) {
-                if theirs == sum(local, &pair.shared) {
+                if theirs == Some(sum(local, &pair.shared)) {
                     local.counters.repairs += 1;
                 } else if syncs.can_start(peer, Purpose::Repair) {
                     syncs.start(local, peer, Purpose::Repair, 0, &pair.shared);
@@ -83,25 +80,17 @@ impl Repair {
         if members == self.members && theirs == sum(local, &pair.shared) {
             local.counters.repairs += 1;
             pair.glance = None;
+            pair.due = local.now + local.settings.repair_interval + LULL;
         } else {
-            pair.glance = Some((theirs, pair.glance.map_or(local.now, |(_, came)| came)));
+            pair.glance = Some((
+                Some(theirs),
+                pair.glance.map_or(local.now, |(_, came)| came),
+            ));
         }
     }
 
-    /// Notes whether a message is part of a walk, at either end of it.
-    pub fn overhear(&mut self, local: &Local, chore: &RepairMessage) {
-        use RepairMessage::{Compare, Describe, Described, Fetched};
-        if matches!(
-            chore,
-            Compare {
-                lens: Lens::Short { .. },
-                ..
-            } | Describe { .. }
-                | Described { .. }
-                | Fetched { .. }
-        ) {
-            self.walked_until = local.now + LULL;
-        }
+    pub fn note_walk(&mut self, now: Time) {
+        self.walked_until = now + LULL;
     }
 
     pub fn start_now(&mut self) {
@@ -127,10 +116,9 @@ impl Repair {
                 .iter()
                 .filter(|owner| **owner != local.me)
             {
-                let first = || local.now + local.settings.repair_interval.mul_f64(local.rng.f64());
                 let pair = self.pairs.entry(peer).or_insert_with(|| Pair {
                     shared: Vec::new(),
-                    due: (local.me < peer).then(first),
+                    due: local.now + local.settings.repair_interval.mul_f64(local.rng.f64()),
                     glance: None,
                 });
                 pair.shared.push(partition);

@@ -14,12 +14,10 @@ use crate::message::{Id, Meeting, RepairMessage, Verdict};
 use crate::pacing::pacer::cost;
 use crate::readiness::{PreviousOwners, Readiness};
 use crate::steps::Steps;
-use crate::store::{Cursor, Digest, HashRange, LargeRows, Lens, Print, StoreUnavailable};
+use crate::store::{Digest, Lens, Print, StoreUnavailable};
 
 /// A request that names more things than this did not come from a sound peer.
 pub(super) const MAX_NAMED: usize = 1024;
-/// No further branch is described after this many rows have been scanned: requests wait meanwhile.
-pub(super) const MAX_SCANNED: u64 = 2000;
 
 /// The reply waits for the disk. That way it also promises that the ring it names is stored, and that
 /// every write confirmed under an earlier one is where the scans that follow will find it.
@@ -124,82 +122,6 @@ pub(super) fn compare(
             head: local.store.head(),
         },
     );
-}
-
-pub(super) fn describe(
-    local: &mut Local,
-    from: ReplyTo,
-    id: Id,
-    partition: Partition,
-    lens: Lens,
-    branches: &[HashRange],
-) -> Result<(), StoreUnavailable> {
-    if local.partitions.has(partition) && branches.len() <= MAX_NAMED {
-        let (before, mut descriptions) = (local.store.rows_scanned(), Vec::new());
-        for branch in branches {
-            descriptions.push(local.store.describe(partition, *branch, lens));
-            if local.store.rows_scanned() - before >= MAX_SCANNED {
-                break;
-            }
-        }
-        let descriptions = descriptions.into_iter().collect::<Result<_, _>>()?;
-        let scanned = (local.store.rows_scanned() - before) as u32;
-        local.answer(
-            from,
-            RepairMessage::Described {
-                id,
-                run: local.run,
-                partition,
-                descriptions,
-                scanned,
-            },
-        );
-    }
-    Ok(())
-}
-
-#[expect(
-    clippy::too_many_arguments,
-    reason = "they are the fields of the request"
-)]
-pub(super) fn fetch(
-    local: &mut Local,
-    from: ReplyTo,
-    id: Id,
-    partition: Partition,
-    stretches: &[HashRange],
-    mut held: Vec<Digest>,
-    resume: Option<Cursor>,
-    most_bytes: usize,
-    large_rows: LargeRows,
-) -> Result<(), StoreUnavailable> {
-    if local.partitions.has(partition) && stretches.len().max(held.len()) <= MAX_NAMED {
-        held.sort_unstable();
-        let load = local.store.load(
-            partition,
-            stretches,
-            &held,
-            resume.as_ref(),
-            most_bytes,
-            large_rows,
-        )?;
-        // The peer learns from its next marker that it must ask again.
-        if (load.parcels.iter()).any(|parcel| local.must_await_records(&parcel.key)) {
-            return Ok(());
-        }
-        let strained = local.pacer.is_strained();
-        local.answer(
-            from,
-            RepairMessage::Fetched {
-                id,
-                run: local.run,
-                partition,
-                load,
-                strained,
-            },
-        );
-    }
-    Ok(())
 }
 
 /// Receives a peer's overdue idempotency records. It need not have synced yet, since rows may be waiting for them.

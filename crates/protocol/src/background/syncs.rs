@@ -1,19 +1,13 @@
 //! All the syncs under way. Each begins by comparing roots with a peer, and the partitions that differ
-//! then queue for a descent.
+//! are then [pulled](super::by_log), or their trees are walked.
 //!
-//! A partition has one descent at a time. If it differs from two peers, the second descent finds that the
-//! first has fetched nearly everything, so no row crosses the wire twice. The exception is a descent whose peer is
-//! stalled: it is kept, since its reply may yet come, but takes no turn from the others, and no more are begun there.
-//!
-//! A sync that has only [large rows](super::large_rows) left steps aside, and goes on when its turn comes.
+//! One that is left with large rows to fetch does not count. They go on being fetched, and a later sync counts once they have come.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use cartwheel_ring::{NodeId, Partition};
 
 use super::by_log::ByLog;
-use super::descent::{Descent, Step};
-use super::large_rows::LargeRowSyncs;
 use super::lease_syncs;
 use super::pending_request::{PendingRequest, is_gone};
 use super::serve::MAX_NAMED;
@@ -22,26 +16,19 @@ use crate::membership::reconcile;
 use crate::message::{Id, RepairMessage};
 use crate::pairs::{Approach, Pairing};
 use crate::readiness::{PartitionState, PartitionStates, PreviousOwners, Readiness};
-use crate::repair::Repair;
+use crate::repair::{Errand, Repair};
 use crate::steps::Steps;
-use crate::store::{Commit, Digest, HashRange, Lens, Print};
+use crate::store::{Commit, Digest, Lens, Print};
 use crate::timing::ACKNOWLEDGEMENT_LIFE;
 use crate::timing::background::THOROUGH_REPAIR;
 use crate::{Map, Time, Traffic};
 
 /// Roots are first compared this many at a time.
 pub(super) const GROUP: usize = 8;
-/// Not counting those with stalled peers, and counting them.
-const MAX_DESCENTS: usize = 64;
-const MAX_DESCENTS_IN_ALL: usize = 8 * MAX_DESCENTS;
-/// Of those with peers that are not stalled, so many may be for large rows.
-const MAX_LARGE_DESCENTS: usize = 4;
 /// Not counting those with stalled peers, of which there are at most two each.
 const MAX_COMPARISONS: usize = 256;
-/// With this many partitions queued, nudges and new repairs are dropped; the next round finds them again.
+/// With this many partitions queued, new repairs are dropped; the next round finds them again.
 const MAX_QUEUED: usize = 32_768;
-/// How many queued partitions to pass over, because they are being synced already, before giving up for now.
-const MAX_PASSED_OVER: usize = 64;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Purpose {
@@ -129,43 +116,33 @@ struct Comparison {
     pending: PendingRequest,
 }
 
-/// What a descent syncs, and from whom.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Source {
-    pub partition: Partition,
-    pub peer: NodeId,
-}
-
-pub(super) enum Start {
-    Root { run: Id, lens: Lens, root: Print },
-    Nudged(Vec<HashRange>),
-}
-
+/// A partition whose roots differ.
 pub(super) struct Job {
-    /// None for a nudge.
-    pub purpose: Option<Purpose>,
+    purpose: Purpose,
     pub synced: Synced,
+    /// The life of the peer's disk, and its root if all of that was compared.
+    run: Id,
+    root: Option<Digest>,
 }
 
 #[derive(Default)]
 pub(super) struct Syncs {
     comparisons: Map<Id, Comparison>,
-    /// Catching up goes to the front.
-    queues: [VecDeque<(Job, Start)>; 2],
-    descents: BTreeMap<Source, (Job, Descent)>,
-    large: LargeRowSyncs,
+    walking: BTreeMap<(NodeId, Partition), Job>,
+    /// Those of them that have yet to be handed over.
+    pub errands: Vec<Errand>,
     pub by_log: ByLog,
     /// The peers with which pulls have work left, either way. That explains any difference, so repair leaves it to them.
     pub pulling: BTreeSet<NodeId>,
     /// When repair last walked the trees with each peer whatever pulls were doing, and until when an operator has asked for that.
     walked: Map<NodeId, Time>,
     pub is_thorough_until: Time,
-    /// When descents last fell short, unless one has finished since or repair has had time to try again.
-    shortfalls: BTreeMap<Source, Time>,
     /// As of the last tick: the peers with a request that is stalled, and the comparisons with them.
     stalled: BTreeSet<NodeId>,
     stalled_comparisons: usize,
-    /// How many comparisons and partitions are unfinished with each peer, not counting those that have stepped aside.
+    stalled_walks: BTreeSet<NodeId>,
+    /// How many comparisons and partitions are unfinished with each peer, not counting the walks for catching up.
+    /// Those may take hours, and the partitions that are done can vote meanwhile.
     open: Map<(NodeId, Purpose), usize>,
     finished: Vec<Synced>,
     /// Those that were for a round of settling.
@@ -178,14 +155,15 @@ impl Syncs {
     pub fn can_start(&self, peer: NodeId, purpose: Purpose) -> bool {
         let has_room = self.comparisons.len() < MAX_COMPARISONS + self.stalled_comparisons
             && (purpose != Purpose::Repair || self.len() < MAX_QUEUED);
-        has_room && !self.open.contains_key(&(peer, purpose))
+        let is_futile = purpose != Purpose::Inquiry && self.stalled_walks.contains(&peer);
+        has_room && !is_futile && !self.open.contains_key(&(peer, purpose))
     }
 
     pub fn is_stalled(&self, peer: NodeId) -> bool {
-        self.stalled.contains(&peer)
+        self.stalled.contains(&peer) || self.stalled_walks.contains(&peer)
     }
 
-    /// `partitions` must be sorted.
+    /// `partitions` must be sorted. Those that are being walked with the peer are left out.
     pub fn start(
         &mut self,
         local: &mut Local,
@@ -194,6 +172,17 @@ impl Syncs {
         epoch: u64,
         partitions: &[Partition],
     ) {
+        let leaves_to_pulls = purpose == Purpose::Repair && self.leaves_to_pulls(local, peer);
+        let is_wanted = |it: &Partition| match purpose {
+            Purpose::Inquiry => true,
+            _ if self.walking.contains_key(&(peer, *it)) => false,
+            _ => !leaves_to_pulls || local.store.cursor(peer, *it).is_none(),
+        };
+        let partitions = &Vec::from_iter(partitions.iter().copied().filter(is_wanted))[..];
+        if partitions.is_empty() {
+            local.counters.repairs += u64::from(purpose == Purpose::Repair);
+            return;
+        }
         let steps = Steps::to(partitions);
         let is_behind = |it: &Partition| local.partitions.of(*it).readiness < Readiness::Quorum;
 
@@ -256,89 +245,44 @@ impl Syncs {
         );
     }
 
-    pub fn nudged(
-        &mut self,
-        local: &mut Local,
-        peer: NodeId,
-        partition: Partition,
-        stretches: Vec<HashRange>,
-    ) {
-        let is_sound = local.partitions.has(partition) && stretches.len() <= MAX_NAMED;
-        if is_sound && local.partitions.of(partition).is_owner && self.len() < MAX_QUEUED {
-            let synced = Synced {
-                peer,
-                partition,
-                is_inquiry: false,
-                testimony: Testimony::default(),
-                epoch: None,
-                cursor: None,
-            };
-            self.queues[1].push_front((
-                Job {
-                    purpose: None,
-                    synced,
-                },
-                Start::Nudged(stretches),
-            ));
-            self.start_descents(local);
-        }
-    }
-
     pub fn replied(&mut self, local: &mut Local, from: NodeId, reply: RepairMessage) {
-        match reply {
-            RepairMessage::Compared {
-                id,
-                run,
-                members,
-                is_fencing,
+        if let RepairMessage::Compared {
+            id,
+            run,
+            members,
+            is_fencing,
+            is_founding,
+            states,
+            pairings,
+            previous_owners,
+            roots,
+            owes_records,
+            head,
+        } = reply
+            && self
+                .comparisons
+                .get(&id)
+                .is_some_and(|comparison| comparison.peer == from)
+            && let Some(mut comparison) = self.comparisons.remove(&id)
+        {
+            comparison.pending.answered(local);
+            comparison.head = head;
+            // No vote rests on an inquiry, so it need not wait for a fence.
+            comparison.epoch = comparison
+                .epoch
+                .filter(|_| !is_fencing || comparison.purpose == Purpose::Inquiry);
+            let testimonies = testimonies(
+                &comparison.partitions,
+                &states,
+                &pairings,
+                &previous_owners,
                 is_founding,
-                states,
-                pairings,
-                previous_owners,
-                roots,
-                owes_records,
-                head,
-                ..
-            } => {
-                if self
-                    .comparisons
-                    .get(&id)
-                    .is_some_and(|comparison| comparison.peer == from)
-                    && let Some(mut comparison) = self.comparisons.remove(&id)
-                {
-                    comparison.pending.answered(local);
-                    comparison.head = head;
-                    // No vote rests on an inquiry, so it need not wait for a fence.
-                    comparison.epoch = comparison
-                        .epoch
-                        .filter(|_| !is_fencing || comparison.purpose == Purpose::Inquiry);
-                    let testimonies = testimonies(
-                        &comparison.partitions,
-                        &states,
-                        &pairings,
-                        &previous_owners,
-                        is_founding,
-                        run,
-                        &owes_records,
-                    );
-                    self.compared(local, &comparison, run, members, testimonies, &roots);
-                    self.close(local, from, comparison.purpose);
-                }
-            }
-            RepairMessage::Described { partition, .. }
-            | RepairMessage::Fetched { partition, .. } => {
-                let source = Source {
-                    partition,
-                    peer: from,
-                };
-                if let Some((_, descent)) = self.descents.get_mut(&source) {
-                    let step = descent.replied(local, from, reply);
-                    self.stepped(local, source, step);
-                }
-            }
-            _ => {}
+                run,
+                &owes_records,
+            );
+            self.compared(local, &comparison, run, members, testimonies, &roots);
+            self.close(local, from, comparison.purpose);
         }
-        self.start_descents(local);
     }
 
     fn compared(
@@ -366,7 +310,6 @@ impl Syncs {
                 },
             );
         }
-        let leaves_to_pulls = purpose == Purpose::Repair && self.leaves_to_pulls(local, peer);
         for (index, (&(partition, sent), testimony)) in
             comparison.partitions.iter().zip(testimonies).enumerate()
         {
@@ -406,7 +349,7 @@ impl Syncs {
                 Purpose::CatchUp if root == sent || root == Print::EMPTY => {
                     self.finished.push(synced)
                 }
-                Purpose::Cover if epoch.is_none() || self.awaits_large_rows(purpose, &synced) => {}
+                Purpose::Cover if epoch.is_none() => {}
                 Purpose::Cover if !synced.testimony.pairing.has_promised() => {
                     (local.partitions.pairs).hear(partition, peer, theirs, synced.testimony.pairing)
                 }
@@ -425,32 +368,53 @@ impl Syncs {
                 Purpose::Settling if root == sent || root == Print::EMPTY => {
                     self.settled.push(synced)
                 }
-                Purpose::Repair if leaves_to_pulls && has_cursor => {}
-                Purpose::Cursor if has_cursor => {}
-                Purpose::Repair if root == sent || !is_fit(theirs) || !is_fit(own) => {}
-                Purpose::CatchUp | Purpose::Lease | Purpose::Cursor | Purpose::Settling
-                    if self.awaits_large_rows(purpose, &synced) => {}
+                Purpose::Cursor if has_cursor || theirs.is_owner && !is_fit(theirs) => {}
+                Purpose::Repair if root == sent || root == Print::EMPTY => {}
+                Purpose::Repair if !is_fit(theirs) || !is_fit(own) => {}
                 _ => {
                     *self.open.entry((peer, purpose)).or_default() += 1;
                     let job = Job {
-                        purpose: Some(purpose),
+                        purpose,
                         synced,
+                        run,
+                        root: lens.digest(root),
                     };
-                    let start = Start::Root { run, lens, root };
                     match has_cursor && purpose != Purpose::Repair {
-                        true => self.by_log.add(comparison.pending.id(), run, job, start),
-                        false => self.queue(job, start),
+                        true => self.by_log.add(comparison.pending.id(), run, job),
+                        false => self.walk(local, job),
                     }
                 }
             }
         }
     }
 
-    fn queue(&mut self, job: Job, start: Start) {
-        self.queues[usize::from(job.purpose != Some(Purpose::CatchUp))].push_back((job, start));
+    fn walk(&mut self, local: &mut Local, job: Job) {
+        let Synced {
+            peer,
+            partition,
+            cursor,
+            ..
+        } = job.synced;
+        let (is_urgent, is_taken) = (
+            job.purpose == Purpose::CatchUp,
+            self.walking.contains_key(&(peer, partition)),
+        );
+        if is_urgent || is_taken {
+            self.close(local, peer, job.purpose);
+        }
+        if !is_taken {
+            self.errands.push(Errand {
+                peer,
+                partition,
+                run: job.run,
+                root: job.root.map(|it| (it, cursor.map(|(head, _)| head))),
+                is_urgent,
+            });
+            self.walking.insert((peer, partition), job);
+        }
     }
 
-    /// Under load two trees always differ, by the writes in flight, and finding those means reading whole leaves.
+    /// Under load two trees always differ, by the writes in flight.
     fn leaves_to_pulls(&mut self, local: &Local, peer: NodeId) -> bool {
         let walked = self.walked.entry(peer).or_insert(local.now);
         let is_left = self.pulling.contains(&peer)
@@ -462,68 +426,38 @@ impl Syncs {
         is_left
     }
 
-    /// Ends the syncs whose pulls have ended. Those whose cursors were no good walk the trees after all.
-    pub fn follow_pulls(&mut self, local: &mut Local, pulls: &Repair) {
+    /// Ends the syncs whose pulls or walks have ended. Those whose cursors were no good walk the trees after all.
+    pub fn follow_pulls(&mut self, local: &mut Local, pulls: &mut Repair) {
+        self.stalled_walks = pulls.stalled().collect();
+        for walked in pulls.take_walked() {
+            if let Some(job) = self.walking.remove(&(walked.peer, walked.partition)) {
+                if job.purpose != Purpose::CatchUp {
+                    self.close(local, walked.peer, job.purpose);
+                }
+                self.end(local, job, walked.is_finished);
+            }
+        }
         let have_ended = |peer, order| !pulls.is_under_way(peer, order) || is_gone(local, peer);
-        for (order, mut job, start) in self.by_log.take_ended(have_ended) {
+        for (order, job) in self.by_log.take_ended(have_ended) {
             let Synced {
                 peer, partition, ..
             } = job.synced;
             if local.store.cursor(peer, partition).is_none() {
-                self.queue(job, start);
+                self.walk(local, job);
                 continue;
             }
-            self.close_job(local, &job);
-            if !pulls.has_pulled(peer, order, partition) {
-                self.end(local, job, Step::Abandoned);
-            } else if local
-                .store
-                .put_off(peer)
-                .all(|row| row.partition != partition)
-            {
-                job.synced.cursor = None;
-                self.end(local, job, Step::Finished);
-            }
+            self.close(local, peer, job.purpose);
+            self.end(local, job, pulls.has_pulled(peer, order, partition));
         }
     }
 
-    /// Whether a sync that counts for as much as this one would has only its large rows left.
-    fn awaits_large_rows(&self, purpose: Purpose, synced: &Synced) -> bool {
-        let source = Source {
-            partition: synced.partition,
-            peer: synced.peer,
-        };
-        let under_way = self
-            .descents
-            .get(&source)
-            .filter(|(_, it)| it.takes_large_rows());
-        let mut jobs = under_way
-            .map(|(job, _)| job)
-            .into_iter()
-            .chain(self.large.job(source, purpose));
-        jobs.any(|job| job.purpose == Some(purpose) && job.synced.epoch == synced.epoch)
-    }
-
-    /// Whether some sync with the peer has only its large rows left.
-    pub fn awaits_large_rows_from(&self, peer: NodeId) -> bool {
-        self.large.has_any_with(peer) || self.large_descents().any(|it| it.peer == peer)
-    }
-
-    fn large_descents(&self) -> impl Iterator<Item = &Descent> {
-        let descents = self.descents.values().map(|(_, descent)| descent);
-        descents.filter(|descent| descent.takes_large_rows())
-    }
-
-    pub fn lacks_rows(&self) -> bool {
-        self.large.len() > 0
-            || self.large_descents().next().is_some()
-            || !self.shortfalls.is_empty()
+    /// Whether walks or large rows explain why syncs with the peer have yet to count.
+    pub fn is_fetching_from(&self, local: &Local, peer: NodeId) -> bool {
+        let mut walks = (self.walking).range((peer, Partition(0))..=(peer, Partition(u16::MAX)));
+        walks.next().is_some() || local.store.put_off(peer).next().is_some()
     }
 
     pub fn tick(&mut self, local: &mut Local) {
-        // Two rounds, since a round may be put off for as long as one.
-        self.shortfalls
-            .retain(|_, when| local.now - *when < 2 * local.settings.repair_interval);
         let gone: Vec<_> = self
             .comparisons
             .extract_if(|_, comparison| comparison.pending.advance(local).is_err())
@@ -532,40 +466,11 @@ impl Syncs {
             local.counters.syncs_abandoned += 1;
             self.close(local, comparison.peer, comparison.purpose);
         }
-        // From a different place each time, so that scarce credit does not always go to the same few.
-        let mut sources: Vec<_> = self.descents.keys().copied().collect();
-        local.rng.shuffle(&mut sources);
-        for source in sources {
-            self.advance(local, source);
-        }
-        self.note_stalls(local);
-        self.start_descents(local);
-        self.start_large_descents(local);
-    }
-
-    pub fn resume(&mut self, local: &mut Local) {
-        let ready = self
-            .descents
-            .iter()
-            .filter(|(_, (_, descent))| descent.can_resume());
-        for source in ready.map(|(source, _)| *source).collect::<Vec<_>>() {
-            self.advance(local, source);
-        }
-        self.start_descents(local);
-    }
-
-    fn note_stalls(&mut self, local: &Local) {
-        let comparing = self
+        let stalled = self
             .comparisons
             .values()
-            .filter(|it| it.pending.is_stalled(local))
-            .map(|it| it.peer);
-        let descending = self
-            .descents
-            .values()
-            .filter(|(_, it)| it.is_stalled(local))
-            .map(|(_, it)| it.peer);
-        self.stalled = comparing.chain(descending).collect();
+            .filter(|it| it.pending.is_stalled(local));
+        self.stalled = stalled.map(|it| it.peer).collect();
         self.stalled_comparisons = self
             .comparisons
             .values()
@@ -573,161 +478,23 @@ impl Syncs {
             .count();
     }
 
-    fn start_descents(&mut self, local: &mut Local) {
-        let stalled = match self.stalled.is_empty() {
-            true => 0,
-            false => self
-                .descents
-                .keys()
-                .filter(|source| self.is_stalled(source.peer))
-                .count(),
-        };
-        let most = (MAX_DESCENTS + stalled).min(MAX_DESCENTS_IN_ALL);
-        for queue in 0..self.queues.len() {
-            let mut passes_left = MAX_PASSED_OVER.min(self.queues[queue].len());
-            while self.descents.len() < most && passes_left > 0 {
-                let Some((job, start)) = self.queues[queue].pop_front() else {
-                    break;
-                };
-                let source = Source {
-                    partition: job.synced.partition,
-                    peer: job.synced.peer,
-                };
-                if is_gone(local, source.peer) {
-                    self.close_job(local, &job);
-                    self.end(local, job, Step::Abandoned);
-                } else if self.must_wait(source) {
-                    passes_left -= 1;
-                    self.queues[queue].push_back((job, start));
-                } else {
-                    self.start_descent(local, source, job, start);
-                }
-            }
-        }
-    }
-
-    /// Catching up goes first, since other partitions' votes would wait behind a large row.
-    fn start_large_descents(&mut self, local: &mut Local) {
-        self.large.follow_ring(local);
-        if self.large.len() == 0 {
-            return;
-        }
-        let moving = self.large_descents().filter(|it| !self.is_stalled(it.peer));
-        for _ in moving.count()..MAX_LARGE_DESCENTS {
-            let mut large = std::mem::take(&mut self.large);
-            let next = large.take_next(local, |source| {
-                self.descents.len() < MAX_DESCENTS_IN_ALL
-                    && !self.has_rows_to_catch_up_on(source.peer)
-                    && !self.must_wait(source)
-            });
-            self.large = large;
-            let Some((job, descent)) = next else { return };
-            let source = Source {
-                partition: job.synced.partition,
-                peer: job.synced.peer,
-            };
-            if !is_gone(local, source.peer) {
-                self.descents.insert(source, (job, descent));
-                self.advance(local, source);
-            }
-        }
-    }
-
-    /// Large ones aside. A comparison does not count: one is made several times a second while a large row is awaited.
-    fn has_rows_to_catch_up_on(&self, peer: NodeId) -> bool {
-        let is_the_open_one = |it: &Comparison| (it.peer, it.purpose) == (peer, Purpose::CatchUp);
-        self.open.contains_key(&(peer, Purpose::CatchUp))
-            && !self.comparisons.values().any(is_the_open_one)
-    }
-
-    fn must_wait(&self, Source { partition, peer }: Source) -> bool {
-        let from_here = self
-            .descents
-            .range(
-                Source {
-                    partition,
-                    peer: NodeId(0),
-                }..,
-            )
-            .map(|(source, _)| source);
-        let mut others = from_here.take_while(|other| other.partition == partition);
-        self.is_stalled(peer) || others.any(|other| !self.is_stalled(other.peer))
-    }
-
-    fn start_descent(&mut self, local: &mut Local, source: Source, job: Job, start: Start) {
-        let Source { partition, peer } = source;
-        let is_mutual = job.purpose == Some(Purpose::Repair);
-        let descent = match start {
-            Start::Root { run, lens, root } => {
-                Descent::from_root(local, peer, partition, run, lens, root, is_mutual)
-            }
-            Start::Nudged(stretches) => Descent::fetching(peer, partition, stretches),
-        };
-        let replaced = self.descents.insert(source, (job, descent));
-        debug_assert!(replaced.is_none(), "a descent was begun twice");
-        self.advance(local, source);
-    }
-
-    fn advance(&mut self, local: &mut Local, source: Source) {
-        if let Some((_, descent)) = self.descents.get_mut(&source) {
-            // It would only fetch rows that this node must then hand back.
-            let step = if local.partitions.of(source.partition).is_owner {
-                descent.advance(local)
-            } else {
-                Step::Abandoned
-            };
-            self.stepped(local, source, step);
-        }
-    }
-
-    fn stepped(&mut self, local: &mut Local, source: Source, step: Step) {
-        if step == Step::UnderWay {
-            return;
-        }
-        let Some((job, descent)) = self.descents.remove(&source) else {
-            return;
-        };
-        if step == Step::InArrears {
-            return self.large.add(job, descent);
-        }
-        if !descent.takes_large_rows() {
-            self.close_job(local, &job);
-        }
-        if step != Step::Abandoned
-            && let Some(rest) = descent.of_large_rows(local)
-        {
-            return self.large.add(job, rest);
-        }
-        // A node that is catching up shows that anyway.
-        if step == Step::FellShort && job.purpose != Some(Purpose::CatchUp) {
-            self.shortfalls.insert(source, local.now);
-        } else if step == Step::Finished && job.purpose.is_some() {
-            self.shortfalls.remove(&source);
-        }
-        self.end(local, job, step);
-    }
-
-    /// The job no longer keeps another sync with its peer from beginning.
-    fn close_job(&mut self, local: &mut Local, job: &Job) {
-        if let Some(purpose) = job.purpose {
-            self.close(local, job.synced.peer, purpose);
-        }
-    }
-
-    fn end(&mut self, local: &mut Local, job: Job, step: Step) {
-        local.counters.syncs_abandoned += u64::from(step != Step::Finished);
-        if step == Step::Finished {
-            job.synced.set_cursor(local);
-        }
-        match job.purpose {
-            Some(Purpose::CatchUp) if step == Step::Finished => self.finished.push(job.synced),
-            Some(Purpose::Settling) if step == Step::Finished => self.settled.push(job.synced),
-            Some(Purpose::Cover) if step == Step::Finished => {
-                job.synced.make_cover(&mut local.partitions)
-            }
-            Some(Purpose::Lease) if step == Step::Finished => {
-                lease_syncs::credit(local, job.synced)
-            }
+    fn end(
+        &mut self,
+        local: &mut Local,
+        Job {
+            purpose, synced, ..
+        }: Job,
+        is_finished: bool,
+    ) {
+        local.counters.syncs_abandoned += u64::from(!is_finished);
+        let partition = synced.partition;
+        let has_all = (local.store.put_off(synced.peer)).all(|row| row.partition != partition);
+        match purpose {
+            _ if !(is_finished && has_all) => {}
+            Purpose::CatchUp => self.finished.push(synced),
+            Purpose::Settling => self.settled.push(synced),
+            Purpose::Cover => synced.make_cover(&mut local.partitions),
+            Purpose::Lease => lease_syncs::credit(local, synced),
             _ => {}
         }
     }
@@ -751,10 +518,7 @@ impl Syncs {
 
     /// Partitions queued or being synced.
     pub fn len(&self) -> usize {
-        self.queues.iter().map(VecDeque::len).sum::<usize>()
-            + self.descents.len()
-            + self.large.len()
-            + self.by_log.len()
+        self.walking.len() + self.by_log.len()
     }
 }
 

@@ -21,7 +21,6 @@ use cartwheel_ring::NodeId;
 
 use self::datacenter::Datacenter;
 use self::peer::{Peer, Silence};
-use self::round_trips::Estimate;
 use crate::timing::health::{LONGEST_PING_PAUSE, LONGEST_ROUND_TRIP};
 use crate::{Map, Time};
 
@@ -212,14 +211,6 @@ impl FailureDetector {
             .iter()
             .filter(move |(_, peer)| is_named(peer))
             .map(|(id, _)| *id)
-    }
-
-    /// How long to wait for a reply before trying something else as well.
-    pub fn timeout(&self, node: NodeId) -> Duration {
-        self.peers
-            .get(&node)
-            .map_or(Estimate::UNKNOWN, |peer| peer.estimate)
-            .timeout()
     }
 
     pub fn round_trip(&self, node: NodeId) -> Option<Duration> {

@@ -103,7 +103,12 @@ impl Node {
             Track::Quick => Traffic::Request,
             Track::Medium => Traffic::Ordered,
             Track::Bulk => Traffic::Bulk,
-            Track::Background | Track::Giant => Traffic::Background,
+            Track::Background | Track::Giant | Track::Sync => Traffic::Background,
+        };
+        let work = |traffic, body: Body| Work {
+            from,
+            traffic,
+            message: Message::new(body),
         };
         let decode = |bytes: &[u8]| Some((Item::decode(bytes)?, bytes.len()));
         for (item, bytes) in delivery.items().filter_map(decode) {
@@ -122,14 +127,10 @@ impl Node {
                     }
                     self.local.peers.take_state(from, state)
                 }
-                Item::Serve(item) => {
-                    let message = Message::new(Body::Serve(item));
-                    self.work.push_back(Work {
-                        from,
-                        traffic,
-                        message,
-                    })
-                }
+                Item::Serve(item) => self.work.push_back(work(traffic, Body::Serve(item))),
+                Item::Sync(message) => self
+                    .work
+                    .push_back(work(Traffic::Background, Body::Background(message))),
             }
         }
         true
@@ -183,6 +184,6 @@ fn traffic(way: Way) -> Traffic {
         Way::Datagram => Traffic::Request,
         Way::Stream | Way::Medium => Traffic::Ordered,
         Way::Bulk | Way::Spare => Traffic::Bulk,
-        Way::Background | Way::Giant => Traffic::Background,
+        Way::Background | Way::Giant | Way::Sync => Traffic::Background,
     }
 }

@@ -11,6 +11,9 @@ use crate::timing::retries::HEAL_PATIENCE;
 
 impl Node {
     pub(super) fn receive_repair(&mut self, from: NodeId, item: RepairItem, bytes: usize) {
+        if let RepairItem::Walk(..) | RepairItem::Walked(..) = item {
+            self.background.note_walk(self.local.now);
+        }
         in_turn(&mut self.local, |turn| {
             self.repair.receive(turn, from, item, bytes)
         });
@@ -18,7 +21,7 @@ impl Node {
     }
 
     pub(super) fn advance_busy_repair(&mut self) {
-        if self.repair.is_busy() && self.gate.is_open() {
+        if (self.repair.is_busy() || self.background.has_orders()) && self.gate.is_open() {
             self.advance_repair(false);
         }
     }
@@ -32,9 +35,13 @@ impl Node {
             for (peer, order) in self.background.take_orders() {
                 self.repair.order(turn, peer, order);
             }
+            for errand in self.background.take_errands() {
+                self.repair.walk(turn, errand);
+            }
             self.repair.advance(turn, is_beat)
         });
-        self.background.follow_pulls(local, &self.repair, is_beat);
+        self.background
+            .follow_pulls(local, &mut self.repair, is_beat);
         if is_beat && self.repair.has_surveyed_at(local.now) {
             note_handover(local, &self.repair);
         }

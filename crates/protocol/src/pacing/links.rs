@@ -2,13 +2,14 @@
 //!
 //! All of that traffic is requests and their replies, and whoever asks pays for both, out of an equal share
 //! of the cap. A request is not sent until it can be paid for. So the cap holds however many nodes have
-//! something to send, with no word between them, and being held back costs no bytes.
+//! something to send, and being held back costs no bytes there. Shares that are not used are [lent](super::loans).
 
 use std::time::Duration;
 
 use postcard::ser_flavors::Size;
 
 use super::arrears::Arrears;
+use super::loans::Loans;
 use crate::Time;
 use crate::message::RepairMessage;
 use crate::store::LOAD_BYTES;
@@ -34,6 +35,7 @@ struct Link {
     /// It may go negative, because a reply's size is only guessed before it comes.
     allowance: f64,
     arrears: Arrears,
+    loans: Loans,
     /// The oldest request that was held back in the last tick, and in this one: since when, and its price.
     oldest: [Option<(Time, i64)>; 2],
 }
@@ -79,23 +81,63 @@ impl Links {
         for Link {
             allowance,
             arrears,
+            loans,
             oldest,
         } in &mut self.links
         {
             *oldest = [oldest[1], None];
             let most = (share * BURST).max(oldest[0].map_or(0.0, |(_, price)| price as f64));
-            *allowance = arrears
-                .share(share * seconds, *allowance, most)
-                .max(*allowance);
+            let (income, was_in_arrears) = (share * seconds, arrears.are_owed());
+            let unused = (*allowance + income - most).clamp(0.0, income);
+            *allowance = arrears.share(income, *allowance, most).max(*allowance);
+            // With the allowance, that is no longer a burst than one load.
+            loans.save(
+                if was_in_arrears { 0.0 } else { unused },
+                share * LARGEST_LOAD - most,
+            );
+            loans.note_need(oldest[0].is_some(), seconds);
+        }
+    }
+
+    /// After [`Self::refill`]: a data center for each neighbour that is to be asked for a loan.
+    pub fn take_asks(&mut self) -> Vec<usize> {
+        let held_back = (self.links.iter_mut().enumerate())
+            .filter(|(_, it)| it.oldest[0].is_some_and(|(_, price)| it.allowance < price as f64));
+        held_back
+            .flat_map(|(dc, it)| std::iter::repeat_n(dc, it.loans.take_asks()))
+            .collect()
+    }
+
+    pub fn lend(&mut self, dc: usize) -> Option<u64> {
+        let least = self.share? * LARGEST_LOAD / 3.0;
+        Some(self.capped(dc)?.loans.lend(least)? as u64)
+    }
+
+    pub fn take_loan(&mut self, dc: usize, bytes: u64) {
+        // The lender may have been given another cap.
+        let most = self.share.unwrap_or_default() * LARGEST_LOAD;
+        if let Some(link) = self.capped(dc) {
+            link.allowance += most.min(bytes as f64);
+            link.loans.note_loan();
         }
     }
 
     /// Pays for a request that has been ready since some time, if it may go now.
     pub(crate) fn admit(&mut self, dc: usize, since: Time, price: i64) -> bool {
+        let may_go = self.has_room(dc, since, price);
+        if may_go {
+            self.pay(dc, price);
+        }
+        may_go
+    }
+
+    /// As [`Self::admit`], without paying.
+    pub(crate) fn has_room(&mut self, dc: usize, since: Time, price: i64) -> bool {
         let Some(Link {
             allowance,
             arrears,
             oldest,
+            ..
         }) = self.capped(dc)
         else {
             return true;
@@ -106,9 +148,7 @@ impl Links {
         }
         let may_go = *allowance >= down_payment as f64
             && oldest[0].is_none_or(|(oldest, _)| since <= oldest + OVERTAKING);
-        if may_go {
-            *allowance -= arrears.incur(price);
-        } else if oldest[1].is_none_or(|(oldest, _)| since < oldest) {
+        if !may_go && oldest[1].is_none_or(|(oldest, _)| since < oldest) {
             oldest[1] = Some((since, down_payment));
         }
         may_go
@@ -141,5 +181,5 @@ pub(crate) fn on_channel(bytes: usize) -> i64 {
 /// No fewer than it takes on the wire.
 pub(crate) fn bytes_of(chore: &RepairMessage) -> i64 {
     let bytes: usize = postcard::serialize_with_flavor(chore, Size::default()).unwrap_or_default();
-    (FRAMING_BYTES + bytes + bytes / BYTES_PER_HEADER_BYTE) as i64
+    on_channel(bytes)
 }

@@ -2,13 +2,12 @@
 //!
 //! - `pacer`: this node's rate, which follows how late its clients' requests run.
 //! - `links`: its share of the cap on each link between data centers.
-//! - `markers`: tells a request that is lost from one that is only late, so that nothing is sent twice for being slow.
+//! - `loans`: how it gets the shares that its neighbours do not use.
 
 mod arrears;
 pub(crate) mod links;
-pub(crate) mod markers;
+mod loans;
 pub(crate) mod pacer;
 
 pub(crate) use self::links::Links;
-pub(crate) use self::markers::Markers;
 pub(crate) use self::pacer::Pacer;

@@ -216,7 +216,7 @@ fn unsettle_dormant_records(turn: &mut Turn, partition: Partition) -> Result<(),
 
 /// Whether a key has more unsettled records than can go with its row. The row does not wait while they cannot be settled,
 /// since a saved write would then stay on too few disks.
-fn must_await_records(turn: &Turn, key: &Key, partition: Partition) -> bool {
+pub(super) fn must_await_records(turn: &Turn, key: &Key, partition: Partition) -> bool {
     let unsettled = turn.store.unsettled(key, &Row::default(), MAX_CARRIED);
     let owners = || turn.view.ring().owners(partition);
     unsettled.is_partial && (turn.store).can_settle(partition, &owners(), turn.is_reachable)

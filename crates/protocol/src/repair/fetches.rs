@@ -56,6 +56,16 @@ pub(crate) struct Load {
     pub has_hints: bool,
 }
 
+impl Default for Load {
+    fn default() -> Self {
+        Self {
+            rows: Vec::new(),
+            has_hints: false,
+            hold: Hold::new(Urgency::Background),
+        }
+    }
+}
+
 pub(super) struct Fetches {
     large_rows: LargeRows,
     pub wanted: VecDeque<Wanted>,
@@ -76,11 +86,7 @@ impl Fetches {
             wanted: VecDeque::new(),
             requests: Vec::new(),
             fitting: None,
-            load: Load {
-                rows: Vec::new(),
-                has_hints: false,
-                hold: Hold::new(Urgency::Background),
-            },
+            load: Load::default(),
             hold: Hold::new(Urgency::Background),
         }
     }

@@ -4,6 +4,7 @@ use cartwheel_causal::Dot;
 use cartwheel_ring::{KeyHash, Partition};
 use serde::{Deserialize, Serialize};
 
+use super::walk_items::{Answer, Query};
 use crate::message::Id;
 use crate::steps::Steps;
 use crate::store::{Commit, Digest, LargeRows, Parcel, RowId};
@@ -18,6 +19,8 @@ pub(crate) enum RepairItem {
     News(Id, News),
     Want(Id, Want),
     Rows(Id, Rows),
+    Walk(Id, Query),
+    Walked(Id, Answer),
     /// Answers a notice.
     Release(Id, Release),
     /// "I no longer trust the disk that I spoke of." It does to pulls what the end of the session would.

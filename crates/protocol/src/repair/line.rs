@@ -16,8 +16,8 @@ pub(super) struct Line {
     pub peer: NodeId,
     /// The first item of the session that all the peer's state is about.
     first_sent: Option<Position>,
-    /// Since when the link's cap has held a request back.
-    held_back: Option<Time>,
+    /// Since when the link's cap has held a request back, and the price of the last.
+    held_back: Option<(Time, i64)>,
     /// See [`RepairItem::usual_list`].
     lists_sent: [Option<Steps>; 2],
     lists_heard: [Option<Steps>; 2],
@@ -66,17 +66,25 @@ impl Line {
                 },
             )
         });
-        let item = Item::Repair(request).encode();
-        let since = *self.held_back.get_or_insert(turn.now);
+        let (track, item) = encode(request);
+        let since = self.held_back.map_or(turn.now, |(since, _)| since);
         let price = on_channel(item.len()) + set_aside;
+        self.held_back = Some((since, price));
         (turn.links.admit(turn.view.dc_of(self.peer), since, price)).then(|| {
             self.held_back = None;
             if let Some((kind, list)) = usual {
                 self.lists_sent[kind] = Some(list);
             }
-            self.push(turn.channel, &item);
+            self.push(turn.channel, track, &item);
             id
         })
+    }
+
+    /// Whether a request that is dear to make is worth making. If not, it counts as held back.
+    pub fn may_ask(&self, turn: &mut Turn) -> bool {
+        let dc = turn.view.dc_of(self.peer);
+        !(turn.is_away)(self.peer)
+            && (self.held_back).is_none_or(|(since, price)| turn.links.has_room(dc, since, price))
     }
 
     /// Puts back what the peer has left out of an item. Says whether that is still known.
@@ -99,15 +107,23 @@ impl Line {
 
     /// Its receiver pays for it.
     pub fn reply(&mut self, channel: &mut Channel, reply: RepairItem) {
-        self.push(channel, &Item::Repair(reply).encode());
+        let (track, item) = encode(reply);
+        self.push(channel, track, &item);
     }
 
-    fn push(&mut self, channel: &mut Channel, item: &[u8]) {
-        let track = match item.len() > LARGE_ROW_BYTES {
-            true => Track::Giant,
-            false => Track::Background,
-        };
+    fn push(&mut self, channel: &mut Channel, track: Track, item: &[u8]) {
         let sent = channel.send(self.peer, track, item);
         self.first_sent.get_or_insert(sent);
     }
+}
+
+fn encode(item: RepairItem) -> (Track, Vec<u8>) {
+    let is_of_walk = matches!(item, RepairItem::Walk(..) | RepairItem::Walked(..));
+    let item = Item::Repair(item).encode();
+    let track = match is_of_walk {
+        _ if item.len() > LARGE_ROW_BYTES => Track::Giant,
+        true => Track::Sync,
+        false => Track::Background,
+    };
+    (track, item)
 }

@@ -12,7 +12,7 @@
 //!
 //! One exchange covers all the partitions that the two share, and the puller sets its pace. It all travels on the channel, so
 //! nothing is timed or sent again. When a session ends, so does everything that was under way or confirmed in it, except the
-//! cursors. A partition with no cursor gets one from a sync of Merkle trees.
+//! cursors. A partition with no cursor gets one from a [walk] of Merkle trees.
 //!
 //! Owners pull from each other, and from any node that has hints or has lost a partition. Such a node lets go of a row once every
 //! keeper has released it.
@@ -28,6 +28,9 @@ mod puller;
 mod release;
 mod round;
 mod source;
+mod walk;
+mod walk_items;
+mod walks;
 
 use std::collections::BTreeMap;
 
@@ -40,10 +43,13 @@ use self::fetches::Claims;
 pub(crate) use self::fetches::Load;
 pub(crate) use self::items::RepairItem;
 use self::items::{List, Pull, Want};
-use self::{line::Line, puller::Puller, source::Source};
+pub(crate) use self::walk_items::{Answer, Finding, Query, Sought};
+pub(crate) use self::walks::{Errand, Walked};
+use self::{line::Line, puller::Puller, source::Source, walks::Walks};
 use crate::membership::View;
 use crate::message::Id;
 use crate::pacing::links::on_channel;
+use crate::pacing::pacer::cost;
 use crate::pacing::{Links, Pacer};
 use crate::readiness::PartitionStates;
 use crate::store::{Digest, Hold, RowId, Store, StoreUnavailable};
@@ -51,7 +57,9 @@ use crate::timing::background::PULL_INTERVAL;
 use crate::{Counters, Time};
 
 /// A sound peer has far fewer requests waiting for this node's device.
-const MAX_UNANSWERED: usize = 64;
+const MAX_UNANSWERED: usize = walks::MAX_REQUESTS + 64;
+/// No further walk is answered in a turn that has scanned so many rows, since clients wait meanwhile.
+const MAX_SCANNED: u64 = 1024;
 
 /// All that pulls may touch.
 pub(crate) struct Turn<'a> {
@@ -129,6 +137,9 @@ pub(crate) struct Repair {
     source: Source,
     peers: BTreeMap<NodeId, Peer>,
     claims: Claims,
+    walks: Walks,
+    /// For the rows of overgrown leaves.
+    growth: Option<Hold>,
     is_busy: bool,
 }
 
@@ -153,6 +164,7 @@ enum Question {
     Pull(Pull),
     List(List),
     Want(Want),
+    Walk(Query),
 }
 
 impl Repair {
@@ -161,15 +173,27 @@ impl Repair {
         self.follow(turn);
         self.is_busy = true;
         let has_ended = |peer: &Peer| peer.line.has_ended(turn.channel);
-        if matches!(item, RepairItem::Reset) || self.peers.get(&from).is_some_and(has_ended) {
+        let mut unanswered = Vec::new();
+        if self.peers.get(&from).is_some_and(has_ended) {
+            self.forget(turn, from);
+        } else if matches!(item, RepairItem::Reset) {
+            // Walks have their own track, so one that began after the reset may have overtaken it.
+            let all = self
+                .peers
+                .remove(&from)
+                .into_iter()
+                .flat_map(|it| it.unanswered);
+            unanswered.extend(all.filter(|(_, it, _)| matches!(it, Question::Walk(_))));
             self.forget(turn, from);
         }
         let peer = (self.peers.entry(from)).or_insert_with(|| Peer::new(from, turn.now));
+        peer.unanswered.append(&mut unanswered);
         peer.checked = turn.now;
         if let RepairItem::Notice(..)
         | RepairItem::Pull(..)
         | RepairItem::List(..)
-        | RepairItem::Want(..) = item
+        | RepairItem::Want(..)
+        | RepairItem::Walk(..) = item
         {
             if !turn.store.is_open()
                 || peer.unanswered.len() >= MAX_UNANSWERED
@@ -191,6 +215,8 @@ impl Repair {
             RepairItem::Rows(id, rows) => {
                 (peer.puller).take_rows(turn, line, &mut self.claims, id, rows)
             }
+            RepairItem::Walk(id, query) => peer.unanswered.push((id, Question::Walk(query), hold)),
+            RepairItem::Walked(id, answer) => self.walks.take_answer(turn, peer, id, answer),
             RepairItem::Release(id, release) => self.source.released(turn, from, id, &release),
             RepairItem::Reset => {}
         }
@@ -201,6 +227,32 @@ impl Repair {
         self.follow(turn);
         let peer = (self.peers.entry(source)).or_insert_with(|| Peer::new(source, turn.now));
         peer.puller.order(order);
+    }
+
+    /// [Advance](Self::advance) next. There must be no other for that peer and partition.
+    pub fn walk(&mut self, turn: &mut Turn, errand: Errand) {
+        self.follow(turn);
+        let Errand {
+            peer, partition, ..
+        } = errand;
+        if turn.view.is_present(peer) && turn.partitions.of(partition).is_owner {
+            (self.peers.entry(peer)).or_insert_with(|| Peer::new(peer, turn.now));
+            return self.walks.add(errand);
+        }
+        self.walks.ended.push(Walked {
+            peer,
+            partition,
+            is_finished: false,
+        });
+    }
+
+    pub fn take_walked(&mut self) -> Vec<Walked> {
+        std::mem::take(&mut self.walks.ended)
+    }
+
+    /// The peers that have long left a walk unanswered.
+    pub fn stalled(&self) -> impl Iterator<Item = NodeId> {
+        self.walks.stalled()
     }
 
     pub fn is_under_way(&self, source: NodeId, order: Id) -> bool {
@@ -229,7 +281,8 @@ impl Repair {
     pub fn loads(&mut self) -> impl Iterator<Item = (NodeId, &mut Load)> {
         let peers = self.peers.iter_mut();
         let all = peers.flat_map(|(id, peer)| peer.puller.loads().map(|load| (*id, load)));
-        all.filter(|(_, load)| !load.rows.is_empty())
+        all.chain(self.walks.loads())
+            .filter(|(_, load)| !load.rows.is_empty())
     }
 
     /// Does whatever can be done now. Call it at each beat, and while it [is busy](Self::is_busy) at each tick and read.
@@ -252,10 +305,13 @@ impl Repair {
             self.source.notify(turn, &mut peer.line);
             self.is_busy |= !self.source.awaits(id);
         }
+        self.grow_trees(turn);
+        let most_scanned = turn.store.rows_scanned() + MAX_SCANNED;
         for (&id, peer) in &mut self.peers {
-            peer.answer(turn);
+            peer.answer(turn, most_scanned);
             peer.puller.advance(turn, &mut peer.line, &mut self.claims);
-            let is_working = !peer.puller.is_idle() || !peer.unanswered.is_empty();
+            let is_working =
+                !peer.puller.is_idle() || !peer.unanswered.is_empty() || self.walks.awaits(id);
             if !is_working && !self.source.awaits(id) || (turn.is_away)(id) {
                 peer.checked = turn.now;
                 continue;
@@ -267,8 +323,23 @@ impl Repair {
                 turn.channel.call(id);
             }
         }
+        self.walks.advance(turn, &mut self.peers);
         self.source.release(turn);
-        self.is_busy |= self.source.is_releasing();
+        self.is_busy |= self.source.is_releasing() || !self.walks.is_idle();
+    }
+
+    /// Before any other use of the credit, since rows that have just come are still in memory.
+    fn grow_trees(&mut self, turn: &mut Turn) {
+        if turn.store.overgrown_leaves() == 0 || !turn.store.has_room() {
+            self.growth = None;
+            return;
+        }
+        self.is_busy = true;
+        if turn.pacer.has_credit() {
+            let (hold, mut read) = (self.growth.get_or_insert(Hold::new(Urgency::Background)), 0);
+            _ = turn.attempt(hold, |turn| turn.store.grow_trees(&mut read));
+            turn.pacer.spend(cost::SCANNED * read as i64);
+        }
     }
 
     /// A time such that `count` of a stray's owners have on disk every row that was here before it. `count` is given how many they are.
@@ -344,8 +415,13 @@ impl Repair {
                 for peer in self.peers.values_mut() {
                     peer.puller.follow_ring(turn, &mut peer.line);
                 }
+                // It would only fetch rows that this node must then hand back.
+                self.walks.abandon(|peer, partition| {
+                    !turn.view.is_present(peer) || !turn.partitions.of(partition).is_owner
+                });
             }
             _ => {
+                self.walks = Walks::default();
                 for (id, mut peer) in std::mem::take(&mut self.peers) {
                     if turn.channel.session(id).is_some() {
                         peer.line.reply(turn.channel, RepairItem::Reset);
@@ -354,13 +430,16 @@ impl Repair {
             }
         }
         self.claims = Claims::default();
-        (self.peers).retain(|id, peer| turn.view.is_present(*id) || !peer.puller.is_idle());
+        (self.peers).retain(|id, peer| {
+            turn.view.is_present(*id) || !peer.puller.is_idle() || !peer.unanswered.is_empty()
+        });
         turn.store.retain_cursors(|peer| turn.view.is_present(peer));
         self.source = Source::new(turn);
     }
 
     fn forget(&mut self, turn: &mut Turn, peer: NodeId) {
         self.peers.remove(&peer);
+        self.walks.abandon(|source, _| source == peer);
         self.claims.retain(|_, (asked, _)| *asked != peer);
         self.source.forget(turn, peer);
     }
@@ -376,14 +455,20 @@ impl Peer {
         }
     }
 
-    fn answer(&mut self, turn: &mut Turn) {
+    fn answer(&mut self, turn: &mut Turn, most_scanned: u64) {
         self.unanswered.retain_mut(|(id, question, hold)| {
+            if matches!(question, Question::Walk(_)) && turn.store.rows_scanned() >= most_scanned {
+                return true;
+            }
             let answer = turn.attempt(hold, |turn| match question {
                 Question::Pull(pull) => {
                     answers::news(turn, pull).map(|news| RepairItem::News(*id, news))
                 }
                 Question::List(list) => {
                     answers::list(turn, list).map(|news| RepairItem::News(*id, news))
+                }
+                Question::Walk(query) => {
+                    walk_items::answer(turn, query).map(|it| RepairItem::Walked(*id, it))
                 }
                 Question::Want(want) => {
                     answers::rows(turn, want).map(|rows| RepairItem::Rows(*id, rows))

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use cartwheel_ring::Partition;
+use cartwheel_ring::{NodeId, Partition};
 
 use super::fetches::{Claims, Fetches, Load, Wanted};
 use super::items::{News, Notice, Release, RepairItem, Rows};
@@ -174,12 +174,16 @@ impl Puller {
             let Ok(put_off) = fetches.receive(turn, line, claims, id, rows) else {
                 return round.give_up();
             };
-            for row in put_off {
-                turn.counters.large_rows_put_off += 1;
-                turn.store.set_put_off(line.peer, row, true);
-                (self.straggler.iter_mut()).for_each(|it| it.is_outdated |= it.row == row);
-            }
+            put_off
+                .into_iter()
+                .for_each(|row| self.put_off(turn, line.peer, row));
         }
+    }
+
+    pub fn put_off(&mut self, turn: &mut Turn, source: NodeId, row: RowId) {
+        turn.counters.large_rows_put_off += 1;
+        turn.store.set_put_off(source, row, true);
+        (self.straggler.iter_mut()).for_each(|it| it.is_outdated |= it.row == row);
     }
 }
 

@@ -29,8 +29,8 @@ const TRICKLE: Duration = millis(500);
 
 #[derive(Default)]
 pub(super) struct Holdings {
-    /// The life of the disk, and whether the node has the use of it.
-    run: Option<(Id, bool)>,
+    /// The life of the disk, whether the node has the use of it, and whether it is full.
+    run: Option<(Id, [bool; 2])>,
     episodes: Vec<Episode>,
     /// The version in which the node last let go of rows.
     released: Map<Partition, Version>,
@@ -97,7 +97,11 @@ impl Holdings {
         if self.run.is_some_and(|(run, _)| run == turn.run) {
             return false;
         }
-        if self.run.replace((turn.run, turn.has_disk())).is_none() {
+        if self
+            .run
+            .replace((turn.run, [turn.has_disk(), turn.store.is_full()]))
+            .is_none()
+        {
             self.awaits_list_until = Some(turn.now + SILENT);
         }
         self.episodes.clear();
@@ -215,7 +219,7 @@ impl Holdings {
             self.version += 1;
             self.note_on_disk(turn);
         }
-        let run = Some((turn.run, turn.has_disk()));
+        let run = Some((turn.run, [turn.has_disk(), turn.store.is_full()]));
         self.version += u64::from(std::mem::replace(&mut self.run, run) != run);
     }
 
@@ -246,6 +250,7 @@ impl Holdings {
             let state = State {
                 run: turn.run,
                 has_disk: turn.has_disk(),
+                is_full: self.run.is_some_and(|(_, [_, is_full])| is_full),
                 version: self.version,
                 holdings,
             };

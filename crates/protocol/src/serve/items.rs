@@ -24,6 +24,8 @@ pub(crate) struct State {
     /// The life of its disk. It will answer nothing that it was asked in an earlier one.
     pub run: Id,
     pub has_disk: bool,
+    /// It serves reads, and stores nothing.
+    pub is_full: bool,
     pub version: Version,
     pub holdings: Vec<Holding>,
 }

@@ -67,6 +67,10 @@ impl Turn<'_> {
         self.store.is_open() && listed.is_none_or(|me| !me.phase.is_gone())
     }
 
+    pub fn takes_rows(&self) -> bool {
+        self.has_disk() && !self.store.is_full()
+    }
+
     /// Runs a step that reads the store. If it fails because reads were cold, `hold` waits for them, and the
     /// caller must attempt it again with the same hold. `store/cold.rs` has the rule that a step must keep.
     pub fn attempt<T>(

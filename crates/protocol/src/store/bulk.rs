@@ -5,7 +5,7 @@ use cartwheel_causal::Row;
 use cartwheel_disk::Edit;
 use cartwheel_ring::{Key, Layout, Partition};
 
-use super::tree::MerkleTrees;
+use super::leaves::MerkleTrees;
 use super::{Digest, layout};
 
 /// Each list is in the disk's order.
@@ -22,21 +22,23 @@ impl StoredCarts {
         partition: Partition,
         carts: impl Iterator<Item = (Key, Row)>,
     ) -> Self {
-        let (mut trees, mut rows) = (MerkleTrees::new(partition.0 + 1), Vec::new());
+        let (mut digests, mut rows) = (Vec::new(), Vec::new());
         for (key, row) in carts {
             let row = row.encode();
-            trees.update(
-                partition,
+            digests.push((
                 cluster.position_of(&key),
                 Digest::of_row(cluster, &key, &row),
-                1,
-            );
+            ));
             rows.push((
                 layout::row(cluster, &key),
                 layout::stored_row(Some(&key), &row),
             ));
         }
         rows.sort_unstable();
+        digests.sort_unstable();
+        let mut trees = MerkleTrees::new(partition.0 + 1);
+        trees.regrow(partition, &digests);
+        trees.touch(partition);
         let leaves = trees.take_changed_leaves();
         let leaves = leaves.filter_map(|edit| match edit {
             Edit::Put { key, value } => Some((key, value)),

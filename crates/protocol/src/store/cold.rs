@@ -121,6 +121,8 @@ pub(super) struct ColdReads {
     reads: BTreeMap<Target, ColdRead>,
     /// See [`Self::mark_progress`].
     has_advanced: bool,
+    /// See [`Self::read_ahead`].
+    likely_bytes: usize,
     missed: Vec<Miss>,
     /// A coordinator that finds its own row cold asks itself for it at once, and the disk need not say so twice.
     last_missed: Option<Bytes>,
@@ -166,7 +168,8 @@ impl ColdReads {
 
     /// The scan has been through `parts_before` loaded parts.
     pub fn miss_part(&mut self, from: &[u8], until: &[u8], parts_before: u32) {
-        let enough_bytes = FIRST_PART_BYTES << parts_before.min(MAX_DOUBLINGS);
+        let enough_bytes =
+            (FIRST_PART_BYTES << parts_before.min(MAX_DOUBLINGS)).max(self.likely_bytes);
         self.missed.push(Miss {
             target: range(from, until),
             enough_bytes,
@@ -177,6 +180,12 @@ impl ColdReads {
     pub fn begin_run(&mut self) {
         self.missed.clear();
         self.has_advanced = false;
+        self.likely_bytes = 0;
+    }
+
+    /// No part of a range that the present step misses is to be shorter than this.
+    pub fn read_ahead(&mut self, bytes: usize) {
+        self.likely_bytes = bytes;
     }
 
     /// The present step will never again do what it has done so far.

@@ -10,7 +10,7 @@
 //! 'h' partition:2                              in what role this node has held idempotency records there
 //! 'i' generation:4 partition:2 id:16           the records under one idempotency key
 //! 'k' node:8                                   this node's cursors in that one's log
-//! 'l' partition:2 leaf:1                       a Merkle leaf: digest:8 rows:4
+//! 'l' partition:2 first:4                      a Merkle leaf: digest:8 rows:4. If `first` ends in three zeros, they are left out
 //! 'm' node:8                                   a member record
 //! 'n'                                          the sequence number of the next 'u' (u64)
 //! 'o'                                          the incarnation that last used this disk
@@ -29,7 +29,7 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes, BytesMut};
 use cartwheel_causal::{Dot, Timestamp};
 use cartwheel_ring::{Key, Layout, NodeId, Partition};
 
@@ -170,9 +170,26 @@ pub fn parts_of_deadline(cluster: &Layout, entry: &[u8]) -> Option<(Timestamp, K
     ))
 }
 
-pub fn leaf(partition: Partition, leaf: u8) -> [u8; 4] {
-    let [high, low] = partition.0.to_be_bytes();
-    [LEAVES, high, low, leaf]
+pub fn put_leaf(entry: &mut BytesMut, partition: Partition, first: u32) {
+    entry.put_u8(LEAVES);
+    entry.put_u16(partition.0);
+    match first.to_be_bytes() {
+        [branch, 0, 0, 0] => entry.put_u8(branch),
+        first => entry.put_slice(&first),
+    }
+}
+
+pub fn parts_of_leaf(entry: &[u8]) -> Option<(Partition, u32)> {
+    let (partition, first) = entry.get(1..)?.split_first_chunk()?;
+    let first = match *first {
+        [branch] => [branch, 0, 0, 0],
+        [_, 0, 0, 0] => return None,
+        _ => first.try_into().ok()?,
+    };
+    Some((
+        Partition(u16::from_be_bytes(*partition)),
+        u32::from_be_bytes(first),
+    ))
 }
 
 pub fn ownership(partition: Partition) -> Bytes {

@@ -7,12 +7,11 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use cartwheel_causal::{Dot, Row};
-use cartwheel_ring::{Key, Partition, Space};
+use cartwheel_ring::{Key, KeyHash, Partition, Space};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Digest, HashRange, MAX_CARRIED, MAX_RECENT_CARRIED, Position, RecordList, Store,
-    StoreUnavailable, layout,
+    Digest, HashRange, MAX_CARRIED, MAX_RECENT_CARRIED, RecordList, Store, StoreUnavailable, layout,
 };
 use crate::idempotency::IdempotencyRecord;
 
@@ -26,7 +25,6 @@ const PAGE_RECENT_RECORDS: usize = 4;
 /// After a cold value, so many more are asked for with it. Each may be a megabyte that the page has no room for.
 const VALUES_READ_AHEAD: usize = 7;
 /// What the rows in a cold range are taken to come to, in deciding how many more ranges to ask for with it.
-const LIKELY_ROW_BYTES: usize = 256;
 const LIKELY_RANGE_BYTES: usize = 2 << 10;
 
 /// Background transfers go in loads of about this size, each a millisecond or two of work.
@@ -46,8 +44,8 @@ pub(crate) enum LargeRows {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Loaded {
     pub parcels: Vec<Parcel>,
-    /// Where a large row was left out. Reading it was a load's work, so there is at most one.
-    pub passed_over: Option<Position>,
+    /// The rows that are left out, and must be fetched alone.
+    pub put_off: Vec<KeyHash>,
     /// Where the next load would begin.
     pub rest: Option<Cursor>,
 }
@@ -232,6 +230,7 @@ impl Store {
         large_rows: LargeRows,
     ) -> Result<Loaded, StoreUnavailable> {
         let most_bytes = most_bytes.clamp(1, LOAD_BYTES);
+        self.read_ahead(most_bytes / 2 * 3);
         let mut load = Load::default();
         let start = resume
             .map(|bookmark| layout::row(&self.layout, &bookmark.key))
@@ -252,7 +251,7 @@ impl Store {
                     true => Bytes::new(),
                     false => Bytes::copy_from_slice(row.encoded),
                 };
-                let passed_over = is_passed_over.then_some(Position(row.position));
+                let passed_over = is_passed_over.then_some(*row.hash);
                 found.push((Parcel::bare(row.key, encoded), is_spare, passed_over));
                 if is_spare {
                     ControlFlow::Break(())
@@ -261,11 +260,7 @@ impl Store {
                 }
             });
             if scanned.is_err() {
-                load.miss(if stretch.first() == stretch.last() {
-                    LIKELY_ROW_BYTES
-                } else {
-                    LIKELY_RANGE_BYTES
-                });
+                load.miss(LIKELY_RANGE_BYTES);
                 if load.bytes >= most_bytes {
                     break;
                 }
@@ -319,7 +314,7 @@ impl Store {
 #[derive(Default)]
 struct Load {
     parcels: Vec<Parcel>,
-    passed_over: Option<Position>,
+    passed_over: Option<KeyHash>,
     bytes: usize,
     has_missed: bool,
 }
@@ -336,7 +331,7 @@ impl Load {
         } else {
             Ok(Loaded {
                 parcels: self.parcels,
-                passed_over: self.passed_over,
+                put_off: Vec::from_iter(self.passed_over),
                 rest,
             })
         }

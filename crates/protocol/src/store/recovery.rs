@@ -10,6 +10,7 @@ use cartwheel_ring::{Key, Layout, Member, Members, Partition, Space};
 
 use super::copy::with_values;
 use super::layout::StoredRow;
+use super::leaves::are_in_one_branch;
 use super::{Digest, OldDisk, Store, StoreUnavailable, layout};
 use crate::identity::StoredName;
 use crate::membership::decode_record;
@@ -213,28 +214,35 @@ impl Store {
                 .drop_range(vec![tag].into(), vec![tag + 1].into());
         }
         let (mut unreadable, mut objects) = (Vec::new(), Vec::new());
+        let (mut partition, mut branch) = (Partition(0), Vec::new());
         self.staging.scan_all(layout::ROWS, |entry, value| {
             let is_readable = |stored: &StoredRow| {
                 Row::decode(stored.encoded).is_ok_and(|decoded| !decoded.is_empty())
             };
             let stored = StoredRow::of(value).filter(is_readable);
-            let Some((key, row)) =
-                stored.and_then(|it| Some((it.key_in(&self.layout, entry)?, it.encoded)))
+            let Some((key, row)) = stored
+                .and_then(|it| Some((it.key_in(&self.layout, entry)?, it.encoded)))
+                .filter(|(key, _)| layout::row(&self.layout, key) == entry)
             else {
                 unreadable.push(Bytes::copy_from_slice(entry));
                 return Some(());
             };
-            let digest = Digest::of_row(&self.layout, &key, row);
-            self.trees.regrow(
-                self.layout.partition_of(&key),
-                self.layout.position_of(&key),
-                digest,
-            );
+            let position = self.layout.position_of(&key);
+            let before = std::mem::replace(&mut partition, self.layout.partition_of(&key));
+            if (branch.last())
+                .is_some_and(|(last, _)| before != partition || !are_in_one_branch(*last, position))
+            {
+                self.trees.regrow(before, &branch);
+                branch.clear();
+            }
+            branch.push((position, Digest::of_row(&self.layout, &key, row)));
             if key.space() == Space::Object {
                 objects.push(key);
             }
             Some(())
         })?;
+
+        self.trees.regrow(partition, &branch);
 
         let mut changed = unreadable.len() as u64;
         for entry in unreadable {

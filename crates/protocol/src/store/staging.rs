@@ -61,6 +61,10 @@ impl WriteBuffer {
         self.disk().is_ok()
     }
 
+    pub fn is_disk_full(&self) -> bool {
+        self.disk().is_ok_and(Disk::is_full)
+    }
+
     pub fn has_unread_files(&self) -> bool {
         self.disk().is_ok_and(Disk::has_unread_files)
     }

@@ -1,32 +1,10 @@
-//! What lies in a stretch of a partition, told as briefly as will do.
+//! What lies in a stretch of a partition, by its leaves or by its rows.
 
 use std::ops::ControlFlow;
 
-use cartwheel_causal::Row;
 use cartwheel_ring::{Key, KeyHash, Layout, Partition};
-use serde::{Deserialize, Serialize};
 
-use super::tree::FANOUT;
-use super::{Digest, HashRange, Lens, Print, Store, StoreUnavailable, layout};
-
-/// A branch with no more rows than this is listed; one more level would cost as much.
-const MAX_LISTED: u64 = 12;
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum Description {
-    /// With the number of rows in them all.
-    Children([Print; FANOUT], u64),
-    Rows(Vec<Entry>),
-}
-
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Entry {
-    #[serde(with = "postcard::fixint::le")]
-    pub position: u32,
-    pub print: Print,
-    /// See [`Row::weight`].
-    pub weight: u64,
-}
+use super::{Digest, HashRange, MAX_HALVINGS, Store, StoreUnavailable, layout};
 
 /// A row that a scan has come to.
 pub(crate) struct Scanned<'a> {
@@ -34,7 +12,7 @@ pub(crate) struct Scanned<'a> {
     pub key: Key,
     pub position: u32,
     pub encoded: &'a [u8],
-    hash: &'a KeyHash,
+    pub hash: &'a KeyHash,
     layout: &'a Layout,
 }
 
@@ -98,10 +76,24 @@ impl Store {
         from: u32,
         mut visit: impl FnMut(Scanned) -> ControlFlow<()>,
     ) -> Result<(), StoreUnavailable> {
-        let (range, mut is_sound) = (HashRange::between(from, u32::MAX).on_disk(partition), true);
+        let mut count = 0;
+        let scanned = self.scan_latest(partition, HashRange::between(from, u32::MAX), |row| {
+            count += 1;
+            visit(row)
+        });
+        self.rows_scanned += count;
+        scanned
+    }
+
+    pub(super) fn scan_latest(
+        &mut self,
+        partition: Partition,
+        stretch: HashRange,
+        mut visit: impl FnMut(Scanned) -> ControlFlow<()>,
+    ) -> Result<(), StoreUnavailable> {
+        let (range, mut is_sound) = (stretch.on_disk(partition), true);
         self.staging
             .scan_with_unsynced(&range.start, &range.end, &mut |entry, row| {
-                self.rows_scanned += 1;
                 let scanned = Scanned::new(&self.layout, entry, row);
                 is_sound = scanned.is_some();
                 scanned.map_or(ControlFlow::Break(()), &mut visit)
@@ -113,95 +105,45 @@ impl Store {
         }
     }
 
-    /// The digest and the number of the rows in each of some consecutive stretches.
-    pub fn sums(
+    /// The digest and number of the rows in a stretch, if the leaves can tell.
+    pub fn sum(&self, partition: Partition, stretch: HashRange) -> Option<(Digest, u64)> {
+        self.trees.sum(partition, stretch)
+    }
+
+    /// How often a stretch can be halved without cutting through a leaf.
+    pub fn halvings(&self, partition: Partition, stretch: HashRange) -> u8 {
+        let most = MAX_HALVINGS.min(stretch.width().trailing_zeros() as u8);
+        let can_tell = |times: &u8| {
+            stretch
+                .parts(*times)
+                .all(|it| self.sum(partition, it).is_some())
+        };
+        (1..=most).rev().find(can_tell).unwrap_or(0)
+    }
+
+    /// Adds those of a stretch's rows to a list, until that has `most`. Gives the part of the stretch that they cover.
+    pub fn add_digests(
         &mut self,
         partition: Partition,
-        stretches: &[HashRange],
-    ) -> Result<Vec<(Digest, u64)>, StoreUnavailable> {
-        if let Some(sums) = stretches
-            .iter()
-            .map(|stretch| self.trees.sum(partition, *stretch))
-            .collect()
+        stretch: HashRange,
+        most: usize,
+        digests: &mut Vec<Digest>,
+    ) -> Result<HashRange, StoreUnavailable> {
+        let (mut covered, mut last) = (stretch, stretch.first());
+        if self
+            .sum(partition, stretch)
+            .is_none_or(|(_, rows)| rows > 0)
         {
-            return Ok(sums);
-        }
-        let mut sums = vec![(Digest::EMPTY, 0); stretches.len()];
-        let whole = HashRange::between(stretches[0].first(), stretches[stretches.len() - 1].last());
-        self.scan(partition, whole, |row| {
-            let at = stretches.partition_point(|stretch| stretch.last() < row.position);
-            if stretches
-                .get(at)
-                .is_some_and(|stretch| stretch.contains(row.position))
-            {
-                sums[at] = (sums[at].0 ^ row.digest(), sums[at].1 + 1);
-            }
-            ControlFlow::Continue(())
-        })?;
-        Ok(sums)
-    }
-
-    /// The first `most` rows in a stretch.
-    pub fn entries(
-        &mut self,
-        partition: Partition,
-        stretch: HashRange,
-        lens: Lens,
-        most: usize,
-    ) -> Result<Vec<Entry>, StoreUnavailable> {
-        let mut entries = Vec::new();
-        self.scan(partition, stretch, |row| {
-            let weight = Row::decode(row.encoded).map_or(0, |row| row.weight());
-            entries.push(Entry {
-                position: row.position,
-                print: lens.print(row.digest()),
-                weight,
-            });
-            if entries.len() < most {
+            self.scan(partition, stretch, |row| {
+                if digests.len() >= most && row.position > last {
+                    covered = HashRange::between(stretch.first(), row.position - 1);
+                    return ControlFlow::Break(());
+                }
+                last = row.position;
+                digests.push(row.digest());
                 ControlFlow::Continue(())
-            } else {
-                ControlFlow::Break(())
-            }
-        })?;
-        Ok(entries)
-    }
-
-    pub fn describe(
-        &mut self,
-        partition: Partition,
-        branch: HashRange,
-        lens: Lens,
-    ) -> Result<Description, StoreUnavailable> {
-        if let Some(children) = branch.children() {
-            let sums = self.sums(partition, &children)?;
-            let rows = sums.iter().map(|(_, rows)| rows).sum();
-            if rows > MAX_LISTED {
-                return Ok(Description::Children(
-                    std::array::from_fn(|child| lens.print(sums[child].0)),
-                    rows,
-                ));
-            }
+            })?;
         }
-        self.entries(partition, branch, lens, usize::MAX)
-            .map(Description::Rows)
-    }
-
-    /// The digests of the first `most` rows in a stretch.
-    pub fn digests(
-        &mut self,
-        partition: Partition,
-        stretch: HashRange,
-        most: usize,
-    ) -> Result<Vec<Digest>, StoreUnavailable> {
-        let mut digests = Vec::new();
-        self.scan(partition, stretch, |row| {
-            digests.push(row.digest());
-            if digests.len() < most {
-                ControlFlow::Continue(())
-            } else {
-                ControlFlow::Break(())
-            }
-        })?;
-        Ok(digests)
+        Ok(covered)
     }
 }

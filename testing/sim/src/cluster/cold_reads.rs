@@ -115,6 +115,10 @@ impl Disk for PartlyCold {
         self.disk.is_salvaged()
     }
 
+    fn is_full(&self) -> bool {
+        self.disk.is_full()
+    }
+
     fn has_unread_files(&self) -> bool {
         self.disk.has_unread_files()
     }

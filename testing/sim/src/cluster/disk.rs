@@ -20,6 +20,7 @@ struct State {
     entries: Entries,
     in_flight: Option<InFlight>,
     is_unreadable: bool,
+    is_short_of_room: bool,
     is_salvaged: bool,
     has_unread_files: bool,
     /// The keys that batches have named since [`VirtualDisk::take_touched`]. None if any may have changed.
@@ -106,6 +107,10 @@ impl VirtualDisk {
         self.state().is_unreadable = is_unreadable;
     }
 
+    pub fn set_short_of_room(&self, is_short: bool) {
+        self.state().is_short_of_room = is_short;
+    }
+
     pub fn set_unread_files(&self, are_kept: bool) {
         self.state().has_unread_files = are_kept;
     }
@@ -158,6 +163,10 @@ impl Disk for VirtualDisk {
 
     fn is_salvaged(&self) -> bool {
         self.state().is_salvaged
+    }
+
+    fn is_full(&self) -> bool {
+        self.state().is_short_of_room
     }
 
     fn has_unread_files(&self) -> bool {

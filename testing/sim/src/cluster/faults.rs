@@ -232,6 +232,12 @@ impl Cluster {
         self.machines[host].is_full = true;
     }
 
+    /// The disk says that it is full, and goes on working.
+    pub fn run_short_of_room(&mut self, host: Host) {
+        self.begin_disk_trouble(host, "disk short of room");
+        self.machines[host].disk.set_short_of_room(true);
+    }
+
     pub fn fail_reads(&mut self, host: Host) {
         self.begin_disk_trouble(host, "disk unreadable");
         self.machines[host].disk.set_unreadable(true);
@@ -261,6 +267,7 @@ impl Cluster {
         machine.disk_speed = DiskSpeed::default();
         machine.is_full = false;
         machine.disk.set_unreadable(false);
+        machine.disk.set_short_of_room(false);
         let lingers = lingers.max(self.mend_reads(host));
         trace!(self, "{}'s DISK IS WELL", self.name(host));
         self.history.faults[fault].end = self.stamp() + lingers.as_nanos() as u64;

@@ -64,6 +64,7 @@ impl Item {
         pings => Pings,
         answers_ping => AnswersPing,
         carries_news_of_members => CarriesNewsOfMembers,
+        walks_tree => WalksTree,
         is_background => IsBackground,
         is_gossip => IsGossip,
     }

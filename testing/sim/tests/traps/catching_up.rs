@@ -1,7 +1,7 @@
 //! A node cannot tell that its disk is old, so it catches up before it answers or votes.
 
 use cartwheel_checker::{Read, Write};
-use cartwheel_sim::{Cluster, Kind, Shape, add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Shape, add, cart, millis, seconds};
 
 use crate::{beside, cart_bound_for, neighbours, nine, three};
 
@@ -426,9 +426,7 @@ fn regain_a_partition_on_an_old_disk(guide: Guide) {
     cluster.roll_back(old);
     cluster.wipe(b);
     cluster.take_held();
-    cluster.hold(move |item| {
-        item.from == newcomer && (item.hands_off() || item.perhaps().is(Kind::Nudge))
-    });
+    cluster.hold(move |item| item.from == newcomer && item.hands_off());
     cluster.leave(newcomer, c);
     if guide == Guide::HasRestarted {
         cluster.run_for(millis(200));

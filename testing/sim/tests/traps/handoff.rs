@@ -2,7 +2,7 @@
 
 use cartwheel_checker::Write;
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Kind, Shape, add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
 
 use crate::{beside, cart_bound_for, neighbours, nine, three};
 
@@ -359,7 +359,7 @@ fn a_replica_that_is_behind_is_walked_by_one_peer_at_a_time() {
         write_to_all(&mut cluster);
         cluster.isolate(&[behind]);
         write_to_all(&mut cluster);
-        let walked = cluster.count_if_any(|item| item.is(Kind::Describe));
+        let walked = cluster.count_if_any(|item| item.walks_tree());
         cluster.finish();
         assert!(
             walked.get() <= PARTITIONS.into(),

@@ -376,17 +376,19 @@ fn join_beside_slow_predecessors(is_first_answer_prompt: bool) {
         .iter()
         .filter(|(_, key)| cluster.owners(key).contains(&joiner));
     let concerned: BTreeSet<_> = taken.flat_map(|(old, _)| old.iter().copied()).collect();
-    let sent = |wanted| {
+    let sent = |is_wanted: fn(&cartwheel_sim::Item) -> bool| {
         seen.borrow()
             .iter()
-            .filter(|item| item.is(wanted))
+            .filter(|item| is_wanted(item))
             .map(|item| item.to)
             .collect::<BTreeSet<_>>()
     };
-    assert_eq!(sent(Kind::Compare), concerned);
+    assert_eq!(sent(|it| it.is(Kind::Compare)), concerned);
     assert_eq!(
         Vec::from_iter(BTreeSet::from_iter(
-            sent(Kind::Fetch).into_iter().map(|to| cluster.dc(to))
+            sent(|it| it.pulls_rows())
+                .into_iter()
+                .map(|to| cluster.dc(to))
         )),
         [0]
     );

@@ -290,10 +290,8 @@ fn a_record_is_not_settled_until_its_aliases_have_come_back() {
     let key = cart("k");
     let mut cluster = with_retries_on_one_owner(&key, adds(1));
     cluster.hold(|item| {
-        let is_delivery = item.perhaps().delivers_records()
-            || item.is(Kind::Delivered)
-            || item.perhaps().is(Kind::Marker);
-        let is_row = item.may_bring_rows() && !is_delivery && !item.is(Kind::Echo);
+        let is_delivery = item.perhaps().delivers_records() || item.is(Kind::Delivered);
+        let is_row = item.may_bring_rows() && !is_delivery;
         is_row || (item.to == C && item.asks_for_read())
     });
     let read = cluster.submit(A, &key, Request::Read(strict(3)));

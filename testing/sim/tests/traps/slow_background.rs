@@ -2,8 +2,8 @@
 
 use cartwheel_checker::{Read, Write};
 use cartwheel_sim::{
-    Bottleneck, Cluster, Count, DiskSpeed, Host, Shape, SlowLink, add, cart, millis, object, put,
-    seconds,
+    Bottleneck, Cluster, Count, DiskSpeed, Host, Kind, Shape, SlowLink, add, cart, millis, object,
+    put, seconds,
 };
 
 use crate::{neighbours, nine, three};
@@ -105,7 +105,7 @@ fn background_work_ends_over_round_trips_of_twenty_seconds_and_fsyncs_of_twelve(
 }
 
 #[test]
-fn a_reply_that_is_really_lost_is_asked_for_again() {
+fn a_reply_that_is_really_lost_comes_again_unasked() {
     let (mut cluster, [a, _, c]) = three();
     cluster.save(a, &cart("ada"), add("mug", 1));
     cluster.run_for(seconds(1));
@@ -117,7 +117,8 @@ fn a_reply_that_is_really_lost_is_asked_for_again() {
     cluster.release();
     cluster.run_for(seconds(5));
     assert!(!is_catching_up(&cluster, c));
-    assert_eq!(cluster.counters().get("background_requests_lost"), 1);
+    let counters = cluster.node(c).unwrap().counters();
+    assert_eq!((counters.rows_fetched, counters.syncs_abandoned), (1, 0));
     cluster.finish();
 }
 
@@ -135,10 +136,20 @@ fn a_reply_that_waits_for_a_slow_disk_is_not_taken_for_lost() {
             cluster.hang_disk(a);
             cluster.begin(a, &key, add("pen", 1));
         }
+        let asked = cluster.count(move |item| {
+            (item.from, item.to) == (c, a)
+                && match is_reading {
+                    true => item.pulls_rows(),
+                    false => item.is(Kind::Compare),
+                }
+        });
         cluster.start(c);
+        // By then it has asked once for each purpose.
+        cluster.run_for(seconds(30));
+        let at_first = asked.get();
         cluster.run_for(seconds(20));
-        assert!(cluster.counters().get("markers_sent") > 0);
-        assert_eq!(cluster.counters().get("background_requests_lost"), 0);
+        let abandoned = cluster.node(c).unwrap().counters().syncs_abandoned;
+        assert_eq!((asked.get(), abandoned), (at_first, 0));
         cluster.finish();
     }
 }

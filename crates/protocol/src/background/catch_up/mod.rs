@@ -332,7 +332,7 @@ impl CatchUp {
             self.asked
                 .get(&Ask { peer, purpose })
                 .is_some_and(|asked| asked.times > 1)
-                && !syncs.awaits_large_rows_from(peer)
+                && !syncs.is_fetching_from(local, peer)
         };
         let is_absent = |node: &NodeId| {
             local.is_down(*node)

@@ -50,7 +50,8 @@ struct Ask {
 impl Numbering {
     pub fn ask(&mut self, turn: &mut Turn, entry: NodeId, tag: Tag, number: Number) {
         let is_sound = (number.writes.iter().flat_map(|it| &it.needs)).all(|need| need.dots > 0);
-        if !is_sound || (entry != turn.me && (self.asks.len() >= MAX_WAITING || !turn.has_disk())) {
+        if !is_sound || (entry != turn.me && (self.asks.len() >= MAX_WAITING || !turn.takes_rows()))
+        {
             return self.turn_down(turn, (entry, tag));
         }
         self.is_blocked &= number.w > 1;
@@ -251,7 +252,7 @@ impl Numbering {
     /// in a table, and nothing worse.
     fn tidy(&mut self, turn: &mut Turn) {
         for (key, dots) in self.offers.take_unused(turn.peers) {
-            let is_buried = turn.has_disk() && turn.keep_bare(&key, &Row::killing(dots)).is_ok();
+            let is_buried = turn.takes_rows() && turn.keep_bare(&key, &Row::killing(dots)).is_ok();
             turn.counters.allocations_voided += u64::from(is_buried);
             self.closed.push(key);
         }

@@ -96,6 +96,7 @@ struct Peer {
     /// As its last state had it.
     run: Option<Id>,
     lacks_disk: bool,
+    is_full: bool,
     /// The life in which it was last called by the roll, until it answers.
     called: Option<Life>,
     /// It has been listed only lately, and has neither answered nor been found silent.
@@ -192,7 +193,9 @@ impl Peers {
             Standing::Prompt
         };
         match self.records.get(&node) {
-            Some(peer) if peer.lacks_disk => Standing::Silent,
+            Some(peer) if peer.lacks_disk || peer.is_full && duty != Duty::Reading => {
+                Standing::Silent
+            }
             Some(peer) => {
                 let at_best = if peer.is_far { Standing::Late } else { at_best };
                 at_best.max(peer.link).max(peer.debts.standing(duty))
@@ -325,10 +328,19 @@ impl Peers {
         })
     }
 
-    /// The same for a write that began `since` then. Word that a node has no disk may be older than that.
+    /// As its last state had it.
+    pub fn lacks_disk(&self, node: NodeId) -> bool {
+        self.records.get(&node).is_some_and(|it| it.lacks_disk)
+    }
+
+    /// As [`Self::may_yet_serve`], for a write that began `since` then. Word that a node has no disk may be older than that.
     pub fn may_yet_store(&self, node: NodeId, since: Time) -> bool {
         let is_old_news = |peer: &Peer| peer.link != Standing::Silent && peer.reached < since;
-        self.may_yet_serve(node)
+        let is_full = self
+            .records
+            .get(&node)
+            .is_some_and(|it| it.is_full && it.link != Standing::Silent);
+        self.may_yet_serve(node) && !is_full
             || (node != self.me && self.records.get(&node).is_some_and(is_old_news))
     }
 
@@ -638,6 +650,7 @@ impl Peers {
         State {
             run,
             has_disk,
+            is_full,
             version,
             holdings,
         }: State,
@@ -645,8 +658,11 @@ impl Peers {
         let peer = self.record(from);
         let is_new_run = peer.run.replace(run).is_some_and(|earlier| earlier != run);
         self.has_changed |= std::mem::replace(&mut peer.lacks_disk, !has_disk) == has_disk;
+        let was_full = std::mem::replace(&mut self.record(from).is_full, is_full);
+        self.has_changed |= was_full != is_full;
         if is_new_run {
             self.begin_life(from);
+            self.record(from).is_full = is_full;
             let peer = self.record(from);
             (peer.run, peer.lacks_disk) = (Some(run), !has_disk);
         }
@@ -658,7 +674,7 @@ impl Peers {
         self.lives.1.0 += 1;
         let (life, now) = (self.lives.1, self.now);
         let peer = self.record(node);
-        peer.recovered = Some(now);
+        (peer.recovered, peer.is_full) = (Some(now), false);
         (peer.life, peer.debts, peer.run, peer.lacks_disk) = (life, Debts::default(), None, false);
         self.has_changed = true;
         self.acknowledgers.push(node);

@@ -129,7 +129,7 @@ impl Replica {
         });
         match outcome {
             Ok(()) => true,
-            Err(StoreUnavailable) if turn.has_disk() || job.hold.is_waiting() => false,
+            Err(StoreUnavailable) if turn.takes_rows() || job.hold.is_waiting() => false,
             Err(StoreUnavailable) => {
                 turn_down(turn, job);
                 true

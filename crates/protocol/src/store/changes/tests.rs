@@ -1,52 +1,7 @@
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
-
-use bytes::Bytes;
-use cartwheel_disk::{Disk, DiskError, TryError, Visitor};
-use cartwheel_ring::{ClusterHasher, Layout};
-
 use super::*;
-
-#[derive(Clone, Default)]
-struct Memory(Arc<Mutex<BTreeMap<Vec<u8>, Bytes>>>);
-
-impl Disk for Memory {
-    fn try_get(&self, key: &[u8]) -> Result<Option<Bytes>, TryError> {
-        Ok(self.get(key)?)
-    }
-
-    fn try_scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), TryError> {
-        Ok(self.scan(from, until, visit)?)
-    }
-
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        Ok(self.0.lock().unwrap().get(key).cloned())
-    }
-
-    fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), DiskError> {
-        let entries = self.0.lock().unwrap();
-        _ = (entries.range(from.to_vec()..until.to_vec())).try_for_each(|(key, it)| visit(key, it));
-        Ok(())
-    }
-
-    fn is_salvaged(&self) -> bool {
-        false
-    }
-}
+use crate::store::memory::Memory;
 
 impl Memory {
-    fn open(&self) -> Store {
-        let layout = Layout {
-            datacenters: vec!["east".into()],
-            replicas_per_dc: 1,
-            partitions: 1,
-            hasher: ClusterHasher::new([7; 16]),
-        };
-        let mut store = Store::new(layout, 0);
-        store.adopt(store.recovery(0).run(Box::new(self.clone())));
-        store
-    }
-
     /// Syncs a batch that logs so many changes.
     fn commit(&self, store: &mut Store, changes: u64) -> Commit {
         for number in 0..changes {
@@ -56,19 +11,7 @@ impl Memory {
                 .changes
                 .note(RowId { partition, hash }, Digest(number), 0);
         }
-        store.force_batch();
-        let mut entries = self.0.lock().unwrap();
-        for edit in store.take_batch(|| changes).unwrap().edits {
-            match edit {
-                Edit::Put { key, value } => _ = entries.insert(key.into(), value),
-                Edit::Delete { key } => _ = entries.remove(&key[..]),
-                Edit::DeleteRange { from, until } => {
-                    entries.retain(|key, _| *key < from || *key >= until)
-                }
-            }
-        }
-        store.batch_synced();
-        store.head().unwrap()
+        self.sync(store, changes)
     }
 }
 

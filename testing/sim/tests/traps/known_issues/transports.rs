@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cartwheel_checker::OperationId;
 use cartwheel_protocol::Traffic;
-use cartwheel_sim::{Cluster, Host, Item, Shape, add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Host, Item, Kind, Shape, add, cart, millis, seconds};
 
 use super::{A, B, C, shape};
 
@@ -27,7 +27,7 @@ fn write_steadily(
     }))
 }
 
-/// Whether B takes itself for reverted, and refuses a write, when TCP brings what A had queued for it during a cut.
+/// Whether B takes itself for reverted, and refuses a write, when it gets what A had sent it during a cut.
 /// C has restarted, so a jump of A's clock begins a new life.
 fn refuses_after_a_heal(seed: u64, jumps: usize) -> bool {
     let shape = Shape {
@@ -47,7 +47,9 @@ fn refuses_after_a_heal(seed: u64, jumps: usize) -> bool {
     }
     cluster.run_for(millis(1200));
     let is_queued = |it: &Item| (it.from, it.to) == (A, B) && !is_datagram(it);
-    let queued = cluster.take_held().into_iter().filter(is_queued);
+    let is_late =
+        |it: &Item| is_queued(it) || (it.from, it.to) == (A, B) && it.perhaps().is(Kind::Question);
+    let queued = cluster.take_held().into_iter().filter(is_late);
     cluster.hold_if_any(is_queued);
     let mut writes = write_steadily(&mut cluster, &[A, B], 40, millis(5));
     queued.for_each(|it| cluster.deliver(it));

@@ -1,0 +1,344 @@
+//! One walk: down a partition's Merkle trees where they differ, fetching only there.
+//!
+//! ```text
+//! source                      puller
+//!                         <-  Describe   stretches that differ, and into how many parts its own leaves divide each
+//! Described  ->                          the digests of those parts. Neither end reads its disk for that
+//!                         <-  Fetch      stretches that it cannot divide, with the digests of its own rows in them
+//! Fetched    ->                          the other rows there
+//! ```
+//!
+//! When it ends, this node has everything that the source had on disk as it first answered, which earns a cursor. Rows only grow, so
+//! writes that arrive meanwhile do no harm, and every row that is fetched is progress that stays. A node with no rows asks for one
+//! stretch after another, so they come in the disk's order.
+
+use std::collections::BTreeMap;
+
+use cartwheel_disk::Urgency;
+use cartwheel_ring::{NodeId, Partition};
+
+use super::RepairItem;
+use super::Turn;
+use super::fetches::Load;
+use super::line::Line;
+use super::walk_items::{Answer, Fetch, Finding, MAX_HELD, MAX_STRETCHES, Query, Sought};
+use crate::message::Id;
+use crate::pacing::pacer::cost;
+use crate::store::{
+    Commit, Cursor, Digest, HashRange, Hold, Loaded, MAX_HALVINGS, Parcel, RowId, StoreUnavailable,
+};
+
+const BRANCHES_PER_REQUEST: usize = 64;
+/// Naming so many rows costs no more than hearing their stretch described.
+const FEW_ROWS: u64 = 24;
+/// What is set aside before a reply's size is known: for each digest, and for each stretch that is fetched.
+const DIGEST_BYTES: usize = 9;
+const LIKELY_STRETCH_BYTES: usize = 512;
+/// A fetch aims at this share of a load, so that few leave a rest.
+const FILL: f64 = 0.8;
+/// How many rows a stretch is taken to have while it is cold.
+const LIKELY_HELD: usize = 48;
+const READ_AHEAD_BYTES: usize = 32 << 10;
+
+pub(super) struct Walk {
+    pub peer: NodeId,
+    pub partition: Partition,
+    /// The life of the source's disk. If that ends, what it had may be gone.
+    run: Id,
+    /// The batch that was filling when it began, and the head of the source's log in its first answer.
+    since: u64,
+    head: Option<Option<Commit>>,
+    /// Each with how often it is to be halved. The first is last.
+    to_describe: Vec<(HashRange, u8)>,
+    /// Each with where in its first position a load has stopped.
+    to_fetch: BTreeMap<HashRange, Option<Cursor>>,
+    /// How many positions are likely to fill a load, once one has been full.
+    reach: Option<f64>,
+    requests: Vec<Request>,
+    pub load: Load,
+    hold: Hold,
+    pub put_off: Vec<RowId>,
+}
+
+struct Request {
+    id: Id,
+    sought: Sought,
+    set_aside: i64,
+}
+
+/// The source has another disk, or has made no sense.
+pub(super) struct Abandoned;
+
+/// What came of trying to ask.
+pub(super) enum Asking {
+    /// With about how many rows either end must scan for it.
+    Sent(usize),
+    NothingToAsk,
+    WaitsForDevice,
+    WaitsForLink,
+}
+
+impl Walk {
+    pub fn new(peer: NodeId, partition: Partition, run: Id) -> Self {
+        Self {
+            peer,
+            partition,
+            run,
+            since: 0,
+            head: None,
+            to_describe: Vec::new(),
+            to_fetch: BTreeMap::new(),
+            reach: None,
+            requests: Vec::new(),
+            load: Load::default(),
+            hold: Hold::new(Urgency::Background),
+            put_off: Vec::new(),
+        }
+    }
+
+    pub fn begin(&mut self, turn: &Turn) {
+        self.since = turn.store.filling_batch();
+        self.look_into(turn, HashRange::ALL);
+    }
+
+    fn look_into(&mut self, turn: &Turn, stretch: HashRange) {
+        let sum = turn.store.sum(self.partition, stretch);
+        let halvings = match sum {
+            Some((_, rows)) if rows > FEW_ROWS => turn.store.halvings(self.partition, stretch),
+            _ => 0,
+        };
+        match halvings {
+            0 => _ = self.to_fetch.insert(stretch, None),
+            _ => self.to_describe.push((stretch, halvings)),
+        }
+    }
+
+    pub fn requests(&self) -> usize {
+        self.requests.len()
+    }
+
+    pub fn awaits(&self, id: Id) -> bool {
+        self.requests.iter().any(|it| it.id == id)
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.requests.is_empty()
+            && self.to_describe.is_empty()
+            && self.to_fetch.is_empty()
+            && self.load.rows.is_empty()
+    }
+
+    /// Once it is done, and its rows that are put off have been noted.
+    pub fn set_cursor(&self, turn: &mut Turn) {
+        let known = turn.store.cursor(self.peer, self.partition);
+        if let (None, Some(Some(head))) = (known, self.head) {
+            (turn.store).set_cursor(self.peer, self.partition, head, self.since);
+        }
+    }
+
+    /// Fetching first, and depth first, keeps both lists short however large the partition is.
+    pub fn ask(&mut self, turn: &mut Turn, line: &mut Line) -> Asking {
+        if self.to_fetch.is_empty() && self.to_describe.is_empty() {
+            return Asking::NothingToAsk;
+        }
+        if !self.load.rows.is_empty() {
+            return match self.load.hold.is_waiting() {
+                true => Asking::WaitsForDevice,
+                false => Asking::NothingToAsk,
+            };
+        }
+        // Only one request is made before the first answer, so none can be answered from an earlier state of the disk.
+        if self.head.is_none() && !self.requests.is_empty() {
+            return Asking::NothingToAsk;
+        }
+        match self.to_fetch.is_empty() {
+            true => self.describe(turn, line),
+            false => self.fetch(turn, line),
+        }
+    }
+
+    fn describe(&mut self, turn: &mut Turn, line: &mut Line) -> Asking {
+        let fitting = line.largest_load(turn) / (DIGEST_BYTES << MAX_HALVINGS);
+        let first = self.to_describe.iter().rev().copied();
+        let branches = Vec::from_iter(first.take(fitting.clamp(1, BRANCHES_PER_REQUEST)));
+        let likely = branches.iter().map(|(_, it)| DIGEST_BYTES << it).sum();
+        let left = self.to_describe.len() - branches.len();
+        if !self.send(turn, line, Sought::Describe(branches), likely) {
+            return Asking::WaitsForLink;
+        }
+        self.to_describe.truncate(left);
+        Asking::Sent(0)
+    }
+
+    fn fetch(&mut self, turn: &mut Turn, line: &mut Line) -> Asking {
+        // Its own rows are not scanned again and again while the link is full.
+        let most_bytes = line.largest_load(turn);
+        if !line.may_ask(turn) {
+            return Asking::WaitsForLink;
+        }
+        let mut hold = std::mem::replace(&mut self.hold, Hold::new(Urgency::Background));
+        let drafted = turn.attempt(&mut hold, |turn| self.draft_fetch(turn, most_bytes));
+        self.hold = hold;
+        let Ok(fetch) = drafted else {
+            return Asking::WaitsForDevice;
+        };
+        let (stretches, held) = (fetch.stretches.clone(), fetch.held.len());
+        turn.pacer.spend(cost::SCANNED * held as i64);
+        let (likely, rows) = match self.reach {
+            Some(_) => (most_bytes, held.max(MAX_HELD / 2)),
+            None => (most_bytes.min(LIKELY_STRETCH_BYTES * stretches.len()), held),
+        };
+        if !self.send(turn, line, Sought::Fetch(fetch), likely) {
+            return Asking::WaitsForLink;
+        }
+        for asked in stretches {
+            let (whole, _) = self.to_fetch.pop_first().expect("they were the first");
+            self.to_fetch
+                .extend(whole.after(asked.last()).zip(Some(None)));
+        }
+        Asking::Sent(rows)
+    }
+
+    /// For the first stretches. The last of them may be cut short.
+    fn draft_fetch(&self, turn: &mut Turn, most_bytes: usize) -> Result<Fetch, StoreUnavailable> {
+        turn.store.read_ahead(READ_AHEAD_BYTES);
+        let mut fetch = Fetch {
+            stretches: Vec::new(),
+            held: Vec::new(),
+            resume: self.to_fetch.values().next().cloned().flatten(),
+            most_bytes,
+        };
+        let most_held = (most_bytes / DIGEST_BYTES).clamp(2 * LIKELY_HELD, MAX_HELD);
+        let (mut reach, mut cold) = (self.reach.map_or(u64::MAX, |it| it as u64), 0);
+        for (stretch, resume) in self.to_fetch.iter().take(MAX_STRETCHES) {
+            let is_full = fetch.held.len() + LIKELY_HELD * (cold + 2) > most_held || reach == 0;
+            if !fetch.stretches.is_empty() && (is_full || resume.is_some()) {
+                break;
+            }
+            let stretch = stretch.first_positions(reach);
+            // It goes on past a cold stretch, so that all of those are waited for together.
+            let covered =
+                (turn.store).add_digests(self.partition, stretch, most_held, &mut fetch.held);
+            cold += usize::from(covered.is_err());
+            let covered = covered.unwrap_or(stretch);
+            fetch.stretches.push(covered);
+            reach = reach.saturating_sub(stretch.width()) * u64::from(covered == stretch);
+        }
+        (cold == 0).then_some(fetch).ok_or(StoreUnavailable)
+    }
+
+    fn send(
+        &mut self,
+        turn: &mut Turn,
+        line: &mut Line,
+        mut sought: Sought,
+        likely: usize,
+    ) -> bool {
+        let (partition, set_aside) = (self.partition, likely as i64);
+        let query = Query {
+            partition,
+            sought: sought.for_the_wire(),
+        };
+        let Some(id) = line.ask(turn, set_aside, |id| RepairItem::Walk(id, query)) else {
+            return false;
+        };
+        turn.pacer.spend(set_aside);
+        self.requests.push(Request {
+            id,
+            sought,
+            set_aside,
+        });
+        true
+    }
+
+    pub fn take_answer(
+        &mut self,
+        turn: &mut Turn,
+        line: &Line,
+        id: Id,
+        answer: Answer,
+    ) -> Result<(), Abandoned> {
+        let request = self.requests.extract_if(.., |it| it.id == id).next();
+        let request = request.ok_or(Abandoned)?;
+        line.refund(turn, request.set_aside);
+        if answer.run != self.run {
+            return Err(Abandoned);
+        }
+        if answer.is_strained {
+            turn.pacer.peer_is_strained();
+        }
+        self.head.get_or_insert(answer.head);
+        match (request.sought, answer.finding) {
+            (Sought::Describe(branches), Finding::Described(theirs)) => {
+                self.compare(turn, &branches, theirs)
+            }
+            (Sought::Fetch(fetch), Finding::Fetched(loaded)) => {
+                (turn.pacer).spend_on_load(cost::of_keeping(&loaded.parcels) - request.set_aside);
+                self.take_load(turn, &fetch, loaded)
+            }
+            _ => Err(Abandoned),
+        }
+    }
+
+    fn compare(
+        &mut self,
+        turn: &Turn,
+        branches: &[(HashRange, u8)],
+        theirs: Vec<Option<Digest>>,
+    ) -> Result<(), Abandoned> {
+        let parts = Vec::from_iter(branches.iter().flat_map(|(it, times)| it.parts(*times)));
+        if parts.len() != theirs.len() {
+            return Err(Abandoned);
+        }
+        for (part, theirs) in parts.into_iter().zip(theirs).rev() {
+            let own = turn.store.sum(self.partition, part).map(|(it, _)| it);
+            if theirs.is_none_or(|it| it != Digest::EMPTY && Some(it) != own) {
+                self.look_into(turn, part);
+            }
+        }
+        Ok(())
+    }
+
+    fn take_load(
+        &mut self,
+        turn: &mut Turn,
+        fetch: &Fetch,
+        loaded: Loaded,
+    ) -> Result<(), Abandoned> {
+        let mut covered = width_of(&fetch.stretches);
+        let is_full = loaded.rest.is_some();
+        if let Some(rest) = loaded.rest {
+            let position = turn.layout.position_of(&rest.key);
+            let mut resume = Some(rest);
+            for asked in fetch.stretches.iter().filter(|it| it.last() >= position) {
+                let left = HashRange::between(asked.first().max(position), asked.last());
+                covered -= left.width();
+                self.to_fetch.insert(left, resume.take());
+            }
+        }
+        let bytes: usize = loaded.parcels.iter().map(Parcel::bytes).sum();
+        // The rest of an earlier fetch may be too short to tell anything.
+        if is_full || self.reach.is_some_and(|it| 2.0 * covered as f64 >= it) {
+            let filled = (bytes as f64 / fetch.most_bytes as f64).clamp(FILL / 4.0, 1.0);
+            let likely = covered as f64 * FILL / filled;
+            // Nor does one large row, which must not bring the reach down to nothing.
+            let least = self.reach.unwrap_or(width_of(&fetch.stretches) as f64) / 2.0;
+            self.reach = Some(match loaded.parcels.len() {
+                ..8 if is_full => likely.max(least).max(HashRange::ALL.width() as f64 / 1e6),
+                _ => likely.max(1.0),
+            });
+        }
+        turn.counters.fetched_bytes += bytes as u64;
+        let partition = self.partition;
+        (self.put_off).extend(loaded.put_off.iter().map(|&hash| RowId { partition, hash }));
+        for parcel in loaded.parcels {
+            let row = parcel.open().ok_or(Abandoned)?;
+            self.load.rows.push((parcel, row));
+        }
+        Ok(())
+    }
+}
+
+fn width_of<'a>(stretches: impl IntoIterator<Item = &'a HashRange>) -> u64 {
+    stretches.into_iter().map(|it| it.width()).sum()
+}

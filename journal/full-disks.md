@@ -1,0 +1,24 @@
+# A full disk keeps a reserve, and indexes have a limit
+
+*2027-01-08. Status: current.*
+
+**Decision.** A disk calls itself full while some room is left, and its node then takes no rows but goes on committing its own notes. A file holds back more room, for when another program fills the volume.
+RocksDB's indexes and filters are cut into blocks, and live in its cache.
+
+## The problem
+
+A write that failed closed the disk, and opening it needs room, because the log's last commits become a table. Mirrors hold the same rows, so they fill together: 20 carts of 20 could not be read from three sound disks, and a node that was restarted exited.
+
+Indexes and filters were held whole for every open table, with no limit.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Open the disk read-only | Not built. A node stores its ring before it answers a comparison, and its name before it serves, so every rule that rests on a commit would need a second form. It could not let go of rows either |
+| Only stop early, by the free space | Not enough: a backup or a log can take the rest |
+| **Stop early, and hold a reserve** | Chosen. To its peers the node is silent for writes, and an ordinary voter for reads. Quorums already allow for a voter that misses writes |
+
+The reserve is given up only to open the disk, not as soon as the volume is full, or whatever is filling that would take it at once. Half of what is left is then held again.
+
+A full node that restarts cannot fetch what it has missed, so it does not vote in those partitions. Letting it fetch could spend the reserve without bound.
