@@ -15,8 +15,9 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Rows and lanes](rows-and-lanes.md): a row is one list of dot ranges, and a busy line gets its own counter, so a hot cart stays small.
 - [What `set` means](assignments.md): concurrent sets are all kept and the largest is shown, where they used to add up.
 - [Retries, by agreeing first](idempotency.md) (superseded): claiming dots on a majority cost a round trip, and doubled writes when no majority was in reach.
-- [Retries, by merging afterwards](twins.md): replicas that meet two attempts at one write make them count once.
-- [Records in a leave](records-in-a-leave.md): a leaver sends each idempotency record once, to its successor.
+- [Retries, by merging afterwards](twins.md) (in part superseded): replicas that meet two attempts at one write make them count once.
+- [Records in a leave](records-in-a-leave.md) (superseded): a leaver sent each idempotency record once, to its successor.
+- [Receipts](receipts.md): an idempotency record is the value of a dot, so whatever moves rows moves it too.
 - [Taking one off](lowering.md): a lowering takes units that it saw, where it used to be a `set` that hid adds and outlived a checkout.
 - [A line keeps its own price](prices.md): sets that came with text show together, and a line that survives a removal keeps its details.
 - [Tickets carry their views](views.md): a decrement is exact until it is older than 32 others, and no removal undoes it.

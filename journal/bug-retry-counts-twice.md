@@ -58,7 +58,7 @@ refuse the next add or the read, or the cluster the removal. But a write must be
 The history checker now excuses a second copy only after two losses. Its histories do not tell a wipe from a salvage.
 
 `idempotency/read_model.rs` finds no wrong read in 3.6 million states, and finds one if any of five rules is dropped. It was written after the code. The history checker now allows no second copy in a
-read that is not degraded. What is left has two tests that are expected to fail, which [the known defects](../docs/known-issues.md#a-retry-can-count-twice-after-a-disk-is-lost) name.
+read that is not degraded. What is left has two tests that are expected to fail, which [the known defects](receipts.md#what-remains) name.
 
 On real nodes, none of 22,528 strict reads counted a retry twice while three mirrors joined.
 

@@ -30,7 +30,7 @@ Where a small side has two of a key's three owners, its records are delivered to
 *Added 2027-01-06.* An independent tester of the fix above found this. An attempt that is saved before its side knows of the cut has a settled record. If it was on only two owners, and both were replaced,
 its dots reached the new owners before its record. They came from the replaced processes, and more often from the fallback that had stood in for the third owner. Reads counted both attempts after 21 heals of 32, in up to 31 reads that were 10 ms apart.
 
-Such a record was already kept [dormant](../crates/protocol/src/store/dormant.rs) on the two owners. Now the fallback keeps it so too. A node wakes a partition's dormant records as *unsettled* before it hands off any of its rows,
+Such a record was already kept dormant on the two owners. Now the fallback keeps it so too. A node wakes a partition's dormant records as *unsettled* before it hands off any of its rows,
 if it has been ousted itself, or has seen most of the owners removed or given another disk while it had those rows (`background/handoff.rs`). They then travel with their dots, so no row waits for a delivery. None of the 32 heals shows the bug now.
 
 `a_read_does_not_count_a_retry_twice_whose_first_record_was_settled_on_two_replaced_owners` was expected to fail, and now passes. It has a planted bug for the fallback's half,

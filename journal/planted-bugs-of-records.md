@@ -1,6 +1,6 @@
 # Making the stories of records need their rules again
 
-*2027-01-08. Status: current. It follows [honest stories](honest-stories.md).*
+*2027-01-08. Status: most of these rules went with [receipts](receipts.md). It follows [honest stories](honest-stories.md).*
 
 **Problem.** On the new data path, `scripts/planted-bugs` missed 15 bugs of the files `marks.toml` to `saving.toml`. Twelve are caught again, and three are marked `uncaught`. None was deleted.
 

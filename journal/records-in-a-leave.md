@@ -1,6 +1,6 @@
 # A leaver's idempotency records go only to its successor
 
-*2027-01-05. Status: current. It changes one rule of [merging retried writes](twins.md).*
+*2027-01-05. Status: superseded by [receipts](receipts.md). It changed one rule of [merging retried writes](twins.md).*
 
 **Decision.** An owner that gives up a partition delivers the partition's idempotency records to the new owners in its own data center, and to nobody else.
 It asks before it sends a large chunk of them. Whole partitions are no longer held to the pace at which handoffs of hints begin.

@@ -1,6 +1,6 @@
 # Applying a retried write once, by merging its attempts afterwards
 
-*2027-01-04. Status: current. It replaces [agreeing on the dots first](idempotency.md). Aliases [now pair dot with
+*2027-01-04. Status: current for twins and aliases. [Receipts](receipts.md) have replaced the delivery of records. It replaces [agreeing on the dots first](idempotency.md). Aliases [now pair dot with
 dot](lowering.md#aliases-pair-dot-with-dot).*
 
 **Decision.** A write with an idempotency key is stored at once, together with a *record* of its key and

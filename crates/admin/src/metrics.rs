@@ -164,11 +164,6 @@ impl Page {
             ("open_offers", "Offers of dots whose writes have yet to end", status.open_offers as u64),
             ("awaiting_turn", "Writes that wait at this node for their turn at a key", status.awaiting_turn as u64),
             ("writes_being_saved", "Writes that this node is saving as their home", status.writes_being_saved as u64),
-            ("unconfirmed_records", "Writes whose idempotency records are not yet known to be safe on the owners", status.unconfirmed_records as u64),
-            ("undelivered_partitions", "Partitions with idempotency records that this node must deliver", status.undelivered_partitions as u64),
-            ("unsettled_records", "Idempotency records not known to be on a majority of their owners, which travel with their rows", status.unsettled_records as u64),
-            ("recent_records", "Idempotency records that were settled in the last two minutes and that an owner may lack, which still travel with their rows", status.recent_records as u64),
-            ("unlisted_partitions", "Partitions with more such records than fit in memory, whose rows wait for them to be delivered", status.unlisted_partitions as u64),
             ("expiry_wait_seconds", "How long the first expired cart has been waiting to be destroyed", status.erasure_wait.as_secs()),
         ] {
             self.gauge(&format!("cartwheel_{name}"), help).is(value);

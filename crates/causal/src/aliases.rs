@@ -227,6 +227,7 @@ impl Row {
     pub fn without_duplicates(&self) -> Self {
         Self {
             aliases: self.aliases.clone(),
+            receipts: self.receipts.clone(),
             ..self.without(&Self::killing(self.duplicate_spans()))
         }
     }

@@ -34,7 +34,7 @@ pub struct Context {
     row: Row,
     /// About when the read was made, if its node could tell.
     pub read_at: Option<Timestamp>,
-    /// The idempotency records of dots that were seen on too few owners, in the protocol's own encoding. Mostly empty.
+    /// The receipts of writes that may be on too few disks, in the protocol's own encoding. Mostly empty.
     pub records: Bytes,
 }
 

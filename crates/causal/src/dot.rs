@@ -62,6 +62,15 @@ impl Dot {
         counter: 0,
     };
 
+    /// This dot alone.
+    pub fn span(self) -> Span {
+        Span {
+            lane: self.lane,
+            start: self.counter,
+            end: self.counter + 1,
+        }
+    }
+
     /// Bytes that sort as dots do.
     pub fn to_bytes(self) -> [u8; 16] {
         (u128::from(self.lane.0) << 64 | u128::from(self.counter)).to_be_bytes()

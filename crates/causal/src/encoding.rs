@@ -1,7 +1,7 @@
 //! A row as bytes: the same on disk, between nodes, and inside contexts and tokens.
 //!
 //! ```text
-//! row   = (label-count << 1 | has-notes) label* [notes] (run | shadow)*   the empty row is no bytes at all
+//! row   = (label-count << 1 | has-notes) label* [notes] (run | shadow)* receipt*   the empty row is no bytes at all
 //! notes = aliases | 0 burials (aliases | 0)
 //! run   = head [lane-step] [gap] units
 //! head  = state << 2 | has-lane-step << 1 | has-gap                     state: 0 is dead, else 1 + label
@@ -11,7 +11,7 @@
 //! Numbers are LEB128. A run starts where the last one in its lane ended unless it has a gap, so the
 //! usual run takes two bytes. Decoding accepts only the one form that [`Row::encode`] produces.
 //! A shadow (`emptied.rs`) gives the place of the last run in the lane that it shadows, and how far short of that it ends.
-//! The tickets of each line are packed under one label (`packing.rs`).
+//! The tickets of each line are packed under one label (`packing.rs`). `receipts.rs` has the form of a receipt.
 
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -19,6 +19,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::aliases::Aliases;
 use crate::burials::Burials;
 use crate::labels::{Kind, Labels};
+use crate::receipts::{self, take_receipts};
 use crate::row::{DEAD, Run, State};
 use crate::{Lane, Row, Span};
 
@@ -77,6 +78,7 @@ impl Row {
             put(&mut out, span.units());
             last = span;
         }
+        self.encode_receipts(labels.len(), runs, &mut out);
         out
     }
 
@@ -90,10 +92,15 @@ impl Row {
         let mut in_use = smallvec::SmallVec::<[bool; 64]>::from_elem(false, labels.len());
         let mut runs: Vec<Run> = Vec::with_capacity(bytes.len() / 2);
         while !bytes.is_empty() {
+            let before = bytes;
             let (head, last) = (
                 take(&mut bytes)?,
                 runs.last().map_or(NOWHERE, |run| run.span),
             );
+            if receipts::form_in(head, labels.len()).is_some() {
+                bytes = before;
+                break;
+            }
             let run = match (head >> 2).checked_sub(1 + labels.len() as u64) {
                 Some(place) => take_shadow(&mut bytes, head, place as usize, &runs)?,
                 None => Some(take_run(&mut bytes, head, last)?)
@@ -110,17 +117,29 @@ impl Row {
             }
             runs.push(run);
         }
+        let receipts = match bytes.is_empty() {
+            true => None,
+            false => Some(take_receipts(&mut bytes, labels.len(), &runs)?.into()),
+        };
         let row = Self {
             labels,
             runs,
             aliases,
             burials,
+            receipts,
         };
-        if row.is_empty() || in_use.contains(&false) || row.has_outdated_notes() {
+        if !bytes.is_empty()
+            || row.is_empty()
+            || in_use.contains(&false)
+            || row.has_outdated_notes()
+        {
             return Err(Malformed);
         }
         match row.labels.has(Kind::Tickets) {
-            true => row.unpacked(),
+            true => {
+                let receipts = row.receipts().clone();
+                Ok(row.unpacked()?.with_receipts(receipts))
+            }
             false => Ok(row),
         }
     }

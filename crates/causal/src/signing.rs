@@ -7,7 +7,7 @@
 //! ```text
 //! signed = base64url(version row mac)
 //!        | base64url(version time row mac)     a context that says when it was read
-//!        | base64url(version length records [time] row mac)     either kind, with idempotency records
+//!        | base64url(version length records [time] row mac)     either kind, with receipts
 //! ```
 
 use base64::Engine;
@@ -19,7 +19,9 @@ use crate::{Context, Malformed, Row, Timestamp};
 const VERSION: u8 = 2;
 const DATED_VERSION: u8 = 3;
 /// Added to either version.
-const WITH_RECORDS: u8 = 2;
+const WITH_RECORDS: u8 = 4;
+/// The same, from the builds of disk formats 4 and 5. Their records have no dots, and are passed over.
+const WITH_OLD_RECORDS: u8 = 2;
 const LAST_VERSION: u8 = DATED_VERSION + WITH_RECORDS;
 const MAC_BYTES: usize = 16;
 
@@ -78,9 +80,12 @@ impl Signer {
         self.verify(Purpose::Context, key, signed, |mut version, mut bytes| {
             let mut records = &[][..];
             if version > DATED_VERSION {
-                version -= WITH_RECORDS;
                 let length = usize::try_from(take(&mut bytes)?).or(Err(Malformed))?;
                 records = bytes.split_off(..length).ok_or(Malformed)?;
+                (version, records) = match version < VERSION + WITH_RECORDS {
+                    true => (version - WITH_OLD_RECORDS, &[][..]),
+                    false => (version - WITH_RECORDS, records),
+                };
             }
             let read_at = (version == DATED_VERSION)
                 .then(|| take(&mut bytes))

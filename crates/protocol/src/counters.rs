@@ -96,7 +96,7 @@ counters! {
     requests_abandoned,
     /// Rows sent to a replica that a read found behind
     read_repairs,
-    /// Reads that gave the owners idempotency records or a row before they answered, because too few had them
+    /// Reads that gave the owners receipts or a row before they answered, because too few had them
     reads_shared,
     /// Reads that were degraded or refused because they could not do that
     reads_not_shared,
@@ -136,22 +136,8 @@ counters! {
     retries_recognised,
     /// Times that this node changed a row so that attempts with different dots count once, however many it found together
     twins_aliased,
-    /// Writes stored a second time, with the aliases of their twins
-    twins_stored_again,
-    /// Idempotency records sent to an owner in the background
-    records_delivered,
-    /// Idempotency records that came with a row, because they were not yet known to be on a majority of the owners
-    records_carried,
-    /// Idempotency records set aside, because they are safe although an owner lacks them
-    records_dormant,
-    /// Writes whose dormant records were delivered after all, because another owner was catching up
-    records_woken,
-    /// Idempotency records that were sent to an owner which had lost its disk, or had no predecessor to get them from
-    records_refilled,
-    /// Times that a pulled row was put off, because idempotency records from a cut had yet to be settled
-    loads_awaiting_records,
-    /// Idempotency records given up on, because an owner was away for longer than they are kept
-    records_expired,
+    /// Receipts of writes with idempotency keys that came with the rows which this node fetched
+    receipts_fetched,
     /// Deltas kept for partitions that this node does not own
     hints_stored,
     /// Peers' requests that this node could not take on, for want of a disk or of room

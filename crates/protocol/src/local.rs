@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use cartwheel_causal::{Row, Timestamp};
+use cartwheel_causal::Timestamp;
 
 use cartwheel_ring::{Key, Member, Members, NodeId, Owners, Partition, Phase};
 use smallvec::SmallVec;
@@ -20,7 +20,7 @@ use crate::pacing::{Links, Pacer};
 use crate::pairs::{Pairs, Voucher};
 use crate::readiness::PartitionStates;
 use crate::serve::{Peers, Turn};
-use crate::store::{Hold, MAX_CARRIED, Recovered, Store, StoreUnavailable};
+use crate::store::{Hold, Recovered, Store, StoreUnavailable};
 use crate::timing::ACKNOWLEDGEMENT_LIFE;
 use crate::timing::identity::FENCE_DELAY;
 use crate::unsynced::{UnsyncedReplies, UnsyncedReply};
@@ -58,16 +58,11 @@ pub(crate) struct Local {
     pub is_founding: bool,
     /// The run began on a disk that listed no other member, and a seed that may be one has yet to answer.
     pub awaits_seeds: bool,
-    /// When the node last finished catching up on a partition that had been written to. Catching up brings rows and
-    /// no idempotency records, so it may lack any record from before then.
-    pub memory_begins: Option<Time>,
 
     pub name: Name,
     pub contacts: Contacts,
     /// It runs on [`Self::now`].
     pub peers: Peers,
-    /// Most of the panel was down at the last tick.
-    pub is_on_small_side: bool,
     /// A check that has let the gate open. This node's copies answer no read until it is over.
     pub late_check: Option<WakeCheck>,
     /// When the node last heard of a removal or a replacement, or may have.
@@ -133,11 +128,9 @@ impl Local {
             is_first_run: false,
             is_founding: false,
             awaits_seeds: false,
-            memory_begins: None,
             name,
             contacts: Contacts::new(&mut rng),
             peers: Peers::new(settings.me.id(), now),
-            is_on_small_side: false,
             late_check: None,
             fenced_at: now,
             view: View::new(layout),
@@ -167,8 +160,6 @@ impl Local {
 
     /// Lends the data path its parts.
     pub fn turn(&mut self) -> Turn<'_> {
-        let has_long_memory = (self.memory_begins)
-            .is_none_or(|begins| self.now - begins >= self.settings.long_memory);
         Turn {
             me: self.me,
             dc: self.dc,
@@ -178,8 +169,6 @@ impl Local {
             steady_now: self.steady_now,
             wall_clock: &self.wall_clock,
             may_be_reverted: self.late_check.is_some(),
-            is_cut_off: self.is_on_small_side,
-            has_long_memory,
             settings: &self.settings,
             view: &self.view,
             contacts: &self.contacts,
@@ -285,9 +274,7 @@ impl Local {
 
     /// Whether the disk is readable, and holds nothing that is another node's to keep.
     pub fn has_handed_everything_over(&self) -> bool {
-        self.store.is_open()
-            && self.partitions.strays().is_empty()
-            && self.store.has_handed_on_all_records()
+        self.store.is_open() && self.partitions.strays().is_empty()
     }
 
     /// What the member list has under this node's name. That is another process's record while the name is contested.
@@ -353,13 +340,9 @@ impl Local {
                 has_dc_changed |= record.dc == self.settings.me.dc;
                 self.ring_changed_at = self.now;
             }
-            if let Some(listed) = listed.filter(|listed| fences(record, listed)) {
+            if listed.is_some_and(|listed| fences(record, listed)) {
                 self.fenced_at = self.now;
                 self.horizon.doubt(self.now);
-                // One that has only moved to another address has kept its records.
-                if record.phase.is_gone() || record.incarnation.disk != listed.incarnation.disk {
-                    self.partitions.note_ousted(record.id(), self.view.ring());
-                }
             }
         }
         let is_new_here = !self.view.founded || self.now - self.run_began < ACKNOWLEDGEMENT_LIFE;
@@ -505,30 +488,6 @@ impl Local {
     /// Whether this node should treat itself as it would a slow peer.
     pub fn has_slow_disk(&self) -> bool {
         self.store.is_slow(self.now)
-    }
-
-    /// Whether a key has more unsettled records than can go with its row, so that the row is to wait. It does not wait
-    /// while they cannot be settled, since a saved write would then stay on too few disks.
-    pub fn must_await_records(&self, key: &Key) -> bool {
-        let unsettled = self.store.unsettled(key, &Row::default(), MAX_CARRIED);
-        unsettled.is_partial && self.can_settle(key)
-    }
-
-    /// Whether a peer's row may have the twin of an attempt that a cut has stranded here. No record of the twin would come with
-    /// it, if the other side has settled that.
-    pub fn may_bring_unknown_twin(&self, key: &Key, row: &Row) -> bool {
-        let mut stranded = self.store.stranded(key, self.now);
-        stranded.any(|record| !record.is_wholly_seen_by(row))
-    }
-
-    /// Whether a peer's row is to wait until this node's own records have been settled, and have brought back their aliases.
-    pub fn must_settle_before(&self, key: &Key, row: &Row) -> bool {
-        self.may_bring_unknown_twin(key, row) && self.can_settle(key)
-    }
-
-    pub fn can_settle(&self, key: &Key) -> bool {
-        let owners = self.owners_of(key);
-        (self.store).can_settle(self.partition_of(key), &owners, &|it| self.is_reachable(it))
     }
 
     pub fn partition_of(&self, key: &Key) -> Partition {

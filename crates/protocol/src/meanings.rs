@@ -55,9 +55,7 @@ pub enum Meaning {
     HandsOff,
     /// Says which of the receiver's rows the sender has on disk.
     Releases,
-    /// Takes idempotency records to an owner, in the background.
-    DeliversRecords,
-    /// Takes idempotency records that a read has found to the owners that lack them.
+    /// Takes the receipts or the row that a read has found to a replica that lacks them.
     SharesRecords,
     /// Says that some node holds a write which the owners may lack.
     AnnouncesHolder,
@@ -104,7 +102,6 @@ impl Kind {
                 CarriesRows,
             ],
             Self::Mend => &[PushesRows, CarriesRows],
-            Self::Deliver => &[DeliversRecords],
             Self::Share => &[SharesRecords],
 
             Self::GrantLease => &[GrantsLease],
@@ -135,17 +132,15 @@ impl Kind {
             | Self::Merged
             | Self::Announced
             | Self::Alarm
-            | Self::RecordsVerdict
             | Self::Backfill
-            | Self::Reread
-            | Self::FoundAgain
+            | Self::AskForReceipts
+            | Self::Receipts
             | Self::Shared
             | Self::Glance
             | Self::Borrow
             | Self::Lend
             | Self::Compare
-            | Self::Compared
-            | Self::Delivered => &[],
+            | Self::Compared => &[],
         }
     }
 }

@@ -8,7 +8,7 @@ mod list;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cartwheel_causal::{Row, Timestamp};
+use cartwheel_causal::{Dots, Timestamp};
 use cartwheel_channel::Packet;
 use cartwheel_disk::Urgency;
 use cartwheel_ring::{Key, Member, NodeId, Partition};
@@ -18,7 +18,6 @@ pub(crate) use self::list::{KeysHeld, ListRequest, ListResponse, LiveKey};
 
 use crate::Time;
 use crate::expiry::Handover;
-use crate::idempotency::IdempotencyRecord;
 use crate::identity::Envelope;
 use crate::leases::LeaseMessage;
 use crate::message_kinds::message_kinds;
@@ -104,7 +103,7 @@ message_kinds! {
         Body::Serve(Item::Request(_, Request::Replica(ToReplica::Store(_)))) => Store: "store",
         Body::Serve(Item::Request(_, Request::Replica(ToReplica::Ask(_)))) => Ask: "ask",
         Body::Serve(Item::Request(_, Request::Replica(ToReplica::List(_)))) => List: "list",
-        Body::Serve(Item::Request(_, Request::Replica(ToReplica::Reread { .. }))) => Reread: "reread",
+        Body::Serve(Item::Request(_, Request::Replica(ToReplica::Receipts(..)))) => AskForReceipts: "ask for receipts",
         Body::Serve(Item::Request(_, Request::Replica(ToReplica::Share(_)))) => Share: "share",
         Body::Serve(Item::Request(_, Request::Replica(ToReplica::Sync))) => Sync: "sync",
         Body::Serve(Item::Reply(_, Reply::Offer(_))) => Dots: "dots",
@@ -114,7 +113,7 @@ message_kinds! {
         Body::Serve(Item::Reply(_, Reply::Copy(CopyNews::Announced))) => Announced: "announced",
         Body::Serve(Item::Reply(_, Reply::Answer { .. })) => Answer: "answer",
         Body::Serve(Item::Reply(_, Reply::Listed(..))) => Listed: "listed",
-        Body::Serve(Item::Reply(_, Reply::Reread(_))) => FoundAgain: "found again",
+        Body::Serve(Item::Reply(_, Reply::Receipts(_))) => Receipts: "receipts",
         Body::Serve(Item::Reply(_, Reply::Shared(_))) => Shared: "shared",
         Body::Serve(Item::Reply(_, Reply::Synced)) => Synced: "synced",
         Body::Serve(Item::Reply(_, Reply::Present { .. })) => Present: "present",
@@ -127,16 +126,13 @@ message_kinds! {
         Body::Serve(Item::Free(..)) => Free: "free",
         Body::Serve(Item::Freed(_)) => Freed: "freed",
         Body::Serve(Item::Alarm(_)) => Alarm: "alarm",
-        Body::Serve(Item::RecordsVerdict(_)) => RecordsVerdict: "records verdict",
         Body::Request(ReplicaRequest::Mend(_)) => Mend: "mend",
-        Body::Request(ReplicaRequest::Backfill(_)) => Backfill: "backfill",
+        Body::Request(ReplicaRequest::Backfill(..)) => Backfill: "backfill",
         Body::Background(RepairMessage::Glance { .. }) => Glance: "glance",
         Body::Background(RepairMessage::Borrow { .. }) => Borrow: "borrow",
         Body::Background(RepairMessage::Lend { .. }) => Lend: "lend",
         Body::Background(RepairMessage::Compare { .. }) => Compare: "compare",
         Body::Background(RepairMessage::Compared { .. }) => Compared: "compared",
-        Body::Background(RepairMessage::Deliver { .. }) => Deliver: "deliver",
-        Body::Background(RepairMessage::Delivered { .. }) => Delivered: "delivered",
     }
 }
 
@@ -271,8 +267,8 @@ pub(crate) struct ForExpiry {
 pub(crate) enum ReplicaRequest {
     /// A row to merge.
     Mend(Parcel),
-    /// "Mend me: my copy of this key is full of gaps."
-    Backfill(Key),
+    /// "Mend me: my copy of this key is full of gaps, and has these receipts."
+    Backfill(Key, Dots),
 }
 
 /// Background work. `run` tells one life of the replier's disk from the next.
@@ -297,11 +293,6 @@ pub(crate) enum RepairMessage {
         steps: Steps,
         lens: Lens,
         groups: Vec<Print>,
-
-        /// The asker's run, if it is catching up, and so may have lost idempotency records before that run.
-        wants_records: Option<Id>,
-        /// The partitions that both own, and that the asker has yet to move into. It may lack all of their records.
-        moving_in: Vec<Partition>,
     },
     /// The state of every partition, as runs, and the roots of each group that differs.
     Compared {
@@ -319,33 +310,9 @@ pub(crate) enum RepairMessage {
         previous_owners: Vec<(Partition, PreviousOwners)>,
         roots: Vec<(u16, Vec<Print>)>,
 
-        /// Sorted. The partitions in which the asker has yet to get idempotency records that it needs in order to vote.
-        owes_records: Vec<Partition>,
         /// The last commit in the sender's log. A whole sync makes it the asker's cursor.
         head: Option<Commit>,
     },
-    /// Idempotency records that may not have reached this owner.
-    Deliver {
-        id: Id,
-        partition: Partition,
-        owners: u32,
-        records: Vec<IdempotencyRecord>,
-    },
-    Delivered {
-        id: Id,
-        partition: Partition,
-        verdict: Verdict,
-        meeting: Meeting,
-    },
-}
-
-/// What came of putting delivered records beside an owner's own.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Meeting {
-    /// An owner that does not vote may still lack the records of its predecessor.
-    pub votes: bool,
-    /// For each key that has any, the aliases between the records and their twins.
-    pub aliases: Vec<(Key, Row)>,
 }
 
 impl RepairMessage {
@@ -358,18 +325,8 @@ impl RepairMessage {
     }
 
     pub fn is_reply(&self) -> bool {
-        matches!(self, Self::Compared { .. } | Self::Delivered { .. })
+        matches!(self, Self::Compared { .. })
     }
-}
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) enum Verdict {
-    /// What was given is on the owner's disk.
-    Kept,
-    /// Out of credit: ask again soon.
-    Busy,
-    /// Not an owner by the same ring, or not yet fit to take this on.
-    NotReady,
 }
 
 macro_rules! into_body {

@@ -71,7 +71,10 @@ impl Node {
     /// This is the only call that waits for the device.
     pub fn new(settings: Settings, disk: Box<dyn Disk>, seed: u64, now: Time) -> Self {
         let mut local = Local::new(settings, seed, now);
-        let disk = local.store.recovery(local.settings.cache_bytes).run(disk);
+        let disk = local
+            .store
+            .recovery(local.settings.cache_bytes, local.run)
+            .run(disk);
         local.open_disk(disk);
         let mut node = Self {
             coordinator: Coordinator::default(),
@@ -164,14 +167,14 @@ impl Node {
         }
         let local = &mut self.local;
         local.peers.tick();
-        local.is_on_small_side = !local.is_most_of_panel_up();
         self.coordinator.tick(local);
         if local.now >= self.next_beat {
             self.next_beat = local.now + BEAT;
 
             self.gossip.beat(local);
             self.backfills.beat(local.now);
-            local.store.expire_records(local.now);
+            local.store.age_receipts(local.now);
+            local.store.turn_old_records(local.now);
             self.serve.beat(&mut local.turn());
             leases::beat(local);
 
@@ -269,7 +272,9 @@ impl Node {
 
     /// What must be done with a disk that has been opened again, before [`Node::replace_disk`].
     pub fn recovery(&self) -> Recovery {
-        self.local.store.recovery(self.local.settings.cache_bytes)
+        self.local
+            .store
+            .recovery(self.local.settings.cache_bytes, self.local.run)
     }
 
     /// Takes up a disk after a failure, and trusts it no more than after a restart.
@@ -640,7 +645,6 @@ impl Node {
             }
         }
         self.serve.resume(&mut self.local.turn());
-        self.background.resume(&mut self.local);
         self.advance_busy_repair();
         self.local.store.drop_unheld_reads();
     }

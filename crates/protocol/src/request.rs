@@ -70,6 +70,8 @@ pub struct Read {
     pub or_any_copy: bool,
     /// Make do with the copies and clocks that come within half a second, though the missing owners may be only slow.
     pub is_hurried: bool,
+    /// Give the owners the receipts that they are found to lack, so that a retry can then ask them for it.
+    pub shares_receipts: bool,
     /// Whether to fill in [`Found::basis`].
     pub is_for_edit: bool,
     /// The tokens of writes that the answer must include, merged; empty for none.
@@ -91,6 +93,7 @@ impl Read {
             trusts_clocks: false,
             or_any_copy: false,
             is_hurried: false,
+            shares_receipts: false,
             is_for_edit: false,
             after: Row::default(),
             page: PageCursor::FIRST,
@@ -205,7 +208,7 @@ pub struct Found {
     pub source: Source,
     /// About when a cart was read, if the node can tell.
     pub read_at: Option<Timestamp>,
-    /// The unsettled idempotency records that the read met, for [`Context::records`].
+    /// The receipts that the read found on too few disks, for [`Context::records`].
     pub records: Bytes,
     /// In a degraded answer, the owners that had caught up and whose copies went into it.
     pub voters: SmallVec<[NodeId; 2]>,

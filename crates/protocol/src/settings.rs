@@ -7,7 +7,6 @@ use std::time::Duration;
 use cartwheel_ring::{Layout, Member};
 use serde::{Deserialize, Serialize};
 
-use crate::timing::retries::LONG_MEMORY;
 use crate::{Authority, Voucher};
 
 /// See [`Settings::max_cart_bytes`].
@@ -46,9 +45,6 @@ pub struct Settings {
     pub max_in_flight: usize,
     /// How often each pair of replicas compares its Merkle trees.
     pub repair_interval: Duration,
-    /// How long an owner must have been ready, to count toward a majority for an idempotency record. Only a simulation,
-    /// whose outages are short, may lower it.
-    pub long_memory: Duration,
     pub pacing: Pacing,
     /// How soon what has expired is to be in no file. The sweep leaves its pace behind to keep to that.
     pub erase_within: Duration,
@@ -88,7 +84,6 @@ impl Settings {
             max_cart_bytes: DEFAULT_MAX_CART_BYTES,
             max_in_flight: 32_768,
             repair_interval: Duration::from_secs(10),
-            long_memory: LONG_MEMORY,
             pacing: Pacing::default(),
             erase_within: Duration::from_secs(24 * 3600),
         }

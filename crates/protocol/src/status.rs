@@ -83,16 +83,6 @@ pub struct Status {
     pub held_partitions: usize,
     /// Those in which it knows any member to.
     pub partitions_with_holders: usize,
-    /// Writes whose idempotency records are not yet known to be safe on the owners.
-    pub unconfirmed_records: usize,
-    /// Partitions with idempotency records that this node must deliver, whether their owners are in reach or not.
-    pub undelivered_partitions: usize,
-    /// Idempotency records that are not known to be on a majority of their owners, and so travel with their rows.
-    pub unsettled_records: usize,
-    /// Those that have lately been settled, and still travel with their rows.
-    pub recent_records: usize,
-    /// Partitions that have more of those than the node can list in memory.
-    pub unlisted_partitions: usize,
     /// How long the first expired cart has been waiting to be destroyed.
     pub erasure_wait: Duration,
 }
@@ -183,11 +173,6 @@ pub(crate) fn of(
         writes_being_saved: load.being_saved,
         held_partitions: load.held_partitions,
         partitions_with_holders: local.peers.holders.partitions(),
-        unconfirmed_records: local.store.awaiting().len(),
-        undelivered_partitions: local.store.overdue().len(),
-        unsettled_records: local.store.unsettled_counts().0,
-        recent_records: local.store.recent_count(),
-        unlisted_partitions: local.store.unsettled_counts().1,
         erasure_wait: background.erasure_wait(local),
     };
     for partition in local.settings.layout.all_partitions() {
@@ -223,8 +208,7 @@ pub(crate) fn of(
     let beyond_help = status.holed_partitions * usize::from(status.members.len() == 1);
     let unfinished =
         status.catching_up + status.moving_out + status.hinted_partitions - beyond_help;
-    let is_behind = background.owes_records(local)
-        || background.owes_announcement(local)
+    let is_behind = background.owes_announcement(local)
         || status.lacks_rows
         || local.partitions.pairs.is_parting()
         || repair.returning().any(|it| local.is_reachable(it));

@@ -141,7 +141,7 @@ pub(crate) mod read {
     /// Once all have replied: how long to keep asking for a token's write, or for an owner to become ready.
     pub const TOKEN_PATIENCE: Duration = millis(120);
     pub const READINESS_PATIENCE: Duration = millis(400);
-    /// How long a degraded read waits for the replicas that have answered it to compare their idempotency records, if they
+    /// How long a degraded read waits for the replicas that have answered it to compare their receipts, if they
     /// seem to be down or a write is waiting for it.
     pub const SHARING_PATIENCE: Duration = millis(150);
     /// How often a read with a replica in doubt is looked at.
@@ -212,7 +212,6 @@ pub(crate) mod leases {
 /// Background work's. None of them makes anything start over.
 pub(crate) mod background {
     use super::{Duration, health, is_rising, millis};
-    use crate::backoff::Backoff;
 
     /// Between the notices that make one peer pull.
     pub const PULL_INTERVAL: Duration = millis(1000);
@@ -231,12 +230,6 @@ pub(crate) mod background {
     pub const STALLED_AFTER: Duration = millis(8800);
     /// Work with a peer that has not even answered a ping for this long is dropped, to free its memory.
     pub const GIVE_UP_SILENCE: Duration = millis(30_000);
-
-    /// Before an owner that had no credit for records is asked again.
-    pub const BUSY: Backoff = Backoff {
-        first: millis(100),
-        doublings: 4,
-    };
 
     const _: () = assert!(is_rising(&[
         health::LONG_SILENCE,
@@ -299,7 +292,7 @@ pub(crate) mod cold_reads {
 
 /// Those that make a retried write count once.
 pub(crate) mod retries {
-    use super::{Duration, is_rising, millis};
+    use super::{Duration, is_rising};
 
     /// The promise: attempts that begin this close together count once, through an outage this long.
     pub const RETRY_WINDOW: Duration = Duration::from_mins(2);
@@ -307,30 +300,11 @@ pub(crate) mod retries {
     /// P5: how long replicas may take to agree after that.
     const TIME_TO_AGREE: Duration = Duration::from_hours(2);
 
-    /// A replica keeps an idempotency record for at least this much running time, and at most twice that.
+    /// A replica keeps the value of a receipt for at least this much running time, and at most twice that.
     pub const RECORD_LIFE: Duration = Duration::from_mins(190);
     /// The running time is stored in steps of this.
     pub const AGEING_STEP: Duration = Duration::from_mins(1);
-    /// An attempt that took longer than this leaves its records to be delivered, wherever they are.
-    pub const LONGEST_SAFE_ATTEMPT: Duration = Duration::from_secs(30);
-    /// An owner that has been ready for this long was so when any twin of a prompt attempt began. The attempt may
-    /// have spent a whole outage on its way to its coordinator, or in the socket of one that was paused.
-    pub const LONG_MEMORY: Duration = Duration::from_mins(65);
-    /// How long a replica waits to hear that a write's records are safe, before it delivers them itself.
-    pub const CONFIRMATION_WAIT: Duration = millis(3000);
-    /// After a heal, rows wait at most this long for the records that were stranded by the cut.
-    pub const STRANDED_PATIENCE: Duration = Duration::from_mins(1);
-    /// A peer that hands rows over may be the first sign of a heal. The owners are given this long to be heard too.
-    pub const HEAL_PATIENCE: Duration = millis(5000);
-    /// An owner that turned records down is left alone for this long.
-    pub const DELIVERY_BACKOFF: Duration = millis(200);
 
-    const _: () = assert!(is_rising(&[
-        RETRY_WINDOW
-            .saturating_add(LONGEST_OUTAGE)
-            .saturating_add(LONGEST_SAFE_ATTEMPT),
-        LONG_MEMORY
-    ]));
     const _: () = assert!(is_rising(&[
         RETRY_WINDOW
             .saturating_add(LONGEST_OUTAGE)

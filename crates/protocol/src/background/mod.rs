@@ -3,8 +3,7 @@
 //! Most of it is done by [pulls](crate::repair), which need a cursor. A **sync** compares the roots of Merkle trees, and has what differs
 //! pulled, or walked if there is no cursor. Catching up, moving in and Merkle repair are all syncs, begun for different reasons.
 //! Rows move only when their receiver asks for them, and it asks only when its **pacer** has credit.
-//! Idempotency records are no part of any row, so they have a **delivery** of their own, under the same pacer.
-//! So has the **sweep** for carts that have fallen due.
+//! The **sweep** for carts that have fallen due is under the same pacer.
 //! Between data centers all of it also stays under the cap of their **link**.
 
 mod announcement;
@@ -12,7 +11,6 @@ mod by_log;
 mod catch_up;
 mod lease_syncs;
 mod pending_request;
-mod record_delivery;
 mod repair;
 mod serve;
 mod settling;
@@ -25,7 +23,6 @@ use std::time::Duration;
 use self::{
     announcement::Announcement,
     catch_up::CatchUp,
-    record_delivery::RecordDelivery,
     repair::Repair,
     settling::Settling,
     sweep::Sweeper,
@@ -51,7 +48,6 @@ pub(crate) struct Background {
     repair: Repair,
     settling: Settling,
     announcement: Announcement,
-    records: RecordDelivery,
     sweeper: Sweeper,
     /// The last neighbour to be asked for some of a link's cap.
     last_lender: Option<NodeId>,
@@ -72,7 +68,6 @@ impl Background {
             lease_syncs::begin(local, &mut self.syncs);
             self.settling.beat(local, &mut self.syncs);
             self.announcement.beat(local);
-            self.records.beat(local);
             self.sweeper.beat(local);
         }
     }
@@ -88,8 +83,6 @@ impl Background {
             }
         }
         if self.is_ready(local) {
-            // Before any rows, since twins count twice until their records meet.
-            self.records.tick(local);
             self.syncs.tick(local);
             self.catch_up.credit(local, self.syncs.take_finished());
         }
@@ -127,26 +120,7 @@ impl Background {
                 ref steps,
                 lens,
                 ref groups,
-
-                wants_records,
-                ref moving_in,
-            } => serve::compare(
-                local,
-                from,
-                id,
-                steps,
-                lens,
-                groups,
-                wants_records,
-                moving_in,
-                &mut self.records,
-            ),
-            RepairMessage::Deliver {
-                id,
-                partition,
-                owners,
-                ref records,
-            } => serve::take_records(local, from, id, partition, owners, records)?,
+            } => serve::compare(local, from, id, steps, lens, groups),
             RepairMessage::Borrow { dc } => {
                 if let Some(bytes) = local.links.lend(dc) {
                     local.answer(from, RepairMessage::Lend { dc, bytes });
@@ -167,18 +141,7 @@ impl Background {
             .pay(local.view.dc_of(from), links::bytes_of(&reply));
 
         if self.is_ready(local) {
-            match reply {
-                RepairMessage::Delivered {
-                    id,
-                    partition,
-                    verdict,
-                    meeting,
-                } => self
-                    .records
-                    .answered(local, from, id, partition, &verdict, meeting),
-
-                _ => self.syncs.replied(local, from, reply),
-            }
+            self.syncs.replied(local, from, reply);
             self.catch_up.credit(local, self.syncs.take_finished());
         }
     }
@@ -187,13 +150,6 @@ impl Background {
     pub fn hear_of_start(&mut self, local: &mut Local) {
         if self.is_ready(local) {
             self.settling.hear_of_start(local.now);
-        }
-    }
-
-    /// Goes on with the work that no longer has to wait for the device.
-    pub fn resume(&mut self, local: &mut Local) {
-        if self.is_ready(local) {
-            self.records.resume(local);
         }
     }
 
@@ -297,12 +253,7 @@ impl Background {
     }
 
     pub fn has_work_under_way(&self) -> bool {
-        self.syncs.len() > 0 || !self.records.is_idle() || !self.sweeper.is_idle()
-    }
-
-    /// Whether some owner that is in reach still lacks idempotency records that this node holds.
-    pub fn owes_records(&self, local: &Local) -> bool {
-        self.records.is_behind(local)
+        self.syncs.len() > 0 || !self.sweeper.is_idle()
     }
 
     fn is_ready(&mut self, local: &mut Local) -> bool {

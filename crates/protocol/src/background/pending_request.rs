@@ -78,19 +78,10 @@ impl PendingRequest {
         self.id
     }
 
-    pub fn is_answered_by(&self, from: NodeId, id: Id) -> bool {
-        (self.peer, self.id) == (from, id)
-    }
-
     /// The reply has been paid for, so what was set aside for it is free.
     pub fn answered(&mut self, local: &mut Local) {
         let set_aside = std::mem::take(&mut self.set_aside);
         local.links.pay(local.view.dc_of(self.peer), -set_aside);
-    }
-
-    /// The peer was busy, and is to be asked again later.
-    pub fn postpone(&mut self, until: Time) {
-        (self.stage, self.since) = (Stage::HeldBack, until);
     }
 
     pub fn is_stalled(&self, local: &Local) -> bool {

@@ -1,30 +1,19 @@
-//! The other end of background work: answering a peer's sync, and receiving its idempotency records.
-//! None of it keeps any state between requests, but for whom `record_delivery.rs` must remind of records.
+//! The other end of background work: answering a peer's sync. It keeps no state between requests.
 
-use std::collections::BTreeMap;
+use cartwheel_ring::Partition;
 
-use cartwheel_causal::Row;
-use cartwheel_ring::{Key, Partition};
-
-use super::record_delivery::{LARGE_CHUNK_RECORDS, RecordDelivery};
 use super::syncs::GROUP;
-use crate::idempotency::IdempotencyRecord;
 use crate::local::{Local, ReplyTo};
-use crate::message::{Id, Meeting, RepairMessage, Verdict};
-use crate::pacing::pacer::cost;
-use crate::readiness::{PreviousOwners, Readiness};
+use crate::message::{Id, RepairMessage};
+use crate::readiness::PreviousOwners;
 use crate::steps::Steps;
-use crate::store::{Digest, Lens, Print, StoreUnavailable};
+use crate::store::{Digest, Lens, Print};
 
 /// A request that names more things than this did not come from a sound peer.
 pub(super) const MAX_NAMED: usize = 1024;
 
 /// The reply waits for the disk. That way it also promises that the ring it names is stored, and that
 /// every write confirmed under an earlier one is where the scans that follow will find it.
-#[expect(
-    clippy::too_many_arguments,
-    reason = "they are the fields of the request"
-)]
 pub(super) fn compare(
     local: &mut Local,
     from: ReplyTo,
@@ -32,10 +21,6 @@ pub(super) fn compare(
     steps: &Steps,
     lens: Lens,
     groups: &[Print],
-
-    wants_records: Option<Id>,
-    moving_in: &[Partition],
-    records: &mut RecordDelivery,
 ) {
     let partitions: Vec<_> = steps
         .partitions()
@@ -81,17 +66,6 @@ pub(super) fn compare(
         .filter(|(_, previous)| *previous != PreviousOwners::NONE)
         .collect();
 
-    let remembered = wants_records.map(|run| {
-        let mut owed = records.remind(local, from.node, run, &partitions);
-        owed.extend(records.refill(local, from.node, run, moving_in));
-        owed
-    });
-    let is_owed = |partition: &Partition| {
-        remembered.as_ref().is_some_and(|it| it.contains(partition))
-            || records.owes_successor(local, *partition, from.node)
-    };
-    let owes_records = partitions.iter().copied().filter(is_owed).collect();
-
     let mut roots = Vec::new();
     for (index, (group, theirs)) in partitions.chunks(GROUP).zip(groups).enumerate() {
         let mine: Vec<_> = group
@@ -118,78 +92,7 @@ pub(super) fn compare(
             previous_owners,
             roots,
 
-            owes_records,
             head: local.store.head(),
         },
     );
-}
-
-/// Receives a peer's overdue idempotency records. It need not have synced yet, since rows may be waiting for them.
-pub(super) fn take_records(
-    local: &mut Local,
-    from: ReplyTo,
-    id: Id,
-    partition: Partition,
-    owners: u32,
-    records: &[IdempotencyRecord],
-) -> Result<(), StoreUnavailable> {
-    if !local.partitions.has(partition)
-        || records
-            .iter()
-            .any(|record| local.partition_of(&record.key) != partition)
-    {
-        return Ok(());
-    }
-    // The sender of a large chunk has just asked with an empty one.
-    let is_large = records.len() >= LARGE_CHUNK_RECORDS;
-    let mut aliases = BTreeMap::<Key, Vec<Row>>::new();
-    let verdict = if !is_writable_owner(local, partition, owners) {
-        Verdict::NotReady
-    } else if !is_large && !has_credit_for_peer(local) {
-        Verdict::Busy
-    } else {
-        for twins in local
-            .turn()
-            .keep_passed_on(Some(from.node), partition, records)?
-        {
-            let record = records.iter().find(|it| it.request == twins.request);
-            let of_key = record.map(|record| aliases.entry(record.key.clone()).or_default());
-            of_key
-                .into_iter()
-                .for_each(|it| it.push(twins.aliases.clone()));
-        }
-        local.pacer.spend(cost::KEPT * records.len() as i64);
-        Verdict::Kept
-    };
-    let merged = |(key, mut all): (Key, Vec<Row>)| (key, Row::merge_all(&mut all));
-    let meeting = Meeting {
-        votes: local.partitions.of(partition).readiness == Readiness::Quorum,
-        aliases: aliases.into_iter().map(merged).collect(),
-    };
-    local.reply_when_durable(
-        from,
-        RepairMessage::Delivered {
-            id,
-            partition,
-            verdict,
-            meeting,
-        },
-    );
-    Ok(())
-}
-
-/// `owners` is the digest of the owners that the sender believes in.
-fn is_writable_owner(local: &Local, partition: Partition, owners: u32) -> bool {
-    local.partitions.of(partition).is_owner
-        && local.can_write()
-        && owners == local.view.ring().owners(partition).digest()
-}
-
-/// Deliveries go before this node's own work, unless that is catching up, which its readers are waiting for.
-fn has_credit_for_peer(local: &mut Local) -> bool {
-    if local.partitions.catching_up().is_empty() {
-        local.pacer.can_lend()
-    } else {
-        local.pacer.has_credit()
-    }
 }

@@ -19,7 +19,6 @@ use crate::readiness::{PartitionState, PartitionStates, PreviousOwners, Readines
 use crate::repair::{Errand, Repair};
 use crate::steps::Steps;
 use crate::store::{Commit, Digest, Lens, Print};
-use crate::timing::ACKNOWLEDGEMENT_LIFE;
 use crate::timing::background::THOROUGH_REPAIR;
 use crate::{Map, Time, Traffic};
 
@@ -63,8 +62,6 @@ pub(super) struct Testimony {
     pub previous_owners: PreviousOwners,
     pub is_founding: bool,
     pub run: Option<Id>,
-    /// It is a predecessor, and has yet to deliver some of its idempotency records.
-    pub owes_records: bool,
 }
 
 impl Testimony {
@@ -184,21 +181,6 @@ impl Syncs {
             return;
         }
         let steps = Steps::to(partitions);
-        let is_behind = |it: &Partition| local.partitions.of(*it).readiness < Readiness::Quorum;
-
-        let wants_records = matches!(purpose, Purpose::CatchUp | Purpose::Inquiry)
-            && partitions.iter().any(is_behind);
-        // Until then, a write may yet count on an earlier run's copy of a record that the peer has not got.
-        let is_time = wants_records && local.now - local.run_began >= ACKNOWLEDGEMENT_LIFE;
-        let is_moving_in = |it: &Partition| {
-            let own = local.partitions.of(*it);
-            is_time
-                && own.is_owner
-                && !own.has_moved_in()
-                && local.view.ring().owners(*it).contains(&peer)
-        };
-        let moving_in = partitions.iter().copied().filter(is_moving_in).collect();
-        let wants_records = wants_records.then_some(local.run);
         let partitions: Vec<_> = partitions
             .iter()
             .map(|&partition| (partition, local.store.root(partition)))
@@ -224,9 +206,6 @@ impl Syncs {
             steps,
             lens,
             groups,
-
-            wants_records,
-            moving_in,
         });
         self.open.insert((peer, purpose), 1);
         self.comparisons.insert(
@@ -256,7 +235,6 @@ impl Syncs {
             pairings,
             previous_owners,
             roots,
-            owes_records,
             head,
         } = reply
             && self
@@ -278,7 +256,6 @@ impl Syncs {
                 &previous_owners,
                 is_founding,
                 run,
-                &owes_records,
             );
             self.compared(local, &comparison, run, members, testimonies, &roots);
             self.close(local, from, comparison.purpose);
@@ -530,7 +507,6 @@ fn testimonies(
     previous_owners: &[(Partition, PreviousOwners)],
     is_founding: bool,
     run: Id,
-    owes_records: &[Partition],
 ) -> impl Iterator<Item = Testimony> {
     let states = states
         .iter()
@@ -556,7 +532,6 @@ fn testimonies(
                 previous_owners,
                 is_founding,
                 run: Some(run),
-                owes_records: owes_records.binary_search(partition).is_ok(),
             }
         })
 }

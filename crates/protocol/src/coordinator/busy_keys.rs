@@ -16,7 +16,7 @@ pub(super) struct BusyKeys(Map<Key, ()>);
 
 impl BusyKeys {
     pub fn note(&mut self, key: &Key, offer: &Offer) {
-        let is_far_along = |grant: &Grant| matches!(grant, Grant::Dots(dots) if dots.spans.iter().any(|it| it.start >= BUSY_DOTS));
+        let is_far_along = |grant: &Grant| matches!(grant, Grant::Dots(dots, _) if dots.spans.iter().any(|it| it.start >= BUSY_DOTS));
         if offer.grants.iter().any(is_far_along) && !self.contains(key) {
             if self.0.len() >= MAX_KEYS {
                 self.0.clear();

@@ -25,7 +25,6 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
     if !quorum::is_leased(&tally)
         || read.key.space() != Space::Cart
         || local.store.has_unsynced_expiry(&read.key)
-        || local.store.has_unsettled(&read.key)
         || !local.peers.has_heard_all()
         || !local.peers.holders.of(partition).is_empty()
         || local.late_check.is_some()
@@ -40,8 +39,10 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
         .filter(|row| row.len() <= read.max_bytes)?;
     let decoded = local.store.decode(&read.key, &row).ok()?;
     let has_tokens = |row: &Row| read.after.is_empty() || row.covers(&read.after);
+    // Otherwise its context needs some receipts.
+    let is_plain = decoded.receipts().is_empty() || local.turn().is_everywhere(&read.key, &row);
 
-    (has_tokens(&decoded) && !expiry::is_involved(&decoded)).then(|| Found {
+    (is_plain && has_tokens(&decoded) && !expiry::is_involved(&decoded)).then(|| Found {
         row,
         decoded,
         values: Vec::new(),

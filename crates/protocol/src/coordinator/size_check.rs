@@ -6,7 +6,7 @@
 //!    A write that fits asks for its dots again, marked as checked. A degraded read holds the cart only to its ceiling.
 //! 2. A write that overflows and has no idempotency key is refused.
 //! 3. One with a key may be the retry of a stored write. So it asks each of the other owners for dots in turn. An owner
-//!    with its record grants them, and the read has given the owners any record that it met elsewhere.
+//!    with its receipt grants them, and the read has given the owners any receipt that it met elsewhere.
 //!    It is refused only if every owner answers that the cart may be full.
 //!
 //! If the read fails, or either step passes its deadline, the write is marked as checked. Two rules keep a cart from
@@ -15,7 +15,7 @@
 //! - A check holds only until the cart has grown by its [`leeway`](crate::Settings::leeway). After that the issuer doubts again, and the write
 //!   waits a moment and starts over.
 //! - A write that the read shows to take the cart over its [`ceiling`](crate::Settings::ceiling) gets no benefit from an owner that is out of
-//!   reach. It is refused if no other owner has its record.
+//!   reach. It is refused if no other owner has its receipt.
 //!
 //! A value that replaces nothing is kept beside the others, and may be empty, or a quantity, which a full cart accepts.
 //! So their number has a bound of its own, [`most_surplus_values`](crate::Settings::most_surplus_values). A write that passes it is treated as over the ceiling.
@@ -47,7 +47,7 @@ use crate::{Found, Read, Refusal, Reply, Time, is_expiry_field};
 #[derive(Clone)]
 pub(super) enum SizeCheck {
     NotBegun,
-    /// A read has shown that it overflows, and these owners have yet to be asked for its record. There is at least one.
+    /// A read has shown that it overflows, and these owners have yet to be asked for its receipt. There is at least one.
     AskingOwners {
         owners: SmallVec<[NodeId; 2]>,
         deadline: Time,
@@ -59,7 +59,7 @@ pub(super) enum SizeCheck {
     },
 }
 
-/// What becomes of a keyed write that overflows, if an owner cannot be asked for its record.
+/// What becomes of a keyed write that overflows, if an owner cannot be asked for its receipt.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum InDoubt {
     Pass { up_to: u64 },
@@ -122,7 +122,10 @@ impl SizeChecks {
             }
             let id = local.new_id();
             local.counters.size_checks += batch.writers.len() as u64;
-            let read = Read::of(batch.destination.key.clone());
+            let read = Read {
+                shares_receipts: batch.writers.iter().any(|it| it.request.is_some()),
+                ..Read::of(batch.destination.key.clone())
+            };
             Readers::join(local, reads, Asker::SizeCheck(id), read);
             self.writers += batch.writers.len();
             self.reading.insert(id, batch);

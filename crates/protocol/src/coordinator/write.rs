@@ -1,7 +1,6 @@
 //! A write at its entry: it gets an offer of dots from the key's home, makes the delta, and has a home save that.
 //!
-//! The writers of a batch share the offer and the delta. One that turns out to have a twin goes round
-//! again, before it is answered. One whose cart may be full leaves the batch for [`size_check`].
+//! The writers of a batch share the offer and the delta. One whose cart may be full leaves the batch for [`size_check`].
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -74,7 +73,7 @@ impl Writing {
             }
             serve::Reply::Offer(_) if self.save.is_some() => {}
             serve::Reply::Done(done) if self.save.is_some() => {
-                (self.errand).end(&mut local.peers, Some((home, tag)), done.twins.is_empty());
+                (self.errand).end(&mut local.peers, Some((home, tag)), true);
                 desk.write_convoys.arrived(local.now, &self.convoy);
                 (self.convoy.riders.iter_mut()).for_each(|it| it.saved_by = Some(home));
                 self.decline_untaken(local, Outcome::SavedWithOtherDots);
@@ -142,7 +141,7 @@ impl Writing {
             (self.errand).number(&mut local.turn(), &mut desk.wake, only, bytes, ask);
         } else {
             let (save, bytes) = self.save.get_or_insert_with(|| {
-                let delta = writers::pack(local, &route.key, riders);
+                let delta = writers::pack(&route.key, riders);
                 let (bytes, reported) = (delta.bytes(), writers::fields_to_report(riders));
                 (
                     Save {
@@ -215,7 +214,7 @@ impl Writing {
                 .filter(|writer| writer.needs_dots())
         };
         let fits = |(writer, grant): (&Writer, &Grant)| match grant {
-            Grant::Dots(allocation) => writer.can_use(allocation),
+            Grant::Dots(allocation, receipt) => writer.can_use(allocation, *receipt),
             Grant::KeyReused => true,
             Grant::MayBeFull(fullness) => Some(fullness.total()) > writer.checked_up_to(),
         };
@@ -235,13 +234,13 @@ impl Writing {
         let mut doubted = None;
         for mut writer in std::mem::take(&mut self.convoy.riders) {
             match writer.needs_dots().then(|| grants.next()).flatten() {
-                Some(Grant::Dots(allocation)) => {
+                Some(Grant::Dots(allocation, receipt)) => {
                     let riders = &self.convoy.riders;
                     let with = |ticket| riders.iter().find(|it| it.ticket == ticket);
                     if let Some(escorted) = writer.escorts.and_then(with) {
                         expiry::cover(&mut writer.plan, &escorted.made());
                     }
-                    writer.take_dots(allocation, issuers_dead.clone());
+                    writer.take_dots(allocation, receipt, issuers_dead.clone());
                     self.convoy.riders.push(writer);
                 }
                 Some(Grant::KeyReused) => {
@@ -298,7 +297,7 @@ impl Writing {
         untaken.for_each(|it| it.decline(&mut local.peers, outcome));
     }
 
-    /// Tells each writer that it is saved, unless it has a twin.
+    /// Tells each writer that it is saved.
     fn answer(&mut self, local: &mut Local, desk: &mut Desk, home: NodeId, done: Done) {
         let Done {
             is_short,
@@ -306,7 +305,6 @@ impl Writing {
             has_passed_an_owner,
             turn,
             findings,
-            twins,
         } = done;
         let convoy = &mut self.convoy;
         let owners = local.owners_of(&convoy.route.key);
@@ -340,16 +338,11 @@ impl Writing {
         let has_had_turn = self.errand.takes_turn
             && has_reported(home)
             && self.errand.has_had_turn(&local.turn(), home);
-        let (mut again, mut adds, mut in_turn) = (SmallVec::new(), Vec::new(), 0);
+        let (mut adds, mut in_turn) = (Vec::new(), 0);
         // Each add is told the sum at its own turn.
         let mut told = known.clone();
         for (place, mut writer) in convoy.riders.drain(..).enumerate().rev() {
             writer.doubt_dead(&findings.not_dead);
-            if writer.meet_twins(&twins, degraded) {
-                local.counters.twins_stored_again += 1;
-                again.push(writer);
-                continue;
-            }
             let (ticket, wants_report) = (writer.ticket, writer.report);
             let has_kept_turn = has_had_turn && (turn.is_some() || !wants_report);
             local.counters.turns_lost += u64::from(writer.takes_turn && !has_kept_turn);
@@ -383,7 +376,6 @@ impl Writing {
                 since: convoy.since,
             });
         }
-        (desk.write_convoys).send_again(local.now, &convoy.route, convoy.since, again);
     }
 }
 

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cartwheel_causal::{Allocation, Change, Context, Dot, Field, Need, Plan, Row, Timestamp};
-use cartwheel_ring::{Domain, Key, Space};
+use cartwheel_causal::{
+    Allocation, Change, Context, Dot, Dots, Field, Need, Plan, Row, Span, Timestamp,
+};
+use cartwheel_ring::{Key, Space};
 use smallvec::SmallVec;
 
 use super::basis::{Basis, InTurn};
@@ -14,11 +16,11 @@ use super::expiring::own_ticket;
 use super::looking::Waiting;
 use super::size_check::SizeCheck;
 use crate::expiry::{Escort, Look};
-use crate::idempotency::{self, IdempotencyId, IdempotencyRecord, KeyedRequest, Twins};
+use crate::idempotency::{self, KeyedRequest, Receipt, Receipts};
 use crate::local::Local;
 use crate::message::Id;
 use crate::serve::{Claim, Delta, Untaken, Wanted};
-use crate::store::{Digest, Parcel};
+use crate::store::Parcel;
 use crate::{DEADLINE, Edit, Laggards, Saved, Ticket, Time, Write, expiry};
 
 pub(super) type WriteConvoys = Convoys<Destination, Writer>;
@@ -41,10 +43,10 @@ pub(super) struct Writer {
     /// An edit that takes its turn. It travels alone.
     pub turn: Option<(Claim, Basis)>,
     pub needs_numbers: bool,
-    /// If it may be retried, and has yet to hear whether it has twins.
+    /// If it may be retried.
     pub request: Option<KeyedRequest>,
-    /// The request, once it is being stored again. It looks for no more twins, but may reach nodes that lack its record.
-    stored_as: Option<KeyedRequest>,
+    /// The dot of its receipt, once it has its others.
+    receipt: Option<Dot>,
     pub size_check: SizeCheck,
     pub plan: Plan,
     /// An object's new version.
@@ -59,8 +61,6 @@ pub(super) struct Writer {
     /// Added to the updated context, so that a client who only ever writes gathers no gaps. Only those are added that are dead
     /// on the replicas that save the write too. Any other may be half of a request, which the client's next write would spread.
     issuers_dead: Option<Arc<Row>>,
-    /// Whether an earlier round of storing it was degraded.
-    was_degraded: bool,
 
     /// The records that a look has called for. They become a writer of the same batch when that leaves.
     pub escort: Option<Box<Writer>>,
@@ -188,9 +188,8 @@ impl Writer {
             },
             delta: Row::default(),
             issuers_dead: None,
-            was_degraded: false,
 
-            stored_as: None,
+            receipt: None,
             escort: None,
             escorts: None,
             saved_by: None,
@@ -250,7 +249,7 @@ impl Writer {
 
     /// Whether no other attempt can share them.
     pub fn has_own_dots(&self) -> bool {
-        self.request.or(self.stored_as).is_none()
+        self.request.is_none()
     }
 
     pub fn untaken(&self) -> &[Untaken] {
@@ -289,19 +288,24 @@ impl Writer {
                 .sum::<usize>()
     }
 
-    pub fn can_use(&self, allocation: &Allocation) -> bool {
-        allocation.meets(&self.needs)
+    pub fn can_use(&self, allocation: &Allocation, receipt: Option<Dot>) -> bool {
+        allocation.meets(&self.needs) && receipt.is_none_or(|it| it.counter < Span::LIMIT)
     }
 
     /// Takes dots that it [can use](Self::can_use), and makes its delta.
-    pub fn take_dots(&mut self, allocation: Allocation, issuers_dead: Option<Arc<Row>>) {
+    pub fn take_dots(
+        &mut self,
+        allocation: Allocation,
+        receipt: Option<Dot>,
+        issuers_dead: Option<Arc<Row>>,
+    ) {
         expiry::complete(&mut self.plan, self.context.as_ref(), &allocation);
         self.delta = expiry::delta(&self.plan, self.context.as_ref(), &allocation);
         if let Some((hash, dot)) = self.value_hash.zip(allocation.spans.first()) {
             self.delta = self.delta.merge(&Row::version(*dot, hash));
         }
         self.needs.clear();
-        self.allocation = allocation;
+        (self.allocation, self.receipt) = (allocation, receipt);
         self.issuers_dead = issuers_dead;
     }
 
@@ -312,20 +316,37 @@ impl Writer {
         }
     }
 
-    /// Gets ready to go round again with the aliases between it and its twins, so that they are saved before it is
-    /// answered. Otherwise the next read might ask just the replicas that have both twins and no alias.
-    /// Says whether it has any.
-    pub fn meet_twins(&mut self, all: &[Twins], was_degraded: bool) -> bool {
-        let own = all
+    fn receipt(&self) -> Option<Receipt> {
+        Some(Receipt {
+            dot: self.receipt?,
+            request: self.request?,
+            allocation: self.allocation.clone(),
+        })
+    }
+
+    /// Those that its context carries, and its own.
+    fn receipts(&self) -> impl Iterator<Item = Receipt> {
+        let carried = self
+            .context
             .iter()
-            .filter(|twins| Some(twins.request) == self.request);
-        let aliases = own.fold(Row::default(), |all, twins| all.merge(&twins.aliases));
-        if !aliases.is_empty() {
-            self.delta = self.delta.merge(&aliases);
-            self.stored_as = self.request.take();
-            self.was_degraded = was_degraded;
+            .flat_map(|it| idempotency::from_context(&it.records));
+        carried.chain(self.receipt())
+    }
+
+    fn updated_context(&self) -> Option<Context> {
+        let old = self.context.as_ref()?;
+        let mut context = match &self.issuers_dead {
+            Some(dead) => old.updated(&self.delta.merge(dead)),
+            None => old.updated(&self.delta),
+        };
+        let receipts = Vec::from_iter(self.receipts());
+        if !receipts.is_empty() {
+            let ended = Dots::from_iter(self.delta.ended().merge(&context.dead()).spans());
+            let is_live =
+                |it: &&Receipt| !ended.includes(&it.allocation.spans.iter().copied().collect());
+            context.records = idempotency::for_context(receipts.iter().filter(is_live));
         }
-        !aliases.is_empty()
+        Some(context)
     }
 
     pub fn saved(
@@ -335,14 +356,9 @@ impl Writer {
         has_usual_w: bool,
         laggards: Laggards,
     ) -> Saved {
-        let degraded = degraded || self.was_degraded;
-        let update = |old: Context| match &self.issuers_dead {
-            Some(dead) => old.updated(&self.delta.merge(dead)),
-            None => old.updated(&self.delta),
-        };
         Saved {
             token: self.delta.nameless(),
-            context: self.context.map(update),
+            context: self.updated_context(),
             known: known.filter(|_| self.report).cloned(),
             degraded,
             is_on_quorum: has_usual_w && !degraded,
@@ -361,10 +377,12 @@ fn keyed_request(local: &Local, write: &Write) -> Option<KeyedRequest> {
         .as_ref()
         .map(Context::encode)
         .unwrap_or_default();
-    Some(KeyedRequest {
-        id: IdempotencyId::new(hasher, &write.key, idempotency_key),
-        fingerprint: Digest(hasher.hash64(Domain::Request, [&edit[..], &context])),
-    })
+    Some(KeyedRequest::new(
+        hasher,
+        &write.key,
+        idempotency_key,
+        [&edit, &context],
+    ))
 }
 
 /// The fields that the writers who want a report add to.
@@ -380,7 +398,7 @@ pub(super) fn fields_to_report(writers: &[Writer]) -> SmallVec<[Field; 1]> {
 }
 
 /// Merges the deltas of writers who all have their dots.
-pub(super) fn pack(local: &Local, key: &Key, writers: &[Writer]) -> Delta {
+pub(super) fn pack(key: &Key, writers: &[Writer]) -> Delta {
     let delta = Row::merge_all(
         &mut writers
             .iter()
@@ -399,26 +417,9 @@ pub(super) fn pack(local: &Local, key: &Key, writers: &[Writer]) -> Delta {
     let live = delta.live_dots(Dot::FIRST).take(values.len());
     let values = live.filter_map(|dot| values.remove_entry(&dot)).collect();
 
-    let record = |writer: &Writer, request: Option<KeyedRequest>| {
-        Some(IdempotencyRecord {
-            request: request?,
-            key: local.store.nameless(key),
-            allocation: writer.allocation.clone(),
-        })
-    };
-    let records = writers
-        .iter()
-        .filter_map(|it| record(it, it.request))
-        .collect();
-    let contexts = writers.iter().filter_map(|it| it.context.as_ref());
-    let mut carried = Vec::from_iter(writers.iter().filter_map(|it| record(it, it.stored_as)));
-    for context in contexts.filter(|it| !it.records.is_empty()) {
-        for record in idempotency::from_context(&local.store.nameless(key), &context.records) {
-            if record.is_seen_by(&delta) && !carried.contains(&record) {
-                carried.push(record);
-            }
-        }
-    }
+    let receipts = (writers.iter().flat_map(Writer::receipts)).filter(|it| it.is_seen_by(&delta));
+    let receipts = Receipts::new(receipts.collect(), Dots::default());
+    let delta = delta.with_receipts(receipts.dots());
     // Writers that go round again may have had different issuers.
     let mut issuers = Vec::from_iter(writers.iter().filter_map(|it| it.issuers_dead.as_ref()));
     issuers.dedup_by(|a, b| Arc::ptr_eq(a, b));
@@ -429,9 +430,7 @@ pub(super) fn pack(local: &Local, key: &Key, writers: &[Writer]) -> Delta {
             key: key.clone(),
             row: delta.encode().into(),
             values,
-            records: carried,
-            recent: Vec::new(),
+            receipts,
         },
-        records,
     }
 }

@@ -175,14 +175,6 @@ impl Local {
         }
     }
 
-    /// Whether most of the panel has agreed since then on who has been ousted. It asks the panel, if that is in reach.
-    pub fn is_backed_since(&mut self, since: Time) -> bool {
-        if self.is_most_of_panel_up() {
-            self.ask_panel();
-        }
-        self.panel.agreed >= Some(since)
-    }
-
     pub fn is_most_of_panel_up(&self) -> bool {
         (self.panel).is_most(|seat| seat.node == self.me || !self.is_down(seat.node))
     }

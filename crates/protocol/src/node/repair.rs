@@ -1,13 +1,11 @@
 //! Between pulls and the rest of the node: what they may touch, and what follows from them.
 
-use cartwheel_causal::Row;
-use cartwheel_ring::{Key, NodeId, Partition};
+use cartwheel_ring::{NodeId, Partition};
 
 use super::Node;
 use crate::health::Health;
 use crate::local::Local;
 use crate::repair::{Load, Repair, RepairItem, Turn};
-use crate::timing::retries::HEAL_PATIENCE;
 
 impl Node {
     pub(super) fn receive_repair(&mut self, from: NodeId, item: RepairItem, bytes: usize) {
@@ -28,8 +26,8 @@ impl Node {
 
     pub(super) fn advance_repair(&mut self, is_beat: bool) {
         let local = &mut self.local;
-        for (source, load) in self.repair.loads() {
-            merge(local, source, load);
+        for load in self.repair.loads() {
+            merge(local, load);
         }
         in_turn(local, |turn| {
             for (peer, order) in self.background.take_orders() {
@@ -63,34 +61,13 @@ fn note_handover(local: &mut Local, repair: &Repair) {
     local.horizon.own_done_before = Some((local.run, least));
 }
 
-/// Whether a row is to wait for the records that a cut has stranded here. A node with hints from the other side can be heard before the owners are.
-fn awaits_owners(local: &mut Local, source: NodeId, key: &Key, row: &Row) -> bool {
-    local.may_bring_unknown_twin(key, row) && {
-        let first_given = (local.store).first_given(local.partition_of(key), source, local.now);
-        local.now - first_given < HEAL_PATIENCE
-    }
-}
-
-fn merge(
-    local: &mut Local,
-    source: NodeId,
-    Load {
-        rows,
-        hold,
-        has_hints,
-    }: &mut Load,
-) {
+fn merge(local: &mut Local, Load { rows, hold }: &mut Load) {
     _ = local.attempt(hold, |local| {
         let mut outcome = Ok(());
         rows.retain(|(parcel, row)| {
-            if local.must_settle_before(&parcel.key, row)
-                || *has_hints && awaits_owners(local, source, &parcel.key, row)
-            {
-                local.counters.loads_awaiting_records += 1;
-                return true;
-            }
             let kept = local.turn().keep(parcel, row).map(|merged| {
                 local.counters.rows_fetched += 1;
+                local.counters.receipts_fetched += parcel.receipts.values().len() as u64;
                 local.counters.rows_mended += u64::from(merged.changed);
             });
             outcome = outcome.and(kept);
@@ -117,7 +94,6 @@ fn in_turn<T>(local: &mut Local, work: impl FnOnce(&mut Turn) -> T) -> T {
         is_late: &|node| health(node) != Health::Healthy || is_silent(view.dc_of(node)),
         is_down: &is_down,
         is_away: &|node| is_down(node) && !is_only_slow(node),
-        is_reachable: &|node| node == me || detector.is_reachable(node, view.dc_of(node), now),
         store: &mut local.store,
         partitions: &mut local.partitions,
         channel: &mut local.peers.channel,

@@ -143,11 +143,6 @@ impl Pacer {
         !self.pacing.enabled || self.credit > 0.0
     }
 
-    /// This node's own work takes credit as soon as it accrues, so a peer that asks would never find any.
-    pub fn can_lend(&mut self) -> bool {
-        self.has_more_than(-self.rate * BURST)
-    }
-
     fn has_more_than(&mut self, least: f64) -> bool {
         self.ran_out |= self.credit <= 0.0;
         !self.pacing.enabled || self.credit > least

@@ -1,6 +1,6 @@
 //! The state of every partition on this node, and the ways in which it changes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use cartwheel_ring::{Layout, NodeId, Partition, Ring};
 
@@ -19,8 +19,6 @@ pub(crate) struct PartitionStates {
     all: Vec<PartitionState>,
     catching_up: BTreeSet<Partition>,
     strays: BTreeSet<Partition>,
-    /// For some strays, how many of their owners have been removed or replaced while this node has had their rows.
-    ousted_owners: BTreeMap<Partition, usize>,
     previous_owners: PreviousOwnerLists,
     holes: Holes,
     /// The partitions in which only holes have kept this node from voting.
@@ -36,7 +34,6 @@ impl PartitionStates {
             all,
             catching_up: BTreeSet::new(),
             strays: BTreeSet::new(),
-            ousted_owners: BTreeMap::new(),
             previous_owners: PreviousOwnerLists::default(),
             holes: Holes::default(),
             held_up: BTreeSet::new(),
@@ -277,19 +274,6 @@ impl PartitionStates {
         }
     }
 
-    /// `ring` is from before the node was ousted.
-    pub fn note_ousted(&mut self, node: NodeId, ring: &Ring) {
-        for &partition in &self.strays {
-            if ring.owners(partition).contains(&node) {
-                *self.ousted_owners.entry(partition).or_default() += 1;
-            }
-        }
-    }
-
-    pub fn ousted_owners(&self, partition: Partition) -> usize {
-        self.ousted_owners.get(&partition).copied().unwrap_or(0)
-    }
-
     /// The other keepers have all its rows, and the node keeps them as a stand-in. The partition is no stray until it gets another row, or the
     /// member list changes.
     pub fn mark_shared(&mut self, partition: Partition, store: &mut Store) {
@@ -397,7 +381,6 @@ impl PartitionStates {
     /// All of a stray partition's rows have been handed over and dropped.
     pub fn mark_drained(&mut self, partition: Partition, store: &mut Store) {
         self.strays.remove(&partition);
-        self.ousted_owners.remove(&partition);
         self.set_ownership(partition, Ownership::Bootstrapping, store);
     }
 

@@ -2,18 +2,16 @@
 
 use std::ops::ControlFlow;
 
-use cartwheel_causal::{Dot, Row};
-use cartwheel_ring::{Key, KeyHash, Partition};
+use cartwheel_causal::{Dot, Dots};
+use cartwheel_ring::{KeyHash, Partition};
 
 use smallvec::SmallVec;
 
 use super::Turn;
 use super::items::{List, News, Pull, Rows, Want};
 use crate::Map;
-use crate::pacing::pacer::cost;
 use crate::store::{
-    Commit, Digest, HashRange, LARGE_ROW_BYTES, LOAD_BYTES, LargeRows, MAX_CARRIED, RowId, Store,
-    StoreUnavailable, read_all,
+    Commit, Digest, HashRange, LOAD_BYTES, LargeRows, RowId, Store, StoreUnavailable, read_all,
 };
 
 /// What a key and its digest take on the wire.
@@ -142,10 +140,17 @@ fn by_partition(sorted: &[(RowId, Digest)]) -> Vec<(Partition, Vec<(KeyHash, Dig
 pub(super) fn rows(turn: &mut Turn, want: &Want) -> Result<Rows, StoreUnavailable> {
     let most_bytes = want.most_bytes.clamp(1, LOAD_BYTES);
     let (mut rows, mut bytes, mut outcome) = (Rows::default(), 0, Ok(()));
-    for (index, &(row, theirs)) in want.rows.iter().enumerate() {
+    for (index, (row, theirs, held)) in want.rows.iter().enumerate() {
         let from = want.from.filter(|_| index == 0).unwrap_or(Dot::FIRST);
         // It goes on past a cold row, so that all of those are waited for together.
-        match add_row(turn, &mut rows, row, theirs, from, want.large_rows) {
+        match add_row(
+            turn,
+            &mut rows,
+            *row,
+            (*theirs, held),
+            from,
+            want.large_rows,
+        ) {
             Ok(added) => bytes += added,
             Err(error) => outcome = Err(error),
         }
@@ -163,7 +168,7 @@ fn add_row(
     turn: &mut Turn,
     rows: &mut Rows,
     row: RowId,
-    theirs: Digest,
+    (theirs, held): (Digest, &Dots),
     from: Dot,
     large_rows: LargeRows,
 ) -> Result<usize, StoreUnavailable> {
@@ -175,18 +180,13 @@ fn add_row(
         return Ok(0);
     }
     let is_hint = !turn.partitions.of(row.partition).is_owner;
-    if is_hint {
-        unsettle_dormant_records(turn, row.partition)?;
-    }
-    let bytes = turn.store.encoded_row(&key)?.len();
-    let is_passed_over = large_rows == LargeRows::PassOver && bytes > LARGE_ROW_BYTES;
-    if is_passed_over || must_await_records(turn, &key, row.partition) {
+    if large_rows == LargeRows::PassOver && turn.store.is_large(&key, held)? {
         rows.put_off.push(row);
-        return Ok(bytes);
+        return Ok(turn.store.encoded_row(&key)?.len());
     }
     let key = turn.store.with_name(&key)?;
     let parcel;
-    (parcel, rows.rest) = turn.store.parcel(&key, from)?;
+    (parcel, rows.rest) = turn.store.parcel(&key, from, held)?;
     let bytes = parcel.bytes();
     rows.parcels.push(parcel);
     if is_hint {
@@ -194,30 +194,4 @@ fn add_row(
         turn.counters.handoff_sent_bytes += bytes as u64;
     }
     Ok(bytes)
-}
-
-/// Records that were safe on a bare majority may be on no owner, once that majority has been ousted. So they must go with
-/// their rows again. This fails until the rows may go.
-fn unsettle_dormant_records(turn: &mut Turn, partition: Partition) -> Result<(), StoreUnavailable> {
-    let most = turn.layout.replicas() / 2 + 1;
-    // A process that has been ousted itself may have been started again since, and cannot tell who else was.
-    let is_needed = turn.is_gone() || turn.partitions.ousted_owners(partition) >= most;
-    while is_needed && let Some(shelf) = turn.store.shelf_to_unsettle(partition) {
-        if !turn.store.has_room() || !turn.pacer.can_lend() {
-            return Err(StoreUnavailable);
-        }
-        let count = turn.store.wake(shelf, true, turn.now)?;
-        turn.store.mark_progress();
-        turn.pacer.spend(cost::SCANNED * count as i64);
-        turn.counters.records_woken += count as u64;
-    }
-    Ok(())
-}
-
-/// Whether a key has more unsettled records than can go with its row. The row does not wait while they cannot be settled,
-/// since a saved write would then stay on too few disks.
-pub(super) fn must_await_records(turn: &Turn, key: &Key, partition: Partition) -> bool {
-    let unsettled = turn.store.unsettled(key, &Row::default(), MAX_CARRIED);
-    let owners = || turn.view.ring().owners(partition);
-    unsettled.is_partial && (turn.store).can_settle(partition, &owners(), turn.is_reachable)
 }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use cartwheel_causal::{Dot, Row};
+use cartwheel_causal::{Dot, Dots, Row};
 use cartwheel_disk::Urgency;
 use cartwheel_ring::NodeId;
 
@@ -53,14 +53,12 @@ struct Request {
 pub(crate) struct Load {
     pub rows: Vec<(Parcel, Row)>,
     pub hold: Hold,
-    pub has_hints: bool,
 }
 
 impl Default for Load {
     fn default() -> Self {
         Self {
             rows: Vec::new(),
-            has_hints: false,
             hold: Hold::new(Urgency::Background),
         }
     }
@@ -108,13 +106,18 @@ impl Fetches {
         {
             let next = self.wanted.iter().take(count.min(unseen));
             let Ok(own) = turn.attempt(&mut self.hold, |turn| {
-                read_all(next.map(|it| turn.digest(it.row)))
+                read_all(next.map(|it| {
+                    Ok((
+                        turn.digest(it.row)?,
+                        turn.store.receipt_dots(&turn.key_of(it.row))?,
+                    ))
+                }))
             }) else {
                 return;
             };
             unseen -= own.len();
-            let mut asked = Vec::<(Wanted, _)>::new();
-            for own in own {
+            let mut asked = Vec::<(Wanted, _, _)>::new();
+            for (own, receipts) in own {
                 let wanted = self.wanted.pop_front().expect("it was just read");
                 let is_claimed =
                     claims
@@ -130,16 +133,16 @@ impl Fetches {
                     false
                         if asked
                             .last()
-                            .is_some_and(|(it, _)| it.row == wanted.row && it.from.is_none()) => {}
+                            .is_some_and(|(it, ..)| it.row == wanted.row && it.from.is_none()) => {}
                     false if is_claimed => self.wanted.push_back(wanted),
                     false if wanted.from.is_some() && !asked.is_empty() => {
                         self.wanted.push_back(wanted)
                     }
-                    false => asked.push((wanted, own)),
+                    false => asked.push((wanted, own, receipts)),
                 }
             }
             if !asked.is_empty() && !self.ask(turn, line, claims, &asked, most_bytes) {
-                (asked.iter().rev()).for_each(|(it, _)| self.wanted.push_front(*it));
+                (asked.iter().rev()).for_each(|(it, ..)| self.wanted.push_front(*it));
                 return;
             }
         }
@@ -150,11 +153,14 @@ impl Fetches {
         turn: &mut Turn,
         line: &mut Line,
         claims: &mut Claims,
-        asked: &[(Wanted, Digest)],
+        asked: &[(Wanted, Digest, Dots)],
         most_bytes: usize,
     ) -> bool {
         let want = Want {
-            rows: asked.iter().map(|(it, own)| (it.row, *own)).collect(),
+            rows: asked
+                .iter()
+                .map(|(it, own, receipts)| (it.row, *own, receipts.clone()))
+                .collect(),
             from: asked[0].0.from,
             most_bytes,
             large_rows: self.large_rows,
@@ -167,7 +173,7 @@ impl Fetches {
             return false;
         };
         turn.pacer.spend(set_aside);
-        let rows = Vec::from_iter(asked.iter().map(|(it, _)| *it));
+        let rows = Vec::from_iter(asked.iter().map(|(it, ..)| *it));
         claims.extend(
             rows.iter()
                 .map(|it| ((it.row, self.large_rows), (line.peer, turn.now))),
@@ -211,7 +217,6 @@ impl Fetches {
             next.from = rows.rest;
         }
         left.iter().rev().for_each(|it| self.wanted.push_front(*it));
-        self.load.has_hints |= rows.has_hints;
         for parcel in rows.parcels {
             turn.counters.fetched_bytes += parcel.bytes() as u64;
             let row = parcel.open().ok_or(Unsound)?;

@@ -1,6 +1,6 @@
 //! What a source and a puller say to each other.
 
-use cartwheel_causal::Dot;
+use cartwheel_causal::{Dot, Dots};
 use cartwheel_ring::{KeyHash, Partition};
 use serde::{Deserialize, Serialize};
 
@@ -89,8 +89,8 @@ pub(crate) struct News {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Want {
-    /// Each with the digest that the puller's own has.
-    pub rows: Vec<(RowId, Digest)>,
+    /// Each with the digest and the receipts that the puller's own has.
+    pub rows: Vec<(RowId, Digest, Dots)>,
     /// Where the first begins, if it is an object of which some pages have come.
     pub from: Option<Dot>,
     /// The reply ends with the row that takes it past this size.
@@ -105,7 +105,7 @@ pub(crate) struct Rows {
     /// So many of the wanted rows have been dealt with, and the next goes on from this dot.
     pub done: usize,
     pub rest: Option<Dot>,
-    /// Those of them that are large, or wait for their idempotency records.
+    /// Those of them that are large.
     pub put_off: Vec<RowId>,
     /// The source's own requests are running late, so the puller should ease off.
     pub is_strained: bool,

@@ -74,7 +74,6 @@ pub(crate) struct Turn<'a> {
     pub is_down: &'a dyn Fn(NodeId) -> bool,
     /// Whether a peer is down, and not only slow.
     pub is_away: &'a dyn Fn(NodeId) -> bool,
-    pub is_reachable: &'a dyn Fn(NodeId) -> bool,
     pub store: &'a mut Store,
     pub partitions: &'a mut PartitionStates,
     pub channel: &'a mut Channel,
@@ -278,11 +277,10 @@ impl Repair {
     }
 
     /// The rows that have come, by source. No cursor passes one until it has been taken out.
-    pub fn loads(&mut self) -> impl Iterator<Item = (NodeId, &mut Load)> {
-        let peers = self.peers.iter_mut();
-        let all = peers.flat_map(|(id, peer)| peer.puller.loads().map(|load| (*id, load)));
+    pub fn loads(&mut self) -> impl Iterator<Item = &mut Load> {
+        let all = self.peers.values_mut().flat_map(|it| it.puller.loads());
         all.chain(self.walks.loads())
-            .filter(|(_, load)| !load.rows.is_empty())
+            .filter(|load| !load.rows.is_empty())
     }
 
     /// Does whatever can be done now. Call it at each beat, and while it [is busy](Self::is_busy) at each tick and read.

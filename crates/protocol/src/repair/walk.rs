@@ -205,6 +205,7 @@ impl Walk {
         let mut fetch = Fetch {
             stretches: Vec::new(),
             held: Vec::new(),
+            receipts: Default::default(),
             resume: self.to_fetch.values().next().cloned().flatten(),
             most_bytes,
         };
@@ -224,7 +225,12 @@ impl Walk {
             fetch.stretches.push(covered);
             reach = reach.saturating_sub(stretch.width()) * u64::from(covered == stretch);
         }
-        (cold == 0).then_some(fetch).ok_or(StoreUnavailable)
+        if cold > 0 {
+            return Err(StoreUnavailable);
+        }
+        fetch.receipts =
+            (turn.store).held_receipts(self.partition, &fetch.stretches, fetch.resume.as_ref())?;
+        Ok(fetch)
     }
 
     fn send(

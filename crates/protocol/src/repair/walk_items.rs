@@ -4,9 +4,10 @@ use cartwheel_ring::Partition;
 use serde::{Deserialize, Serialize};
 
 use super::Turn;
-use super::answers::must_await_records;
 use crate::message::Id;
-use crate::store::{Commit, Cursor, Digest, HashRange, LargeRows, Loaded, StoreUnavailable};
+use crate::store::{
+    Commit, Cursor, Digest, HashRange, HeldReceipts, LargeRows, Loaded, StoreUnavailable,
+};
 
 /// In one request. A fetch may name a few more rows, if they share a position.
 pub(super) const MAX_STRETCHES: usize = 256;
@@ -30,6 +31,7 @@ pub(crate) enum Sought {
 pub(crate) struct Fetch {
     pub stretches: Vec<HashRange>,
     pub held: Vec<Digest>,
+    pub receipts: HeldReceipts,
     pub resume: Option<Cursor>,
     /// The reply ends with the row that takes it past this size.
     pub most_bytes: usize,
@@ -63,6 +65,7 @@ impl Sought {
         let held = std::mem::take(&mut fetch.held);
         let mut sent = Fetch {
             held,
+            receipts: std::mem::take(&mut fetch.receipts),
             ..fetch.clone()
         };
         sent.stretches.dedup_by(|next, last| last.absorb(*next));
@@ -101,16 +104,12 @@ fn load(
 ) -> Result<Loaded, StoreUnavailable> {
     fetch.held.sort_unstable();
     let (held, resume) = (&fetch.held, fetch.resume.as_ref());
-    let mut loaded = (turn.store).load(
+    (turn.store).load(
         partition,
         &fetch.stretches,
-        held,
+        (held, &fetch.receipts),
         resume,
         fetch.most_bytes,
         LargeRows::PassOver,
-    )?;
-    let waiting =
-        (loaded.parcels).extract_if(.., |it| must_await_records(turn, &it.key, partition));
-    (loaded.put_off).extend(waiting.map(|it| turn.layout.hash_of(&it.key)));
-    Ok(loaded)
+    )
 }

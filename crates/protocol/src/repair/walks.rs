@@ -107,8 +107,8 @@ impl Walks {
         self.sources.get(&peer).is_some_and(|it| it.is_stalled)
     }
 
-    pub fn loads(&mut self) -> impl Iterator<Item = (NodeId, &mut Load)> {
-        self.begun.values_mut().map(|it| (it.peer, &mut it.load))
+    pub fn loads(&mut self) -> impl Iterator<Item = &mut Load> {
+        self.begun.values_mut().map(|it| &mut it.load)
     }
 
     pub fn take_answer(&mut self, turn: &mut Turn, peer: &Peer, id: Id, answer: Answer) {

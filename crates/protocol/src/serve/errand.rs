@@ -237,8 +237,8 @@ impl Errand {
         (self.visits.last()).is_some_and(|it| it.standing == Standing::Silent)
     }
 
-    /// Lets go of every home but the one that has saved the write, if one has. `has_own_dots` says that no twin shares any.
-    pub fn end(&mut self, peers: &mut Peers, saver: Option<(NodeId, Tag)>, has_own_dots: bool) {
+    /// Lets go of every home but the one that has answered for good, if one has.
+    pub fn end(&mut self, peers: &mut Peers, saver: Option<(NodeId, Tag)>, is_saved: bool) {
         if let Some((home, _)) = self.blocked_at.take() {
             peers.stop_waiting(home, self.waiter);
         }
@@ -254,7 +254,7 @@ impl Errand {
             if saver == Some((home, tag)) || life != peers.life(home) {
                 continue;
             }
-            let outcome = match saver.filter(|_| has_own_dots) {
+            let outcome = match saver.filter(|_| is_saved) {
                 None => Outcome::Unknown,
                 Some(_) if self.taken == Some((home, tag)) => Outcome::SavedWithOffer,
                 Some(_) => Outcome::SavedWithOtherDots,

@@ -88,6 +88,7 @@ impl Inspection {
                 page,
                 unwanted: Row::default(),
                 have: None,
+                tips: None,
                 even_unfit: true,
                 evidence: Evidence::None,
             })

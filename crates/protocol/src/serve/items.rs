@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cartwheel_causal::{Allocation, Dot, Field, Need, Row, Timestamp};
+use cartwheel_causal::{Allocation, Dot, Dots, Field, Need, Row, Timestamp};
 use cartwheel_ring::{Key, NodeId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::read::receipts::Tips;
 use crate::expiry::{Evidence, Witness};
-use crate::idempotency::{IdempotencyRecord, KeyedRequest, RecordReport, Twins};
+use crate::idempotency::{KeyedRequest, Receipts};
 use crate::leases::Holders;
 use crate::message::{Id, ListRequest, ListResponse};
 use crate::pairs::Covering;
@@ -61,7 +62,6 @@ pub(crate) enum Item {
     Freed(Id),
     /// "We may be cut off. Find out who is silent, before a write has to."
     Alarm(Concern),
-    RecordsVerdict(RecordsVerdict),
 }
 
 /// Why a write may have to be short. The graver reason is worth more probes.
@@ -102,14 +102,9 @@ pub(crate) enum ToReplica {
     Store(Box<Store>),
     Ask(Ask),
     List(ListRequest),
-    /// A page again, with all the unsettled records whose dots `common` has not seen.
-    Reread {
-        key: Key,
-        page: Dot,
-        unwanted: Row,
-        common: Row,
-    },
-    /// Records that a read has found on too few owners, and perhaps the row.
+    /// Asks for the values of these receipts of a key.
+    Receipts(Key, Dots),
+    /// Receipts that a read has found on too few nodes, and perhaps the row.
     Share(Parcel),
     /// "Reply when you have written something to your disk."
     Sync,
@@ -137,7 +132,7 @@ pub(crate) enum Reply {
         witness: Option<Box<Witness>>,
     },
     Listed(Vote, ListResponse),
-    Reread(Page),
+    Receipts(Receipts),
     Shared(Shared),
     Synced,
     /// With whether its disk has ever voted in a partition that it owns.
@@ -153,7 +148,7 @@ pub(crate) enum Reply {
 pub(crate) enum Outcome {
     SavedWithOffer,
     SavedWithOtherDots,
-    /// It was given up, or it has a twin, which may have any of its dots.
+    /// It was given up.
     Unknown,
     /// It has not ended, but has asked another home for dots. How it ends will follow.
     Withdrawn,
@@ -202,8 +197,8 @@ pub(crate) struct Offer {
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Grant {
-    /// New ones, or those of an earlier attempt.
-    Dots(Allocation),
+    /// New ones, or those of an earlier attempt, with the dot of its receipt if it has one.
+    Dots(Allocation, Option<Dot>),
     /// Its idempotency key has been used for a different request.
     KeyReused,
     /// It could take the home's copy past the limit, or adds to text there, or would end its deadline, and the home has no record of it.
@@ -229,16 +224,13 @@ impl Fullness {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Delta {
     pub parcel: Parcel,
-    /// One for each write that may be retried.
-    pub records: Vec<IdempotencyRecord>,
     /// The dots that the writers' contexts are to take from their home as dead, beyond the delta's own.
     pub issuers_dead: Row,
 }
 
 impl Delta {
     pub fn bytes(&self) -> usize {
-        let records: usize = self.records.iter().map(IdempotencyRecord::bytes).sum();
-        self.parcel.bytes() + records + self.issuers_dead.encode().len()
+        self.parcel.bytes() + self.issuers_dead.encode().len()
     }
 }
 
@@ -265,7 +257,6 @@ pub(crate) struct Done {
     /// The home's name for an add, if the findings are those of its turn.
     pub turn: Option<Id>,
     pub findings: Findings,
-    pub twins: Vec<Twins>,
 }
 
 /// What the replicas that stored a delta have said of its key.
@@ -334,7 +325,6 @@ pub(crate) struct Stored {
     /// As [`ReportWanted::news`] and [`ReportWanted::objection`].
     pub report: Option<Bytes>,
     pub objection: Option<Box<Row>>,
-    pub records: Option<RecordReport>,
     pub not_dead: Row,
 }
 
@@ -352,17 +342,6 @@ pub(crate) struct Acknowledgement {
     pub promised: Vec<(NodeId, Option<Id>)>,
 }
 
-/// Whether the idempotency records of a write are safe, or the replica must deliver them.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct RecordsVerdict {
-    pub write: Id,
-    pub are_safe: bool,
-    /// An owner that has not confirmed them.
-    pub absentee: Option<NodeId>,
-    /// Those of safe records that have twins. A record is settled only where its aliases are.
-    pub aliases: Option<Box<(Key, Row)>>,
-}
-
 /// Asks what a replica has of a key.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Ask {
@@ -372,6 +351,8 @@ pub(crate) struct Ask {
     pub unwanted: Row,
     /// The hash of a row that the asker has, and need not be sent.
     pub have: Option<Digest>,
+    /// Of the receipts in that row.
+    pub tips: Option<Tips>,
     /// Even a node that is not fit to answer is to show its copy.
     pub even_unfit: bool,
     pub evidence: Evidence,
@@ -400,6 +381,8 @@ pub(crate) struct Vote {
 pub(crate) struct Shared {
     /// The digest of the owners that the replica believes in, if it votes and has kept it all.
     pub owners: Option<u32>,
-    /// Between the records and their twins.
+    /// Between the receipts and their twins.
     pub aliases: Row,
+    /// All that they have been compared with.
+    pub receipts: Dots,
 }

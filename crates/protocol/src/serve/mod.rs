@@ -115,7 +115,6 @@ impl Serve {
                 self.batches.call_off(turn, &mut self.saving, (from, tag));
             }
             Item::Alarm(concern) => turn.peers.probe_members(concern),
-            Item::RecordsVerdict(verdict) => replica::take_verdict(turn, from, verdict),
         }
         None
     }

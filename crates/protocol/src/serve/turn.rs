@@ -26,10 +26,6 @@ pub(crate) struct Turn<'a> {
     pub wall_clock: &'a WallClock,
     /// A check for a memory snapshot has yet to end, so its own copies answer no read.
     pub may_be_reverted: bool,
-    /// Most of the cluster is out of reach, so the owners may have been ousted unawares.
-    pub is_cut_off: bool,
-    /// It has been ready for so long that it has every idempotency record that a retry could need.
-    pub has_long_memory: bool,
     pub settings: &'a Settings,
     pub view: &'a View,
     pub contacts: &'a Contacts,

@@ -74,5 +74,6 @@ pub(super) fn with_values<E>(
     })?;
     let with_nothing_live = row.page(Dot::FIRST, Some(Dot::FIRST));
     let missing = Row::killing(row.live_spans()).without(&present);
-    Ok(row.without(&missing).merge(&with_nothing_live))
+    let kept = row.without(&missing).merge(&with_nothing_live);
+    Ok(kept.with_receipts(row.receipts().clone()))
 }

@@ -6,26 +6,25 @@
 //! 'd' due:8 partition:2 hash:12                a cart that falls due then, and the owner's note of it
 //! 'e'                                          when the disk was last salvaged or moved, if it had deadlines then
 //! 'f'                                          1, once the cluster is known to be founded
-//! 'g'                                          the disk's age, which tells the generation of idempotency records
-//! 'h' partition:2                              in what role this node has held idempotency records there
-//! 'i' generation:4 partition:2 id:16           the records under one idempotency key
+//! 'g'                                          the disk's age, which tells the generation of receipts
+//! 'j' generation:4 partition:2 id:12           the receipts under one idempotency key
 //! 'k' node:8                                   this node's cursors in that one's log
 //! 'l' partition:2 first:4                      a Merkle leaf: digest:8 rows:4. If `first` ends in three zeros, they are left out
 //! 'm' node:8                                   a member record
-//! 'n'                                          the sequence number of the next 'u' (u64)
 //! 'o'                                          the incarnation that last used this disk
 //! 'p'                                          the partitions that this node covers, by partner
-//! 'q' generation:4 partition:2 node:8 sequence:8   dormant idempotency records, which that owner lacks
 //! 'r' partition:2 hash:12                      a row, behind its key if anything in it is live
 //! 's'                                          the partitions in which this node may hold short writes
 //! 't' partition:2                              this node's ownership of the partition
-//! 'u' partition:2 sequence:8                   idempotency records that are yet to be delivered
 //! 'v' partition:2 hash:12 dot:16               the value of one object version
 //! 'w' partition:2                              that this copy is whole, or whose holes it waits for
+//! 'x' generation:4 partition:2 hash:12 dot:16  a key's consecutive receipts, from that one on
 //! ```
 //!
 //! A key's hash begins with its position, so the rows under any branch of a tree are one scan. A key's name is stored only
 //! with a live row, so a delete erases it.
+//!
+//! Formats 4 and 5 kept idempotency records under 'h', 'i', 'n', 'q' and 'u', which `old_records.rs` empties.
 
 use std::ops::Range;
 
@@ -33,8 +32,6 @@ use bytes::{BufMut, Bytes, BytesMut};
 use cartwheel_causal::{Dot, Timestamp};
 use cartwheel_ring::{Key, Layout, NodeId, Partition};
 
-use super::Sequence;
-use super::dormant::Shelf;
 use crate::idempotency::IdempotencyId;
 
 pub const AUDITING: &[u8] = b"a";
@@ -45,21 +42,22 @@ pub const FOUNDED: &[u8] = b"f";
 pub const AGE: &[u8] = b"g";
 /// No entry has this key. Deleting it exercises the disk.
 pub const NOTHING: &[u8] = b"-";
-pub const HOLDINGS: u8 = b'h';
-pub const RECORDS: u8 = b'i';
+pub const ATTEMPTS: u8 = b'j';
 pub const CURSORS: u8 = b'k';
 pub const LEAVES: u8 = b'l';
 pub const MEMBERS: u8 = b'm';
-pub const NEXT_SEQUENCE: &[u8] = b"n";
 pub const NAME: &[u8] = b"o";
 pub const COVERS: &[u8] = b"p";
-pub const DORMANT: u8 = b'q';
 pub const ROWS: u8 = b'r';
 pub const HELD_PARTITIONS: &[u8] = b"s";
 pub const TENURES: u8 = b't';
-pub const UNDELIVERED: u8 = b'u';
 pub const VALUES: u8 = b'v';
 pub const COPY_NOTES: u8 = b'w';
+pub const RECEIPTS: u8 = b'x';
+
+pub const OLD_RECORDS: u8 = b'i';
+pub const OLD_UNDELIVERED: u8 = b'u';
+pub const OLD_DELIVERY_NOTES: [u8; 3] = *b"hnq";
 
 fn join(tag: u8, parts: &[&[u8]]) -> Bytes {
     let mut key = Vec::with_capacity(1 + parts.iter().map(|part| part.len()).sum::<usize>());
@@ -212,73 +210,32 @@ pub fn member(id: NodeId) -> Bytes {
     join(MEMBERS, &[&id.0.to_be_bytes()])
 }
 
-pub fn record(generation: u32, partition: Partition, id: IdempotencyId) -> Bytes {
+pub fn attempts(generation: u32, partition: Partition, id: IdempotencyId) -> Bytes {
     join(
-        RECORDS,
+        ATTEMPTS,
         &[&generation.to_be_bytes(), &partition.0.to_be_bytes(), &id.0],
     )
 }
 
-pub fn records_of(generation: u32, partition: Partition) -> Range<Bytes> {
-    let before = |partition: u16| {
-        join(
-            RECORDS,
-            &[&generation.to_be_bytes(), &partition.to_be_bytes()],
-        )
-    };
-    before(partition.0)..before(partition.0 + 1)
-}
-
-pub fn records_from(generation: u32) -> Bytes {
-    join(RECORDS, &[&generation.to_be_bytes()])
-}
-
-pub fn dormant(shelf: Shelf, sequence: Sequence) -> Bytes {
+pub fn receipts(cluster: &Layout, generation: u32, key: &Key, first: Dot) -> Bytes {
     join(
-        DORMANT,
+        RECEIPTS,
         &[
-            &shelf.generation.to_be_bytes(),
-            &shelf.partition.0.to_be_bytes(),
-            &shelf.absentee.0.to_be_bytes(),
-            &sequence.0.to_be_bytes(),
+            &generation.to_be_bytes(),
+            &cluster.partition_of(key).0.to_be_bytes(),
+            &cluster.hash_of(key),
+            &first.to_bytes(),
         ],
     )
 }
 
-pub fn dormant_from(generation: u32) -> Bytes {
-    join(DORMANT, &[&generation.to_be_bytes()])
+/// Sorts before every entry of that generation.
+pub fn generation(tag: u8, generation: u32) -> Bytes {
+    join(tag, &[&generation.to_be_bytes()])
 }
 
-pub fn parts_of_dormant(entry: &[u8]) -> Option<(Shelf, Sequence)> {
-    let (generation, rest) = entry.get(1..)?.split_first_chunk()?;
-    let (partition, rest) = rest.split_first_chunk()?;
-    let (absentee, sequence) = rest.split_first_chunk()?;
-    let shelf = Shelf {
-        partition: Partition(u16::from_be_bytes(*partition)),
-        absentee: NodeId(u64::from_be_bytes(*absentee)),
-        generation: u32::from_be_bytes(*generation),
-    };
-    Some((
-        shelf,
-        Sequence(u64::from_be_bytes(sequence.try_into().ok()?)),
-    ))
-}
-
-pub fn holding(partition: Partition) -> Bytes {
-    join(HOLDINGS, &[&partition.0.to_be_bytes()])
-}
-
-pub fn undelivered(partition: Partition, sequence: Sequence) -> Bytes {
-    join(
-        UNDELIVERED,
-        &[&partition.0.to_be_bytes(), &sequence.0.to_be_bytes()],
-    )
-}
-
-pub fn parts_of_undelivered(entry: &[u8]) -> Option<(Partition, Sequence)> {
-    let (partition, sequence) = entry.get(1..)?.split_first_chunk()?;
-    Some((
-        Partition(u16::from_be_bytes(*partition)),
-        Sequence(u64::from_be_bytes(sequence.try_into().ok()?)),
-    ))
+/// Holds the old records whose longer id begins with this one.
+pub fn old_records(generation: u32, partition: Partition, id: IdempotencyId) -> Range<Bytes> {
+    let start = &attempts(generation, partition, id)[1..];
+    join(OLD_RECORDS, &[start])..join(OLD_RECORDS, &[start, &[u8::MAX; 5]])
 }

@@ -1,7 +1,7 @@
-//! A disk in memory, for the tests of the store.
+//! A disk in memory, for the store's tests.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use cartwheel_disk::{Disk, DiskError, Edit, TryError, Visitor};
@@ -45,11 +45,24 @@ impl Memory {
             hasher: ClusterHasher::new([7; 16]),
         };
         let mut store = Store::new(layout, 0);
-        store.adopt(store.recovery(0).run(Box::new(self.clone())));
+        store.adopt(
+            store
+                .recovery(0, crate::message::Id(1))
+                .run(Box::new(self.clone())),
+        );
         store
     }
 
-    /// Syncs a batch, whose commits get this name.
+    pub fn entries(&self) -> MutexGuard<'_, BTreeMap<Vec<u8>, Bytes>> {
+        self.0.lock().unwrap()
+    }
+
+    /// Another disk with the same entries.
+    pub fn copy(&self) -> Self {
+        Self(Arc::new(self.entries().clone().into()))
+    }
+
+    /// Syncs a batch, whose commit has this name.
     pub fn sync(&self, store: &mut Store, name: u64) -> Commit {
         store.force_batch();
         let mut entries = self.0.lock().unwrap();

@@ -2,26 +2,26 @@
 //!
 //! An object may have any number of siblings of a megabyte each, so it travels a page at a time. A page
 //! is itself a row, which has not seen the versions on other pages, so it is safe to merge alone.
+//!
+//! A row goes with the [receipts](crate::idempotency) that its receiver lacks. If those are many, pages of them go first, each
+//! in a row that has nothing else.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use cartwheel_causal::{Dot, Row};
+use cartwheel_causal::{Dot, Dots, Row};
 use cartwheel_ring::{Key, KeyHash, Partition, Space};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Digest, HashRange, MAX_CARRIED, MAX_RECENT_CARRIED, RecordList, Store, StoreUnavailable, layout,
-};
-use crate::idempotency::IdempotencyRecord;
+use super::{Digest, HashRange, Store, StoreUnavailable, layout};
+use crate::idempotency::{RECEIPT_BYTES, Receipts};
 
 /// A page ends with the version that takes it to either of these.
 const PAGE_VERSIONS: usize = 1000;
 const PAGE_BYTES: usize = 2 << 20;
-/// The most records that a read is given at first.
-const PAGE_RECORDS: usize = 16;
-/// And the most of those that are recent, since in an outage nearly every read would get as many as it may.
-const PAGE_RECENT_RECORDS: usize = 4;
+/// A page of receipts is about a load.
+const PAGE_RECEIPTS: usize = if cfg!(test) { 3 } else { 2048 };
 /// After a cold value, so many more are asked for with it. Each may be a megabyte that the page has no room for.
 const VALUES_READ_AHEAD: usize = 7;
 /// What the rows in a cold range are taken to come to, in deciding how many more ranges to ask for with it.
@@ -40,6 +40,9 @@ pub(crate) enum LargeRows {
     PassOver,
 }
 
+/// The receipts that a receiver has, in some rows of one partition.
+pub(crate) type HeldReceipts = BTreeMap<KeyHash, Dots>;
+
 /// One load of rows.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Loaded {
@@ -57,10 +60,8 @@ pub(crate) struct Parcel {
     pub row: Bytes,
     /// For an object, the value of each live dot, in order.
     pub values: Vec<(Dot, Bytes)>,
-    /// The row's unsettled records. A write's own are beside its delta.
-    pub records: Vec<IdempotencyRecord>,
-    /// Some of its [recent](super::recent) ones.
-    pub recent: Vec<IdempotencyRecord>,
+    /// Those of the row's that the receiver may lack.
+    pub receipts: Receipts,
 }
 
 impl Parcel {
@@ -69,8 +70,16 @@ impl Parcel {
             key,
             row,
             values: Vec::new(),
-            records: Vec::new(),
-            recent: Vec::new(),
+            receipts: Receipts::default(),
+        }
+    }
+
+    /// Receipts, in a row that has nothing else.
+    pub fn of_receipts(key: Key, receipts: Receipts) -> Self {
+        let row = Row::default().with_receipts(receipts.dots());
+        Self {
+            receipts,
+            ..Self::bare(key, row.encode().into())
         }
     }
 
@@ -91,10 +100,7 @@ impl Parcel {
             .iter()
             .map(|(_, value)| size_of::<Dot>() + value.len())
             .sum();
-        let records: usize = (self.records.iter().chain(&self.recent))
-            .map(IdempotencyRecord::bytes)
-            .sum();
-        self.key.as_bytes().len() + self.row.len() + values + records
+        self.key.as_bytes().len() + self.row.len() + values + self.receipts.bytes()
     }
 }
 
@@ -104,8 +110,10 @@ pub(crate) struct Page {
     pub row: Bytes,
     pub values: Vec<(Dot, Bytes)>,
     pub until: Option<Dot>,
-    pub unsettled: RecordList,
-    pub recent: RecordList,
+    /// Some of the row's that may be on no other disk.
+    pub receipts: Receipts,
+    /// Every owner is known to have the row on disk.
+    pub is_everywhere: bool,
 }
 
 impl Page {
@@ -139,11 +147,8 @@ pub(crate) struct Cursor {
 impl Store {
     /// The page that a client's read gets.
     pub fn page(&mut self, key: &Key, start: PageStart) -> Result<Page, StoreUnavailable> {
-        let unsettled = self.unsettled(key, &Row::default(), PAGE_RECORDS);
-        let room = PAGE_RECENT_RECORDS.min(PAGE_RECORDS - unsettled.records.len());
         Ok(Page {
-            recent: self.recent(key, &Row::default(), room),
-            unsettled,
+            receipts: self.unsynced_receipts(key),
             ..self.page_of_size(key, start, PAGE_BYTES)?
         })
     }
@@ -185,38 +190,92 @@ impl Store {
         Ok(page)
     }
 
-    /// A key's row from one dot on, as much as fits in a load, and where the rest begins.
+    /// A key's row from one dot on, as much as fits in a load, and where the rest begins. Its receiver has the receipts `held`.
     pub fn parcel(
         &mut self,
         key: &Key,
         from: Dot,
+        held: &Dots,
     ) -> Result<(Parcel, Option<Dot>), StoreUnavailable> {
+        let row = self.encoded_row(key)?;
+        self.complete(Parcel::bare(key.clone(), row), from, held)
+    }
+
+    /// Does that for a bare parcel that has the stored row.
+    fn complete(
+        &mut self,
+        bare: Parcel,
+        from: Dot,
+        held: &Dots,
+    ) -> Result<(Parcel, Option<Dot>), StoreUnavailable> {
+        let key = &bare.key;
+        let whole = self.decode(key, &bare.row)?;
+        let lacked = whole.receipts().without(held);
+        let receipts = self.receipts(key, whole.receipts(), &lacked, PAGE_RECEIPTS)?;
+        if receipts.dots() != lacked {
+            return Ok((Parcel::of_receipts(key.clone(), receipts), Some(from)));
+        }
+        if key.space() == Space::Cart {
+            return Ok((Parcel { receipts, ..bare }, None));
+        }
         let start = PageStart {
             from,
             unwanted: &Row::default(),
         };
-        let Page {
-            mut row,
-            values,
-            until,
-            ..
-        } = self.page_of_size(key, start, LOAD_BYTES)?;
-        if key.space() == Space::Object {
-            let whole = self.decode(key, &row)?;
-            row = whole.page(from, until).encode().into();
-        }
+        let Page { values, until, .. } = self.page_of_size(key, start, LOAD_BYTES)?;
+        let page = (whole.page(from, until)).with_receipts(whole.receipts().clone());
+        let row = page.encode().into();
         Ok((
             Parcel {
-                key: key.clone(),
                 row,
                 values,
-                records: self.unsettled(key, &Row::default(), MAX_CARRIED).records,
-                recent: self
-                    .recent(key, &Row::default(), MAX_RECENT_CARRIED)
-                    .records,
+                receipts,
+                ..bare
             },
             until,
         ))
+    }
+
+    /// Whether a row would be [large](LARGE_ROW_BYTES), with the receipts that are not `held`.
+    pub fn is_large(&mut self, key: &Key, held: &Dots) -> Result<bool, StoreUnavailable> {
+        let encoded = self.encoded_row(key)?;
+        Ok(encoded.len() > LARGE_ROW_BYTES
+            || are_large(&self.decode(key, &encoded)?.receipts().without(held)))
+    }
+
+    /// What a fetch of some sorted stretches is to say of this node's receipts. It must have few rows in them.
+    pub fn held_receipts(
+        &mut self,
+        partition: Partition,
+        stretches: &[HashRange],
+        resume: Option<&Cursor>,
+    ) -> Result<HeldReceipts, StoreUnavailable> {
+        let (mut held, mut outcome) = (HeldReceipts::new(), Ok(()));
+        if !self.has_receipts {
+            return Ok(held);
+        }
+        let start = resume
+            .map(|it| layout::row(&self.layout, &it.key))
+            .unwrap_or_default();
+        for stretch in stretches {
+            if self
+                .sum(partition, *stretch)
+                .is_some_and(|(_, rows)| rows == 0)
+            {
+                continue;
+            }
+            let from = layout::rows_from(partition, stretch.first().into()).max(start.clone());
+            outcome = outcome.and(self.scan_from(&from, partition, *stretch, |row| {
+                let receipts = receipts_in(row.encoded);
+                held.extend((!receipts.is_empty()).then_some((*row.hash, receipts)));
+                ControlFlow::Continue(())
+            }));
+        }
+        // A row that its first page of receipts has just made is in no scan yet.
+        if let Some(Cursor { key, .. }) = resume {
+            held.insert(self.layout.hash_of(key), self.row(key)?.receipts().clone());
+        }
+        outcome.map(|()| held)
     }
 
     /// One load of the rows in some sorted stretches. It leaves out those whose digests are `held`, which is sorted too.
@@ -224,14 +283,14 @@ impl Store {
         &mut self,
         partition: Partition,
         stretches: &[HashRange],
-        held: &[Digest],
+        (held, held_receipts): (&[Digest], &HeldReceipts),
         resume: Option<&Cursor>,
         most_bytes: usize,
         large_rows: LargeRows,
     ) -> Result<Loaded, StoreUnavailable> {
         let most_bytes = most_bytes.clamp(1, LOAD_BYTES);
         self.read_ahead(most_bytes / 2 * 3);
-        let mut load = Load::default();
+        let (mut load, none) = (Load::default(), Dots::default());
         let start = resume
             .map(|bookmark| layout::row(&self.layout, &bookmark.key))
             .unwrap_or_default();
@@ -251,8 +310,19 @@ impl Store {
                     true => Bytes::new(),
                     false => Bytes::copy_from_slice(row.encoded),
                 };
-                let passed_over = is_passed_over.then_some(*row.hash);
-                found.push((Parcel::bare(row.key, encoded), is_spare, passed_over));
+                let theirs = held_receipts.get(row.hash).unwrap_or(&none);
+                let lacked = receipts_in(&encoded).without(theirs);
+                let passed_over = (is_passed_over
+                    || (large_rows == LargeRows::PassOver && are_large(&lacked)))
+                .then_some(*row.hash);
+                let theirs =
+                    (!lacked.is_empty() || row.key.space() == Space::Object).then_some(theirs);
+                found.push((
+                    Parcel::bare(row.key, encoded),
+                    theirs,
+                    is_spare,
+                    passed_over,
+                ));
                 if is_spare {
                     ControlFlow::Break(())
                 } else {
@@ -267,7 +337,7 @@ impl Store {
                 continue;
             }
 
-            for (mut parcel, is_spare, passed_over) in found {
+            for (mut parcel, theirs, is_spare, passed_over) in found {
                 let dot = resume
                     .filter(|mark| mark.key == parcel.key)
                     .map_or(Dot::FIRST, |mark| mark.dot);
@@ -283,17 +353,12 @@ impl Store {
                     continue;
                 }
                 let mut rest = None;
-                if parcel.key.space() == Space::Object {
-                    let Ok(paged) = self.parcel(&parcel.key, dot) else {
+                if let Some(theirs) = theirs {
+                    let Ok(paged) = self.complete(parcel, dot, theirs) else {
                         load.miss(LIKELY_RANGE_BYTES);
                         continue;
                     };
                     (parcel, rest) = paged;
-                } else {
-                    parcel.records =
-                        (self.unsettled(&parcel.key, &Row::default(), MAX_CARRIED)).records;
-                    parcel.recent =
-                        (self.recent(&parcel.key, &Row::default(), MAX_RECENT_CARRIED)).records;
                 }
                 let bookmark = rest.map(|dot| Cursor {
                     key: parcel.key.clone(),
@@ -308,6 +373,14 @@ impl Store {
         }
         load.finish(None)
     }
+}
+
+fn receipts_in(encoded: &[u8]) -> Dots {
+    Row::decode(encoded).map_or_else(|_| Dots::default(), |row| row.receipts().clone())
+}
+
+fn are_large(receipts: &Dots) -> bool {
+    receipts.count() > (LARGE_ROW_BYTES / RECEIPT_BYTES) as u64
 }
 
 /// A load being gathered. It goes on past what is cold, so that all of that is waited for together.

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cartwheel_causal::{Dot, Row, Span};
+use cartwheel_causal::{Actor, Dot, Row, Span};
 use cartwheel_disk::{Disk, DiskError};
 use cartwheel_ring::{Key, Layout, Member, Members, Partition, Space};
 
@@ -14,10 +14,13 @@ use super::leaves::are_in_one_branch;
 use super::{Digest, OldDisk, Store, StoreUnavailable, layout};
 use crate::identity::StoredName;
 use crate::membership::decode_record;
+use crate::message::Id;
 use crate::pairs::Note;
 use crate::readiness::{CopyNote, Ownership};
 
 const AUDIT_BATCHES: u16 = 1024;
+/// Once an audit has changed so much, further receipts that have no value are taken to have aged out.
+const MAX_AUDIT_BYTES: usize = 48 << 20;
 
 /// What a disk says about the node's place in the cluster.
 #[derive(Default)]
@@ -38,6 +41,8 @@ pub struct Recovery {
     layout: Layout,
     cache_bytes: usize,
     needs_audit: bool,
+    /// Numbers the idempotency records of an older format.
+    actor: Actor,
 }
 
 /// A disk that is ready for its node. If it failed meanwhile, the node says so when it is given this.
@@ -51,7 +56,9 @@ impl Recovery {
     pub fn run(self, disk: Box<dyn Disk>) -> Recovered {
         let mut store = Box::new(Store::new(self.layout, self.cache_bytes));
         let is_salvaged = self.needs_audit || disk.is_salvaged();
-        let stored = store.open(disk, is_salvaged).unwrap_or_default();
+        let stored = store
+            .open(disk, is_salvaged, self.actor)
+            .unwrap_or_default();
         store.staging.may_wait = false;
         Recovered { store, stored }
     }
@@ -59,7 +66,7 @@ impl Recovery {
     /// For a disk that the node is not to run on, and that may have holes. This waits for the device too.
     pub fn of_old_disk(self, disk: Box<dyn Disk>) -> Result<OldDisk, DiskError> {
         let mut store = Box::new(Store::new(self.layout, 0));
-        _ = store.open(disk, true);
+        _ = store.open(disk, true, self.actor);
         match store.take_failure() {
             Some(error) => Err(error),
             None => Ok(OldDisk::new(store)),
@@ -87,11 +94,14 @@ impl Stored {
 }
 
 impl Store {
-    pub fn recovery(&self, cache_bytes: usize) -> Recovery {
+    /// `run` is the life of the disk that the node has now, or had last.
+    pub fn recovery(&self, cache_bytes: usize, run: Id) -> Recovery {
+        let earlier = self.recoveries.replace(self.recoveries.get() + 1);
         Recovery {
             layout: self.layout.clone(),
             cache_bytes,
             needs_audit: self.needs_audit,
+            actor: Actor::from_random(run.0.wrapping_add(earlier << 32)),
         }
     }
 
@@ -100,16 +110,21 @@ impl Store {
         let old = std::mem::replace(self, *store);
         self.rows_scanned += old.rows_scanned;
         self.cold_reads = old.cold_reads;
+        self.recoveries = old.recoveries;
         self.cache.hits += old.cache.hits;
         self.cache.misses += old.cache.misses;
         stored
     }
 
-    fn open(&mut self, disk: Box<dyn Disk>, is_salvaged: bool) -> Result<Stored, StoreUnavailable> {
+    fn open(
+        &mut self,
+        disk: Box<dyn Disk>,
+        is_salvaged: bool,
+        actor: Actor,
+    ) -> Result<Stored, StoreUnavailable> {
         self.staging.open(disk);
         let is_salvaged = is_salvaged || self.staging.get(layout::AUDITING)?.is_some();
-        self.restore_age()?;
-        self.restore_undelivered()?;
+        self.restore_receipts()?;
         self.restore_deadlines(is_salvaged)?;
         self.restore_changes(is_salvaged)?;
         self.restore_cursors(is_salvaged)?;
@@ -133,6 +148,7 @@ impl Store {
             // The list may have holes and so may any partition, so neither is vouched for.
             stored.rows_salvaged = self.audit()?;
             self.put_covers(None);
+            self.open_old_records(actor)?;
             return Ok(stored);
         }
 
@@ -165,6 +181,7 @@ impl Store {
         self.staging.scan_all(layout::LEAVES, |entry, value| {
             self.trees.restore(entry, value)
         })?;
+        self.open_old_records(actor)?;
         Ok(stored)
     }
 
@@ -259,6 +276,7 @@ impl Store {
             checked = values.end;
         }
         self.delete_values(&checked, &[layout::VALUES + 1], &[])?;
+        self.forget_missing_receipts()?;
         self.unstored_trees = self.layout.partitions;
         self.store_more_trees();
         Ok(changed)
@@ -304,6 +322,31 @@ impl Store {
         }
         for entry in strays {
             self.staging.set(entry, None);
+        }
+        Ok(())
+    }
+
+    /// Has each row forget the receipts whose values did not survive, so that they are fetched again.
+    fn forget_missing_receipts(&mut self) -> Result<(), StoreUnavailable> {
+        for partition in (0..self.layout.partitions).map(Partition) {
+            let mut keys = Vec::new();
+            self.scan(partition, super::HashRange::ALL, |it| {
+                let has_any = Row::decode(it.encoded).is_ok_and(|row| !row.receipts().is_empty());
+                keys.extend(has_any.then_some(it.key));
+                ControlFlow::Continue(())
+            })?;
+            for key in keys {
+                if self.unsynced_bytes() >= MAX_AUDIT_BYTES {
+                    return Ok(());
+                }
+                let before = self.encoded_row(&key)?;
+                let row = self.decode(&key, &before)?;
+                let sound = self.sound_receipts(&key, row.receipts())?;
+                if sound != *row.receipts() {
+                    let kept = Row::clone(&row).with_receipts(sound);
+                    self.replace(&key, &before, &kept, kept.encode().into());
+                }
+            }
         }
         Ok(())
     }

@@ -38,7 +38,11 @@ fn a_row_is_not_let_go_before_a_batch_has_taken_it() {
         hasher: ClusterHasher::new([7; 16]),
     };
     let mut store = Store::new(layout, 1 << 20);
-    store.adopt(store.recovery(1 << 20).run(Box::new(Empty)));
+    store.adopt(
+        store
+            .recovery(1 << 20, crate::message::Id(1))
+            .run(Box::new(Empty)),
+    );
     let key = Key::new(Space::Cart, b"k").unwrap();
     let (timestamp, value) = (Timestamp(1), &b"1"[..]);
     let dot = Span {

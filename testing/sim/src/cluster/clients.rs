@@ -275,6 +275,7 @@ impl Cluster {
                     .unwrap_or(PageCursor::FIRST);
                 Request::Read(Read {
                     is_hurried: false,
+                    shares_receipts: false,
                     is_for_edit: false,
                     r: Some(read.r.into()),
                     strict: read.strict,

@@ -57,7 +57,6 @@ impl Item {
         answers_pull => AnswersPull,
         hands_off => HandsOff,
         releases => Releases,
-        delivers_records => DeliversRecords,
         shares_records => SharesRecords,
         announces_holder => AnnouncesHolder,
         grants_lease => GrantsLease,

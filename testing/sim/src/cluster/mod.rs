@@ -103,8 +103,6 @@ pub struct Shape {
     /// How many of a hundred reads that miss the cache have to go to the device.
     pub percent_cold: u8,
     pub repair_interval: Duration,
-    /// In place of the nodes' own, which is over an hour. It must outlast any fault by two and a half minutes.
-    pub long_memory: Option<Duration>,
     pub pacing: Pacing,
     /// Of a healthy machine.
     pub cpu: Cpu,
@@ -140,7 +138,6 @@ impl Default for Shape {
             max_cart_bytes: cartwheel_protocol::DEFAULT_MAX_CART_BYTES,
             percent_cold: 0,
             repair_interval: seconds(10),
-            long_memory: None,
             pacing: Pacing::default(),
             cpu: Cpu::default(),
             timer_resolution: Duration::from_micros(1),
@@ -400,7 +397,6 @@ impl Cluster {
             expects_new_cluster,
             voucher: self.machines[host].voucher,
             authority: self.authority(),
-            long_memory: self.shape.long_memory.unwrap_or(usual.long_memory),
             ..usual
         }
     }

@@ -219,10 +219,8 @@ impl Cluster {
                 members: Vec::new(),
                 ..node.status()
             };
-            let is_settled =
-                status.settled && status.unconfirmed_records + status.undelivered_partitions == 0;
             if !self.standing(host).is_staying()
-                || !is_settled
+                || !status.settled
                 || self.machines[host].disk.is_writing()
             {
                 return Err(format!(

@@ -28,8 +28,8 @@ use shoppers::Shoppers;
 use crate::cluster::Agenda;
 use crate::{Cluster, Cpu, KnownIssues, Shape, Tally, Weather, any_duration, millis, seconds};
 
-/// Enough for faults that last seconds.
-const LONG_MEMORY: Duration = seconds(180);
+/// Some clusters have run for this long before the first fault.
+const LONG_CALM: Duration = seconds(181);
 
 /// Seeds from here on have three owners for each key, and long outages with restarts, lost disks, joins and leaves in them.
 pub const FIRST_OUTAGE_SEED: u64 = 400_000_000_000;
@@ -171,7 +171,6 @@ impl World {
         let mut rng = Rng::with_seed(seed);
         let shape = Shape {
             trace,
-            long_memory: Some(LONG_MEMORY),
             ..any_shape(&mut rng)
         };
         // Not drawn from `rng`, so that the other seeds name the runs that they did before there were leases.
@@ -206,9 +205,8 @@ impl World {
         let is_founded = rng.u8(..16) > 0;
         if is_founded {
             cluster.settle();
-            // Until its owners have long memories, a majority of them is not enough for an idempotency record.
             if rng.u8(..48) == 0 {
-                cluster.run_for(LONG_MEMORY + seconds(1));
+                cluster.run_for(LONG_CALM);
             }
         }
         // A revert that shows no pause is caught only by peers that have heard from the node since its snapshot, and

@@ -405,8 +405,7 @@ fn a_retry_that_meets_its_twin_among_hung_disks_does_not_search_for_fallbacks_tw
             },
         )
     });
-    // Their second rounds need not begin together.
-    let (deadline, mut rounds_began) = (cluster.now() + seconds(2), Vec::new());
+    let deadline = cluster.now() + seconds(2);
     let has_dots = |cluster: &Cluster, host| {
         cluster
             .held()
@@ -419,18 +418,12 @@ fn a_retry_that_meets_its_twin_among_hung_disks_does_not_search_for_fallbacks_tw
     let is_saved = |cluster: &Cluster, attempt| cluster.outcome(attempt).is_some();
     while !attempts.into_iter().all(|it| is_saved(&cluster, it)) {
         cluster.run_for(millis(1));
-        let rounds = cluster.counters().get("twins_stored_again") as usize;
-        rounds_began.resize(rounds, cluster.now());
-        assert!(rounds > 0 || cluster.now() < deadline, "no twin was found");
-        let answered = attempts
-            .iter()
-            .filter(|it| is_saved(&cluster, **it))
-            .count();
-        let began = rounds_began.get(answered).or(rounds_began.last());
-        let took = began.map(|it| cluster.now() - *it).unwrap_or_default();
-        assert!(took <= millis(100), "a second round took {took:?}");
+        assert!(cluster.now() <= deadline, "an attempt took over 2 s");
     }
-    assert!(!rounds_began.is_empty(), "no twin was found");
+    assert!(
+        cluster.counters().get("twins_aliased") > 0,
+        "no twin was found"
+    );
     for attempt in attempts {
         assert_eq!(cluster.says(attempt), "saved (degraded)");
     }

@@ -163,20 +163,26 @@ fn may_spread_a_record(item: &Item) -> bool {
 /// A keyed add of ink, which is also returned, is stored, and its record is on the owner `holder` alone. The ink is then removed, and the cart filled.
 fn full_after_a_write_recorded_on(holder: Host, key: &Key) -> (Cluster, Write) {
     let mut cluster = cluster_of(1);
-    // The removal goes by the add's updated context, since that of a read would take the record to every owner.
+    // The removal goes by an updated context, since that of a read would take the receipt to every owner.
     let ink = Write {
         context: Some(cluster.read(holder, key)),
         ..keyed(add("ink", 1))
     };
     cluster.hold(|item| item.may_bring_write());
-    let seen = cluster.save(
-        holder,
-        key,
-        Write {
-            w: 1,
-            ..ink.clone()
-        },
-    );
+    let alone = Write {
+        w: 1,
+        ..ink.clone()
+    };
+    let mut seen = cluster.save(holder, key, alone.clone());
+    // Sixteen later ones leave no room for it there.
+    for number in 100..116 {
+        let later = Write {
+            idempotency_key: Some(number),
+            context: Some(seen),
+            ..alone.clone()
+        };
+        seen = cluster.save(holder, key, later);
+    }
     cluster.run_for(seconds(3));
     cluster.hold_if_any(may_spread_a_record);
     cluster.take_held();
@@ -222,6 +228,28 @@ fn a_retry_is_not_refused_while_the_only_owner_with_its_record_is_away() {
         cluster.finish();
         assert_eq!(cluster.shows(0, &key), FULL);
     }
+}
+
+#[test]
+fn a_retry_is_not_refused_while_its_receipt_is_only_on_stand_ins() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let (owner, stand_ins) = (cluster.owners(&key)[0], cluster.strangers(&key));
+    fill(&mut cluster, &key);
+    let ink = Write {
+        context: Some(cluster.read(owner, &key)),
+        ..keyed(add("ink", 1))
+    };
+    cluster.isolate(&stand_ins[..2]);
+    crate::sharing::notice_the_cut(&mut cluster, stand_ins[0], &key);
+    let seen = cluster.save(stand_ins[0], &key, ink.clone());
+    cluster.save(stand_ins[0], &key, remove(seen, "ink"));
+    cluster.hold_if_any(move |it| {
+        it.perhaps().is_background() || it.carries_rows() && it.from != owner
+    });
+    cluster.mend_all();
+    cluster.run_for(seconds(10));
+    cluster.save(owner, &key, ink);
+    assert_eq!(cluster.counters().get("retries_recognised"), 1);
 }
 
 #[test]

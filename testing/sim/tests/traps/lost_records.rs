@@ -64,7 +64,6 @@ fn a_strict_read_does_not_count_a_retry_twice_after_a_wipe() {
     retry_without_a(&mut cluster, &key);
 }
 
-/// No owner lacks the record, so none keeps it dormant.
 fn save_on_every_owner(cluster: &mut Cluster, key: &Key) {
     let write = Write {
         w: 3,
@@ -116,7 +115,7 @@ fn a_strict_read_does_not_count_a_retry_twice_after_two_predecessors_are_wiped()
         save_on_every_owner(&mut cluster, &key);
         let [a, b, kept] = cluster.owners(&key).try_into().unwrap();
         let [heir, _] = [a, b].map(|predecessor| {
-            cluster.hold(move |it| it.from == predecessor && it.delivers_records());
+            cluster.hold(move |it| it.from == predecessor && it.answers_pull());
             let heir = cluster.join(cluster.dc(predecessor));
             cluster.run_for(wiped_after);
             cluster.wipe(predecessor);
@@ -138,7 +137,7 @@ fn a_wiped_owner_does_not_vote_until_it_has_the_records_that_every_owner_had() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     save_on_every_owner(&mut cluster, &key);
     cluster.wipe(B);
-    cluster.hold(|item| item.delivers_records());
+    cluster.hold(|item| item.answers_pull());
     cluster.start(B);
     cluster.run_for(seconds(20));
     assert_eq!(read_strictly(&mut cluster, C, &key, 3), "refused");
@@ -169,7 +168,7 @@ fn every_record_of_a_busy_cart_outlives_each_of_the_disks_that_first_had_it() {
     add_all(&mut cluster, A);
     cluster.wipe(B);
     cluster.start(B);
-    let has_begun = |cluster: &Cluster| cluster.node(A).unwrap().counters().records_refilled > 0;
+    let has_begun = |cluster: &Cluster| cluster.node(B).unwrap().counters().receipts_fetched > 0;
     assert!(cluster.run_until(seconds(60), has_begun));
     cluster.restart(B);
     cluster.settle();
@@ -196,14 +195,13 @@ fn a_strict_read_does_not_count_a_retry_twice_after_a_rollback() {
     retry_without_a(&mut cluster, &key);
 }
 
-/// B alone was given the write. It delivers the record to A, and loses its disk before it can deliver it to C.
+/// B alone was given the write. The others pull it, and B then loses its disk.
 #[test]
 fn a_record_outlives_the_disk_that_was_delivering_it() {
     for is_wiped in [true, false] {
         let (key, mut cluster) = (cart("k"), cluster_of(1));
         let old = cluster.snapshot(B);
-        let is_slow =
-            |item: &Item| item.carries_write() || (item.to == C && item.delivers_records());
+        let is_slow = |item: &Item| item.carries_write();
         cluster.hold(move |item| is_slow(item) || item.pulls_rows());
         cluster.save(
             B,
@@ -228,16 +226,14 @@ fn a_record_outlives_the_disk_that_was_delivering_it() {
     }
 }
 
-/// The same, but A has the record from a read by the time that B delivers it.
+/// The same, but a read has shown the write by then.
 #[test]
-fn a_record_that_a_read_has_shared_outlives_the_disk_that_it_came_from() {
+fn a_record_that_a_read_has_shown_outlives_the_disk_that_it_came_from() {
     for is_wiped in [true, false] {
         let (key, mut cluster) = (cart("k"), cluster_of(1));
         let old = cluster.snapshot(B);
-        let is_slow = |item: &Item| {
-            item.pushes_rows()
-                || (item.to == C && (item.delivers_records() || item.shares_records()))
-        };
+        let is_slow =
+            |item: &Item| item.pushes_rows() || (item.to == C && item.perhaps().shares_records());
         cluster.hold(move |item| is_slow(item) || item.perhaps().may_bring_rows());
         let on_b = Write {
             w: 1,
@@ -266,7 +262,7 @@ fn a_wiped_owner_does_not_vote_while_its_records_are_on_their_way() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     save_without_c(&mut cluster, &key);
     cluster.wipe(B);
-    cluster.hold(|item| item.from == A && item.delivers_records());
+    cluster.hold(|item| item.answers_pull());
     cluster.start(B);
     cluster.run_for(seconds(10));
     cluster.isolate(&[A]);
@@ -300,17 +296,5 @@ fn a_removal_after_a_degraded_read_takes_the_retry_too() {
     cluster.save(C, &key, add_once("mug"));
     cluster.save(B, &key, remove(seen, "mug"));
     assert_eq!(read_strictly(&mut cluster, B, &key, 2), "nothing");
-    cluster.finish();
-}
-
-/// Otherwise a data center that has been switched off would be sent all the records of its outage.
-#[test]
-fn the_owner_that_was_away_is_sent_no_dormant_records() {
-    let (key, mut cluster) = (cart("k"), cluster_of(1));
-    save_without_c(&mut cluster, &key);
-    cluster.hold_if_any(|item| item.delivers_records());
-    cluster.restart(C);
-    cluster.settle();
-    assert!(cluster.held().is_empty());
     cluster.finish();
 }

@@ -144,23 +144,6 @@ fn a_retry_across_a_split_does_not_undo_a_removal() {
 }
 
 #[test]
-fn an_owner_that_alone_has_a_record_is_not_settled() {
-    let (key, (mut cluster, [a, ..])) = (cart("k"), three());
-    cluster.hold(|item| item.carries_write() || item.delivers_records());
-    cluster.save(
-        a,
-        &key,
-        Write {
-            w: 1,
-            ..add_once("mug")
-        },
-    );
-    cluster.run_for(millis(1600));
-    assert!(!cluster.node(a).unwrap().status().settled);
-    cluster.finish();
-}
-
-#[test]
 fn twin_puts_are_one_version() {
     let key = object("k");
     let (mut cluster, [a, b, c]) = split(&key);
@@ -183,20 +166,20 @@ fn twin_puts_are_one_version() {
 
 /// The first attempt is on a and b, and the retry on b and c. Only b can tell that they are twins.
 #[test]
-fn a_retry_saves_its_alias_before_it_is_answered() {
+fn a_retry_counts_once_without_the_only_owner_that_has_both_attempts() {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
     cluster.hold(move |item| item.from != b && item.to != b && item.may_bring_write());
     cluster.save(a, &key, add_once("mug"));
     cluster.save(c, &key, add_once("mug"));
-    assert_eq!(cluster.stored(c, &key).aliases().count(), 1);
+    assert_eq!(cluster.stored(b, &key).aliases().count(), 1);
     cluster.pause(b);
     assert_eq!(cluster.shows(c, &key), "1 mug");
     cluster.finish();
 }
 
 #[test]
-fn no_reader_sees_an_attempt_whose_only_record_a_crash_can_erase() {
-    let (key, (mut cluster, [a, ..])) = (cart("k"), three());
+fn a_retry_does_not_bring_back_an_item_that_was_shown_from_a_memory_which_then_crashed() {
+    let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
     cluster.hold(|item| item.carries_write());
     cluster.hang_disk(a);
     cluster.begin(a, &key, add_once("mug"));
@@ -210,8 +193,14 @@ fn no_reader_sees_an_attempt_whose_only_record_a_crash_can_erase() {
             ..Read::default()
         },
     );
-    assert_eq!(cluster.says(seen), "nothing");
+    assert_eq!(cluster.says(seen), "1 mug");
+    cluster.wipe(a);
+    cluster.take_held();
+    cluster.release();
+    cluster.save(b, &key, remove(seen, "mug"));
+    cluster.save(b, &key, add_once("mug"));
     cluster.finish();
+    assert_eq!(cluster.shows(b, &key), "nothing");
 }
 
 /// Each attempt is on a majority, but the one owner that they share has lost its disk in between.
@@ -224,11 +213,6 @@ fn a_wiped_owner_does_not_vouch_for_having_met_no_twin() {
     cluster.run_for(seconds(5));
     cluster.take_held();
     cluster.release();
-    assert_eq!(
-        cluster.counters().get("records_delivered"),
-        0,
-        "a majority was enough"
-    );
     cluster.wipe(b);
     cluster.start(b);
     cluster.settle();
@@ -238,15 +222,6 @@ fn a_wiped_owner_does_not_vouch_for_having_met_no_twin() {
     cluster.run_for(seconds(5));
     cluster.finish();
     assert_eq!(cluster.shows(b, &key), "1 mug");
-}
-
-#[test]
-fn an_owner_since_before_the_first_write_has_nothing_to_remember() {
-    let (key, (mut cluster, [a, _, c])) = (cart("k"), three());
-    cluster.crash(c);
-    cluster.save(a, &key, add_once("mug"));
-    cluster.run_for(seconds(10));
-    assert_eq!(cluster.counters().get("records_delivered"), 0);
 }
 
 #[test]
@@ -349,11 +324,6 @@ fn nor_does_it_for_an_attempt_that_waited_most_of_an_hour_at_a_paused_node() {
     cluster.run_for(seconds(5));
     cluster.take_held();
     cluster.release();
-    assert_eq!(
-        cluster.counters().get("records_delivered"),
-        0,
-        "a majority was enough"
-    );
     cluster.wipe(b);
     cluster.start(b);
 
@@ -379,7 +349,7 @@ fn owners_that_give_up_a_partition_hand_on_its_records() {
     assert_eq!(cluster.shows(a, &key), "1 mug");
 }
 
-/// Seen on real nodes. New owners have the rows, and the previous owners' records come later. Until then the two attempts
+/// Seen on real nodes. The previous owners' rows and receipts are late. Until then the two attempts
 /// have met nowhere, so the new owners do not vote. The retry's end takes no further write.
 #[test]
 fn a_retry_that_reaches_new_owners_before_the_records_do_brings_nothing_back() {
@@ -389,7 +359,7 @@ fn a_retry_that_reaches_new_owners_before_the_records_do_brings_nothing_back() {
     let seen = cluster.read(a, &key);
     cluster.save(a, &key, remove(seen, "mug"));
     cluster.run_for(seconds(1));
-    cluster.hold(|item| item.delivers_records());
+    cluster.hold(|item| item.answers_pull());
     let successors = [0, 1, 2].map(|dc| cluster.join(dc));
     cluster.run_for(seconds(20));
     cluster.save(successors[0], &key, add_once("mug"));
@@ -426,26 +396,11 @@ fn a_leaver_sends_each_record_once() {
     cluster.settle();
     cluster.leave(a, b);
     cluster.settle();
-    assert_eq!(cluster.counters().get("records_delivered"), 100);
+    assert_eq!(cluster.counters().get("receipts_fetched"), 100);
     for number in 0..100 {
         cluster.save(successor, &beside(&key, number), add_once("mug"));
     }
     assert_eq!(cluster.counters().get("retries_recognised"), 100);
-    cluster.finish();
-}
-
-#[test]
-fn many_records_wait_until_their_owner_has_accepted_an_empty_chunk() {
-    let key = cart_bound_for(&three().0, &["a2"]);
-    let (mut cluster, [a, ..]) = three();
-    for number in 0..100 {
-        cluster.save(a, &beside(&key, number), add_once("mug"));
-    }
-    cluster.run_for(seconds(1));
-    cluster.hold(|item| item.delivers_records());
-    cluster.join(0);
-    assert!(cluster.run_until(seconds(20), |cluster| !cluster.held().is_empty()));
-    assert_eq!(cluster.counters().get("records_delivered"), 0);
     cluster.finish();
 }
 
@@ -471,31 +426,6 @@ fn a_key_is_remembered_for_three_hours_through_restarts_and_then_forgotten() {
     cluster.run_for(seconds(20 * 60));
     cluster.save(1, &key, add_once("mug"));
     assert_eq!(cluster.shows(2, &key), "2 mug");
-}
-
-#[test]
-fn records_for_an_owner_that_stays_away_do_not_pile_up_for_ever() {
-    let shape = Shape {
-        nodes_per_dc: 1,
-        partitions: 1,
-        ..Shape::default()
-    };
-    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
-    // An owner that has just restarted makes no majority.
-    cluster.save(0, &key, add("pen", 1));
-    cluster.crash(1);
-    cluster.start(1);
-    cluster.settle();
-    cluster.crash(2);
-    cluster.save(0, &key, add_once("mug"));
-    for (hours, undelivered) in [(3, 1), (4, 0)] {
-        cluster.run_for(seconds(hours * 3600));
-        assert_eq!(
-            cluster.node(0).unwrap().status().undelivered_partitions,
-            undelivered
-        );
-    }
-    cluster.finish();
 }
 
 #[test]

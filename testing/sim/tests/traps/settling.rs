@@ -224,35 +224,30 @@ fn a_healthy_cluster_is_settled_although_retries_keep_racing() {
     assert!(was_settled, "the nodes were never settled together");
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic = "the nodes were often not settled"]
-    fn a_cluster_with_a_data_center_drained_is_settled_under_keyed_writes_after_a_restart() {
-        let mut cluster = Cluster::settled(Shape::default(), 0);
-        let (staying, west): (Vec<_>, Vec<_>) =
-            cluster.hosts().partition(|host| cluster.dc(*host) != 2);
-        for host in west {
-            assert!(cluster.leave(host, host));
-        }
-        for key in 0..500 {
-            cluster.begin(0, &cart(&format!("k{key}")), add("mug", 1));
-        }
-        cluster.settle();
-        cluster.restart(1);
-        cluster.settle();
-        let mut settled = 0;
-        for step in 0..2000 {
-            let write = Write {
-                idempotency_key: Some(step as u64),
-                ..add("mug", 1)
-            };
-            cluster.begin(staying[step % 6], &cart(&format!("k{}", step % 500)), write);
-            cluster.run_for(millis(5));
-            let mut nodes = staying.iter().filter_map(|host| cluster.node(*host));
-            settled += usize::from(step >= 200 && nodes.all(|node| node.status().settled));
-        }
-        assert_eq!(settled, 1800, "the nodes were often not settled");
+#[test]
+fn a_cluster_with_a_data_center_drained_is_settled_under_keyed_writes_after_a_restart() {
+    let mut cluster = Cluster::settled(Shape::default(), 0);
+    let (staying, west): (Vec<_>, Vec<_>) =
+        cluster.hosts().partition(|host| cluster.dc(*host) != 2);
+    for host in west {
+        assert!(cluster.leave(host, host));
     }
+    for key in 0..500 {
+        cluster.begin(0, &cart(&format!("k{key}")), add("mug", 1));
+    }
+    cluster.settle();
+    cluster.restart(1);
+    cluster.settle();
+    let mut settled = 0;
+    for step in 0..2000 {
+        let write = Write {
+            idempotency_key: Some(step as u64),
+            ..add("mug", 1)
+        };
+        cluster.begin(staying[step % 6], &cart(&format!("k{}", step % 500)), write);
+        cluster.run_for(millis(5));
+        let mut nodes = staying.iter().filter_map(|host| cluster.node(*host));
+        settled += usize::from(step >= 200 && nodes.all(|node| node.status().settled));
+    }
+    assert_eq!(settled, 1800, "the nodes were often not settled");
 }

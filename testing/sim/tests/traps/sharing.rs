@@ -22,18 +22,18 @@ fn shape(nodes_per_dc: usize) -> Shape {
     }
 }
 
-fn cluster_of(nodes_per_dc: usize) -> Cluster {
+pub fn cluster_of(nodes_per_dc: usize) -> Cluster {
     Cluster::settled(shape(nodes_per_dc), 0)
 }
 
-fn keyed(number: u64, write: Write) -> Write {
+pub fn keyed(number: u64, write: Write) -> Write {
     Write {
         idempotency_key: Some(number),
         ..write
     }
 }
 
-fn add_once(item: &str) -> Write {
+pub fn add_once(item: &str) -> Write {
     keyed(1, add(item, 1))
 }
 
@@ -44,7 +44,7 @@ fn on_every_owner(item: &str) -> Write {
     }
 }
 
-fn on_one_node(write: Write) -> Write {
+pub fn on_one_node(write: Write) -> Write {
     Write { w: 1, ..write }
 }
 
@@ -60,7 +60,7 @@ fn answer_to(cluster: &mut Cluster, host: Host, key: &Key, write: Write) -> Stri
     cluster.says(write)
 }
 
-fn strict(r: u8) -> Read {
+pub fn strict(r: u8) -> Read {
     Read {
         r,
         strict: true,
@@ -68,13 +68,13 @@ fn strict(r: u8) -> Read {
     }
 }
 
-fn read_strictly(cluster: &mut Cluster, host: Host, key: &Key, r: u8) -> String {
+pub fn read_strictly(cluster: &mut Cluster, host: Host, key: &Key, r: u8) -> String {
     let read = cluster.read_with(host, key, strict(r));
     cluster.says(read)
 }
 
 /// What the cart holds once all its owners agree.
-fn in_the_end(cluster: &mut Cluster, key: &Key) -> String {
+pub fn in_the_end(cluster: &mut Cluster, key: &Key) -> String {
     cluster.finish();
     read_strictly(cluster, cluster.owners(key)[1], key, 3)
 }
@@ -84,7 +84,7 @@ fn in_the_end(cluster: &mut Cluster, key: &Key) -> String {
 fn a_retry_does_not_bring_back_a_removed_item_when_the_disk_with_the_first_record_is_lost() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     cluster.store_only_on_coordinator(A, &key, add_once("mug"));
-    cluster.hold_if_any(|item| item.from == A && (item.carries_write() || item.delivers_records()));
+    cluster.hold_if_any(|item| item.from == A && item.carries_write());
     cluster.mend_all();
     let seen = cluster.read(A, &key);
     assert_eq!(cluster.says(seen), "1 mug");
@@ -158,7 +158,7 @@ fn a_strict_read_does_not_count_a_retry_twice_on_new_owners() {
     let key = cart_bound_for(&cluster, &["a2", "b2", "c2"]);
     cluster.save(A, &key, add_once("mug"));
     cluster.run_for(seconds(1));
-    cluster.hold(|item| item.delivers_records());
+    cluster.hold(|item| item.answers_pull());
     let successors = [0, 1, 2].map(|dc| cluster.join(dc));
     cluster.run_for(seconds(20));
     cluster.save(successors[0], &key, add_once("mug"));
@@ -220,8 +220,7 @@ fn a_request_with_two_changes_is_not_seen_in_part() {
 fn a_row_that_is_fetched_brings_its_unsettled_record() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     cluster.store_only_on_coordinator(A, &key, add_once("mug"));
-    cluster
-        .hold(|item| item.from == A && (item.carries_write() || item.perhaps().delivers_records()));
+    cluster.hold(|item| item.from == A && item.carries_write());
     cluster.mend_all();
     assert!(cluster.run_until(seconds(60), |cluster| cluster.holders(&key).len() > 1));
     cluster.wipe(A);
@@ -234,7 +233,10 @@ fn a_row_that_is_fetched_brings_its_unsettled_record() {
 
 /// Each of these adds has its first attempt on A and B, where it is safe, and its retry on C alone. No row or record
 /// moves by itself.
-fn with_retries_on_one_owner(key: &Key, writes: impl Iterator<Item = Write> + Clone) -> Cluster {
+pub fn with_retries_on_one_owner(
+    key: &Key,
+    writes: impl Iterator<Item = Write> + Clone,
+) -> Cluster {
     let mut cluster = cluster_of(1);
     cluster.hold(|item| (item.from == C || item.to == C) && item.may_bring_write());
     for write in writes {
@@ -246,7 +248,20 @@ fn with_retries_on_one_owner(key: &Key, writes: impl Iterator<Item = Write> + Cl
     cluster
 }
 
-fn adds(count: u64) -> impl Iterator<Item = Write> + Clone {
+/// C also lacks more receipts than a read fetches, so another owner must compare its one with those.
+fn with_a_retry_on_one_owner_of_a_busy_cart(key: &Key) -> Cluster {
+    let mut cluster = with_retries_on_one_owner(key, adds(1));
+    // An add of one item would read its quantity, and that read would do the comparing.
+    let mut both = add("pen", 1);
+    both.changes.extend(add("ink", 1).changes);
+    for number in 1..=300 {
+        cluster.begin(A, key, keyed(number, both.clone()));
+    }
+    cluster.run_for(seconds(1));
+    cluster
+}
+
+pub fn adds(count: u64) -> impl Iterator<Item = Write> + Clone {
     (0..count).map(|number| keyed(number, add("mug", 1)))
 }
 
@@ -274,38 +289,13 @@ fn a_read_shows_twin_puts_as_one_version_before_their_records_are_delivered() {
 fn a_record_is_still_unsettled_after_a_restart() {
     let key = cart("k");
     let mut cluster = with_retries_on_one_owner(&key, adds(1));
-    cluster.hold(|item| item.perhaps().carries_write() || item.delivers_records());
+    cluster.hold_if_any(|item| item.carries_write());
     cluster.crash(C);
     cluster.take_held();
     cluster.start(C);
     let has_caught_up = |cluster: &Cluster| cluster.node(C).unwrap().status().catching_up == 0;
     assert!(cluster.run_until(seconds(60), has_caught_up));
     assert_eq!(read_strictly(&mut cluster, A, &key, 3), "1 mug");
-    cluster.finish();
-}
-
-/// A's page is from before the record is delivered, and C's from after.
-#[test]
-fn a_record_is_not_settled_until_its_aliases_have_come_back() {
-    let key = cart("k");
-    let mut cluster = with_retries_on_one_owner(&key, adds(1));
-    cluster.hold(|item| {
-        let is_delivery = item.perhaps().delivers_records() || item.is(Kind::Delivered);
-        let is_row = item.may_bring_rows() && !is_delivery;
-        is_row || (item.to == C && item.asks_for_read())
-    });
-    let read = cluster.submit(A, &key, Request::Read(strict(3)));
-    cluster.run_for(millis(100));
-    for item in cluster.take_held() {
-        if item.delivers_records() {
-            cluster.deliver(item);
-        }
-    }
-    let is_settled = |cluster: &Cluster| cluster.node(C).unwrap().status().unsettled_records == 0;
-    assert!(cluster.run_until(seconds(1), is_settled));
-    cluster.hold_if_any(|item| item.may_bring_rows());
-    cluster.wait(read);
-    assert_eq!(cluster.says(read), "1 mug");
     cluster.finish();
 }
 
@@ -318,7 +308,6 @@ fn a_new_owner_that_lacks_its_predecessors_records_settles_none() {
         let is_between_old_owners =
             (item.from == C && item.to < C) || item.to == C && item.from < C;
         (is_between_old_owners && item.may_bring_rows())
-            || (item.delivers_records() && item.from != C)
             || (item.is_background() && item.carries_rows())
     });
     cluster.join(0);
@@ -330,7 +319,7 @@ fn a_new_owner_that_lacks_its_predecessors_records_settles_none() {
 #[test]
 fn a_read_that_cannot_share_a_record_is_degraded_and_a_strict_one_waits() {
     let key = cart("k");
-    let mut cluster = with_retries_on_one_owner(&key, adds(1));
+    let mut cluster = with_a_retry_on_one_owner_of_a_busy_cart(&key);
     cluster.hold(|item| item.may_bring_rows() || item.shares_records());
     let waiting = cluster.submit(C, &key, Request::Read(strict(2)));
     assert!(cluster.shows(C, &key).ends_with("(degraded)"));
@@ -339,13 +328,13 @@ fn a_read_that_cannot_share_a_record_is_degraded_and_a_strict_one_waits() {
     shares.retain(|item| item.shares_records());
     shares.into_iter().for_each(|item| cluster.deliver(item));
     cluster.wait(waiting);
-    assert_eq!(cluster.says(waiting), "1 mug");
+    assert_eq!(cluster.says(waiting), "300 ink, 1 mug, 300 pen");
     cluster.finish();
 }
 
-/// The cart has more unsettled records than can go with its row.
+/// Each side has more receipts that the other lacks than can go with its row, or than a read can compare.
 #[test]
-fn a_row_with_very_many_unsettled_records_waits_for_them() {
+fn a_row_with_very_many_receipts_waits_for_them() {
     const ADDS: u64 = 8300;
     let unwatched = Shape {
         audit: false,
@@ -359,13 +348,18 @@ fn a_row_with_very_many_unsettled_records_waits_for_them() {
         cluster.run_for(millis(1));
     }
     cluster.run_for(seconds(10));
-    cluster.hold(|item| item.perhaps().carries_write() || item.delivers_records());
+    cluster.hold(|item| item.perhaps().carries_write() || item.answers_pull());
     cluster.mend_all();
     cluster.run_for(seconds(30));
     assert_eq!(cluster.stored(A, &key).quantity(b"mug"), ADDS);
     assert_eq!(read_strictly(&mut cluster, A, &key, 3), "refused");
 
     cluster.release();
+    let counts_twice = |it: &Cluster| it.stored(A, &key).quantity(b"mug") > ADDS;
+    for _ in 0..100 {
+        cluster.run_for(millis(20));
+        assert!(!counts_twice(&cluster), "a row has outrun its receipts");
+    }
     cluster.settle();
     let shown = read_strictly(&mut cluster, A, &key, 3);
     assert_eq!(shown, format!("{ADDS} mug"));
@@ -661,9 +655,7 @@ fn a_hint_that_comes_before_the_other_owners_are_heard_does_not_count_a_retry_tw
     cluster.run_for(seconds(20));
     let first_alone = cluster.stored(a, &key);
     cut_only_from(&mut cluster, &[b, c]);
-    let has_hints = |it: &Cluster| {
-        it.counters().get("loads_awaiting_records") > 0 || it.stored(a, &key) != first_alone
-    };
+    let has_hints = |it: &Cluster| it.stored(a, &key) != first_alone;
     assert!(cluster.run_until(seconds(30), has_hints));
     cluster.mend_all();
     let counts_both = |it: &Cluster| it.stored(a, &key).quantity(b"mug") == 2;
@@ -682,10 +674,7 @@ fn a_degraded_read_just_after_a_heal_does_not_count_a_retry_twice() {
     notice_the_cut(&mut cluster, C, &key);
     cluster.save(C, &key, add_once("mug"));
     cluster.run_for(seconds(9));
-    cluster.hold(|item| {
-        (item.delivers_records() || item.perhaps().shares_records())
-            || (item.from == A && item.answers_pull())
-    });
+    cluster.hold(|item| item.perhaps().shares_records() || (item.from == A && item.answers_pull()));
     cluster.mend_all();
     cluster.run_for(seconds(25));
     cluster.isolate(&[A]);
@@ -695,28 +684,6 @@ fn a_degraded_read_just_after_a_heal_does_not_count_a_retry_twice() {
         shown, "1 mug (degraded)",
         "the owner that was cut off counts both attempts"
     );
-}
-
-/// The second attempt meets the first at A, and is stored again with their aliases. Only that round reaches C, which then takes a third.
-#[test]
-fn a_write_that_is_stored_again_brings_its_record() {
-    let (key, mut cluster) = (cart("k"), cluster_of(1));
-    cluster.hold(|item| {
-        item.perhaps().is_background() || (item.carries_write() && (item.from == A || item.to == C))
-    });
-    cluster.save(A, &key, on_one_node(add_once("mug")));
-    cluster.save(B, &key, add_once("mug"));
-    cluster.run_for(millis(10));
-    let mut held = cluster.take_held().into_iter();
-    let again = held.rfind(|it| (it.from, it.to) == (B, C) && it.carries_write());
-    cluster.deliver(again.unwrap());
-    cluster.run_for(millis(50));
-    assert!(cluster.stored(C, &key).aliased_spans().count() > 0);
-
-    cluster.isolate(&[C]);
-    cluster.save(C, &key, on_one_node(add_once("mug")));
-    let mugs = cluster.stored(C, &key).quantity(b"mug");
-    assert_eq!(mugs, 1, "the third attempt counts too");
 }
 
 /// C misses the first attempt for the length of the `cut`, and gets it by repair. It then takes the retry, and is read all the while.
@@ -729,7 +696,6 @@ fn retry_and_read_under_a_lease(cut: std::time::Duration) -> Cluster {
     cluster.run_for(seconds(2));
     cluster.save(A, &key, add_once("mug"));
     cluster.run_for(cut);
-    cluster.hold_if_any(|item| item.to == C && item.delivers_records());
     cluster.mend_all();
     for _ in 0..30 {
         cluster.read(C, &key);
@@ -749,18 +715,17 @@ fn retry_and_read_under_a_lease(cut: std::time::Duration) -> Cluster {
     cluster
 }
 
-/// C has the first attempt with no record, and so takes new dots for the retry. Every owner has its record before C has the aliases.
 #[test]
-fn a_read_under_a_lease_does_not_count_a_retry_twice_before_it_is_stored_again() {
+fn a_read_under_a_lease_does_not_count_a_retry_twice_after_a_long_cut() {
     let cluster = retry_and_read_under_a_lease(RETRY_WINDOW_AND_MORE);
-    assert!(cluster.counters().get("twins_stored_again") > 0);
+    assert_eq!(cluster.counters().get("twins_aliased"), 0);
 }
 
-/// The first attempt's record is recent, and came with the repair. So the retry takes the same dots.
+/// The first attempt's receipt came with the repair. So the retry takes the same dots.
 #[test]
 fn a_read_under_a_lease_does_not_count_a_retry_twice_after_a_short_cut() {
     let cluster = retry_and_read_under_a_lease(seconds(9));
-    assert_eq!(cluster.counters().get("twins_stored_again"), 0);
+    assert_eq!(cluster.counters().get("twins_aliased"), 0);
 }
 
 /// B and C show the first attempt. A then takes the retry, which is answered before anybody has reported its twin, and so is not
@@ -777,7 +742,6 @@ fn a_slow_read_does_not_count_a_retry_twice_whose_twin_was_reported_after_its_an
     cluster.run_for(millis(50));
     cluster.save(A, &key, on_one_node(add_once("mug")));
     cluster.run_for(millis(100));
-    assert_eq!(cluster.counters().get("twins_stored_again"), 0);
     assert!(cluster.stored(B, &key).aliased_spans().count() > 0);
 
     let mut held = cluster.take_held().into_iter();
@@ -794,7 +758,6 @@ fn a_degraded_read_does_not_count_a_retry_twice_on_an_owner_that_had_the_first_a
     notice_the_cut(&mut cluster, C, &key);
     cluster.save(C, &key, add_once("mug"));
     cluster.run_for(seconds(9));
-    cluster.hold_if_any(|item| item.to == A && item.delivers_records());
     cluster.mend_all();
     let is_repaired = |cluster: &Cluster| !cluster.stored(A, &key).is_empty();
     assert!(cluster.run_until(seconds(60), is_repaired));
@@ -811,7 +774,6 @@ fn a_degraded_read_does_not_count_a_retry_twice_on_an_owner_that_had_the_first_a
     );
 }
 
-/// After this the first attempts' records go nowhere with their rows.
 const RETRY_WINDOW_AND_MORE: std::time::Duration = seconds(125);
 
 fn of_every_owner() -> Read {
@@ -836,7 +798,7 @@ fn a_degraded_read_finds_twins_among_more_records_than_a_page_brings() {
 #[test]
 fn a_degraded_read_waits_for_a_slow_replica_to_name_the_twins() {
     let key = cart("k");
-    let mut cluster = with_retries_on_one_owner(&key, adds(1));
+    let mut cluster = with_a_retry_on_one_owner_of_a_busy_cart(&key);
     cluster.crash(B);
     let link = SlowLink {
         delay: millis(100),
@@ -845,20 +807,25 @@ fn a_degraded_read_waits_for_a_slow_replica_to_name_the_twins() {
     cluster.slow_links_of(&[C], link);
     cluster.run_for(RETRY_WINDOW_AND_MORE);
     let read = cluster.read_with(C, &key, of_every_owner());
-    assert_eq!(cluster.says(read), "1 mug (degraded)");
+    assert_eq!(cluster.says(read), "300 ink, 1 mug, 300 pen (degraded)");
 }
 
-/// C has more records than a page brings, and cannot be read again. The retry's is among those that it has shown.
+/// A and C each have more receipts that the other lacks than an answer brings, and C cannot be asked again. The retry's is
+/// among those that it has shown.
 #[test]
 fn a_read_that_gives_up_its_second_round_finds_the_twins_of_the_records_that_it_has() {
     let key = cart("k");
-    let mut cluster = with_retries_on_one_owner(&key, adds(1));
-    for number in 1..20 {
-        cluster.save(C, &key, on_one_node(keyed(number, add("pen", 1))));
+    let mut cluster = with_retries_on_one_owner(&key, adds(0));
+    cluster.save(A, &key, add_once("mug"));
+    for number in 2..302 {
+        cluster.begin(A, &key, keyed(number, add("pen", 1)));
+        cluster.begin(A, &key, keyed(number + 1000, add("pen", 1)));
+        cluster.save(C, &key, on_one_node(keyed(number + 2000, add("pen", 1))));
     }
-    cluster.hold(|item| item.perhaps().may_bring_rows() || item.is(Kind::Reread));
+    cluster.save(C, &key, on_one_node(add_once("mug")));
+    cluster.hold(|item| item.perhaps().may_bring_rows() || item.is(Kind::AskForReceipts));
     let read = cluster.read_with(A, &key, of_every_owner());
-    assert_eq!(cluster.says(read), "1 mug, 19 pen (degraded)");
+    assert_eq!(cluster.says(read), "1 mug, 900 pen (degraded)");
 }
 
 /// A and C cannot reach each other, and both reach B. A read through B mends A, which is then cut off from B too.
@@ -875,28 +842,6 @@ fn a_read_repair_brings_the_record_of_an_attempt_that_has_just_been_settled() {
     cluster.isolate(&[A]);
     cluster.save(A, &key, on_one_node(add_once("mug")));
     assert_eq!(cluster.shows(A, &key), "1 mug (degraded)");
-}
-
-#[test]
-fn recent_records_are_bounded_for_each_key_and_forgotten_after_the_retry_window() {
-    let unwatched = Shape {
-        audit: false,
-        ..shape(1)
-    };
-    let (key, mut cluster) = (cart("k"), Cluster::settled(unwatched, 0));
-    let recent = |cluster: &Cluster| cluster.node(A).unwrap().status().recent_records;
-    cluster.save(A, &cart("other"), add_once("mug"));
-    cluster.run_for(seconds(5));
-    assert_eq!(recent(&cluster), 0, "every owner has the record");
-    cluster.crash(C);
-    for write in adds(1100) {
-        cluster.begin(A, &key, write);
-        cluster.run_for(millis(1));
-    }
-    cluster.run_for(seconds(10));
-    assert_eq!(recent(&cluster), 1024);
-    cluster.run_for(RETRY_WINDOW_AND_MORE);
-    assert_eq!(recent(&cluster), 0);
 }
 
 /// Found by random search. Each is told the sum at its own turn, which is worked out from the last one's.

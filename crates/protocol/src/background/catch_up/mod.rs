@@ -197,12 +197,6 @@ impl CatchUp {
                 want(peer, Purpose::CatchUp, partition, true);
             }
 
-            for &debtor in &progress.debtors {
-                if is_free(debtor, Purpose::Inquiry) {
-                    want(debtor, Purpose::Inquiry, partition, false);
-                }
-            }
-
             // The owners are asked for news anyway.
             for peer in progress.holed().filter(|peer| !owners.contains(peer)) {
                 let purpose = match progress.is_current_with(peer) {
@@ -515,10 +509,6 @@ impl CatchUp {
             }
             if counts && let Ok(member) = local.view.present().binary_search(&peer) {
                 let progress = self.progress.entry(partition).or_default();
-                progress.debtors.retain(|debtor| *debtor != peer);
-                progress
-                    .debtors
-                    .extend(testimony.owes_records.then_some(peer));
                 let is_first_sync = !is_inquiry && progress.add(member, seats.dc == local.dc);
                 if let Some((guide, _)) = local.partitions.inheritance(partition)
                     && guide.node == peer
@@ -584,10 +574,6 @@ impl CatchUp {
     fn consider_voting(&mut self, local: &mut Local, partition: Partition) {
         let none = Progress::default();
         let progress = self.progress.get(&partition).unwrap_or(&none);
-        // A retry must find its first attempt's record on the owners that vote.
-        if !progress.debtors.is_empty() {
-            return;
-        }
         let facts = self.facts(local, partition, progress, &[]);
         match rule::grounds_to_vote(&facts) {
             None => return,
@@ -608,9 +594,6 @@ impl CatchUp {
         (local.partitions.pairs).inherit(partition, &said, local.view.ring(), local.me);
         local.partitions.start_voting(partition, &mut local.store);
         local.is_founding = false;
-        if local.store.row_count(partition) > 0 {
-            local.memory_begins = Some(local.now);
-        }
         self.progress.remove(&partition);
     }
 

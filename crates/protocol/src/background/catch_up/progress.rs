@@ -25,8 +25,6 @@ pub(super) struct Progress {
     pub count: usize,
     pub count_in_dc: usize,
     speakers: Vec<Speaker>,
-    /// The predecessors that have yet to deliver their idempotency records.
-    pub debtors: Vec<NodeId>,
 }
 
 impl Progress {

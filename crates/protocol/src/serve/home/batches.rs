@@ -54,7 +54,7 @@ impl Batches {
             let others = Vec::from_iter(
                 std::iter::from_fn(|| arrived.next_if(is_alike)).take(MAX_IN_BATCH - 1),
             );
-            let first = (!others.is_empty()).then(|| row_of(turn, &save)).flatten();
+            let first = (!others.is_empty()).then(|| row_of(&save)).flatten();
             let (mut rows, mut askers) = (Vec::from_iter(first), Vec::new());
             let mut adds = Vec::from_iter(
                 rows.iter()
@@ -62,7 +62,7 @@ impl Batches {
                     .map(|row| (asker, row.clone())),
             );
             for (asker, other) in others {
-                match row_of(turn, &other).filter(|_| !rows.is_empty()) {
+                match row_of(&other).filter(|_| !rows.is_empty()) {
                     Some(row) => {
                         adds.extend(is_counted_add(&other).then(|| (asker, row.clone())));
                         rows.push(row);
@@ -152,10 +152,8 @@ fn destination(save: &Save) -> (&Key, usize) {
 }
 
 /// `None` for a delta that a replica would turn down, and with it the whole batch.
-fn row_of(turn: &Turn, Save { delta, .. }: &Save) -> Option<Row> {
-    let (parcel, key) = (&delta.parcel, &delta.parcel.key);
-    let all_records = [&delta.records, &parcel.records, &parcel.recent];
-    (parcel.open()).filter(|_| all_records.iter().all(|it| turn.are_records_of(key, it)))
+fn row_of(save: &Save) -> Option<Row> {
+    save.delta.parcel.open()
 }
 
 /// Adds all of `other` but its row.
@@ -172,9 +170,7 @@ fn join(
     batch.reported.extend(reported);
     batch.waited = batch.waited.max(waited);
     let joint = &mut batch.delta;
-    joint.records.extend(delta.records);
-    joint.parcel.records.extend(delta.parcel.records);
-    joint.parcel.recent.extend(delta.parcel.recent);
+    joint.parcel.receipts.add(delta.parcel.receipts);
     if !delta.issuers_dead.is_empty() {
         joint.issuers_dead = joint.issuers_dead.merge(&delta.issuers_dead);
     }
@@ -182,7 +178,5 @@ fn join(
 
 /// Whether it is to be told a sum, and shares its dots with no other attempt.
 fn is_counted_add(save: &Save) -> bool {
-    !save.reported.is_empty()
-        && save.delta.records.is_empty()
-        && save.delta.parcel.records.is_empty()
+    !save.reported.is_empty() && save.delta.parcel.receipts.is_empty()
 }

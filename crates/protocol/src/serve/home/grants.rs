@@ -11,7 +11,7 @@ use super::issuer::Issuer;
 use super::offers::{Asker, Numbered, Offers};
 use crate::Map;
 use crate::expiry::{self, is_expiry_field};
-use crate::idempotency::IdempotencyRecord;
+use crate::idempotency::Receipt;
 use crate::report::why_no_number;
 use crate::serve::{Fullness, Grant, Number, Offer, Turn, Wanted};
 use crate::store::{StoreUnavailable, read_all};
@@ -19,8 +19,8 @@ use crate::store::{StoreUnavailable, read_all};
 /// Where one write's dots come from.
 enum Source {
     New,
-    /// An attempt that this node has a record of.
-    Recorded(Allocation),
+    /// An attempt that this node has the receipt of.
+    Recorded(Receipt),
     /// An attempt earlier in the same batch, by its place there.
     Beside(usize),
     KeyReused,
@@ -28,8 +28,8 @@ enum Source {
     MayBeFull(Fullness),
 }
 
-/// The records that this node has under each write's idempotency key.
-type Records = Vec<Vec<IdempotencyRecord>>;
+/// The receipts that this node has under each write's idempotency key.
+type Records = Vec<Vec<Receipt>>;
 
 /// What this node has of a key.
 pub(super) struct Known {
@@ -53,7 +53,7 @@ impl Known {
         let partition = turn.partition_of(key);
         let row = turn.store.row(key);
         let records = read_all(writes.iter().map(|write| match write.request {
-            Some(request) => turn.store.records(partition, request.id),
+            Some(request) => turn.store.attempts(partition, request.id),
             None => Ok(Vec::new()),
         }));
         Ok(Self {
@@ -107,9 +107,16 @@ pub(super) fn grant(
 
     let writes = (sifted.iter()).flat_map(|(it, sources, _)| it.number.writes.iter().zip(sources));
     let new_writes = writes.filter(|(_, source)| matches!(source, Source::New));
+    let takes_receipt = |write: &Wanted| write.request.is_some() && !write.needs.is_empty();
+    let keyed = new_writes
+        .clone()
+        .filter(|(it, _)| takes_receipt(it))
+        .count();
     let needs: SmallVec<[&Need; 1]> = new_writes.flat_map(|(write, _)| &write.needs).collect();
     turn.counters.actors_retired += issuer.make_room();
     let dots = issuer.issue(turn.partition_of(key), key, &row, &needs, turn.entropy);
+    let receipts = issuer.issue_receipts(key, &row, keyed as u64);
+    let mut receipts = receipts.into_iter().flat_map(|span| span.dots());
 
     let (mut dots, dead) = (dots.into_iter(), LazyCell::new(|| row.dead()));
     let offer = |(applicant, sources, growth): (&Applicant, SmallVec<[Source; 1]>, usize)| {
@@ -135,9 +142,17 @@ pub(super) fn grant(
                     if write.request.is_none() {
                         numbered.unkeyed.extend_from_slice(&allocation.spans);
                     }
-                    Grant::Dots(allocation)
+                    Grant::Dots(
+                        allocation,
+                        takes_receipt(write).then(|| receipts.next()).flatten(),
+                    )
                 }
-                Source::Recorded(allocation) => Grant::Dots(allocation),
+                Source::Recorded(Receipt {
+                    dot, allocation, ..
+                }) => Grant::Dots(
+                    allocation,
+                    Some(dot).filter(|it| *it != Receipt::UNNUMBERED),
+                ),
                 Source::Beside(earlier) => grants[earlier].clone(),
                 Source::KeyReused => Grant::KeyReused,
                 Source::MayBeFull(fullness) => Grant::MayBeFull(fullness),
@@ -193,7 +208,7 @@ fn sources(writes: &[Wanted], all_recorded: &Records) -> SmallVec<[Source; 1]> {
         let first = *first_in_batch.entry(request.id).or_insert(place);
         sources.push(
             match recorded.iter().find(|record| record.request == request) {
-                Some(record) => Source::Recorded(record.allocation.clone()),
+                Some(record) => Source::Recorded(record.clone()),
                 None if !recorded.is_empty() || writes[first].request != write.request => {
                     Source::KeyReused
                 }

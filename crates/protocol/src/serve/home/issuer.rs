@@ -94,6 +94,15 @@ impl Issuer {
         spans.into_iter().map(|(_, span)| span).collect()
     }
 
+    /// The dots of some receipts, for writes that have just been [issued](Self::issue) theirs.
+    pub fn issue_receipts(&mut self, key: &Key, row: &Row, count: u64) -> Option<Span> {
+        let (partition, outstanding) = self.outstanding.get_mut(key).filter(|_| count > 0)?;
+        let next = |row: &Row| row.next_receipts(self.actors[partition].actor, count);
+        let span = next(row).max(next(outstanding));
+        *outstanding = std::mem::take(outstanding).with_receipts([span].into_iter().collect());
+        Some(span)
+    }
+
     pub fn has_outstanding(&self, key: &Key) -> bool {
         self.outstanding.contains_key(key)
     }

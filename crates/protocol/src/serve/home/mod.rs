@@ -7,7 +7,6 @@ mod issuer;
 mod lessees;
 mod numbering;
 mod offers;
-mod records;
 mod saving;
 mod sequels;
 mod turns;

@@ -7,15 +7,14 @@ use cartwheel_ring::{Key, NodeId, Partition};
 
 use super::copies::{Copies, Saved};
 use super::lessees::{Lessees, Tardy};
-use super::records::RecordTally;
 use super::sequels::Sequels;
 use crate::message::Id;
 use crate::report::{ReportWanted, report};
 use crate::serve::peers::ORDINARY_BYTES;
 use crate::serve::route::{Route, is_delayed};
 use crate::serve::{
-    CopyNews, Delta, Done, Duty, Findings, Item, Outcome, RecordsVerdict, Reply, Request, Save,
-    Standing, Store, Stored, Tag, ToReplica, Turn, Waiter, Wake,
+    CopyNews, Delta, Done, Duty, Findings, Outcome, Reply, Request, Save, Standing, Store, Stored,
+    Tag, ToReplica, Turn, Waiter, Wake,
 };
 use crate::timing::serve::STAND_INS_PATIENCE;
 use crate::timing::write::MICROS_PER_BYTE;
@@ -52,8 +51,6 @@ struct Write {
     /// When it came, and how old it was then.
     came: Time,
     waited: Duration,
-    /// When it first reached a home, on the clock that counts pauses.
-    really_began: Time,
     copies: Copies,
     lessees: Lessees,
     rounds: u16,
@@ -64,7 +61,6 @@ struct Write {
     /// The replicas that have made one. A second, for a `Store` that was sent again, would have later writes.
     reporters: smallvec::SmallVec<[NodeId; 3]>,
     findings: Findings,
-    records: RecordTally,
 }
 
 impl Saving {
@@ -112,7 +108,6 @@ impl Saving {
             bytes,
             came: turn.now,
             waited,
-            really_began: turn.real_now.saturating_sub(waited),
             copies: Copies::new(turn, turn.view.ring().owners(partition), w),
             lessees: Lessees::default(),
             rounds: 0,
@@ -120,7 +115,6 @@ impl Saving {
             report,
             reporters: Default::default(),
             findings,
-            records: RecordTally::default(),
             delta,
         };
         self.bytes += bytes;
@@ -191,7 +185,6 @@ impl Saving {
         for target in &write.copies.targets {
             turn.peers.stop_waiting(target.node, write.waiter);
         }
-        write.judge_records(turn);
     }
 
     pub fn take_finished(&mut self) -> Option<(NodeId, Tag, Outcome)> {
@@ -223,14 +216,8 @@ impl Write {
             is_announced,
             report,
             objection,
-            records,
             not_dead,
         } = stored;
-        if let Some(report) = records {
-            let is_voter = self.copies.is_from_voter(from, &acknowledgement);
-            self.records
-                .add(from, is_voter, turn.real_now - self.really_began, report);
-        }
         self.copies.merged(turn, from, acknowledgement, true);
         if is_announced {
             self.copies.announced(from, round);
@@ -437,41 +424,9 @@ impl Write {
             }),
             voters,
             findings: self.findings.clone(),
-            twins: self.records.twins().to_vec(),
         };
-        let outcome = if done.twins.is_empty() {
-            Outcome::SavedWithOffer
-        } else {
-            Outcome::Unknown
-        };
-        shared.finished.push((entry, tag, outcome));
+        shared.finished.push((entry, tag, Outcome::SavedWithOffer));
         turn.counters.short_writes += u64::from(done.is_short);
         turn.peers.reply(entry, tag, Reply::Done(Box::new(done)));
-    }
-
-    /// Tells the nodes that have the write's idempotency records whether they must deliver them.
-    fn judge_records(&self, turn: &mut Turn) {
-        let reporters = self.records.reporters();
-        if reporters.is_empty() {
-            return;
-        }
-        let replicas = turn.settings.layout.replicas();
-        let are_safe = !turn.is_cut_off
-            && (self.records).are_safe(replicas, self.copies.w, self.really_began, turn.real_now);
-        let aliases = Some(self.records.aliases()).filter(|it| are_safe && !it.is_empty());
-        let verdict = RecordsVerdict {
-            write: self.waiter.id,
-            are_safe,
-            absentee: self
-                .copies
-                .owners
-                .iter()
-                .copied()
-                .find(|it| !reporters.contains(it)),
-            aliases: aliases.map(|it| Box::new((self.delta.parcel.key.clone(), it))),
-        };
-        for &node in reporters {
-            turn.peers.send(node, Item::RecordsVerdict(verdict.clone()));
-        }
     }
 }

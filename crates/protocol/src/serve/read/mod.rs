@@ -5,6 +5,7 @@
 
 mod page;
 pub(crate) mod quorum;
+pub(super) mod receipts;
 mod sharing;
 
 use std::sync::Arc;
@@ -14,9 +15,9 @@ use cartwheel_ring::{NodeId, Owners, Space};
 use smallvec::SmallVec;
 
 use self::quorum::{Support, Tally, Verdict};
+use self::receipts::Tips;
 use self::sharing::Sharing;
 use crate::expiry::{self, Clearance, Evidence, Findings, Machine, Witness, Witnesses};
-use crate::idempotency;
 use crate::membership::Backing;
 use crate::message::Id;
 use crate::readiness::Readiness;
@@ -64,6 +65,7 @@ pub(crate) struct Reading {
     /// The distinct pages that have come. The coordinator's own, if it has one, is the first.
     copies: SmallVec<[Page; 2]>,
     own: Option<Digest>,
+    tips: Option<Tips>,
     /// The merge of their rows.
     merged: Option<Arc<Row>>,
     /// The copies that are not fit to answer, if the read will make do with any.
@@ -113,6 +115,7 @@ impl Reading {
             answered: SmallVec::new(),
             copies: SmallVec::new(),
             own: None,
+            tips: None,
             merged: None,
             unfit: Vec::new(),
             unfit_source: Source::Fragments,
@@ -145,12 +148,14 @@ impl Reading {
             && state.readiness > Readiness::WriteOnly
             && !turn.may_be_reverted
             && !turn.store.has_unsynced_expiry(&reading.read.key)
-            && let Ok(page) = turn.store.page(&reading.read.key, start)
+            && let Ok(mut page) = turn.page(&reading.read.key, start)
             && reading.make_room_for(&page)
             && let Ok(row) = turn.store.decode(&reading.read.key, &page.row)
             && let Ok(witness) = turn.witness(&reading.read.key, reading.read.evidence)
         {
             reading.witnessed(turn, turn.me, witness);
+            reading.tips = Tips::of(row.receipts());
+            reading.sharing.take_receipts(&mut page);
             reading.merged = Some(row);
             let vote = turn.vote(partition);
             reading.count(turn.me, 0, &vote);
@@ -277,7 +282,8 @@ impl Reading {
         }
     }
 
-    fn add_copy(&mut self, page: Page) -> Option<usize> {
+    fn add_copy(&mut self, mut page: Page) -> Option<usize> {
+        self.sharing.take_receipts(&mut page);
         if let Some(known) = self.copies.iter().position(|copy| copy.row == page.row) {
             return Some(known);
         }
@@ -421,6 +427,7 @@ impl Reading {
                 page: read.page.from,
                 unwanted: unwanted(read, known_dead),
                 have,
+                tips: self.tips.clone(),
                 even_unfit: is_holder || read.or_any_copy,
                 evidence: read.evidence,
             })
@@ -547,14 +554,14 @@ impl Reading {
             [only] if news.is_empty() => only.row.clone(),
             _ => merged.encode().into(),
         };
+        let receipts = merged.receipts().clone();
         let (mut found, values) = answer(&self.read, merged, whole.clone(), &self.copies, degraded);
         if self.read.key.space() == Space::Cart {
             let age = (turn.now - self.began).as_millis() as u64;
             found.read_at =
                 (turn.agreement).bound(Timestamp(turn.own_clock().0.saturating_sub(age)));
         }
-        // Even those that this read has shared may be on one disk, and otherwise only in memory.
-        found.records = idempotency::for_context(&self.unsettled_records(), &found.decoded);
+        found.records = self.sharing.for_context(&found.decoded);
         if degraded {
             let has_voted = |it: &&Answered| self.poll.readiness(it.node) == Readiness::Quorum;
             found.voters = self
@@ -574,9 +581,7 @@ impl Reading {
         // An owner that may not answer shows no copy, and a reader may be its only way to the others' writes.
         let may_lack_it =
             |asked: &Answered| degraded && !found.row.is_empty() && asked.copy.is_none();
-        if (self.copies.len() > 1 || self.answered.iter().any(may_lack_it))
-            && let Some(records) = self.records_for_repair()
-        {
+        if self.copies.len() > 1 || self.answered.iter().any(may_lack_it) {
             let is_behind = |asked: &&Answered| {
                 may_lack_it(asked)
                     || asked
@@ -590,10 +595,15 @@ impl Reading {
                 .map(|asked| asked.node);
             let parcel = Parcel {
                 key: self.read.key.clone(),
-                row: found.row.clone(),
+                row: match *found.decoded.receipts() == receipts {
+                    true => found.row.clone(),
+                    false => Row::clone(&found.decoded)
+                        .with_receipts(receipts)
+                        .encode()
+                        .into(),
+                },
                 values,
-                recent: self.recent_for_repair(&records),
-                records,
+                receipts: self.sharing.receipts.clone(),
             };
             let behind = behind
                 .filter(|node| self.poll.owners.contains(node))

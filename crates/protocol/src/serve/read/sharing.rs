@@ -1,29 +1,31 @@
-//! A read's second round, in which it shares with the owners whatever too few of them have. Most reads find no such thing.
+//! A read's further rounds, for what too few replicas have. Most reads find no such thing, and few need more than one.
 //!
-//! - **Unsettled records.** If fewer than a majority of the owners has shown a record's dots, they may have a twin that no
-//!   replica knows of. So the record goes to the owners, who keep it and send back its aliases. That also puts it on enough
-//!   nodes before the reader can remove its dots.
-//! - **The row**, if fewer than W replicas have shown some dead dots, and fewer than W some others. They may be the halves of
-//!   one request, and the reader's next write will repeat only the dead ones. On a hot cart nearly every read finds that. So a
-//!   voter that has shown its row gets only what that lacks, and the other owners get the whole row only if those are late.
+//! 1. It **fetches** the values of the [receipts](super::receipts) that it needs, unless they came with the answers.
+//! 2. If each copy has receipts that another lacks, there may be twins that no replica knows of. The read finds those itself
+//!    if it has both sides' values. Otherwise it has a replica with the many **compare** them with the few.
+//! 3. It **shares** with the owners:
+//!    - the receipts, if it is to show more writes from one disk than its context can name;
+//!    - the row, if fewer than W replicas have shown some dead dots, and fewer than W some others. They may be the halves of
+//!      one request, and the reader's next write will repeat only the dead ones. On a hot cart nearly every read finds that. So a
+//!      voter that has shown its row gets only what that lacks, and the other owners get the whole row only if those are late.
 //!
-//! No read waits for a disk, so an owner replies once it has these in memory. Any write that it confirms later is behind them.
+//! No read waits for a disk to sync, so an owner replies once it has these in memory. Any write that it confirms later is behind them.
 //!
-//! A page brings only a few records. A replica that has more is first read again, for those whose dots a majority lacks.
-//! A read that cannot finish all this is degraded. A degraded read takes the same two steps among the replicas that
-//! have answered it, since one of those may have a twin's record. It cannot count on a majority, so it shares recent records too.
+//! A read that cannot finish all this is degraded. A degraded read takes the first two steps, among the replicas that have answered it.
 
-use cartwheel_causal::Row;
+use bytes::Bytes;
+use cartwheel_causal::{Dots, Row};
 use cartwheel_ring::{NodeId, Space};
 use smallvec::SmallVec;
 
-use super::{Reading, unwanted};
-use crate::idempotency::{self, IdempotencyRecord};
+use super::Reading;
+use super::receipts::{Differences, Held};
+use crate::idempotency::{self, MAX_IN_CONTEXT, Receipt, Receipts};
 use crate::readiness::Readiness;
 use crate::serve::{
     self, Duty, Life, Peers, Request, Shared, Standing, Tag, ToReplica, Turn, Waiter, Wake,
 };
-use crate::store::{MAX_RECENT_CARRIED, Page, Parcel};
+use crate::store::{Page, Parcel};
 use crate::timing::read::{
     DEGRADE_AFTER, READINESS_PATIENCE, SHARING_PATIENCE, SLOW_REPLY_PATIENCE,
 };
@@ -33,6 +35,7 @@ use crate::{Found, Refusal, Time};
 /// One request, to several nodes, of which some number must do as it asks.
 #[derive(Clone)]
 pub(super) struct Round {
+    stage: Stage,
     request: ToReplica,
     /// Of the request or its reply, whichever is larger.
     bytes: usize,
@@ -53,32 +56,81 @@ struct Awaited {
     rests_until: Option<Time>,
 }
 
-/// What a read has learnt from its second round.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Stage {
+    #[default]
+    Polling,
+    Fetching,
+    Comparing,
+    Sharing,
+}
+
+/// The copies may have twins that the read cannot find.
+struct Uncompared;
+
+/// What a read knows of receipts, and how far its further rounds have got.
 #[derive(Clone, Default)]
 pub(super) struct Sharing {
+    stage: Stage,
     round: Option<Box<Round>>,
-    /// The replicas that have been read again.
-    reread: SmallVec<[NodeId; 1]>,
-    aliases: Row,
     is_degraded: bool,
-    /// The records that were on too few owners, once the read has done all that it had to.
-    shared: Option<Vec<IdempotencyRecord>>,
+    /// The values at hand.
+    pub receipts: Receipts,
+    /// Those that may be on fewer than two disks.
+    exposed: Dots,
+    /// Those that a replica must have, for its comparison to count.
+    rivals: Option<Box<Dots>>,
+    aliases: Row,
 }
 
 impl Sharing {
     pub fn has_begun(&self) -> bool {
         self.round.is_some()
     }
+
+    pub fn take_receipts(&mut self, page: &mut Page) {
+        if !page.receipts.is_empty() {
+            self.exposed = self.exposed.or(&page.receipts.dots());
+            self.receipts.add(std::mem::take(&mut page.receipts));
+        }
+    }
+
+    /// Those among `dots` whose writes have a live dot in `shown`.
+    fn live_in<'a>(&'a self, shown: &Row, dots: &'a Dots) -> impl Iterator<Item = &'a Receipt> {
+        let live = Dots::from_iter(shown.live_spans());
+        self.receipts.values().iter().filter(move |receipt| {
+            let mut spans = receipt.allocation.spans.iter();
+            dots.contains(receipt.dot) && spans.any(|it| live.within(*it).next().is_some())
+        })
+    }
+
+    /// Even those that the read has shared may be on one disk, and otherwise only in memory.
+    pub fn for_context(&self, shown: &Row) -> Bytes {
+        match self.exposed.is_empty() {
+            true => Bytes::new(),
+            false => idempotency::for_context(self.live_in(shown, &self.exposed)),
+        }
+    }
 }
 
 /// One replica's answer to the read.
-struct Shown<'a> {
+struct Shown {
     node: NodeId,
     votes: bool,
     /// It is a fallback's, and no answer by itself.
     is_hint: bool,
-    page: &'a Page,
+    is_everywhere: bool,
     row: Row,
+}
+
+impl Shown {
+    fn held(&self) -> Held<'_> {
+        Held {
+            dots: self.row.receipts(),
+            is_hint: self.is_hint,
+            is_everywhere: self.is_everywhere,
+        }
+    }
 }
 
 impl Reading {
@@ -92,24 +144,21 @@ impl Reading {
             return self.conclude_degraded(turn, wake);
         }
         let round = match self.sharing.round.take() {
-            Some(round) if round.needed > 0 => Some(round),
-            Some(ref round) if let ToReplica::Share(parcel) = &round.request => {
-                self.sharing.shared = Some(parcel.records.clone());
-                None
+            Some(round) if round.needed > 0 => Ok(Some(round)),
+            _ => self.next_round(turn),
+        };
+        let mut round = match round {
+            Ok(None) => return Some(Ok(self.finish(turn, false))),
+            Ok(Some(round)) if !self.must_give_up(turn, &round) => round,
+            _ => {
+                turn.counters.reads_not_shared += 1;
+                self.sharing.stage = Stage::Polling;
+                return match self.read.strict {
+                    true => Some(Err(Refusal::OnlyDegraded)),
+                    false => self.conclude_degraded(turn, wake),
+                };
             }
-            _ => self.next_round(turn).map(Box::new),
         };
-        let Some(mut round) = round else {
-            self.sharing.shared.get_or_insert_default();
-            return Some(Ok(self.finish(turn, false)));
-        };
-        if self.must_give_up(turn, &round) {
-            turn.counters.reads_not_shared += 1;
-            return match self.read.strict {
-                true => Some(Err(Refusal::OnlyDegraded)),
-                false => self.conclude_degraded(turn, wake),
-            };
-        }
         round.send_due(turn.peers, self.poll.waiter(), turn.now);
         self.sharing.round = Some(round);
         wake.by(turn.now + ASK_AGAIN_AFTER);
@@ -125,11 +174,9 @@ impl Reading {
         self.sharing.is_degraded = true;
         let round = match self.sharing.round.take() {
             Some(round) if self.is_worth_waiting_for(turn, &round) => Some(round),
-            Some(round) if matches!(round.request, ToReplica::Share(_)) => None,
-            Some(_) => self.round_among_answerers(turn),
-            None => (self.reread_answerers(turn)).or_else(|| self.round_among_answerers(turn)),
+            _ => self.next_round(turn).unwrap_or(None),
         };
-        let Some(mut round) = round.filter(|it| !it.awaited.is_empty()) else {
+        let Some(mut round) = round else {
             return Some(Ok(self.finish(turn, true)));
         };
         round.send_due(turn.peers, self.poll.waiter(), turn.now);
@@ -145,71 +192,7 @@ impl Reading {
             true => DEGRADE_AFTER,
             false => SHARING_PATIENCE,
         };
-        !round.awaited.is_empty() && turn.now - round.began < patience
-    }
-
-    /// Asks for the records of the dots that some owner's copy lacks. Fallbacks have few of a cart's dots, so to go by theirs too
-    /// would fetch every record of an outage at each read.
-    fn reread_answerers(&self, turn: &Turn) -> Option<Box<Round>> {
-        let hides_some = |page: &Page| page.unsettled.is_partial || page.recent.is_partial;
-        if !self.copies.iter().any(hides_some) || self.copies.len() == 1 || self.read.or_any_copy {
-            return None;
-        }
-        let shown = self.shown();
-        let whole = || shown.iter().filter(|it| !it.is_hint);
-        let common = seen_by(whole().count(), whole().map(|it| it.row.seen()));
-        let round = self.reread_round(turn, &shown, &common, hides_some)?;
-        (!round.awaited.is_empty()).then(|| Box::new(round))
-    }
-
-    /// Reads again the replicas that may be hiding records of dots beyond `common`, if any may.
-    fn reread_round(
-        &self,
-        turn: &Turn,
-        shown: &[Shown],
-        common: &Row,
-        hides_some: impl Fn(&Page) -> bool,
-    ) -> Option<Round> {
-        let hides_records = |it: &&Shown| hides_some(it.page) && !it.row.without(common).is_empty();
-        let hiding = SmallVec::<[_; 3]>::from_iter(shown.iter().filter(hides_records));
-        let bytes = hiding.iter().map(|it| it.page.bytes()).max()?;
-        // One that has hidden some twice has too many.
-        let nodes = hiding.iter().map(|it| it.node);
-        let nodes = nodes.filter(|node| !self.sharing.reread.contains(node));
-        let request = ToReplica::Reread {
-            key: self.read.key.clone(),
-            page: self.read.page.from,
-            unwanted: unwanted(&self.read, &self.known_dead),
-            common: common.clone(),
-        };
-        Some(Round::new(turn, request, bytes, nodes, hiding.len()))
-    }
-
-    fn round_among_answerers(&self, turn: &Turn) -> Option<Box<Round>> {
-        let records = self.all_records();
-        if records.is_empty() || self.copies.len() == 1 {
-            return None;
-        }
-        let shown = self.shown();
-        let lacks_some = |it: &&Shown| {
-            !records
-                .iter()
-                .all(|record| record.is_wholly_seen_by(&it.row))
-        };
-        let nodes = Vec::from_iter(shown.iter().filter(lacks_some).map(|it| it.node));
-        let parcel = Parcel {
-            records,
-            ..Parcel::bare(self.read.key.clone(), Row::default().encode().into())
-        };
-        let (bytes, needed) = (parcel.bytes(), nodes.len());
-        let request = ToReplica::Share(parcel);
-        Some(Box::new(Round::new(
-            turn,
-            request,
-            bytes,
-            nodes.into_iter(),
-            needed,
-        )))
+        round.needed > 0 && turn.now - round.began < patience
     }
 
     /// As in the first round, a read waits for nodes that are only slow, and a strict one for any that may be.
@@ -224,77 +207,157 @@ impl Reading {
             || (!self.read.strict && turn.now - round.began >= SLOW_REPLY_PATIENCE)
     }
 
-    fn next_round(&self, turn: &mut Turn) -> Option<Round> {
-        let may_be_in_part = self.copies.len() > 1 && self.read.key.space() == Space::Cart;
-        if !may_be_in_part && self.copies.iter().all(|page| page.unsettled.is_none()) {
-            return None;
+    /// Goes on to the next stage that has anything to do.
+    fn next_round(&mut self, turn: &mut Turn) -> Result<Option<Box<Round>>, Uncompared> {
+        let Some(merged) = self.merged.clone() else {
+            return Ok(None);
+        };
+        let copies = self.answered.iter().filter_map(|it| it.copy.or(it.hints));
+        let is_alone = copies.count() < self.poll.owners.len().min(2);
+        if self.copies.len() == 1 && (!is_alone || merged.receipts().is_empty()) {
+            return Ok(None);
         }
-        let (merged, shown) = (self.merged.clone()?, self.shown());
-        let majority = self.poll.owners.len() / 2 + 1;
-        let voters = || shown.iter().filter(|it| it.votes);
-        let common = seen_by(majority, voters().map(|it| it.row.seen()));
-
-        let hides_unsettled = |page: &Page| page.unsettled.is_partial;
-        if let Some(round) = self.reread_round(turn, &shown, &common, hides_unsettled) {
-            return Some(round);
+        let shown = self.shown();
+        let held = SmallVec::<[_; 3]>::from_iter(shown.iter().map(Shown::held));
+        let differences = Differences::between(&held);
+        let is_in_part = !self.sharing.is_degraded && self.is_in_part(turn, &merged, &shown);
+        let (mut stage, mut round) = (self.sharing.stage, None);
+        while round.is_none() {
+            (stage, round) = match stage {
+                Stage::Polling if differences.are_too_many() && !self.sharing.is_degraded => {
+                    return Err(Uncompared);
+                }
+                Stage::Polling => {
+                    let wanted = differences.wanted(is_in_part);
+                    (Stage::Fetching, self.fetch(turn, &shown, &wanted))
+                }
+                Stage::Fetching => (Stage::Comparing, self.compare(turn, &shown, &differences)?),
+                Stage::Comparing if !self.sharing.is_degraded => {
+                    let round = self.share(turn, &merged, &shown, &differences, is_in_part);
+                    turn.counters.reads_shared += u64::from(round.is_some());
+                    (Stage::Sharing, round)
+                }
+                _ => break,
+            };
         }
+        let sharing = &mut self.sharing;
+        (sharing.stage, sharing.exposed) = (stage, sharing.exposed.or(&differences.lone));
+        sharing.rivals = (stage == Stage::Comparing).then(|| differences.rivals.into());
+        Ok(round.map(|round| Box::new(Round { stage, ..round })))
+    }
 
-        let mut records = self.unsettled_records();
-        records.retain(|record| !record.is_wholly_seen_by(&common));
+    /// Asks as few replicas as will do, the nearest first.
+    fn fetch(&self, turn: &Turn, shown: &[Shown], wanted: &Dots) -> Option<Round> {
+        let wanted =
+            Some(wanted.without(&self.sharing.receipts.dots())).filter(|it| !it.is_empty())?;
+        let mut sources = SmallVec::<[_; 3]>::from_iter(shown);
+        sources.sort_by_key(|it| (it.node != turn.me, turn.peers.distance(it.node)));
+        let mut rest = wanted.clone();
+        sources.retain(|it| {
+            let is_needed = rest.meets(it.row.receipts());
+            rest = rest.without(it.row.receipts());
+            is_needed
+        });
+        let bytes = wanted.count() as usize * idempotency::RECEIPT_BYTES;
+        let request = ToReplica::Receipts(self.read.key.clone(), wanted);
+        let nodes = sources.iter().map(|it| it.node);
+        Some(Round::new(turn, request, bytes, nodes, sources.len()))
+    }
+
+    fn compare(
+        &self,
+        turn: &Turn,
+        shown: &[Shown],
+        differences: &Differences,
+    ) -> Result<Option<Round>, Uncompared> {
+        let at_hand = self.sharing.receipts.dots();
+        if !at_hand.includes(&differences.extra) && !self.sharing.is_degraded {
+            return Err(Uncompared);
+        }
+        if at_hand.includes(&differences.rivals) {
+            return Ok(None);
+        }
+        let extra = self.sharing.receipts.only(&differences.extra);
+        let parcel = Parcel::of_receipts(self.read.key.clone(), extra);
+        let (bytes, request) = (parcel.bytes(), ToReplica::Share(parcel));
+        let fullest = shown[differences.fullest].node;
+        let others = self.poll.owners.iter().copied();
+        let others = others.filter(|it| *it != fullest && !self.sharing.is_degraded);
+        let nodes = [fullest].into_iter().chain(others);
+        let mut round = Round::new(turn, request.clone(), bytes, nodes, 1);
+        round.awaited[0].shorter = Some((request, bytes));
+        Ok(Some(round))
+    }
+
+    /// Whether fewer than W replicas have shown some dead dots, and fewer than W some others.
+    fn is_in_part(&self, turn: &Turn, merged: &Row, shown: &[Shown]) -> bool {
         // A read that asked for fewer than W copies has chosen to rely on fewer.
         let w = turn.settings.w.min(shown.len());
-        let is_in_part = may_be_in_part && {
+        self.copies.len() > 1 && self.read.key.space() == Space::Cart && {
             let (dead, rows) = (merged.dead(), || shown.iter().map(|it| &it.row));
             let is_on_w = |dots: &Row, copies: &mut dyn Iterator<Item = Row>| {
                 dots.without(&seen_by(w, copies)).is_empty()
             };
             !is_on_w(&dead, &mut rows().map(Row::dead))
                 && !is_on_w(&merged.without(&dead), &mut rows().map(Row::seen))
-        };
-        if records.is_empty() && !is_in_part {
+        }
+    }
+
+    fn share(
+        &self,
+        turn: &Turn,
+        merged: &Row,
+        shown: &[Shown],
+        Differences { lacked, lone, .. }: &Differences,
+        is_in_part: bool,
+    ) -> Option<Round> {
+        let exposed = lone.and(lacked);
+        let overflows_context = exposed.count() > MAX_IN_CONTEXT as u64
+            && self.sharing.live_in(merged, &exposed).count() > MAX_IN_CONTEXT;
+        // More than can be fetched are left to the pull that is under way.
+        let shares_receipts = (overflows_context
+            || (self.read.shares_receipts && !lacked.is_empty()))
+            && self.sharing.receipts.dots().includes(lacked);
+        if !shares_receipts && !is_in_part {
             return None;
         }
-
+        let voters = || shown.iter().filter(|it| it.votes);
         let has_it_all = |it: &&Shown| {
-            records
-                .iter()
-                .all(|record| record.is_wholly_seen_by(&it.row))
-                && (!is_in_part || it.row.covers(&merged))
+            (!shares_receipts || it.row.receipts() == merged.receipts())
+                && (!is_in_part || it.row.covers(merged))
         };
         let holders = SmallVec::<[_; 3]>::from_iter(voters().filter(has_it_all).map(|it| it.node));
-        let wanted = match records.is_empty() {
-            true => w.min(self.poll.owners.len()),
-            false => majority.max(w.min(self.poll.owners.len())),
+        let wanted = (turn.settings.w.min(shown.len()))
+            .max(2 * usize::from(shares_receipts))
+            .min(self.poll.owners.len());
+        let sharing = |row: Row, receipts: &Dots| {
+            let (key, receipts) = (self.read.key.clone(), self.sharing.receipts.only(receipts));
+            let mut parcel = Parcel::of_receipts(key, receipts);
+            if is_in_part {
+                parcel.row = row.with_receipts(merged.receipts().clone()).encode().into();
+            }
+            let bytes = parcel.bytes();
+            (ToReplica::Share(parcel), bytes)
         };
-        let row = if is_in_part {
-            &*merged
-        } else {
-            &Row::default()
-        };
-        let recent = self.copies.iter().flat_map(|page| &page.recent.records);
-        let recent = recent.filter(|it| is_in_part && !it.is_wholly_seen_by(&common));
-        let parcel = Parcel {
-            records,
-            recent: each_once(recent),
-            ..Parcel::bare(self.read.key.clone(), row.encode().into())
-        };
-        let bytes = parcel.bytes();
+        let (request, bytes) = sharing(merged.clone(), merged.receipts());
         let others = self.poll.owners.iter().filter(|it| !holders.contains(it));
-        turn.counters.reads_shared += 1;
-        let mut round = Round::new(
-            turn,
-            ToReplica::Share(parcel),
-            bytes,
-            others.copied(),
-            wanted.saturating_sub(holders.len()).max(1),
-        );
-        if is_in_part {
-            round.shorten(&merged, voters());
+        let needed = wanted.saturating_sub(holders.len()).max(1);
+        let mut round = Round::new(turn, request, bytes, others.copied(), needed);
+        for awaited in &mut round.awaited {
+            awaited.shorter =
+                voters()
+                    .find(|it| it.node == awaited.node)
+                    .map(|Shown { row, .. }| {
+                        sharing(
+                            merged.beyond(row),
+                            &merged.receipts().without(row.receipts()),
+                        )
+                    });
         }
         Some(round)
     }
 
-    fn shown(&self) -> SmallVec<[Shown<'_>; 3]> {
+    fn shown(&self) -> SmallVec<[Shown; 3]> {
         let shown = self.answered.iter().filter_map(|asked| {
             let page = &self.copies[asked.copy.or(asked.hints)?];
             Some(Shown {
@@ -302,47 +365,16 @@ impl Reading {
                 votes: self.poll.readiness(asked.node) == Readiness::Quorum
                     && self.poll.owners.contains(&asked.node),
                 is_hint: asked.copy.is_none(),
-                page,
+                is_everywhere: page.is_everywhere,
                 row: Row::decode(&page.row).ok()?,
             })
         });
         shown.collect()
     }
 
-    pub(super) fn unsettled_records(&self) -> Vec<IdempotencyRecord> {
-        each_once(self.copies.iter().flat_map(|page| &page.unsettled.records))
-    }
-
-    /// The unsettled ones, and the recent.
-    pub(super) fn all_records(&self) -> Vec<IdempotencyRecord> {
-        let lists = (self.copies.iter()).flat_map(|page| [&page.unsettled, &page.recent]);
-        each_once(lists.flat_map(|list| &list.records))
-    }
-
     /// The aliases that no copy may show yet. A degraded read has some too.
     pub(super) fn new_aliases(&self) -> Row {
-        let among_records = idempotency::aliases_among(&self.unsettled_records());
-        among_records.merge(&self.sharing.aliases)
-    }
-
-    /// The records that must go with the merged row to a replica that is behind. `None` if they are not all at hand.
-    pub(super) fn records_for_repair(&self) -> Option<Vec<IdempotencyRecord>> {
-        if self.sharing.shared.is_some() {
-            return self.sharing.shared.clone();
-        }
-        let is_partial = self.copies.iter().any(|page| page.unsettled.is_partial);
-        (!is_partial).then(|| self.unsettled_records())
-    }
-
-    /// Those at hand that need not go with a repair, since a majority has them. The replica that is behind may not be among it.
-    pub(super) fn recent_for_repair(
-        &self,
-        unsettled: &[IdempotencyRecord],
-    ) -> Vec<IdempotencyRecord> {
-        let mut recent = self.all_records();
-        recent.truncate(MAX_RECENT_CARRIED);
-        recent.retain(|record| !unsettled.contains(record));
-        recent
+        idempotency::aliases_among(self.sharing.receipts.values()).merge(&self.sharing.aliases)
     }
 
     pub(super) fn hear_in_sharing(
@@ -356,31 +388,24 @@ impl Reading {
             return;
         };
         match reply {
-            serve::Reply::Shared(Shared { owners, aliases }) => {
-                // An owner that does not vote may still lack the records of its predecessor.
-                let counts = self.sharing.is_degraded || owners == Some(self.poll.owners.digest());
+            serve::Reply::Shared(Shared {
+                owners,
+                aliases,
+                receipts,
+            }) => {
+                let counts = match &self.sharing.rivals {
+                    Some(rivals) => receipts.includes(rivals),
+                    None => owners == Some(self.poll.owners.digest()),
+                };
                 round.replied(turn.now, from, counts);
                 self.sharing.aliases = self.sharing.aliases.merge(&aliases);
             }
-            serve::Reply::Reread(page) if let Ok(row) = Row::decode(&page.row) => {
-                if round.replied(turn.now, from, true) && self.make_room_for(&page) {
-                    self.reread(from, &row, page);
-                }
+            serve::Reply::Receipts(receipts) => {
+                round.replied(turn.now, from, true);
+                self.sharing.receipts.add(receipts);
             }
             _ => _ = round.replied(turn.now, from, false),
         }
-    }
-
-    fn reread(&mut self, from: NodeId, row: &Row, page: Page) {
-        self.merged = Some(self.merged.take().unwrap_or_default().merge(row).into());
-        for answered in self.answered.iter_mut().filter(|it| it.node == from) {
-            match answered.copy {
-                Some(_) => answered.copy = Some(self.copies.len()),
-                None => answered.hints = Some(self.copies.len()),
-            }
-        }
-        self.copies.push(page);
-        self.sharing.reread.push(from);
     }
 
     pub(super) fn end_sharing(&self, peers: &mut Peers) {
@@ -411,6 +436,7 @@ impl Round {
             rests_until: None,
         });
         Self {
+            stage: Stage::default(),
             request,
             bytes,
             began: turn.now,
@@ -421,29 +447,7 @@ impl Round {
 
     /// Tells its replies from those of the read's other rounds.
     fn tag(&self) -> u16 {
-        u16::MAX - u16::from(matches!(self.request, ToReplica::Share(_)))
-    }
-
-    /// Leaves out of a `Share` what each of the `voters` has shown.
-    fn shorten<'a>(&mut self, merged: &Row, voters: impl Iterator<Item = &'a Shown<'a>>) {
-        let ToReplica::Share(parcel) = &self.request else {
-            return;
-        };
-        for shown in voters {
-            let Some(it) = self.awaited.iter_mut().find(|it| it.node == shown.node) else {
-                continue;
-            };
-            let parcel = Parcel {
-                records: parcel.records.clone(),
-                recent: parcel.recent.clone(),
-                ..Parcel::bare(
-                    parcel.key.clone(),
-                    merged.beyond(&shown.row).encode().into(),
-                )
-            };
-            let bytes = parcel.bytes();
-            it.shorter = Some((ToReplica::Share(parcel), bytes));
-        }
+        u16::MAX - self.stage as u16
     }
 
     /// Says whether the reply counts.
@@ -500,14 +504,6 @@ impl Round {
             }
         }
     }
-}
-
-/// In the order of their ids.
-fn each_once<'a>(all: impl Iterator<Item = &'a IdempotencyRecord>) -> Vec<IdempotencyRecord> {
-    let mut records = Vec::from_iter(all.cloned());
-    records.sort_by_key(|it| (it.request.id.0, it.allocation.spans.first().copied()));
-    records.dedup();
-    records
 }
 
 /// The dots that at least `count` of these rows have seen. The rows have only dead dots.

@@ -9,10 +9,8 @@ use cartwheel_disk::Urgency;
 use cartwheel_ring::{Key, NodeId};
 
 use self::confirming::Confirming;
-pub(super) use self::storing::take_verdict;
 use super::holdings::Holdings;
 use super::{CopyNews, Reply, Tag, ToReplica, Turn};
-use crate::idempotency::Twins;
 use crate::store::{Hold, StoreUnavailable};
 
 /// A request that finds no room to wait in is turned down.
@@ -33,8 +31,6 @@ struct Job {
     tag: Tag,
     request: ToReplica,
     hold: Hold,
-    /// For a delta whose idempotency records have been kept: the batch that has them, and what they met.
-    records: Option<(u64, Vec<Twins>)>,
 }
 
 impl Job {
@@ -61,7 +57,6 @@ impl Replica {
             tag,
             request,
             hold: Hold::new(Urgency::Client),
-            records: None,
         };
         if self.run(turn, holdings, &mut job) {
             return;
@@ -93,12 +88,11 @@ impl Replica {
             tag,
             ref request,
             ref mut hold,
-            ref mut records,
         } = job;
         let outcome = turn.attempt(hold, |turn| {
             let reply = match request {
                 ToReplica::Store(store) => {
-                    return self.store(turn, holdings, (from, tag), store, records);
+                    return self.store(turn, holdings, (from, tag), store);
                 }
                 ToReplica::Sync if !turn.has_disk() => Reply::Unable,
                 ToReplica::Sync => {
@@ -116,12 +110,7 @@ impl Replica {
                     answer
                 }
                 ToReplica::List(request) => list::list(turn, holdings, request)?,
-                ToReplica::Reread {
-                    key,
-                    page,
-                    unwanted,
-                    common,
-                } => showing::reread(turn, key, *page, unwanted, common)?,
+                ToReplica::Receipts(key, dots) => showing::receipts(turn, key, dots)?,
                 ToReplica::Share(parcel) => showing::share(turn, parcel)?,
             };
             turn.peers.reply(from, tag, reply);

@@ -1,12 +1,13 @@
 //! A replica's part in a read, and in the second round that `serve/read/sharing.rs` explains.
 
-use cartwheel_causal::{Dot, Row};
+use cartwheel_causal::{Dots, Row};
 use cartwheel_ring::{Key, Partition};
 
 use crate::readiness::Readiness;
 use crate::serve::holdings::Holdings;
+use crate::serve::read::receipts::MAX_FETCHED;
 use crate::serve::{Ask, Reply, Shared, Turn, Vote};
-use crate::store::{MAX_CARRIED, Page, PageStart, Parcel, StoreUnavailable};
+use crate::store::{Page, PageStart, Parcel, StoreUnavailable};
 
 pub(super) fn answer(
     turn: &mut Turn,
@@ -18,17 +19,29 @@ pub(super) fn answer(
         page,
         unwanted,
         have,
+        tips,
         even_unfit,
         evidence,
     } = ask;
     let partition = turn.partition_of(key);
     let is_fit = turn.partitions.of(partition).readiness > Readiness::WriteOnly;
-    let is_news = (is_fit || *even_unfit) && *have != Some(turn.store.digest(key)?);
+    let is_news = (is_fit || *even_unfit)
+        && (*have != Some(turn.store.digest(key)?)
+            || !turn.store.unsynced_receipts(key).is_empty());
     let start = PageStart {
         from: *page,
         unwanted,
     };
-    let page = is_news.then(|| turn.store.page(key, start)).transpose()?;
+    let mut page = is_news.then(|| turn.page(key, start)).transpose()?;
+    if let Some((page, tips)) = page.as_mut().zip(tips.as_ref()) {
+        let row = turn.store.decode(key, &page.row)?;
+        let wanted = tips.wanted_of(row.receipts());
+        let wanted = wanted.without(&page.receipts.dots());
+        (page.receipts).add(
+            turn.store
+                .receipts(key, row.receipts(), &wanted, usize::MAX)?,
+        );
+    }
     let witness = turn.witness(key, *evidence)?;
     let vote = Vote {
         released_in: holdings.released_in(partition),
@@ -42,6 +55,24 @@ pub(super) fn answer(
 }
 
 impl Turn<'_> {
+    /// This node's copy, as a read gets it.
+    pub fn page(&mut self, key: &Key, start: PageStart) -> Result<Page, StoreUnavailable> {
+        let page = self.store.page(key, start)?;
+        Ok(Page {
+            is_everywhere: self.is_everywhere(key, &page.row),
+            ..page
+        })
+    }
+
+    /// Whether every other owner is known to have this node's row on disk.
+    pub fn is_everywhere(&self, key: &Key, row: &[u8]) -> bool {
+        let through = self.partitions.everywhere.through(self.partition_of(key));
+        through.is_some_and(|batch| {
+            self.store
+                .has_had_since(self.store.digest_of(key, row), batch)
+        })
+    }
+
     /// For a copy that is shown as the read begins, so that none can have been let go meanwhile.
     pub fn vote(&mut self, partition: Partition) -> Vote {
         let (state, owners) = (
@@ -61,39 +92,28 @@ impl Turn<'_> {
     }
 }
 
-pub(super) fn reread(
-    turn: &mut Turn,
-    key: &Key,
-    from: Dot,
-    unwanted: &Row,
-    common: &Row,
-) -> Result<Reply, StoreUnavailable> {
-    if turn.store.has_unsynced_expiry(key) {
-        return Err(StoreUnavailable);
-    }
-    Ok(Reply::Reread(Page {
-        unsettled: turn.store.unsettled(key, common, MAX_CARRIED),
-        recent: turn.store.recent(key, common, MAX_CARRIED),
-        ..turn.store.page(key, PageStart { from, unwanted })?
-    }))
+pub(super) fn receipts(turn: &mut Turn, key: &Key, dots: &Dots) -> Result<Reply, StoreUnavailable> {
+    let row = turn.store.row(key)?;
+    let receipts = (turn.store).receipts(key, row.receipts(), dots, MAX_FETCHED as usize)?;
+    Ok(Reply::Receipts(receipts))
 }
 
 pub(super) fn share(turn: &mut Turn, parcel: &Parcel) -> Result<Reply, StoreUnavailable> {
-    let can_keep = turn.has_disk()
-        && turn.store.has_room()
-        && turn.are_records_of(&parcel.key, &parcel.records);
-    let Some(row) = parcel.open().filter(|_| can_keep) else {
-        return Ok(Reply::Unable);
+    let can_keep = turn.has_disk() && turn.store.has_room();
+    let row = match parcel.open() {
+        Some(row) if can_keep && turn.has_receipts_for(parcel, &row)? => row,
+        _ => return Ok(Reply::Unable),
     };
     let partition = turn.partition_of(&parcel.key);
-    let twins = turn.keep_passed_on(None, partition, &parcel.records)?;
-    let votes = turn.votes_in(partition);
+    let (aliases, votes) = (turn.file_receipts(parcel)?, turn.votes_in(partition));
     // The row leaves out what this node has shown. One that no longer votes may have lost that, and would keep half of a request.
-    if votes && !row.is_empty() {
-        turn.keep(parcel, &row)?;
-    }
+    let row = match votes {
+        true => row,
+        false => Row::default().with_receipts(parcel.receipts.dots()),
+    };
     Ok(Reply::Shared(Shared {
+        receipts: turn.merge(parcel, &row)?.row.receipts().clone(),
         owners: votes.then(|| turn.view.ring().owners(partition).digest()),
-        aliases: Row::merge_all(&mut Vec::from_iter(twins.into_iter().map(|it| it.aliases))),
+        aliases,
     }))
 }

@@ -4,12 +4,9 @@ use cartwheel_causal::Row;
 use cartwheel_ring::NodeId;
 
 use super::Replica;
-use crate::idempotency::{RecordReport, Twins};
 use crate::serve::holdings::Holdings;
-use crate::serve::{
-    Acknowledgement, CopyNews, Delta, Keeping, RecordsVerdict, Reply, Store, Stored, Tag, Turn,
-};
-use crate::store::{Origin, StoreUnavailable};
+use crate::serve::{Acknowledgement, CopyNews, Delta, Keeping, Reply, Store, Stored, Tag, Turn};
+use crate::store::StoreUnavailable;
 
 /// A copy with more gaps than writes in flight explain is missing a share of a hot key's writes, as a stand-in's
 /// does, and each gap costs it a run. Burials likewise wait for dots that an owner has.
@@ -18,7 +15,7 @@ const MAX_GAPS: usize = 24;
 const BULK_BYTES: usize = 64 << 10;
 
 impl Replica {
-    /// Fails if it has to wait for the device: to read, to make room, or to sync the delta's records.
+    /// Fails if it has to wait for the device: to read, or to make room.
     pub(super) fn store(
         &mut self,
         turn: &mut Turn,
@@ -31,11 +28,9 @@ impl Replica {
             report,
             revoke,
         }: &Store,
-        kept_records: &mut Option<(u64, Vec<Twins>)>,
     ) -> Result<(), StoreUnavailable> {
         let Delta {
             parcel,
-            records,
             issuers_dead,
         } = delta;
         let (key, partition) = (&parcel.key, turn.partition_of(&parcel.key));
@@ -47,32 +42,16 @@ impl Replica {
         if !(has_room && turn.has_disk() && self.confirming.has_room()) {
             return Err(StoreUnavailable);
         }
-        let Some(row) = parcel.open().filter(|_| turn.are_records_of(key, records)) else {
+        let Some(row) = parcel.open() else {
             turn.counters.declined_malformed += 1;
             turn.peers.reply(from, tag, Reply::Copy(CopyNews::Rejected));
             return Ok(());
         };
-        // The delta follows once its records are on disk: `idempotency.rs` says why.
-        if !records.is_empty() && kept_records.is_none() {
-            let twins = turn.keep_records(partition, records)?;
-            let origin = Origin {
-                coordinator: from,
-                write: tag.id,
-            };
-            turn.store
-                .log_undelivered(partition, records, Some(origin), turn.now);
-            *kept_records = Some((turn.store.latest_batch(), twins));
-        }
-        if kept_records
-            .as_ref()
-            .is_some_and(|(batch, _)| !turn.store.is_durable(*batch))
-        {
-            return Err(StoreUnavailable);
-        }
-
+        // A report must have the aliases.
+        turn.file_receipts(parcel)?;
         let news = report.as_ref().map(|report| report.news(turn, key, &row));
         let news = news.transpose()?.flatten();
-        let merged = turn.keep(parcel, &row)?;
+        let merged = turn.merge(parcel, &row)?;
         let is_hint = !turn.partitions.of(partition).is_owner;
         if *has_stand_in {
             turn.store.note_delta(parcel, &merged, is_hint);
@@ -109,7 +88,6 @@ impl Replica {
                 CopyNews::Merged(acknowledgement.clone()),
             );
         }
-        let has_long_memory = votes && turn.has_long_memory;
         let stored = Stored {
             acknowledgement,
             is_announced: false,
@@ -117,10 +95,6 @@ impl Replica {
             objection: report
                 .as_ref()
                 .and_then(|report| report.objection(turn, partition, &merged)),
-            records: kept_records.take().map(|(_, twins)| RecordReport {
-                has_long_memory,
-                twins,
-            }),
             not_dead: match issuers_dead.is_empty() {
                 true => Row::default(),
                 false => issuers_dead.without(&merged.dead()),
@@ -133,24 +107,4 @@ impl Replica {
             holding,
         )
     }
-}
-
-pub(in crate::serve) fn take_verdict(turn: &mut Turn, from: NodeId, verdict: RecordsVerdict) {
-    let RecordsVerdict {
-        write,
-        mut are_safe,
-        absentee,
-        aliases,
-    } = verdict;
-    if let Some((key, row)) = aliases.as_deref() {
-        are_safe = are_safe
-            && turn.has_disk()
-            && turn.store.has_room()
-            && turn.keep_bare(key, row).is_ok();
-    }
-    let origin = Origin {
-        coordinator: from,
-        write,
-    };
-    turn.counters.records_dormant += turn.store.take_verdict(origin, are_safe, absentee) as u64;
 }

@@ -130,7 +130,7 @@ fn a_leaf_that_does_not_match_its_rows_is_damage() {
         .retain(|key, _| !key.starts_with(&[layout::ROWS, 0, 0, 0]) || key[4] > 99);
     assert!(store.grow_trees(&mut 0).is_err() && store.take_failure().is_some());
 
-    store.adopt(store.recovery(0).run(Box::new(disk)));
+    store.adopt(store.recovery(0, crate::message::Id(1)).run(Box::new(disk)));
     assert_eq!(store.overgrown_leaves(), 0);
     check_sums(&mut store, HashRange::ALL);
 }

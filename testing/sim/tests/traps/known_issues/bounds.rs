@@ -5,7 +5,6 @@ use cartwheel_sim::storm::{Scenario, Storm};
 use cartwheel_sim::{Cluster, Cpu, Shape, add, cart, expire, millis, remove, seconds};
 
 use super::{A, B, C, add_alone, cluster_of, shape};
-use crate::beside;
 use crate::renewals::clear;
 
 #[test]
@@ -55,42 +54,6 @@ fn a_cart_does_not_grow_with_retries_that_were_stored_twice() {
     assert!(
         sizes[1] < sizes[0] + 100,
         "the row grows with every twin: {sizes:?} bytes"
-    );
-}
-
-/// How many idempotency records are sent to an owner that returns after 300 writes to three carts.
-fn records_replayed(after_a_rolling_restart: bool) -> u64 {
-    let (key, mut cluster) = (cart("k"), cluster_of(1));
-    cluster.save(A, &key, add("pen", 1));
-    if after_a_rolling_restart {
-        for host in cluster.hosts() {
-            cluster.restart(host);
-            cluster.settle();
-        }
-    }
-    cluster.crash(C);
-    for number in 0..300 {
-        let write = Write {
-            idempotency_key: Some(number),
-            ..add("mug", 1)
-        };
-        cluster.save(A, &beside(&key, number as usize % 3), write);
-    }
-    cluster.run_for(seconds(10));
-    let before = cluster.counters().get("records_delivered");
-    cluster.start(C);
-    cluster.settle();
-    cluster.counters().get("records_delivered") - before
-}
-
-#[test]
-#[should_panic = "replay grows with the writes"]
-fn a_rejoin_after_a_rolling_restart_replays_no_more_than_any_other() {
-    let (usual, now) = (records_replayed(false), records_replayed(true));
-    assert!(usual < 30, "{usual}");
-    assert!(
-        now < 30,
-        "replay grows with the writes: {now} records, against {usual}"
     );
 }
 

@@ -1,13 +1,10 @@
 //! A write is refused or waits, or a node never comes to vote, although enough nodes are in reach.
 
-use std::cell::Cell;
 use std::time::Duration;
 
 use cartwheel_checker::{OperationId, Write};
-use cartwheel_protocol::Traffic;
 use cartwheel_sim::{
-    Bottleneck, Cluster, Cpu, Item, Shape, SlowLink, add, cart, expire, millis, object, put,
-    seconds,
+    Bottleneck, Cluster, Cpu, Shape, SlowLink, add, cart, expire, millis, object, put, seconds,
 };
 
 use super::{A, B, C, answer_to, at_snapshot, cluster_of, read_strictly, shape};
@@ -304,60 +301,6 @@ fn a_degraded_write_is_saved_in_time_although_a_further_member_dies_meanwhile() 
     cluster.run_for(seconds(1));
     cluster.crash(further);
     assert_saved_in_time(&mut cluster, write);
-}
-
-/// The first round waits out a silence, and leaves too little time for the second. Jitter decides, so the story is told several times.
-#[test]
-#[should_panic = "the retry took over 2 s"]
-fn a_retry_that_must_be_stored_again_is_saved_in_time_although_datagrams_are_lost() {
-    let took = |first_key, seed| {
-        let shape = Shape {
-            round_trips: [40, 60, 80].map(millis),
-            ..shape(3)
-        };
-        let (key, mut cluster) = (object("k"), Cluster::settled(shape, seed));
-        let once = |w, idempotency_key| Write {
-            w,
-            idempotency_key: Some(idempotency_key),
-            ..put(None, "mug")
-        };
-        let strangers = cluster.strangers(&key);
-        let (coordinator, lossy, first) = (strangers[0], strangers[1], strangers[5]);
-        // Nothing takes the first attempt to another node.
-        let is_paced = move |it: &Item| {
-            it.is_background() || (it.from == first && it.perhaps().carries_write())
-        };
-        cluster.isolate(&[first]);
-        cluster.save(first, &key, once(1, first_key));
-        cluster.hold(is_paced);
-        cluster.mend_all();
-        cluster.run_for(seconds(2));
-        let link = SlowLink {
-            delay: seconds(2),
-            ..SlowLink::default()
-        };
-        cluster.slow_links_of(&[coordinator, lossy, first], link);
-
-        let began = cluster.now();
-        let write = cluster.begin(coordinator, &key, once(3, 1));
-        let is_last_round =
-            |it: &Cluster| first_key == 2 || it.counters().get("twins_stored_again") > 0;
-        assert!(cluster.run_until(seconds(2), is_last_round));
-        let lost = Cell::new(0);
-        cluster.hold(move |it| {
-            let is_confirmation = (it.from, it.to) == (lossy, coordinator)
-                && it.traffic == Traffic::Request
-                && !it.is_work();
-            is_paced(it) || (is_confirmation && lost.replace(lost.get() + 1) < 4)
-        });
-        cluster.wait(write);
-        assert!(cluster.says(write).starts_with("saved"));
-        cluster.now() - began
-    };
-    let [control, retry] =
-        [2, 1].map(|first_key| (0..16).map(|seed| took(first_key, seed)).max().unwrap());
-    assert!(control <= seconds(2), "{control:?}");
-    assert!(retry <= seconds(2), "the retry took over 2 s: {retry:?}");
 }
 
 /// The peers have started within what looks like a pause of 45 days, so the node catches up. Only those processors count

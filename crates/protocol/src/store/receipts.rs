@@ -1,0 +1,265 @@
+//! The values of the [receipts](crate::idempotency) of the last few hours.
+//!
+//! Each is filed twice: by its id, so that a twin finds it, and by its dot, so that a peer can be given those that it lacks.
+//! A node has no clock that outlasts a crash, so both are filed by generation instead of by time: a new generation begins after
+//! each spell of running, lookups try the last two, and older ones are dropped whole. So are those of a row that was let go.
+
+#[cfg(test)]
+mod tests;
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use cartwheel_causal::{Dot, Dots, Row, Span};
+use cartwheel_ring::{Key, Partition};
+use smallvec::SmallVec;
+
+use super::{Store, StoreUnavailable, layout, read_all};
+use crate::Time;
+use crate::idempotency::{self, IdempotencyId, MAX_IN_CONTEXT, Receipt, Receipts};
+use crate::timing::retries::{AGEING_STEP, RECORD_LIFE};
+
+/// Attempts remembered under one idempotency key. A later one is still made an alias of these.
+const MAX_ATTEMPTS: usize = 64;
+/// Consecutive receipts that come together share an entry, up to this many.
+const MAX_IN_ENTRY: usize = 32;
+/// Reading past so many receipts costs about as much as beginning another scan.
+const WORTH_A_SEEK: u64 = 64;
+const STEPS_PER_GENERATION: u32 = RECORD_LIFE.as_secs().div_ceil(AGEING_STEP.as_secs()) as u32 + 1;
+const UNDECODABLE: &str = "a stored receipt cannot be decoded";
+
+/// How long this disk has been in use, which tells the generation.
+#[derive(Default)]
+pub(super) struct DiskAge {
+    /// Stored at every step, so that a node that restarts often still lets old receipts go.
+    steps: u32,
+    /// `None` until the first beat after the disk is opened.
+    step_began: Option<Time>,
+}
+
+impl DiskAge {
+    fn generation(&self) -> u32 {
+        self.steps / STEPS_PER_GENERATION
+    }
+
+    /// The generations that are kept, the current one first.
+    pub fn kept(&self) -> impl DoubleEndedIterator<Item = u32> + use<> {
+        (self.generation().saturating_sub(1)..=self.generation()).rev()
+    }
+}
+
+impl Store {
+    pub(super) fn restore_receipts(&mut self) -> Result<(), StoreUnavailable> {
+        if let Some(stored) = self.staging.get(layout::AGE)? {
+            self.age.steps = postcard::from_bytes(&stored)
+                .map_err(|_| self.staging.damaged("the disk's age cannot be decoded"))?;
+        }
+        self.has_receipts = self.staging.has_any(layout::RECEIPTS)?;
+        Ok(())
+    }
+
+    /// The dots of those that a peer need not send with a key's row.
+    pub fn receipt_dots(&mut self, key: &Key) -> Result<Dots, StoreUnavailable> {
+        Ok(match self.has_receipts {
+            true => self.row(key)?.receipts().clone(),
+            false => Dots::default(),
+        })
+    }
+
+    /// The receipts under one idempotency key, the first first.
+    pub fn attempts(
+        &mut self,
+        partition: Partition,
+        id: IdempotencyId,
+    ) -> Result<Vec<Receipt>, StoreUnavailable> {
+        let mut attempts = self.numbered_attempts(partition, id)?;
+        attempts.append(&mut self.old_attempts(partition, id)?);
+        Ok(attempts)
+    }
+
+    pub(super) fn numbered_attempts(
+        &mut self,
+        partition: Partition,
+        id: IdempotencyId,
+    ) -> Result<Vec<Receipt>, StoreUnavailable> {
+        for generation in self.age.kept().filter(|_| self.has_receipts) {
+            if let Some(stored) = self
+                .staging
+                .get(&layout::attempts(generation, partition, id))?
+            {
+                return idempotency::unpack_attempts(id, &stored)
+                    .ok_or_else(|| self.staging.damaged(UNDECODABLE));
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// Files the values of some of a key's receipts, and gives the aliases between them and their twins. The caller must merge
+    /// those before the receipts' dots. Doing it again changes nothing.
+    pub fn file_receipts(
+        &mut self,
+        key: &Key,
+        receipts: &Receipts,
+    ) -> Result<Row, StoreUnavailable> {
+        let (key, partition) = (&self.nameless(key), self.layout.partition_of(key));
+        let mut by_id = SmallVec::<[_; 1]>::from_iter(receipts.values());
+        by_id.sort_by_key(|it| it.request.id);
+        let groups = || by_id.chunk_by(|a, b| a.request.id == b.request.id);
+        let own = self.row(key);
+        let known = read_all(groups().map(|it| self.attempts(partition, it[0].request.id)));
+        let (own, known) = (own?, known?);
+
+        let (generation, mut aliases) = (self.age.generation(), Vec::new());
+        for (group, mut known) in groups().zip(known) {
+            if known.len() + group.len() > 1 {
+                aliases.push(idempotency::aliases_among(
+                    known.iter().chain(group.iter().copied()),
+                ));
+            }
+            known.retain(|it| it.dot != Receipt::UNNUMBERED);
+            let before = known.len();
+            for &receipt in group {
+                if known.len() < MAX_ATTEMPTS && !known.contains(receipt) {
+                    known.push(receipt.clone());
+                }
+            }
+            if known.len() > before {
+                let entry = layout::attempts(generation, partition, group[0].request.id);
+                (self.staging).set(entry, Some(idempotency::pack_attempts(&known)));
+            }
+        }
+        let is_new = |it: &Receipt| !own.receipts().contains(it.dot);
+        let follows =
+            |a: &Receipt, b: &Receipt| a.dot.span().bound() == b.dot && is_new(a) == is_new(b);
+        let runs = (receipts.values().chunk_by(follows)).filter(|run| is_new(&run[0]));
+        for run in runs.flat_map(|run| run.chunks(MAX_IN_ENTRY)) {
+            let entry = layout::receipts(&self.layout, generation, key, run[0].dot);
+            self.staging.set(entry, Some(idempotency::pack(run)));
+            self.receipts_filed_in = Some(self.staging.filling_batch());
+        }
+        self.has_receipts = true;
+        Ok(Row::merge_all(&mut aliases))
+    }
+
+    /// The first of the `wanted` receipts of a key, until `most` have values. Its row has those that are `held`.
+    pub fn receipts(
+        &mut self,
+        key: &Key,
+        held: &Dots,
+        wanted: &Dots,
+        most: usize,
+    ) -> Result<Receipts, StoreUnavailable> {
+        if wanted.is_empty() {
+            return Ok(Receipts::default());
+        }
+        let (key, unwanted) = (&self.nameless(key), held.without(wanted));
+        let skipped = Vec::from_iter(unwanted.spans().filter(|it| it.units() > WORTH_A_SEEK));
+        let skipped_before = |span: &Span| skipped.partition_point(|it| it < span);
+        let spans = Vec::from_iter(wanted.spans());
+        let (mut values, mut outcome) = (Vec::new(), Ok(()));
+        for near in spans.chunk_by(|a, b| skipped_before(a) == skipped_before(b)) {
+            let mut from = near[0].first();
+            from.counter = from.counter.saturating_sub(MAX_IN_ENTRY as u64 - 1);
+            for generation in self.age.kept() {
+                let [from, until] = [from, near[near.len() - 1].bound()]
+                    .map(|dot| layout::receipts(&self.layout, generation, key, dot));
+                // It goes on past what is cold, so that all of that is waited for together.
+                let found = self.scan_receipts(&from, &until, wanted, most);
+                outcome = outcome.and(found.map(|it| values.extend(it)));
+            }
+            values.sort();
+            values.dedup_by_key(|it| it.dot);
+            if values.len() > most {
+                break;
+            }
+        }
+        outcome?;
+        let until = values.get(most).map(|it| it.dot);
+        values.truncate(most);
+        let passed = Dots::from_iter(wanted.spans().filter_map(|it| it.within(Dot::FIRST, until)));
+        let found = values.iter().map(|it| it.dot.span()).collect();
+        Ok(Receipts::new(values, passed.and(held).without(&found)))
+    }
+
+    /// More than `most`, if there are so many.
+    fn scan_receipts(
+        &mut self,
+        from: &[u8],
+        until: &[u8],
+        wanted: &Dots,
+        most: usize,
+    ) -> Result<Vec<Receipt>, StoreUnavailable> {
+        let (mut values, mut is_sound) = (Vec::<Receipt>::new(), true);
+        self.staging
+            .scan_with_unsynced(from, until, &mut |_, stored| {
+                let run = idempotency::unpack(stored);
+                is_sound = run.is_some();
+                // Entries overlap if a row was let go, and has come back.
+                let last = values.last().map(|it| it.dot);
+                let is_wanted = |it: &Receipt| Some(it.dot) > last && wanted.contains(it.dot);
+                values.extend(run.into_iter().flatten().filter(is_wanted));
+                match is_sound && values.len() <= most {
+                    true => ControlFlow::Continue(()),
+                    false => ControlFlow::Break(()),
+                }
+            })?;
+        (is_sound.then_some(values)).ok_or_else(|| self.staging.damaged(UNDECODABLE))
+    }
+
+    /// A context's worth of the receipts of a key that a crash would erase.
+    pub fn unsynced_receipts(&self, key: &Key) -> Receipts {
+        if (self.receipts_filed_in).is_none_or(|batch| self.staging.is_durable(batch)) {
+            return Receipts::default();
+        }
+        let key = self.nameless(key);
+        let entries = self.age.kept().flat_map(|generation| {
+            let entry = |byte| {
+                layout::receipts(&self.layout, generation, &key, Dot::from_bytes([byte; 16]))
+            };
+            self.staging.unsynced(entry(0)..entry(u8::MAX))
+        });
+        let values = entries.filter_map(|it| idempotency::unpack(it)).flatten();
+        Receipts::new(values.take(MAX_IN_CONTEXT).collect(), Dots::default())
+    }
+
+    /// Those of a row's receipts that a salvaged disk can still find both ways.
+    pub(super) fn sound_receipts(
+        &mut self,
+        key: &Key,
+        held: &Dots,
+    ) -> Result<Dots, StoreUnavailable> {
+        let (mut sound, mut rest) = (Dots::default(), held.clone());
+        while !rest.is_empty() {
+            let (page, mut found) = (self.receipts(key, held, &rest, 1 << 16)?, Vec::new());
+            for receipt in page.values() {
+                let known =
+                    self.numbered_attempts(self.layout.partition_of(key), receipt.request.id)?;
+                found.extend(known.contains(receipt).then(|| receipt.dot.span()));
+            }
+            (sound, rest) = (
+                sound.spans().chain(found).collect(),
+                rest.without(&page.dots()),
+            );
+        }
+        Ok(sound)
+    }
+
+    pub fn age_receipts(&mut self, now: Time) {
+        if now - *self.age.step_began.get_or_insert(now) < AGEING_STEP {
+            return;
+        }
+        self.age.steps = self.age.steps.saturating_add(1);
+        self.age.step_began = Some(now);
+        if self.age.steps.is_multiple_of(STEPS_PER_GENERATION) {
+            for tag in [layout::ATTEMPTS, layout::RECEIPTS, layout::OLD_RECORDS] {
+                let [from, until] =
+                    [0, self.age.generation() - 1].map(|it| layout::generation(tag, it));
+                self.staging.drop_range(from, until);
+            }
+        }
+        let stored =
+            postcard::to_stdvec(&self.age.steps).expect("a number can be written to memory");
+        self.staging
+            .set(Bytes::from_static(layout::AGE), Some(stored.into()));
+    }
+}

@@ -1,0 +1,194 @@
+use std::collections::BTreeSet;
+
+use cartwheel_causal::{Actor, Allocation, Timestamp};
+use cartwheel_ring::Space;
+
+use super::*;
+use crate::idempotency::KeyedRequest;
+use crate::store::memory::Memory;
+use crate::store::{Digest, Parcel};
+
+fn cart() -> Key {
+    Key::new(Space::Cart, b"k").unwrap()
+}
+
+fn id(request: u32) -> [u8; 16] {
+    u128::from(request).to_le_bytes()
+}
+
+/// The `counter`th attempt that an issuer has numbered. It adds one mug.
+fn attempt(issuer: u64, counter: u64, request: u32) -> Receipt {
+    let lane = Actor::from_random((1 + issuer) << 56).lane(0);
+    let dot = Dot { lane, counter };
+    Receipt {
+        dot,
+        request: KeyedRequest::of_hashes(id(request), 7),
+        allocation: Allocation {
+            spans: [dot.span()].into(),
+            timestamp: Timestamp(1_800_000_000_000 + 40 * counter),
+        },
+    }
+}
+
+fn delta(receipt: &Receipt) -> Parcel {
+    let receipts = Receipts::new(vec![receipt.clone()], Dots::default());
+    let row = Row::live(b"mug", receipt.allocation.spans[0]).with_receipts(receipts.dots());
+    Parcel {
+        receipts,
+        ..Parcel::bare(cart(), row.encode().into())
+    }
+}
+
+fn keep(store: &mut Store, parcel: &Parcel) {
+    let aliases = store.file_receipts(&parcel.key, &parcel.receipts).unwrap();
+    let row = parcel.open().unwrap().merge(&aliases);
+    store.merge(parcel, &row, Timestamp::default).unwrap();
+}
+
+/// Says whether that was the last page.
+fn pull_page(puller: &mut Store, source: &mut Store) -> bool {
+    let held = puller.receipt_dots(&cart()).unwrap();
+    let (parcel, rest) = source.parcel(&cart(), Dot::FIRST, &held).unwrap();
+    keep(
+        puller,
+        &postcard::from_bytes(&postcard::to_stdvec(&parcel).unwrap()).unwrap(),
+    );
+    rest.is_none()
+}
+
+fn mugs(store: &mut Store) -> u64 {
+    store.row(&cart()).unwrap().quantity(b"mug")
+}
+
+/// Pulls break off after any page, and disks are put back to any earlier state of any node.
+#[test]
+fn each_copy_counts_each_request_once_whatever_it_has_been_given() {
+    for seed in 0..300 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut disks: [Memory; 4] = Default::default();
+        let mut stores = disks.each_ref().map(Memory::open);
+        let (mut attempts, mut old_disks) = (Vec::new(), vec![Memory::default()]);
+        for step in 0..120 {
+            let (node, other) = (rng.usize(..4), rng.usize(..4));
+            match rng.u8(..12) {
+                0..4 => {
+                    let new = attempt(node as u64, step, step as u32 / 8 + rng.u32(..3));
+                    keep(&mut stores[node], &delta(&new));
+                    attempts.push(new);
+                }
+                4..9 if let Ok([puller, source]) = stores.get_disjoint_mut([node, other]) => {
+                    while !pull_page(puller, source) && rng.bool() {}
+                }
+                9 => {
+                    disks[node] = old_disks[rng.usize(..old_disks.len())].copy();
+                    stores[node] = disks[node].open();
+                }
+                _ => {
+                    disks[node].sync(&mut stores[node], step);
+                    old_disks.push(disks[node].copy());
+                }
+            }
+            let row = stores[node].row(&cart()).unwrap();
+            let seen = attempts.iter().filter(|it| it.is_seen_by(&row));
+            let requests = BTreeSet::from_iter(seen.map(|it| it.request));
+            assert_eq!(row.quantity(b"mug"), requests.len() as u64, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_row_travels_without_the_values_that_have_aged_out() {
+    let disk = Memory::default();
+    let (mut source, mut puller) = (disk.open(), Memory::default().open());
+    keep(&mut source, &delta(&attempt(0, 0, 0)));
+    for step in 0..=2 * STEPS_PER_GENERATION {
+        disk.sync(&mut source, 0);
+        source.age_receipts(Time::default() + AGEING_STEP * step);
+    }
+    keep(&mut source, &delta(&attempt(0, 1, 1)));
+    disk.sync(&mut source, 0);
+    assert!(pull_page(&mut puller, &mut source));
+    assert_eq!(puller.row(&cart()).unwrap(), source.row(&cart()).unwrap());
+    let mut known = |request| {
+        puller
+            .attempts(Partition(0), attempt(0, 0, request).request.id)
+            .unwrap()
+            .len()
+    };
+    assert_eq!([known(0), known(1)], [0, 1]);
+}
+
+#[test]
+fn a_salvaged_row_fetches_again_a_receipt_that_has_lost_either_entry() {
+    for lost in [layout::ATTEMPTS, layout::RECEIPTS] {
+        let disk = Memory::default();
+        let (mut damaged, mut whole) = (disk.open(), Memory::default().open());
+        keep(&mut whole, &delta(&attempt(0, 0, 0)));
+        pull_page(&mut damaged, &mut whole);
+        disk.sync(&mut damaged, 0);
+        disk.entries().retain(|entry, _| entry[0] != lost);
+        disk.entries().insert(layout::AUDITING.into(), Bytes::new());
+        let mut salvaged = disk.open();
+        pull_page(&mut salvaged, &mut whole);
+        keep(&mut salvaged, &delta(&attempt(1, 0, 0)));
+        assert_eq!(mugs(&mut salvaged), 1);
+    }
+}
+
+#[test]
+fn a_receipt_among_others_takes_under_26_bytes() {
+    let receipts = Vec::from_iter((0..1000).map(|it| attempt(0, it, it as u32)));
+    let packed = idempotency::pack(&receipts);
+    assert!(packed.len() < 26_000, "{}", packed.len());
+    assert_eq!(idempotency::unpack(&packed), Some(receipts));
+}
+
+/// As format 5 left it after so many adds.
+fn old_disk(adds: u32) -> Memory {
+    let disk = Memory::default();
+    let mut store = disk.open();
+    let span = Span {
+        end: adds.into(),
+        ..attempt(0, 0, 0).dot.span()
+    };
+    keep(
+        &mut store,
+        &Parcel::bare(cart(), Row::live(b"mug", span).encode().into()),
+    );
+    disk.sync(&mut store, 0);
+    for request in 0..adds {
+        let allocation = attempt(0, request.into(), request).allocation;
+        let records = vec![(store.nameless(&cart()), id(request), Digest(7), allocation)];
+        let entry = [&b"i\0\0\0\0\0\0"[..], &id(request)].concat();
+        disk.entries()
+            .insert(entry, postcard::to_stdvec(&records).unwrap().into());
+    }
+    disk
+}
+
+#[test]
+fn old_records_are_known_while_they_are_turned_and_then_travel_with_their_row() {
+    const ADDS: u32 = 2000;
+    let disk = old_disk(ADDS);
+    let has_old_records = || disk.entries().keys().any(|it| it[0] == layout::OLD_RECORDS);
+    let mut upgraded = disk.open();
+    disk.sync(&mut upgraded, 1);
+    assert!(has_old_records(), "all were turned at once");
+    for request in 0..ADDS {
+        let first = attempt(0, request.into(), request);
+        let known = upgraded.attempts(Partition(0), first.request.id).unwrap();
+        assert_eq!(known[0].allocation, first.allocation);
+    }
+    for _ in 0..8 {
+        upgraded.turn_old_records(Time::default());
+        disk.sync(&mut upgraded, 2);
+    }
+    assert!(!has_old_records());
+
+    let mut empty = Memory::default().open();
+    while !pull_page(&mut empty, &mut upgraded) {}
+    for request in (0..ADDS).step_by(50) {
+        keep(&mut empty, &delta(&attempt(1, request.into(), request)));
+    }
+    assert_eq!(mugs(&mut empty), ADDS.into());
+}
