@@ -21,7 +21,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Taking one off](lowering.md): a lowering takes units that it saw, where it used to be a `set` that hid adds and outlived a checkout.
 - [A line keeps its own price](prices.md): sets that came with text show together, and a line that survives a removal keeps its details.
 - [Tickets carry their views](views.md): a decrement is exact until it is older than 32 others, and no removal undoes it.
-- [Expiry](expiry.md): no clock is believed alone, and an expiry is an ordinary write that ends what two owners held in time.
+- [Expiry](expiry.md): no clock is believed alone, and an expiry is an ordinary write.
+- [Stamps](stamps.md): each line says when it was made and which cart it joined, so expiry needs one row and the time.
 - [Old actors](shedding.md): forgetting old tombstones can lose or revive a write, so rows keep them.
 - [Keyed hashes](keyed-hashes.md): a chosen item name could hide a write from repair, so clients' bytes are hashed with SipHash under a secret key.
 - [Large carts](large-carts.md) (superseded): carts of any size were served by storing their fields beside the row.
@@ -165,7 +166,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A log with no readable record passed as whole](bug-blank-log.md) (fixed): each file now keeps a record that no commit writes over.
 - [Expiry destroyed carts whose renewal was saved](bug-renewals-were-lost.md) (fixed): a cart is now hidden at its deadline, and destroyed only when no renewal can turn up.
 - [An emptied cart or a plain `SET` took another write's deadline](bug-deadline-of-another-write.md) (fixed): a deadline counts only while something that was seen under it is left.
-- [An edit with an old context brought back a deadline that had been dropped](bug-old-context-revives-a-deadline.md) (fixed, unless its looks are late): a write that drops a deadline now says when.
+- [An edit with an old context brought back a deadline that had been dropped](bug-old-context-revives-a-deadline.md) (fixed by [stamps](stamps.md)).
 - [The retry of a deadline deleted a later add](bug-deadline-ignores-its-key.md) (fixed): its idempotency key was ignored, and is now refused.
 - [A deadline from before a delete took later adds](bug-deadline-from-before-a-delete.md) (fixed): a write that empties a cart now says when.
 - [A lifetime that was counted late took later adds](bug-late-lifetime-takes-later-adds.md) (fixed): it now takes only what its writer saw, or what surely came in time.
@@ -241,7 +242,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [An add to text can be saved and never show](bug-add-to-text-in-a-cut.md) (open).
 - [`HINCRBY` can give a wrong answer](bug-hincrby-answers-wrongly.md) (fixed): it is now refused on text, answered in turn, and nil when the quantity is not known.
 - [Expired sessions came back, and overwritten strings showed again](bug-sessions-came-back.md) (fixed): a Redis write now carries the time of two clocks.
-- [A line can outlive its cart's deadline](bug-line-outlives-its-cart.md) (fixed, but for writes that cannot read the deadline from a quorum, adds that lose a disk in an outage, and deadlines from before an upgrade).
+- [A line can outlive its cart's deadline](bug-line-outlives-its-cart.md) (fixed by [stamps](stamps.md), but for deadlines from before an upgrade).
 - [A removal just after the deadline brought the cart back](bug-removal-revives-an-expired-cart.md) (fixed): the answer to its look was thrown away.
 - ["Add a pen, remove the mug" dropped the deadline](bug-swap-drops-the-deadline.md) (fixed): the order of a request's changes now counts.
 - [`DBSIZE` estimated far below its limit](bug-dbsize-estimates-too-soon.md) (fixed): its ranges now share their budget.

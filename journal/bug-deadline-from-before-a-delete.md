@@ -1,6 +1,6 @@
 # A deadline from before a delete took later adds
 
-*2027-01-05. Status: fixed.*
+*2027-01-05. Status: fixed, and superseded by [stamps](stamps.md).*
 
 ## How it showed
 

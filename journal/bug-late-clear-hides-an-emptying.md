@@ -1,6 +1,6 @@
 # A late clear hid that a cart had been emptied in time
 
-*2027-01-05. Status: fixed. A line can now be kept too long where it could be lost.*
+*2027-01-05. Status: fixed, and superseded by [stamps](stamps.md).*
 
 ## How it showed
 

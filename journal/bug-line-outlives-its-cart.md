@@ -1,6 +1,6 @@
 # A line can outlive its cart's deadline
 
-*2027-01-05. Status: fixed, but for writes that cannot read the deadline from a quorum, adds that lose a disk in an outage, and deadlines from before an upgrade.*
+*2027-01-05. Status: fixed, and superseded by [stamps](stamps.md).*
 
 ## How it showed
 
@@ -19,7 +19,7 @@ So no rule about rows could tell them apart, and [one that tried](bug-deadline-f
 
 ## Fix
 
-The coordinator makes the read that the client did not: a **look** ([`look.rs`](../crates/expiry/src/look.rs), [`looking.rs`](../crates/protocol/src/coordinator/looking.rs)). It never changes which lines a write
+The coordinator makes the read that the client did not: a **look** ([`looking.rs`](../crates/protocol/src/coordinator/looking.rs)). It never changes which lines a write
 adds or removes. If it fails, or has not ended after 0.7 s, the write goes on as it did before.
 
 - **A removal with a client's context looks first.** If the cart has expired since, the removal spares and pins that deadline, as one with a fresh context does (2). If a quorum shows a deadline and a line that will be left,

@@ -1,6 +1,6 @@
 # An edit with an old context brought back a deadline that had been dropped
 
-*2027-01-06. Status: fixed, unless the write that drops the deadline can learn no time. Found by an independent tester of the clients.*
+*2027-01-06. Status: fixed, and superseded by [stamps](stamps.md). Found by an independent tester of the clients.*
 
 ## How it showed
 

@@ -1,7 +1,7 @@
 # Expiry
 
 *2027-01-05. Status: partly superseded. An expiry now [hides first and destroys later](bug-renewals-were-lost.md), [a deadline counts only for its own cart](bug-deadline-of-another-write.md), and
-[clocks count by machine](bug-one-machines-clock.md).*
+[clocks count by machine](bug-one-machines-clock.md). [Stamps](stamps.md) have replaced the notes.*
 
 **Decision.** A deadline is an assignment to a reserved field of its cart. A read that finds it passed checks that with two clocks, and saves an ordinary write before it answers. That write ends
 what the deadline's writer knew of, and what two owners held when the deadline passed. A background sweep reads the carts that no client does.

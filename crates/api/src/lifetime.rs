@@ -60,7 +60,6 @@ mod tests {
         let row =
             Plan::of([moment.assigning(Deadline::At(Timestamp(1500)))]).delta(None, &allocation);
         let found = Found {
-            read_at: None,
             records: Default::default(),
             row: row.encode().into(),
             decoded: Arc::new(row),

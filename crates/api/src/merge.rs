@@ -168,7 +168,7 @@ impl Merge {
             let now = moment
                 .clocks
                 .map_or_else(clock::timestamp, |clocks| clocks.latest);
-            match attempt.next(&stored, moment.all_hidden(), now) {
+            match attempt.next(&stored, moment.hidden(), now) {
                 Step::Yield => return Err(Inexact::Contested.into()),
                 Step::Claim(claim) => {
                     claims = claims.merge(&claim);
@@ -193,14 +193,6 @@ impl Merge {
                     if let Some(shopper) = &carts.shopper {
                         let limit = store.handle.cluster().max_cart_bytes;
                         check_room(shopper, &graft, limit)?;
-                    }
-                    let lines = |row: &Row| fields::lines(row).count();
-                    // As for `DEL`, so that the guest's deadline takes nothing that is added later.
-                    if let Some(Change::Graft(emptying)) = carts.guest.moment.emptying()
-                        && (!graft.is_empty()
-                            || lines(&stored.merge(&clearing).hiding_moves()) < lines(guest))
-                    {
-                        clearing = clearing.merge(&emptying);
                     }
                     // A sweep would soon do this, but the shopper must not see a new quantity beside the one that it replaced.
                     if !attempt.is_degraded

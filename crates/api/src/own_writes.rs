@@ -195,6 +195,13 @@ impl<'a> OwnWrites<'a> {
             || memory.keys.get_mut(key).is_some_and(may_have_removed)
     }
 
+    /// Whether the owners of a key may lack one of the connection's writes to it.
+    pub fn may_be_ahead(&self, key: &Key) -> bool {
+        let memory = self.memory();
+        memory.keys.get(key).is_some_and(|own| own.is_degraded)
+            || memory.notes.dots_of(key, Among::Degraded).next().is_some()
+    }
+
     pub fn are_all_in(&self, key: &Key, read: &Row) -> bool {
         self.memory().is_all_in(key, read)
     }
@@ -322,6 +329,7 @@ mod tests {
             context: None,
             known: None,
             degraded: false,
+            renewed: None,
         }
     }
 
@@ -357,7 +365,6 @@ mod tests {
             degraded: true,
             moment: Moment::default(),
             source: Source::FitCopy,
-            read_at: None,
             records: Default::default(),
             voters: Default::default(),
             passed_over_an_owner: false,

@@ -108,6 +108,11 @@ impl Presence {
         }
     }
 
+    /// Whether a write would be let through, whatever it took away.
+    pub fn is_certain(&self) -> bool {
+        !self.has_hung_up() && !self.is_in_doubt()
+    }
+
     pub fn has_dropped_a_write(&self) -> bool {
         self.has_dropped_a_write.load(Relaxed)
     }
@@ -131,7 +136,7 @@ impl Client {
     /// Like [`Self::ensure_present`], but lets through changes that only add to what was read.
     pub fn ensure_may_write(&self, read: &Row, changes: &[Change]) -> Result<(), Failure> {
         let only_adds = |change: &Change| match change {
-            Change::Add { .. } => true,
+            Change::Add { .. } | Change::Stamp(_) => true,
             Change::Set { field, .. } => {
                 makes_a_key(field) && **field != *fields::STRING && !read.has_line(field)
             }

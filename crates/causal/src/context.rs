@@ -32,8 +32,8 @@ const HASHED_FIELD_BYTES: usize = 24;
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Context {
     row: Row,
-    /// About when the read was made, if its node could tell.
-    pub read_at: Option<Timestamp>,
+    /// When the first of the cart's deadlines was to pass. A clear that comes later must leave them.
+    pub deadline: Option<Timestamp>,
     /// The receipts of writes that may be on too few disks, in the protocol's own encoding. Mostly empty.
     pub records: Bytes,
 }
@@ -85,7 +85,7 @@ impl Context {
     pub fn updated(&self, news: &Row) -> Self {
         Self {
             row: self.row.merge(&Self::of(news).row),
-            read_at: self.read_at,
+            deadline: self.deadline,
             records: self.records.clone(),
         }
     }
@@ -158,7 +158,7 @@ impl Context {
                 burials: self.row.burials.clone(),
                 ..self.row.rewrite(|run| Some(run).filter(is_kept))
             },
-            read_at: self.read_at,
+            deadline: self.deadline,
             records: self.records.clone(),
         }
     }
@@ -171,7 +171,7 @@ impl Context {
                 burials: self.row.burials.clone(),
                 ..self.row.without(dots)
             },
-            read_at: self.read_at,
+            deadline: self.deadline,
             records: self.records.clone(),
         }
     }

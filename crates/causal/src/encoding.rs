@@ -1,7 +1,8 @@
 //! A row as bytes: the same on disk, between nodes, and inside contexts and tokens.
 //!
 //! ```text
-//! row   = (label-count << 1 | has-notes) label* [notes] (run | shadow)* receipt*   the empty row is no bytes at all
+//! row   = (label-count << 1 | has-more) label* [more] (run | shadow)* receipt*   the empty row is no bytes at all
+//! more  = notes | 0 0 (stamp-bytes << 1 | has-notes) stamps [notes]
 //! notes = aliases | 0 burials (aliases | 0)
 //! run   = head [lane-step] [gap] units
 //! head  = state << 2 | has-lane-step << 1 | has-gap                     state: 0 is dead, else 1 + label
@@ -11,7 +12,7 @@
 //! Numbers are LEB128. A run starts where the last one in its lane ended unless it has a gap, so the
 //! usual run takes two bytes. Decoding accepts only the one form that [`Row::encode`] produces.
 //! A shadow (`emptied.rs`) gives the place of the last run in the lane that it shadows, and how far short of that it ends.
-//! The tickets of each line are packed under one label (`packing.rs`). `receipts.rs` has the form of a receipt.
+//! The tickets of each line are packed under one label (`packing.rs`). `receipts.rs` has the form of a receipt, and `stamps.rs` that of the stamps.
 
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -25,6 +26,8 @@ use crate::{Lane, Row, Span};
 
 const HAS_GAP: u64 = 1;
 const HAS_LANE_STEP: u64 = 2;
+/// No notes begin so.
+const BEFORE_STAMPS: [u8; 2] = [0, 0];
 const NOWHERE: Span = Span {
     lane: Lane(0),
     start: 0,
@@ -42,12 +45,22 @@ impl Row {
         }
         let packed = self.labels.has(Kind::Tickets).then(|| self.packed());
         let Self { labels, runs, .. } = packed.as_ref().unwrap_or(self);
-        let mut out = Vec::with_capacity(labels.encoded().len() + 4 * runs.len() + 32);
+        let stamps = (!self.stamps.is_empty()).then(|| self.encode_stamps());
+        let room = labels.encoded().len() + stamps.as_ref().map_or(0, Vec::len);
+        let mut out = Vec::with_capacity(room + 4 * runs.len() + 32);
         put(
             &mut out,
-            (labels.len() as u64) << 1 | u64::from(self.has_notes()),
+            (labels.len() as u64) << 1 | u64::from(self.has_notes() || stamps.is_some()),
         );
         out.extend_from_slice(labels.encoded());
+        if let Some(stamps) = stamps {
+            out.extend(BEFORE_STAMPS);
+            put(
+                &mut out,
+                (stamps.len() as u64) << 1 | u64::from(self.has_notes()),
+            );
+            out.extend(stamps);
+        }
         self.encode_notes(&mut out);
         let mut last = NOWHERE;
         for &run @ Run { span, state } in runs {
@@ -88,7 +101,15 @@ impl Row {
         }
         let head = take(&mut bytes)?;
         let labels = Labels::decode(head >> 1, &mut bytes)?;
-        let (aliases, burials) = take_notes(head & 1 == 1, &mut bytes)?;
+        let (mut has_notes, mut stamps) = (head & 1 == 1, None);
+        if has_notes && let Some(rest) = bytes.strip_prefix(&BEFORE_STAMPS) {
+            bytes = rest;
+            let head = take(&mut bytes)?;
+            let length = usize::try_from(head >> 1).or(Err(Malformed))?;
+            stamps = Some(bytes.split_off(..length).ok_or(Malformed)?);
+            has_notes = head & 1 == 1;
+        }
+        let (aliases, burials) = take_notes(has_notes, &mut bytes)?;
         let mut in_use = smallvec::SmallVec::<[bool; 64]>::from_elem(false, labels.len());
         let mut runs: Vec<Run> = Vec::with_capacity(bytes.len() / 2);
         while !bytes.is_empty() {
@@ -124,6 +145,7 @@ impl Row {
         let row = Self {
             labels,
             runs,
+            stamps: Default::default(),
             aliases,
             burials,
             receipts,
@@ -135,12 +157,16 @@ impl Row {
         {
             return Err(Malformed);
         }
-        match row.labels.has(Kind::Tickets) {
+        let row = match row.labels.has(Kind::Tickets) {
             true => {
                 let receipts = row.receipts().clone();
-                Ok(row.unpacked()?.with_receipts(receipts))
+                row.unpacked()?.with_receipts(receipts)
             }
-            false => Ok(row),
+            false => row,
+        };
+        match stamps {
+            Some(stamps) => row.with_encoded_stamps(stamps),
+            None => Ok(row),
         }
     }
 

@@ -6,7 +6,7 @@
 //!
 //! ```text
 //! signed = base64url(version row mac)
-//!        | base64url(version time row mac)     a context that says when it was read
+//!        | base64url(version time row mac)     a context with a deadline
 //!        | base64url(version length records [time] row mac)     either kind, with receipts
 //! ```
 
@@ -68,9 +68,9 @@ impl Signer {
             put(&mut bytes, context.records.len() as u64);
             bytes.extend(&context.records);
         }
-        if let Some(Timestamp(read_at)) = context.read_at {
+        if let Some(Timestamp(deadline)) = context.deadline {
             version += DATED_VERSION - VERSION;
-            put(&mut bytes, read_at);
+            put(&mut bytes, deadline);
         }
         bytes.extend(context.encode());
         self.sign(version, Purpose::Context, key, &bytes)
@@ -87,11 +87,11 @@ impl Signer {
                     false => (version - WITH_RECORDS, records),
                 };
             }
-            let read_at = (version == DATED_VERSION)
+            let deadline = (version == DATED_VERSION)
                 .then(|| take(&mut bytes))
                 .transpose()?;
             let mut context = Context::decode(bytes)?;
-            context.read_at = read_at.map(Timestamp);
+            context.deadline = deadline.map(Timestamp);
             context.records = records.to_vec().into();
             Ok(context)
         })

@@ -36,8 +36,6 @@ pub struct Draft<'a> {
     was_emptied: bool,
     /// A command has deleted the key, or removed its last line.
     was_deleted: bool,
-    /// `KEEPTTL` has replaced a string, which may have a deadline that the read could not see.
-    inheriting: Option<Change>,
     /// A deadline that was given while the key seemed not to exist.
     unseen_renewal: Option<Deadline>,
     /// Where `EXPIRE` has answered 0 and given one, among the replies.
@@ -79,7 +77,6 @@ impl<'a> Draft<'a> {
             deadline,
             was_emptied: false,
             was_deleted: false,
-            inheriting: None,
             unseen_renewal: None,
             unseen_expires: Vec::new(),
             may_show: false,
@@ -126,7 +123,6 @@ impl<'a> Draft<'a> {
         let existed = self.exists();
         self.apply(step, reply)?;
         if !self.exists() {
-            self.inheriting = None;
             self.was_deleted |= existed || matches!(step, Step::Delete);
             self.was_emptied |= self.deadline.take().is_some();
         } else if std::mem::take(&mut self.was_emptied) && self.deadline.is_none() {
@@ -142,21 +138,15 @@ impl<'a> Draft<'a> {
     pub fn finish(&mut self) -> Vec<Change> {
         if let Some(deadline) = self.unseen_renewal.filter(|_| !self.exists()) {
             self.record(self.moment.assigning(deadline));
-        } else if let Some(deadline) = self.deadline
-            && !self.changes.is_empty()
-            && self.plan.assigned(DEADLINE).is_none()
-        {
-            self.record(match self.needs_the_key {
-                true => self.moment.sighting_before(deadline),
-                false => self.moment.sighting(),
+        } else if self.was_emptied {
+            self.record(Change::Remove {
+                field: DEADLINE.into(),
             });
-        } else if let Some(inheriting) = self.inheriting.take()
-            && self.deadline.is_none()
-        {
-            self.record(inheriting);
         }
-        if let Some(emptying) = self.moment.emptying().filter(|_| self.was_deleted) {
-            self.record(emptying);
+        if self.plan.needs().any(|need| !is_expiry_field(&need.field)) {
+            let joined = (!self.was_deleted && !self.plan.clears()).then_some(self.read);
+            let deadline = self.deadline.filter(|_| self.needs_the_key);
+            self.changes.extend(self.moment.stamping(joined, deadline));
         }
         std::mem::take(&mut self.changes)
     }
@@ -311,10 +301,7 @@ impl<'a> Draft<'a> {
             }
             self.needs_the_key |= set.only_if_exists == Some(true);
             let keeps = matches!(set.deadline, NewDeadline::Unchanged);
-            if keeps && self.deadline.is_none() && self.changes.is_empty() {
-                self.inheriting = self.moment.inheriting(self.read);
-            }
-            match keeps && (self.deadline.is_some() || self.inheriting.is_some()) {
+            match keeps && self.exists() {
                 true => self.clear_all_but_deadline(),
                 false => self.clear(),
             }
@@ -453,7 +440,6 @@ impl<'a> Draft<'a> {
     fn clear(&mut self) {
         self.show_no_fields();
         (self.deadline, self.was_emptied, self.unseen_renewal) = (None, false, None);
-        self.inheriting = None;
         self.unseen_expires.clear();
         self.record(Change::Clear);
     }
@@ -493,7 +479,7 @@ impl<'a> Draft<'a> {
 
 #[cfg(test)]
 mod tests {
-    use cartwheel_causal::{Allocation, Lane, Span, Timestamp};
+    use cartwheel_causal::{Allocation, Lane, Span, Stamp, Timestamp};
     use cartwheel_expiry::Clocks;
 
     use super::*;
@@ -558,23 +544,33 @@ mod tests {
         job.run(basis).unwrap().changes
     }
 
-    /// The last change of a `SET … KEEPTTL` whose read lasted from just before the key's deadline until just after.
-    fn record_of_a_set_at_the_deadline(only_if_exists: Option<bool>) -> Option<Change> {
+    fn stamp_of(mut changes: Vec<Change>) -> Stamp {
+        match changes.pop() {
+            Some(Change::Stamp(stamp)) => stamp,
+            other => panic!("the last change is {other:?}"),
+        }
+    }
+
+    /// The time of a `SET … KEEPTTL` whose read lasted from just before the key's deadline until just after.
+    fn time_of_a_set_at_the_deadline(only_if_exists: Option<bool>) -> Timestamp {
         let found = found_string(moment_between(990, 1010), Some(1000));
-        changes_of_sets(&found, only_if_exists, &[NewDeadline::Unchanged]).pop()
+        stamp_of(changes_of_sets(
+            &found,
+            only_if_exists,
+            &[NewDeadline::Unchanged],
+        ))
+        .made
     }
 
     #[test]
     fn only_keepttl_takes_a_deadline_that_its_read_could_not_see() {
         let inherits = |deadlines: &[NewDeadline]| {
             let found = found_string(moment_between(5, 5), None);
-            let inheriting = found.moment.inheriting(&found.decoded).unwrap();
             let changes = changes_of_sets(&found, None, deadlines);
-            assert_ne!(
-                changes.contains(&inheriting),
-                changes.contains(&Change::Clear)
-            );
-            changes.contains(&inheriting)
+            let clears = changes.contains(&Change::Clear);
+            let joins_the_cart = stamp_of(changes).born < Some(Timestamp(5));
+            assert_ne!(joins_the_cart, clears);
+            joins_the_cart
         };
         let (keep, plain) = (NewDeadline::Unchanged, NewDeadline::None);
         assert!(inherits(&[keep]) && inherits(&[keep, keep]));
@@ -583,8 +579,7 @@ mod tests {
 
     #[test]
     fn a_set_that_went_ahead_only_because_its_key_lived_counts_as_made_in_time() {
-        let dated = |time| Some(moment_between(time, time).sighting());
-        assert_eq!(record_of_a_set_at_the_deadline(Some(true)), dated(1000));
-        assert_eq!(record_of_a_set_at_the_deadline(None), dated(1010));
+        assert_eq!(time_of_a_set_at_the_deadline(Some(true)), Timestamp(1000));
+        assert_eq!(time_of_a_set_at_the_deadline(None), Timestamp(1010));
     }
 }

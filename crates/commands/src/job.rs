@@ -1,6 +1,7 @@
 //! One connection's waiting commands for one key. They share one read and one write, and so wait for a fault once.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use cartwheel_causal::{Change, Field};
 use cartwheel_expiry::{DEADLINE, Evidence};
@@ -142,13 +143,29 @@ impl Job {
         (self.commands.iter().map(Command::needs)).fold(Footing::Quorum, Ord::min)
     }
 
-    /// Its changes, if it is nothing but positive `HINCRBY`s, and so can be written without a read.
-    pub fn as_adds(&self) -> Option<Vec<Change>> {
-        let change = |(field, quantity): (&Field, u32)| Change::Add {
-            field: field.clone(),
-            quantity,
-        };
-        self.steps().map(|step| step.as_add().map(change)).collect()
+    /// What it writes, if that needs no read: its positive `HINCRBY`s, and the lifetime of its last plain `EXPIRE`. One that comes
+    /// before the first add would have to say whether the key was there.
+    pub fn as_adds(&self) -> Option<(Vec<Change>, Option<Duration>)> {
+        let (mut adds, mut lifetime) = (Vec::new(), None);
+        for step in self.steps() {
+            match (step.as_add(), step) {
+                (Some((field, quantity)), _) if lifetime.is_none() || !adds.is_empty() => {
+                    let field = field.clone();
+                    adds.push(Change::Add { field, quantity });
+                }
+                (
+                    _,
+                    Step::Expire {
+                        when: When::In(millis),
+                        ..
+                    },
+                ) if step.is_renewal() => {
+                    lifetime = Some(Duration::from_millis(millis.unsigned_abs()));
+                }
+                _ => return None,
+            }
+        }
+        Some((adds, lifetime))
     }
 }
 

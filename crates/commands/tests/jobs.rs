@@ -25,7 +25,7 @@ impl Key {
             latest: now,
             agree: true,
         };
-        let timeline = Timeline::at(&self.row, now, &|_| Row::default());
+        let timeline = Timeline::at(&self.row, now);
         let (row, moment) = (&timeline.shown(), &timeline.moment(Some(clocks)));
         let basis = Basis {
             row,
@@ -38,7 +38,8 @@ impl Key {
         let sent: Job = postcard::from_bytes(&postcard::to_stdvec(job).unwrap()).unwrap();
         let outcome = sent.run(basis).unwrap();
         if !outcome.changes.is_empty() {
-            let (mut plan, context) = (Plan::of(outcome.changes.clone()), Context::of(row));
+            let (mut plan, mut context) = (Plan::of(outcome.changes.clone()), Context::of(row));
+            context.deadline = moment.next_end;
             cartwheel_expiry::prepare(&mut plan, &context);
             let spans = plan.needs().map(|need| {
                 let start = self.dots;
@@ -53,9 +54,11 @@ impl Key {
                 spans: spans.collect(),
                 timestamp: now,
             };
-            cartwheel_expiry::complete(&mut plan, Some(&context), &allocation);
-            self.row =
-                (self.row).merge(&cartwheel_expiry::delta(&plan, Some(&context), &allocation));
+            let stamp = plan.stamp;
+            cartwheel_expiry::complete(&mut plan, Some(&context), &allocation, stamp);
+            let delta = cartwheel_expiry::delta(&plan, Some(&context), now, &allocation);
+            let delta = cartwheel_expiry::stamped(delta, stamp.unwrap_or_default(), |_| true);
+            self.row = self.row.merge(&delta);
         }
         outcome
     }

@@ -2,24 +2,28 @@
 //!
 //! - `records`: deadlines, and all else that expiry writes down, are assignments to reserved fields. So they replicate
 //!   like any other write. `writing`: what a client's write adds to them.
-//! - `emptyings`: when a cart was emptied, which ends the deadlines that its writer could not see.
-//! - `look`: what a read adds to a write that made none of its own.
-//! - `timeline`: which lines those records hide at a given time, and how a read then shows the cart.
+//! - `stamping`: when a line was made, and which cart it joined. `amending`: what a write's replicas correct of that.
+//! - `timeline`, `spell`: which lines the records hide at a given time, and how a read then shows the cart.
 //! - `readings`: what several machines' clocks say together.
+//! - `old_rows`: the stamps of carts that were stored without any.
 
-mod emptyings;
-mod look;
+mod amending;
+mod old_rows;
 #[cfg(test)]
 mod properties;
 mod readings;
 pub mod records;
+mod spell;
+mod stamping;
 #[cfg(test)]
 mod tests;
 pub mod timeline;
 mod writing;
 
-pub use look::{Escort, Look, cover, has_records, is_worth_a_look};
+pub use amending::{Correction, Review, doubts, outline};
+pub use old_rows::conversion;
 pub use readings::{Clocks, Evidence};
 pub use records::{DEADLINE, Deadline, is_expiry_field, may_have_expired};
-pub use timeline::{falls_due, is_overtaken, unexpired};
-pub use writing::{Moment, complete, delta, made_by, prepare};
+pub use stamping::{Renewal, stamp_at_home, stamp_of_attempt, stamped};
+pub use timeline::{falls_due, unexpired};
+pub use writing::{Moment, complete, delta, ends_first, prepare};

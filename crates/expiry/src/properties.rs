@@ -8,8 +8,12 @@ use cartwheel_causal::{
 use fastrand::Rng;
 
 use super::records::{FIELDS, Record};
+use super::tests::context_of;
 use super::timeline::Timeline;
-use super::{Clocks, Deadline, Moment, complete, delta, falls_due, is_expiry_field, prepare};
+use super::{
+    Clocks, Deadline, Moment, complete, delta, ends_first, falls_due, is_expiry_field, prepare,
+    stamp_at_home, stamped,
+};
 
 const SEEDS: u64 = 400;
 const ITEMS: [&[u8]; 3] = [b"cup", b"mug", b"pen"];
@@ -21,11 +25,10 @@ struct Model {
     deadline: Option<u64>,
 }
 
-/// One copy of a key, and all that it has been.
+/// One copy of a key.
 #[derive(Default, Clone)]
 struct Copy {
     row: Row,
-    past: Vec<(Timestamp, Row)>,
     now: u64,
     lane: u64,
     dots: u64,
@@ -33,14 +36,8 @@ struct Copy {
 }
 
 impl Copy {
-    fn noted_by(&self, end: Timestamp) -> Row {
-        let held = self.past.iter().rfind(|(time, _)| *time <= end);
-        held.map(|(_, row)| row.seen()).unwrap_or_default()
-    }
-
     fn merge(&mut self, delta: &Row) {
-        self.row = self.row.merge(delta);
-        self.past.push((Timestamp(self.now), self.row.clone()));
+        self.row = self.row.merge(delta).thinning_stamps();
     }
 
     fn write(&mut self, context: Option<Context>, changes: Vec<Change>) {
@@ -49,7 +46,6 @@ impl Copy {
         let spans = plan.needs().map(|need| {
             let start = self.dots;
             self.dots += u64::from(need.dots);
-            // The first lane is kept for the time of an emptying.
             let (lane, end) = (Lane(1 + self.lane), self.dots);
             Span { lane, start, end }
         });
@@ -57,22 +53,32 @@ impl Copy {
             spans: spans.collect(),
             timestamp: Timestamp(self.now),
         };
-        complete(&mut plan, context.as_ref(), &allocation);
-        self.merge(&delta(&plan, context.as_ref(), &allocation));
+        let ended = context
+            .as_ref()
+            .map(|it| ends_first(&plan, it))
+            .unwrap_or_default();
+        let stamp = (plan.stamp).unwrap_or(stamp_at_home(
+            &self.row,
+            &ended,
+            allocation.timestamp,
+            false,
+        ));
+        complete(&mut plan, context.as_ref(), &allocation, Some(stamp));
+        self.merge(&stamped(
+            delta(&plan, context.as_ref(), allocation.timestamp, &allocation),
+            stamp,
+            |_| true,
+        ));
     }
 
     /// As a coordinator does, it saves a lapse before it shows an expiry.
-    fn read(&mut self, with_notes: bool) -> (Row, Moment) {
+    fn read(&mut self) -> (Row, Moment) {
         let now = Timestamp(self.now);
-        let lapse = Timeline::at(&self.row, now, &|end| self.noted_by(end)).missing_lapse();
+        let lapse = Timeline::at(&self.row, now).missing_lapse();
         if let Some(lapse) = lapse {
             self.write(None, vec![lapse.assigning()]);
         }
-        let noted_by = |end| match with_notes {
-            true => self.noted_by(end),
-            false => Row::default(),
-        };
-        let timeline = Timeline::at(&self.row, now, &noted_by);
+        let timeline = Timeline::at(&self.row, now);
         let clocks = Clocks {
             earliest: now,
             latest: now,
@@ -81,8 +87,8 @@ impl Copy {
         (timeline.shown(), timeline.moment(Some(clocks)))
     }
 
-    fn shows(&mut self, with_notes: bool) -> Model {
-        let (shown, _) = self.read(with_notes);
+    fn shows(&mut self) -> Model {
+        let (shown, _) = self.read();
         let number = |value| match value {
             Value::Number(number) => number,
             Value::Bytes(bytes) => cartwheel_causal::whole_number(bytes).unwrap(),
@@ -97,8 +103,7 @@ impl Copy {
     fn sweep(&mut self, horizon: u64) {
         let horizon = Timestamp(horizon);
         if falls_due(&self.row).iter().any(|due| *due < horizon)
-            && let Some(destruction) =
-                Timeline::as_of(&self.row, horizon, &|end| self.noted_by(end)).destruction(horizon)
+            && let Some(destruction) = Timeline::as_of(&self.row, horizon).destruction(horizon)
         {
             self.merge(&destruction);
         }
@@ -156,7 +161,7 @@ impl Copy {
         }
         // Commands in small letters are those of HTTP, whose reads ask for no clocks.
         let is_redis = command.starts_with(char::is_uppercase);
-        let (shown, moment) = self.read(is_redis);
+        let (shown, moment) = self.read();
         let expire = moment.assigning(Deadline::At(Timestamp(until)));
         let mut changes = match command {
             "HSET" | "set" => {
@@ -182,15 +187,11 @@ impl Copy {
                 self.merge(&shown.only_fields(moved).seen().without(&moment.hidden));
                 Vec::new()
             }
-            "KEEPTTL" if Deadline::of(&shown).is_some() => {
+            "KEEPTTL" if exists => {
                 model.fields = [(STRING_FIELD.into(), now as i64)].into();
                 let lines = shown.lines().filter(|line| !is_expiry_field(line.field));
                 let removals = lines.map(|line| remove(line.field));
                 removals.chain([assign(STRING_FIELD)]).collect()
-            }
-            "KEEPTTL" if let Some(inheriting) = moment.inheriting(&shown) => {
-                model.fields = [(STRING_FIELD.into(), now as i64)].into();
-                vec![assign(STRING_FIELD), inheriting]
             }
             "SET" | "SETEX" | "KEEPTTL" => {
                 model.fields = [(STRING_FIELD.into(), now as i64)].into();
@@ -210,21 +211,22 @@ impl Copy {
         };
         if model.fields.is_empty() {
             model.deadline = None;
-        } else if matches!(command, "HSET" | "HDEL" | "KEEPTTL") && Deadline::of(&shown).is_some() {
-            changes.push(moment.sighting());
+        } else if is_redis {
+            let joined = (!changes.contains(&Change::Clear)).then_some(&shown);
+            changes.extend(moment.stamping(joined, None));
         }
         if !changes.is_empty() {
-            self.write(Some(Context::of(&shown)), changes);
+            self.write(Some(context_of(&shown, &moment)), changes);
         }
     }
 
     /// Long after every deadline, a few sweeps must leave nothing due, and change nothing that a read shows.
     fn assert_sweeps_end(&mut self) {
         self.now += 100;
-        let before = self.shows(true);
+        let before = self.shows();
         (0..3).for_each(|_| self.sweep(self.now));
         assert_eq!(falls_due(&self.row), [], "{:?}", self.log);
-        assert_eq!(self.shows(true), before, "{:?}", self.log);
+        assert_eq!(self.shows(), before, "{:?}", self.log);
     }
 }
 
@@ -236,7 +238,7 @@ fn one_client_sees_what_redis_would_show() {
         for _ in 0..[12, 12, 40, 200][seed as usize % 4] {
             copy.step(&mut model, &mut random, seed % 3 == 0);
             // On a copy, so that most expiries are first met by a write.
-            let shown = copy.clone().shows(random.bool());
+            let shown = copy.clone().shows();
             assert_eq!(shown, model, "seed {seed}: {:?}", copy.log);
             let records = copy.row.only_fields(FIELDS.into_iter());
             assert!(records.live_spans().count() < 40, "records pile up");

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 pub enum Evidence {
     #[default]
     None,
-    /// Their clocks and notes: for an expiry, or a write that goes by the time.
+    /// Their clocks: for an expiry, or a write that goes by the time.
     Clocks,
     /// The same, for a sweep, which alone may destroy a cart.
     Sweep,
@@ -31,7 +31,7 @@ pub struct Clocks {
 }
 
 /// Two right clocks differ by no more than the read took, and this. If two differ by more, a third is asked for.
-const SKEW: Duration = Duration::from_millis(20);
+pub(super) const SKEW: Duration = Duration::from_millis(20);
 /// Where there is no third, two still agree if they differ by no more than the read took, and this.
 const TOLERANCE: Duration = Duration::from_millis(1000);
 

@@ -10,12 +10,14 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Clocks;
+use super::stamping::BEFORE_STAMPS;
 
 pub(super) const DATING: &[u8] = b"\xffc";
 /// The field that holds a cart's deadlines.
 pub const DEADLINE: &[u8] = cartwheel_causal::DEADLINE_FIELD;
 /// Destroying a cart supersedes its deadlines in this field, so that a read can tell that from any other delete.
 pub const DESTROYED: &[u8] = cartwheel_causal::DESTROYED_FIELD;
+/// These two hold records of disk formats 4 and 5, until those are [converted](super::conversion).
 pub(super) const SIGHTING: &[u8] = b"\xfff";
 pub(super) const PIN: &[u8] = b"\xffg";
 pub(super) const LAPSE: &[u8] = b"\xffh";
@@ -69,9 +71,8 @@ impl Deadline {
         })
     }
 
-    fn counted_from(Timestamp(start): Timestamp, lifetime: Duration) -> Self {
-        let millis = lifetime.as_millis().try_into().unwrap_or(u64::MAX);
-        Self::At(Timestamp(start.saturating_add(millis)))
+    fn counted_from(start: Timestamp, lifetime: Duration) -> Self {
+        Self::At(later(start, lifetime))
     }
 
     pub(super) fn time(self) -> Option<Timestamp> {
@@ -80,6 +81,10 @@ impl Deadline {
             Self::After(_) | Self::Never => None,
         }
     }
+}
+
+pub(super) fn later(Timestamp(time): Timestamp, by: Duration) -> Timestamp {
+    Timestamp(time.saturating_add(by.as_millis().try_into().unwrap_or(u64::MAX)))
 }
 
 /// Whether only a read can tell what is left of a stored copy, going by one clock.
@@ -135,15 +140,43 @@ pub(super) struct Lifetime {
     pub given: Option<Timestamp>,
     /// Clocks that agreed gave its write's timestamp, so a string with an earlier one was truly set earlier.
     pub is_ordered: bool,
-    /// It was written by a version that kept no [`Sighting`]s, so it holds for any string.
+    /// This time had truly come when it was given, so it is also for carts that were born earlier out of its writer's sight.
+    pub born_before: Timestamp,
+    /// Any other births of the lines that its writer was shown.
+    pub births: Vec<Timestamp>,
+    /// Which earlier version wrote it, if any did.
     #[serde(skip)]
-    pub is_old: bool,
+    pub is_before_stamps: bool,
+    #[serde(skip)]
+    pub is_before_sightings: bool,
     /// The earliest that the lifetime which its client asked for can have ended, if `until` comes from a [`Dating`].
     #[serde(skip)]
     pub earliest_end: Option<Deadline>,
 }
 
 impl Lifetime {
+    /// One that is for no cart.
+    pub fn until(until: Deadline) -> Self {
+        Self {
+            since: Timestamp(0),
+            until,
+            covered: Row::default(),
+            hidden: Row::default(),
+            given: None,
+            is_ordered: false,
+            born_before: Timestamp(0),
+            births: Vec::new(),
+            is_before_stamps: false,
+            is_before_sightings: false,
+            earliest_end: None,
+        }
+    }
+
+    /// Whether it was given to a cart that seemed empty, and so can only lengthen another.
+    pub fn is_blank(&self) -> bool {
+        self.covered.is_empty() && self.births.is_empty()
+    }
+
     /// Each with its own dots, and with the time that a [`Dating`] has given it, if it had none.
     pub fn all_dated_in(row: &Row) -> impl Iterator<Item = (Span, Self)> {
         let datings = Vec::from_iter(Dating::all_in(row).map(|(_, dating)| dating));
@@ -158,7 +191,8 @@ impl Lifetime {
                 let ends = times().map(|time| Deadline::counted_from(time, duration));
                 let end = ends.min_by_key(|end| (!has_lapsed(*end), *end));
                 lifetime.until = end.unwrap_or(lifetime.until);
-                lifetime.earliest_end = Some(Deadline::counted_from(lifetime.since, duration));
+                let earliest = lifetime.since.max(lifetime.born_before);
+                lifetime.earliest_end = Some(Deadline::counted_from(earliest, duration));
             }
             (dots, lifetime)
         })
@@ -179,22 +213,34 @@ impl Record for Dating {
 
 impl Record for Lifetime {
     const FIELD: &[u8] = DEADLINE;
-    const TAG: u8 = b'D';
+    const TAG: u8 = b'B';
 
     fn decode(value: &[u8]) -> Option<Self> {
+        let old = |until, covered: Row| Self {
+            births: Vec::from_iter((!covered.is_empty()).then_some(BEFORE_STAMPS)),
+            covered,
+            is_before_stamps: true,
+            ..Self::until(until)
+        };
         match value.split_first()? {
             (&Self::TAG, value) => postcard::from_bytes(value).ok(),
+            (b'D', value) => {
+                let (since, until, covered, hidden, given, is_ordered) =
+                    postcard::from_bytes(value).ok()?;
+                Some(Self {
+                    since,
+                    hidden,
+                    given,
+                    is_ordered,
+                    ..old(until, covered)
+                })
+            }
             (b'd', value) => {
                 let (until, covered): (Deadline, _) = postcard::from_bytes(value).ok()?;
                 Some(Self {
-                    since: Timestamp(0),
-                    until,
-                    covered,
-                    hidden: Row::default(),
                     given: Some(until.time().unwrap_or_default()),
-                    is_ordered: false,
-                    is_old: true,
-                    earliest_end: None,
+                    is_before_sightings: true,
+                    ..old(until, covered)
                 })
             }
             _ => None,
@@ -202,65 +248,11 @@ impl Record for Lifetime {
     }
 }
 
-/// "The cart had these dots." It carries a deadline over a write that may remove all that it covered, and dates that write.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(super) struct Sighting {
-    /// This time had truly not passed when the write began, if it consulted two clocks.
-    pub by: Option<Timestamp>,
-    pub covered: Row,
-    pub under: Under,
-}
-
-/// The deadlines that a [`Sighting`] puts its dots under.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Under {
-    /// Its writer was shown one.
-    #[default]
-    Any,
-    /// Its writer was shown none, and replaced a string whose deadline it was to keep. These are the dots of that string,
-    /// and of those that it had replaced in the same way.
-    ThoseOf(Row),
-    /// Its writer was shown one, although it knew that the cart had been emptied at this time, after that was given.
-    AnyDespite(Timestamp),
-    /// It only says when they were added, as the owners' notes do.
-    None,
-}
-
-impl Record for Sighting {
-    const FIELD: &[u8] = SIGHTING;
-    const TAG: u8 = b'S';
-
-    fn decode(value: &[u8]) -> Option<Self> {
-        match value.split_first()? {
-            (&Self::TAG, value) => postcard::from_bytes(value).ok(),
-            (b's', value) => {
-                let ((by, covered), under) = (postcard::from_bytes(value).ok()?, Under::Any);
-                Some(Self { by, covered, under })
-            }
-            _ => None,
-        }
-    }
-}
-
-/// "The cart was not empty when these deadlines passed." A write that may end hidden lines says so.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Pin {
-    pub deadlines: Row,
-}
-
-impl Record for Pin {
-    const FIELD: &[u8] = PIN;
-    const TAG: u8 = b'p';
-}
-
 /// "This time has passed, and these dots came before it." A read saves it before it shows a cart as expired.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Lapse {
     pub time: Timestamp,
     pub hidden: Row,
-    /// When the cart had been emptied before that. Only earlier versions wrote this, since their rows forgot it.
-    #[serde(skip)]
-    pub overtaken_at: Option<Timestamp>,
 }
 
 impl Record for Lapse {
@@ -269,15 +261,7 @@ impl Record for Lapse {
 
     fn decode(value: &[u8]) -> Option<Self> {
         match value.split_first()? {
-            (&Self::TAG, value) => postcard::from_bytes(value).ok(),
-            (b'L', value) => {
-                let (time, hidden, overtaken_at) = postcard::from_bytes(value).ok()?;
-                Some(Self {
-                    time,
-                    hidden,
-                    overtaken_at,
-                })
-            }
+            (&Self::TAG | b'L', value) => postcard::from_bytes(value).ok(),
             _ => None,
         }
     }

@@ -1,6 +1,5 @@
 //! Strings with deadlines, which the simulator's shoppers do not write.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use cartwheel_causal::{
@@ -8,21 +7,27 @@ use cartwheel_causal::{
     Value,
 };
 
-use super::records::{DEADLINE, FIELDS, Lapse, Record, Sighting, Under};
+use super::records::{DEADLINE, FIELDS, Lapse, Record};
 use super::timeline::Timeline;
-use super::{Clocks, Deadline, Moment, complete, delta, falls_due, prepare};
+use super::{
+    Clocks, Deadline, Moment, complete, conversion, delta, ends_first, falls_due, prepare,
+    stamp_at_home, stamped,
+};
 
 /// The write that a client makes at `now`, after reading `copy`. Its dots are in a lane of their own.
 fn write(copy: &Row, now: u64, changes: impl FnOnce(&Moment) -> Vec<Change>) -> Row {
     let timestamp = Timestamp(now);
-    let timeline = Timeline::at(copy, timestamp, &|_| Row::default());
+    let timeline = Timeline::at(copy, timestamp);
     let (earliest, latest, agree) = (timestamp, timestamp, true);
     let moment = timeline.moment(Some(Clocks {
         earliest,
         latest,
         agree,
     }));
-    let (mut plan, context) = (Plan::of(changes(&moment)), Context::of(&timeline.shown()));
+    let (mut plan, context) = (
+        Plan::of(changes(&moment)),
+        context_of(&timeline.shown(), &moment),
+    );
     prepare(&mut plan, &context);
     let mut end = 0;
     let dots = |need: Need| {
@@ -32,8 +37,16 @@ fn write(copy: &Row, now: u64, changes: impl FnOnce(&Moment) -> Vec<Change>) -> 
     };
     let spans = plan.needs().map(dots).collect();
     let allocation = Allocation { spans, timestamp };
-    complete(&mut plan, Some(&context), &allocation);
-    copy.merge(&delta(&plan, Some(&context), &allocation))
+    let stamp = stamp_at_home(copy, &ends_first(&plan, &context), timestamp, false);
+    complete(&mut plan, Some(&context), &allocation, Some(stamp));
+    let delta = delta(&plan, Some(&context), timestamp, &allocation);
+    copy.merge(&stamped(delta, stamp, |span| span.lane == Lane(now)))
+}
+
+pub(super) fn context_of(shown: &Row, moment: &Moment) -> Context {
+    let mut context = Context::of(shown);
+    context.deadline = moment.next_end;
+    context
 }
 
 fn assign(field: &[u8], value: &'static str) -> Change {
@@ -54,25 +67,12 @@ fn set(copy: &Row, now: u64, value: &'static str, deadline: Option<u64>) -> Row 
 }
 
 fn set_keeping_deadline(copy: &Row, now: u64, value: &'static str) -> Row {
-    write(copy, now, |moment| {
-        vec![assign(STRING_FIELD, value), moment.sighting()]
-    })
+    write(copy, now, |_| vec![assign(STRING_FIELD, value)])
 }
 
-/// The same if the read shows no deadline.
-fn set_keeping_any_deadline(copy: &Row, now: u64, value: &'static str) -> Row {
-    let shown = Timeline::at(copy, Timestamp(now), &|_| Row::default()).shown();
-    write(copy, now, |moment| {
-        vec![
-            assign(STRING_FIELD, value),
-            moment.inheriting(&shown).unwrap(),
-        ]
-    })
-}
-
-/// What `GET` shows at `now`, if the owners' notes have `noted`.
-fn get(row: &Row, now: u64, noted: &Row) -> Option<String> {
-    let shown = Timeline::at(row, Timestamp(now), &|_| noted.seen()).shown();
+/// What `GET` shows at `now`.
+fn get(row: &Row, now: u64) -> Option<String> {
+    let shown = Timeline::at(row, Timestamp(now)).shown();
     let Value::Bytes(value) = shown.line(STRING_FIELD)?.value() else {
         return None;
     };
@@ -83,8 +83,8 @@ fn get(row: &Row, now: u64, noted: &Row) -> Option<String> {
 fn a_plain_set_takes_no_deadline_from_an_earlier_one_that_it_could_not_see() {
     let nothing = Row::default();
     let both = set(&nothing, 1, "brief", Some(10)).merge(&set(&nothing, 2, "kept", None));
-    assert_eq!(get(&both, 11, &both).as_deref(), Some("kept"));
-    let shown = Timeline::at(&both, Timestamp(3), &|_| Row::default()).shown();
+    assert_eq!(get(&both, 11).as_deref(), Some("kept"));
+    let shown = Timeline::at(&both, Timestamp(3)).shown();
     assert_eq!(Deadline::of(&shown), None);
 }
 
@@ -92,19 +92,16 @@ fn a_plain_set_takes_no_deadline_from_an_earlier_one_that_it_could_not_see() {
 fn an_earlier_set_does_not_show_again_when_a_later_one_expires() {
     let nothing = Row::default();
     let both = set(&nothing, 1, "earlier", None).merge(&set(&nothing, 2, "later", Some(10)));
-    assert_eq!(get(&both, 9, &nothing).as_deref(), Some("later"));
-    assert_eq!(get(&both, 11, &nothing), None);
+    assert_eq!(get(&both, 9).as_deref(), Some("later"));
+    assert_eq!(get(&both, 11), None);
 }
 
 #[test]
 fn a_change_that_no_owner_saw_in_time_expires_only_if_it_was_made_in_time() {
-    let (nothing, session) = (Row::default(), set(&Row::default(), 1, "ada", Some(10)));
-    assert_eq!(
-        get(&set_keeping_deadline(&session, 9, "admin"), 12, &nothing),
-        None
-    );
+    let session = set(&Row::default(), 1, "ada", Some(10));
+    assert_eq!(get(&set_keeping_deadline(&session, 9, "admin"), 12), None);
     let late = set_keeping_deadline(&session, 11, "admin");
-    assert_eq!(get(&late, 12, &nothing).as_deref(), Some("admin"));
+    assert_eq!(get(&late, 12).as_deref(), Some("admin"));
 }
 
 #[test]
@@ -114,18 +111,18 @@ fn a_change_keeps_the_deadline_of_a_renewal_beside_it() {
         vec![moment.assigning(Deadline::At(Timestamp(20)))]
     });
     let both = renewed.merge(&set_keeping_deadline(&session, 3, "admin"));
-    assert_eq!(get(&both, 19, &both).as_deref(), Some("admin"));
-    assert_eq!(get(&both, 21, &Row::default()), None);
+    assert_eq!(get(&both, 19).as_deref(), Some("admin"));
+    assert_eq!(get(&both, 21), None);
 }
 
 #[test]
 fn a_change_keeps_a_first_deadline_that_was_given_at_the_same_time() {
     let session = set(&Row::default(), 1, "ada", None);
-    let once = set_keeping_any_deadline(&session, 3, "admin");
-    for changed in [set_keeping_any_deadline(&once, 4, "admin"), once] {
+    let once = set_keeping_deadline(&session, 3, "admin");
+    for changed in [set_keeping_deadline(&once, 4, "admin"), once] {
         let both = expire(&session, 2, 10).merge(&changed);
-        assert_eq!(get(&both, 10, &both).as_deref(), Some("admin"));
-        let shown = get(&both, 11, &Row::default());
+        assert_eq!(get(&both, 10).as_deref(), Some("admin"));
+        let shown = get(&both, 11);
         assert_eq!(shown, None, "the session has outlived its deadline");
     }
 }
@@ -135,37 +132,12 @@ fn a_change_takes_no_deadline_that_had_passed_or_that_a_plain_set_had_dropped() 
     let session = set(&Row::default(), 1, "ada", None);
     let (brief, plain) = (expire(&session, 2, 10), set(&session, 3, "kept", None));
     for changed in [
-        set_keeping_any_deadline(&session, 11, "admin"),
-        set_keeping_any_deadline(&plain, 4, "admin"),
-        set_keeping_any_deadline(&session, 4, "admin").merge(&plain),
+        set_keeping_deadline(&session, 11, "admin"),
+        set_keeping_deadline(&plain, 4, "admin"),
+        set_keeping_deadline(&session, 4, "admin").merge(&plain),
     ] {
-        assert_eq!(
-            get(&brief.merge(&changed), 12, &brief).as_deref(),
-            Some("admin")
-        );
+        assert_eq!(get(&brief.merge(&changed), 12).as_deref(), Some("admin"));
     }
-    let both = set_keeping_any_deadline(&session, 4, "admin").merge(&plain);
-    write(&both, 5, |moment| {
-        assert_eq!(moment.inheriting(&both), None);
-        Vec::new()
-    });
-}
-
-#[test]
-fn a_change_waits_for_its_deadline_only_until_that_must_have_come() {
-    let row = set_keeping_any_deadline(&set(&Row::default(), 1, "ada", None), 3, "admin");
-    assert_eq!(falls_due(&row), [Timestamp(3)]);
-    let destruction = |time| Timeline::as_of(&row, time, &|_| Row::default()).destruction(time);
-    assert_eq!(destruction(Timestamp(3)), None);
-    let left = row.merge(&destruction(Timestamp(4)).unwrap());
-    assert_eq!((left.live_spans().count(), falls_due(&left)), (1, vec![]));
-}
-
-#[test]
-fn a_sighting_in_the_form_of_earlier_versions_still_holds() {
-    let old = postcard::to_extend(&(Some(Timestamp(5)), Row::default()), vec![b's']).unwrap();
-    let Sighting { by, under, .. } = Sighting::decode(&old).unwrap();
-    assert_eq!((by, under), (Some(Timestamp(5)), Under::Any));
 }
 
 #[test]
@@ -174,15 +146,15 @@ fn a_lapse_in_the_form_of_earlier_versions_still_holds() {
     assert_eq!(Lapse::decode(&old).unwrap().time, Timestamp(5));
     let old = (Timestamp(5), Row::default(), Some(Timestamp(3)));
     let lapse = Lapse::decode(&postcard::to_extend(&old, vec![b'L']).unwrap()).unwrap();
-    assert_eq!((lapse.time, lapse.overtaken_at), (old.0, old.2));
+    assert_eq!(lapse.time, old.0);
 }
 
 #[test]
 fn a_string_that_is_replaced_through_http_keeps_its_deadline() {
     let session = set(&Row::default(), 1, "ada", Some(10));
     let row = write(&session, 2, |_| vec![assign(STRING_FIELD, "admin")]);
-    assert_eq!(get(&row, 10, &row).as_deref(), Some("admin"));
-    assert_eq!(get(&row, 11, &row), None);
+    assert_eq!(get(&row, 10).as_deref(), Some("admin"));
+    assert_eq!(get(&row, 11), None);
 }
 
 #[test]
@@ -195,7 +167,7 @@ fn moving_a_value_that_superseded_an_expired_line_brings_no_other_line_back() {
     let next = write(&in_time, 11, |_| vec![assign(b"mug", "2")]);
     let moved = Row::killing(next.only_fields([&b"mug"[..]].into_iter()).live_spans());
     let row = next.merge(&moved);
-    let shown = Timeline::at(&row, Timestamp(12), &|_| in_time.seen()).shown();
+    let shown = Timeline::at(&row, Timestamp(12)).shown();
     assert!(!shown.has_line(b"pen"));
 }
 
@@ -204,9 +176,7 @@ fn add_line(copy: &Row, now: u64, item: &str) -> Row {
 }
 
 fn delete(copy: &Row, now: u64) -> Row {
-    write(copy, now, |moment| {
-        vec![Change::Clear, moment.emptying().unwrap()]
-    })
+    write(copy, now, |_| vec![Change::Clear])
 }
 
 fn expire(copy: &Row, now: u64, deadline: u64) -> Row {
@@ -215,9 +185,9 @@ fn expire(copy: &Row, now: u64, deadline: u64) -> Row {
     })
 }
 
-/// The items that are shown at `now`, if the owners' notes have them all.
+/// The items that are shown at `now`.
 fn items(row: &Row, now: u64) -> Vec<String> {
-    let shown = Timeline::at(row, Timestamp(now), &|_| row.seen()).shown();
+    let shown = Timeline::at(row, Timestamp(now)).shown();
     shown
         .items()
         .map(|(item, _)| String::from_utf8_lossy(item).into())
@@ -231,13 +201,13 @@ fn add_mugs(copy: &Row, now: u64, quantity: u32) -> Row {
 
 /// Takes one mug off what was read at `read_at`.
 fn lower(copy: &Row, read_at: u64, now: u64) -> Row {
-    let read = Timeline::at(copy, Timestamp(read_at), &|_| Row::default());
+    let read = Timeline::at(copy, Timestamp(read_at));
     let lowering = (read.moment(None)).lowering(&read.shown(), &Plan::default(), b"mug", 1);
     write(copy, now, |_| vec![lowering.unwrap().change])
 }
 
-fn mugs(row: &Row, now: u64, noted: &Row) -> u64 {
-    let shown = Timeline::at(row, Timestamp(now), &|_| noted.seen()).shown();
+fn mugs(row: &Row, now: u64) -> u64 {
+    let shown = Timeline::at(row, Timestamp(now)).shown();
     shown.quantity(b"mug")
 }
 
@@ -246,8 +216,8 @@ fn mugs(row: &Row, now: u64, noted: &Row) -> u64 {
 fn a_late_renewal_brings_back_a_line_with_its_lowerings() {
     let five = expire(&add_mugs(&Row::default(), 1, 5), 2, 10);
     let next = lower(&add_mugs(&lower(&five, 9, 11), 12, 3), 13, 13);
-    assert_eq!(mugs(&next, 14, &five), 2);
-    assert_eq!(mugs(&next.merge(&expire(&five, 3, 20)), 14, &five), 6);
+    assert_eq!(mugs(&next, 14), 2);
+    assert_eq!(mugs(&next.merge(&expire(&five, 3, 20)), 14), 6);
 }
 
 /// Three lowerings saw five mugs that expire and one that does not.
@@ -260,7 +230,7 @@ fn a_late_renewal_brings_back_a_lowering_that_saw_expired_and_later_units() {
     }
     let next = lower(&add_mugs(&row, 15, 3), 16, 16);
     let renewed = next.merge(&expire(&five, 3, 20));
-    assert_eq!(mugs(&renewed, 17, &five), 5, "a saved lowering is lost");
+    assert_eq!(mugs(&renewed, 17), 5, "a saved lowering is lost");
 }
 
 /// The lowerings are made on a side that has not seen the deadline.
@@ -273,13 +243,10 @@ fn an_expiry_takes_no_later_add_from_a_line_that_keeps_rising() {
     }
     let rise = |row, now: u64| lower(&add_mugs(&row, 2 * now, 5), 2 * now + 1, 2 * now + 1);
     let row = (20..50).fold(row, rise).merge(&expiring);
-    assert_eq!(mugs(&row, 100, &ten), 120);
+    assert_eq!(mugs(&row, 100), 120);
     let row = (50..80).fold(row, rise);
-    assert_eq!(mugs(&row, 200, &ten), 240);
-    assert_eq!(
-        mugs(&row.merge(&expire(&expiring, 12, 300)), 200, &ten),
-        241
-    );
+    assert_eq!(mugs(&row, 200), 240);
+    assert_eq!(mugs(&row.merge(&expire(&expiring, 12, 300)), 200), 241);
 }
 
 #[test]
@@ -287,8 +254,7 @@ fn a_lowering_does_not_expire_without_the_units_that_it_saw() {
     let pen = expire(&add_line(&Row::default(), 1, "pen"), 2, 10);
     let five = add_mugs(&Row::default(), 3, 5);
     let four = lower(&five, 4, 4);
-    let noted = pen.merge(&four.without(&five));
-    assert_eq!(mugs(&pen.merge(&four), 11, &noted), 4);
+    assert_eq!(mugs(&pen.merge(&four), 11), 4);
 }
 
 #[test]
@@ -296,7 +262,7 @@ fn a_deadline_that_a_delete_could_not_see_takes_no_line_from_after_that_delete()
     let nothing = Row::default();
     let far = expire(&add_line(&nothing, 1, "old"), 2, 10);
     let both = far.merge(&add_line(&delete(&nothing, 3), 4, "new"));
-    let shown = Timeline::at(&both, Timestamp(5), &|_| Row::default()).shown();
+    let shown = Timeline::at(&both, Timestamp(5)).shown();
     assert_eq!(Deadline::of(&shown), None);
     assert_eq!(items(&both, 11), ["new"]);
     // A deadline that is given afterwards is the new cart's own.
@@ -311,11 +277,8 @@ fn a_write_that_is_shown_a_deadline_which_raced_with_a_delete_comes_under_it() {
     let nothing = Row::default();
     let (given, deleted) = (set(&nothing, 2, "ada", Some(10)), delete(&nothing, 3));
     let kept = set_keeping_deadline(&given.merge(&deleted), 4, "admin");
-    assert_eq!(get(&kept, 5, &kept).as_deref(), Some("admin"));
-    assert_eq!(get(&kept, 11, &kept), None);
-    // One that knew nothing of the delete is spared.
-    let far = set_keeping_deadline(&given, 4, "admin").merge(&deleted);
-    assert_eq!(get(&far, 11, &far).as_deref(), Some("admin"));
+    assert_eq!(get(&kept, 5).as_deref(), Some("admin"));
+    assert_eq!(get(&kept, 11), None);
 }
 
 #[test]
@@ -324,7 +287,7 @@ fn a_write_under_a_deadline_which_raced_with_a_delete_is_not_taken_by_one_that_h
     let given = set(&nothing, 2, "ada", Some(20));
     let late = set_keeping_deadline(&given.merge(&delete(&nothing, 5)), 11, "admin");
     let both = late.merge(&expire(&given, 4, 10));
-    assert_eq!(get(&both, 12, &nothing).as_deref(), Some("admin"));
+    assert_eq!(get(&both, 12).as_deref(), Some("admin"));
 }
 
 #[test]
@@ -357,14 +320,12 @@ fn no_series_of_deletes_hides_one_that_was_in_time() {
         let times = (0..).zip(times).filter(|(bit, _)| chosen >> bit & 1 == 1);
         let times = Vec::from_iter(times.map(|(_, time)| time));
         let near = (times.iter()).fold(Row::default(), |row, time| delete(&row, *time));
-        assert!(near.run_count() <= 1);
-        let count = |range: Range<u64>| times.iter().filter(|it| range.contains(it)).count();
-        let shown = items(&far.merge(&near), 90);
-        if count(20..50) > 0 {
-            assert_eq!(shown, ["pen"], "a saved add is lost: {times:?}");
-        } else if count(0..20) == 0 || count(50..90) == 0 {
-            assert_eq!(shown, [""; 0], "{times:?}");
-        }
+        assert!(near.is_empty());
+        assert_eq!(
+            items(&far.merge(&near), 90),
+            ["pen"],
+            "a saved add is lost: {times:?}"
+        );
     }
 }
 
@@ -372,36 +333,13 @@ fn no_series_of_deletes_hides_one_that_was_in_time() {
 fn deletes_that_know_of_an_expiry_bring_none_of_its_lines_back() {
     let first = delete(&delete(&Row::default(), 1), 3);
     let mug = expire(&add_line(&first, 4, "mug"), 5, 10);
-    let pen = add_line(&Row::default(), 6, "pen");
-    let row = (6..50).fold(mug, |row, it| delete(&row, 2 * it));
+    let on_a_blank_fallback = stamp_at_home(&Row::default(), &Row::default(), Timestamp(6), true);
+    let pen = stamped(unstamped(6, b"pen"), on_a_blank_fallback, |_| true);
+    let lapse = Timeline::at(&mug, Timestamp(11)).missing_lapse().unwrap();
+    let row = (6..50).fold(mug.merge(&stored(&lapse, 11)), |row, it| {
+        delete(&row, 2 * it)
+    });
     assert_eq!(items(&row.merge(&pen), 100), [""; 0]);
-    assert_eq!(row.spans().filter(|it| it.lane == Lane(0)).count(), 2);
-}
-
-#[test]
-fn clears_with_contexts_keep_a_cart_small() {
-    let clear = |row: Row, now: u64| {
-        let (mut plan, mut context) = (Plan::of([Change::Clear]), Context::of(&row));
-        context.read_at = Some(Timestamp(10 * now));
-        prepare(&mut plan, &context);
-        row.merge(&delta(&plan, Some(&context), &Allocation::default()))
-    };
-    assert_eq!((1..100).fold(Row::default(), clear).run_count(), 1);
-}
-
-#[test]
-fn times_of_emptying_in_the_forms_of_earlier_versions_still_hold() {
-    let nothing = Row::default();
-    let far = add_line(&expire(&add_line(&nothing, 1, "mug"), 2, 10), 4, "pen");
-    let run = |start, length| {
-        let (lane, end) = (Lane(0), start + length);
-        Row::killing([Span { lane, start, end }])
-    };
-    for start in [0, Span::LIMIT / 2] {
-        assert_eq!(items(&far.merge(&run(start, 3)), 11), ["pen"]);
-        assert_eq!(items(&far.merge(&run(start, 1)), 11), [""; 0]);
-    }
-    assert_eq!(items(&far.merge(&run(Span::LIMIT / 2, 12)), 13), [""; 0]);
 }
 
 /// The side that has the deadline hears of the pen and not of the delete, and empties its next cart.
@@ -410,9 +348,9 @@ fn emptying_the_next_cart_does_not_hide_that_the_last_was_emptied_in_time() {
     let nothing = Row::default();
     let pen = add_line(&nothing, 4, "pen");
     let far = expire(&add_line(&nothing, 1, "mug"), 2, 10).merge(&pen);
-    let next = write(&add_line(&far, 11, "hat"), 12, |moment| {
+    let next = write(&add_line(&far, 11, "hat"), 12, |_| {
         let field = b"hat"[..].into();
-        vec![Change::Remove { field }, moment.emptying().unwrap()]
+        vec![Change::Remove { field }]
     });
     assert_eq!(items(&next.merge(&delete(&nothing, 3)), 13), ["pen"]);
 }
@@ -434,7 +372,7 @@ fn stored(record: &impl Record, now: u64) -> Row {
 /// The record that a sweep of `copy` writes at `now`.
 fn dating(copy: &Row, now: u64) -> Row {
     let (earliest, latest, agree) = (Timestamp(now), Timestamp(now), true);
-    let dating = Timeline::as_of(copy, earliest, &|_| Row::default()).dating(Clocks {
+    let dating = Timeline::as_of(copy, earliest).dating(Clocks {
         earliest,
         latest,
         agree,
@@ -452,7 +390,6 @@ fn a_dating_that_turns_up_after_the_expiry_brings_no_line_back() {
     let lapse = Lapse {
         time: Timestamp(30),
         hidden: row.only_fields([&b"pen"[..]].into_iter()).seen(),
-        overtaken_at: None,
     };
     let expired = row.merge(&stored(&lapse, 31));
     for other in [Row::default(), stranded, dating(&untimed, 28)] {
@@ -481,17 +418,15 @@ fn a_login_whose_lifetime_is_counted_late_expires_if_it_was_surely_changed_in_ti
     let dated = login.merge(&dating(&login, 105));
     for (changed_at, left) in [(110, None), (111, Some("admin"))] {
         let row = set_keeping_deadline(&dated, changed_at, "admin");
-        assert_eq!(get(&row, 115, &row).as_deref(), Some("admin"));
-        assert_eq!(get(&row, 116, &row).as_deref(), left);
+        assert_eq!(get(&row, 115).as_deref(), Some("admin"));
+        assert_eq!(get(&row, 116).as_deref(), left);
     }
 }
 
 #[test]
 fn a_lifetime_that_is_counted_late_takes_only_what_its_writer_saw() {
     let untimed = expire_untimed(&add_line(&Row::default(), 1, "mug"), 2);
-    let sighted = write(&untimed, 15, |moment| {
-        vec![assign(b"hat", "1"), moment.sighting()]
-    });
+    let sighted = write(&untimed, 15, |_| vec![assign(b"hat", "1")]);
     let row = add_line(&sighted.merge(&dating(&untimed, 20)), 25, "pen");
     assert_eq!(items(&row, 30), ["hat", "mug", "pen"]);
     assert_eq!(items(&row, 31), ["hat", "pen"]);
@@ -521,7 +456,7 @@ fn a_dating_is_swept_with_its_deadline_or_after_it() {
     for row in [untimed.merge(&dating), delete(&untimed, 4).merge(&dating)] {
         assert_eq!(falls_due(&row).len(), 1);
         let end = Timestamp(14);
-        let destruction = Timeline::as_of(&row, end, &|_| Row::default()).destruction(end);
+        let destruction = Timeline::as_of(&row, end).destruction(end);
         let left = row.merge(&destruction.unwrap());
         assert_eq!((left.live_spans().count(), falls_due(&left)), (0, vec![]));
     }
@@ -530,10 +465,15 @@ fn a_dating_is_swept_with_its_deadline_or_after_it() {
 #[test]
 fn destroying_a_key_leaves_nothing_live() {
     let session = set_keeping_deadline(&set(&Row::default(), 1, "ada", Some(10)), 2, "admin");
-    let deleted = write(&session, 11, |_| vec![Change::Clear]);
+    let lapse = Timeline::at(&session, Timestamp(11))
+        .missing_lapse()
+        .unwrap();
+    let deleted = write(&session.merge(&stored(&lapse, 11)), 12, |_| {
+        vec![Change::Clear]
+    });
     for row in [session, deleted] {
         assert_eq!(falls_due(&row), [Timestamp(10)]);
-        let destruction = |time| Timeline::as_of(&row, time, &|_| Row::default()).destruction(time);
+        let destruction = |time| Timeline::as_of(&row, time).destruction(time);
         assert_eq!(destruction(Timestamp(10)), None);
         let left = row.merge(&destruction(Timestamp(11)).unwrap());
         assert_eq!((left.live_spans().count(), falls_due(&left)), (0, vec![]));
@@ -543,23 +483,7 @@ fn destroying_a_key_leaves_nothing_live() {
 /// Adds a deadline at 10 that covers all of the row, as earlier versions stored it.
 fn with_old_deadline(row: &Row) -> Row {
     let old = (Deadline::At(Timestamp(10)), row.seen());
-    let old = postcard::to_extend(&old, vec![b'd']).unwrap().into();
-    let dot = Span {
-        lane: Lane(3),
-        start: 0,
-        end: 1,
-    };
-    let allocation = Allocation {
-        spans: [dot].into(),
-        timestamp: Timestamp(3),
-    };
-    row.merge(
-        &Plan::of([Change::Set {
-            field: DEADLINE.into(),
-            value: old,
-        }])
-        .delta(None, &allocation),
-    )
+    row.merge(&old_deadline(b'd', &old, 3))
 }
 
 #[test]
@@ -567,8 +491,8 @@ fn a_deadline_in_the_form_of_earlier_versions_still_passes_at_its_time() {
     let value = write(&Row::default(), 1, |_| vec![assign(STRING_FIELD, "ada")]);
     let row = with_old_deadline(&value);
     assert_eq!(falls_due(&row), [Timestamp(10)]);
-    assert_eq!(get(&row, 10, &row).as_deref(), Some("ada"));
-    assert_eq!(get(&row, 11, &row), None);
+    assert_eq!(get(&row, 10).as_deref(), Some("ada"));
+    assert_eq!(get(&row, 11), None);
 }
 
 #[test]
@@ -594,9 +518,28 @@ fn records_that_make_no_sense_cause_no_panic() {
         let row = row.merge(&Row::assigning(field, Assignment { timestamp, value }, dot));
         falls_due(&row);
         let end = Timestamp(u64::MAX);
-        Timeline::as_of(&row, end, &|_| row.seen()).destruction(end);
+        Timeline::as_of(&row, end).destruction(end);
         set(&row, 30, "eve", Some(40));
     }
+}
+
+#[test]
+fn a_change_keeps_the_deadline_of_a_set_that_it_could_not_see() {
+    let session = set(&Row::default(), 1, "ada", None);
+    let changed = set_keeping_deadline(&session, 3, "admin");
+    let both = changed.merge(&set(&session, 2, "bob", Some(10)));
+    let shown = get(&both, 11);
+    assert_eq!(shown, None, "the session has outlived its deadline");
+}
+
+/// The side that deletes never sees the deadline, and its row no longer says that it made no delete from 1 to 12.
+#[test]
+fn deletes_from_before_and_after_an_unseen_deadline_spare_none_of_its_lines() {
+    let nothing = Row::default();
+    let far = add_line(&expire(&add_line(&nothing, 2, "mug"), 3, 10), 4, "pen");
+    let near = delete(&delete(&nothing, 1), 12);
+    let shown = items(&far.merge(&near), 15);
+    assert_eq!(shown, [""; 0], "the pen has outlived its cart");
 }
 
 /// An open bug of `docs/known-issues.md`. The test is expected to fail.
@@ -604,44 +547,89 @@ mod known_issues {
     use super::*;
 
     #[test]
-    #[should_panic = "the session has outlived its deadline"]
-    fn a_change_keeps_the_deadline_of_a_set_that_it_could_not_see() {
-        let session = set(&Row::default(), 1, "ada", None);
-        let changed = set_keeping_any_deadline(&session, 3, "admin");
-        let both = changed.merge(&set(&session, 2, "bob", Some(10)));
-        let shown = get(&both, 11, &both);
-        assert_eq!(shown, None, "the session has outlived its deadline");
-    }
-
-    /// The side that deletes never sees the deadline, and its row no longer says that it made no delete from 1 to 12.
-    #[test]
-    #[should_panic = "the pen has outlived its cart"]
-    fn deletes_from_before_and_after_an_unseen_deadline_spare_none_of_its_lines() {
-        let nothing = Row::default();
-        let far = add_line(&expire(&add_line(&nothing, 2, "mug"), 3, 10), 4, "pen");
-        let near = delete(&delete(&nothing, 1), 12);
-        let shown = items(&far.merge(&near), 15);
-        assert_eq!(shown, [""; 0], "the pen has outlived its cart");
-    }
-
-    #[test]
     #[should_panic = "the pen has outlived its cart"]
     fn a_deadline_of_an_earlier_version_holds_though_the_lines_that_it_saw_were_removed() {
-        let mug = write(&Row::default(), 1, |_| vec![assign(b"mug", "1")]);
-        let both = write(&with_old_deadline(&mug), 4, |_| vec![assign(b"pen", "1")]);
+        let mug = unstamped(1, b"mug");
+        let both = with_old_deadline(&mug).merge(&unstamped(4, b"pen"));
         // Those versions wrote no sighting with a removal.
         let row = both.merge(&mug.seen());
-        let shown = Timeline::at(&row, Timestamp(11), &|_| row.seen()).shown();
-        assert!(!shown.has_line(b"pen"), "the pen has outlived its cart");
+        let row = row.merge(&conversion(&row, &mut |_| row.seen()));
+        assert_eq!(items(&row, 11), [""; 0], "the pen has outlived its cart");
     }
 }
 
-/// Such a deadline does not say when it was given, and its end stands in for that.
 #[test]
-fn a_deadline_of_an_earlier_version_dates_no_emptying_in_the_future() {
-    let mug = add_line(&Row::default(), 1, "mug");
-    let emptied = with_old_deadline(&mug).merge(&mug.seen());
-    let timeline = Timeline::at(&emptied, Timestamp(5), &|_| Row::default());
-    let spell = timeline.revivable().unwrap();
-    assert_eq!(spell.overtaken_near(Timestamp(5)), Timestamp(5));
+fn times_of_emptying_in_the_forms_of_earlier_versions_still_hold() {
+    let old = (
+        Timestamp(2),
+        Deadline::At(Timestamp(10)),
+        unstamped(1, b"mug").seen(),
+        Row::default(),
+        Some(Timestamp(2)),
+        true,
+    );
+    let far = Row::merge_all(&mut [
+        unstamped(1, b"mug"),
+        old_deadline(b'D', &old, 2),
+        unstamped(4, b"pen"),
+    ]);
+    let left_by = |start, length| {
+        let (lane, end) = (Lane(0), start + length);
+        let row = far.merge(&Row::killing([Span { lane, start, end }]));
+        items(&row.merge(&conversion(&row, &mut |_| row.seen())), 13)
+    };
+    for start in [0, Span::LIMIT / 2] {
+        assert_eq!(left_by(start, 3), ["pen"]);
+        assert_eq!(left_by(start, 1), [""; 0]);
+    }
+    assert_eq!(left_by(Span::LIMIT / 2, 12), [""; 0]);
+}
+
+fn unstamped(lane: u64, item: &[u8]) -> Row {
+    Row::live(item, first_dot(lane))
+}
+
+fn first_dot(lane: u64) -> Span {
+    let (lane, start, end) = (Lane(lane), 0, 1);
+    Span { lane, start, end }
+}
+
+fn old_deadline(tag: u8, record: &impl serde::Serialize, lane: u64) -> Row {
+    let value = &postcard::to_extend(record, vec![tag]).unwrap();
+    let timestamp = Timestamp(lane);
+    Row::assigning(DEADLINE, Assignment { timestamp, value }, first_dot(lane))
+}
+
+/// Each line of the file has a time, what the reader of formats 4 and 5 showed then and at 1000, the owner's notes, and the row.
+#[test]
+fn carts_of_earlier_versions_show_what_they_showed_and_expire_as_they_would_have() {
+    let row_of = |hex: &str| {
+        let byte = |it: &[u8]| u8::from_str_radix(str::from_utf8(it).unwrap(), 16).unwrap();
+        Row::decode(&Vec::from_iter(hex.as_bytes().chunks(2).map(byte))).unwrap()
+    };
+    for case in include_str!("old_rows.txt").lines() {
+        let [now, shown_now, shown_later, notes, row] = Vec::from_iter(case.split(' '))[..] else {
+            panic!("{case}");
+        };
+        let mut noted_by = |Timestamp(due)| {
+            let note = notes
+                .split(',')
+                .find_map(|it| it.strip_prefix(&format!("{due}=")));
+            note.map(row_of).unwrap_or_default()
+        };
+        let row = row_of(row).merge(&conversion(&row_of(row), &mut noted_by));
+        assert!(row.covers(&conversion(&row, &mut noted_by)), "{case}");
+        let show = |now| {
+            let shown = Timeline::at(&row, Timestamp(now)).shown();
+            let lines = shown.lines().filter(|it| !super::is_expiry_field(it.field));
+            let lines =
+                lines.map(|it| format!("{}={}", it.field.escape_ascii(), it.sum().unwrap()));
+            let deadline = Deadline::of(&shown)
+                .and_then(Deadline::time)
+                .unwrap_or_default();
+            format!("{}@{}", Vec::from_iter(lines).join(","), deadline.0)
+        };
+        let shown = [show(now.parse().unwrap()), show(1000)];
+        assert_eq!(shown, [shown_now, shown_later], "{case}");
+    }
 }

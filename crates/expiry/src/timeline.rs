@@ -1,4 +1,7 @@
-//! Which of a cart's lines have expired. It depends only on the row, the time and the owners' notes.
+//! Which of a cart's lines have expired. It depends only on the row and the time.
+//!
+//! A deadline takes a line if its writer saw that line, or if it was given to the line's [cart](super::stamping) and the line was
+//! made before it passed.
 //!
 //! Each deadline is a stretch of time, and stretches that touch form one **spell**. The cart expires at the end of each
 //! spell. So a renewal that turns up late undoes an expiry just by being merged, if it was made in time:
@@ -9,19 +12,19 @@
 //! a late renewal          |──────────────────────|     one spell: both live
 //! ```
 //!
-//! A spell counts only while the cart still has something that was seen under it. So a cart that was emptied takes no
-//! deadline from before, even one that the removal did not see. A deadline that was given to a cart out of sight was
-//! seen with nothing, so it can lengthen a spell and cannot make one count.
+//! A cart that is filled after it was emptied has a new birth. So it takes no deadline from before, even one that the removal
+//! did not see. A deadline that was given to a cart out of sight saw nothing, so it can lengthen a spell and takes no line by itself.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
-use cartwheel_causal::{Assignment, Moves, Row, STRING_FIELD, Span, Timestamp, makes_a_key};
+use cartwheel_causal::{Assignment, Moves, Row, STRING_FIELD, Span, Stamp, Timestamp};
 
-use super::emptyings::Emptyings;
 use super::records::{
-    DEADLINE, DESTROYED, Dating, FIELDS, IDLE, Lapse, Lifetime, PAST, Pin, Record, Sighting, Under,
-    is_expiry_field, is_involved,
+    DEADLINE, DESTROYED, Dating, FIELDS, IDLE, Lapse, PAST, PIN, Record, SIGHTING, is_involved,
 };
+use super::spell::{Spell, State, spells_of};
+use super::stamping::{latest_birth, lines};
 use super::{Clocks, Deadline, Moment};
 
 /// While nothing can be destroyed, a cart may expire again and again. It keeps the records of this many spells, and the
@@ -36,43 +39,11 @@ pub struct Timeline<'a> {
     with_moves: Option<&'a Row>,
     /// In order.
     spells: Vec<Spell>,
-    sightings: Vec<(Span, Sighting)>,
-    pins: Vec<(Span, Pin)>,
     lapses: Vec<(Span, Lapse)>,
-    emptyings: Emptyings,
     /// The dots that the spells which are over have taken.
     hidden: Row,
-}
-
-/// Deadlines that follow each other without a break.
-struct Spell {
-    since: Timestamp,
-    until: Deadline,
-    lifetimes: Vec<(Span, Lifetime)>,
-    state: State,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum State {
-    /// The cart has nothing that was seen under it.
-    Idle,
-    Running,
-    Over,
-}
-
-/// A cart's last spell, if that is idle and a sighting could make it take the cart's later lines.
-#[derive(Debug, Clone, Copy)]
-pub(super) struct Revivable {
-    given: Option<Timestamp>,
-    until: Deadline,
-}
-
-impl Revivable {
-    /// The time nearest to `now` at which an emptying overtakes it. A slow clock's may be too early.
-    pub fn overtaken_near(self, now: Timestamp) -> Timestamp {
-        let time = (self.given).map_or(now, |given| now.max(Timestamp(given.0.saturating_add(1))));
-        self.until.time().map_or(time, |until| until.min(time))
-    }
+    /// The row with those dead, if there are any.
+    left: Option<Row>,
 }
 
 /// The times at which a sweep has something to do to a stored copy, in order.
@@ -80,11 +51,10 @@ pub fn falls_due(copy: &Row) -> Vec<Timestamp> {
     if !is_involved(copy) {
         return Vec::new();
     }
-    let timeline = Timeline::at(copy, Timestamp(0), &|_| Row::default());
+    let timeline = Timeline::at(copy, Timestamp(0));
     let mut times = Vec::from_iter(timeline.spells.iter().filter_map(Spell::falls_due));
     if timeline.spells.is_empty() && !timeline.spent_records(&Row::default()).is_empty() {
-        let heirs = timeline.heirs().filter_map(|(_, heir)| heir.by);
-        times.push(heirs.max().unwrap_or_default());
+        times.push(Timestamp(0));
     }
     let moves = Moves::of(copy);
     times.extend(match moves.corrections().is_empty() {
@@ -96,56 +66,64 @@ pub fn falls_due(copy: &Row) -> Vec<Timestamp> {
     times
 }
 
-/// Whether an add to a stored copy would end its deadline unless a [look](super::Look) put it under it, going by one clock.
-pub fn is_overtaken(copy: &Row, clock: impl FnOnce() -> Timestamp) -> bool {
-    is_involved(copy) && Emptyings::of(copy).last().is_some() && {
-        let timeline = Timeline::at(copy, clock(), &|_| Row::default());
-        timeline.running_overtaken_at().is_some()
-    }
-}
-
 /// A stored copy, less what it shows to have expired without any clock's help.
 pub fn unexpired(copy: &Row) -> Row {
-    Timeline::at(copy, Timestamp(0), &|_| Row::default()).shown()
+    Timeline::at(copy, Timestamp(0)).shown()
 }
 
 impl<'a> Timeline<'a> {
-    /// Every time before `now` has truly passed. `noted_by` gives the dots that the notes show to have come by a time.
-    pub fn at(row: &'a Row, now: Timestamp, noted_by: &dyn Fn(Timestamp) -> Row) -> Self {
+    /// Every time before `now` has truly passed.
+    pub fn at(row: &'a Row, now: Timestamp) -> Self {
+        let timeline = Self::before_any_time(row);
         // A lapse shows that its time has passed, and so does a deadline that was given after it.
-        let after_lapses = Lapse::all_in(row).map(|(_, it)| Timestamp(it.time.0.saturating_add(1)));
-        let beginnings = spells_of(row).into_iter().skip(1).map(|spell| spell.since);
+        let after_lapses = timeline.lapses.iter().map(|(_, it)| just_after(it.time));
+        let beginnings = timeline.spells.iter().skip(1).map(|spell| spell.since);
         let now = after_lapses.chain(beginnings).fold(now, Ord::max);
-        Self::as_of(row, now, noted_by)
+        timeline.advancing_to(now)
     }
 
     /// The same, as if no time after `now` had passed.
-    pub fn as_of(row: &'a Row, now: Timestamp, noted_by: &dyn Fn(Timestamp) -> Row) -> Self {
-        let mut timeline = Self {
-            row: row.hiding_moves(),
-            with_moves: Some(row).filter(|row| row.has_moves()),
-            spells: spells_of(row),
-            sightings: Sighting::all_in(row).collect(),
-            pins: Pin::all_in(row).collect(),
-            lapses: Lapse::all_in(row).collect(),
-            emptyings: Emptyings::of(row),
+    pub fn as_of(row: &'a Row, now: Timestamp) -> Self {
+        Self::before_any_time(row).advancing_to(now)
+    }
+
+    fn before_any_time(stored: &'a Row) -> Self {
+        let row = stored.hiding_moves();
+        Self {
+            with_moves: Some(stored).filter(|row| row.has_moves()),
+            spells: spells_of(&row),
+            lapses: Lapse::all_in(stored).collect(),
             hidden: Row::default(),
-        };
-        for place in 0..timeline.spells.len() {
-            let (spell, later) = (&timeline.spells[place], &timeline.spells[place + 1..]);
-            if !timeline.counts(spell) {
-                continue;
-            }
-            let end = spell.until.time().filter(|end| *end < now);
-            if let Some(end) = end {
-                // A later deadline's writer was shown these, and was told that they would live.
-                let renewed = union(later.iter().map(Spell::covered));
-                let taken = timeline.taken_by(spell, end, noted_by(end));
-                timeline.hide(&taken.without(&renewed));
-            }
-            timeline.spells[place].state = end.map_or(State::Running, |_| State::Over);
+            left: None,
+            row,
         }
-        timeline
+    }
+
+    fn advancing_to(mut self, now: Timestamp) -> Self {
+        for place in 0..self.spells.len() {
+            let (spell, later) = (&self.spells[place], &self.spells[place + 1..]);
+            self.spells[place].state = match spell.until.time().filter(|end| *end < now) {
+                _ if spell.is_blank() => State::Idle,
+                // Even one that takes nothing here stays, for the lines that are out of sight.
+                Some(end) => {
+                    // A later deadline's writer was shown these, and was told that they would live.
+                    let renewed = union(later.iter().map(Spell::covered));
+                    self.hide(&self.taken_by(spell, end).without(&renewed));
+                    State::Over
+                }
+                None if self.counts(spell, |_| true) || self.has_lapsed(spell) => State::Running,
+                None => State::Idle,
+            };
+        }
+        self
+    }
+
+    fn has_lapsed(&self, spell: &Spell) -> bool {
+        (self.lapses.iter()).any(|(_, lapse)| Deadline::At(lapse.time) == spell.until)
+    }
+
+    fn left(&self) -> &Row {
+        self.left.as_ref().unwrap_or(&self.row)
     }
 
     /// A lowering is hidden when all that it saw is, whenever it was made. Without it, units that are left would show a
@@ -153,137 +131,129 @@ impl<'a> Timeline<'a> {
     fn hide(&mut self, dots: &Row) {
         let lowerings = self.row.bookkeeping();
         self.hidden = self.hidden.merge(&dots.without(&lowerings));
+        let left = self.row.merge(&self.hidden);
         if !lowerings.is_empty() {
-            let left = self.row.merge(&self.hidden);
             self.hidden =
                 (self.hidden.merge(&left.idle_lowerings())).merge(&left.excused_tickets());
         }
+        self.left = Some(left);
     }
 
-    /// Whether the cart has, or is about to receive, something that was seen under the spell.
-    fn counts(&self, spell: &Spell) -> bool {
-        // A pin says nothing of a deadline that has been renewed since.
-        let is_pinned = |(dots, lifetime): &(Span, Lifetime)| {
-            let mut pins = self.pins.iter();
-            lifetime.until == spell.until && pins.any(|(_, pin)| meets(&pin.deadlines, *dots))
-        };
-        let seen = self.seen_under(spell);
-        !seen.without(&self.row).is_empty()
-            || !common(&seen, &self.in_shown(makes_a_key)).is_empty()
-            || spell.lifetimes.iter().any(is_pinned)
+    /// Whether the cart has a line that the spell was given to, among those that are `heeded`, or is about to receive one.
+    fn counts(&self, spell: &Spell, is_heeded: impl Fn((Span, Stamp)) -> bool) -> bool {
+        let is_under_it = |(_, it): (Span, Stamp)| spell.is_for(it.born.unwrap_or(it.made));
+        lines(self.left()).any(|line| is_under_it(line) && is_heeded(line))
+            || !spell.covered().without(&self.row).is_empty()
     }
 
-    fn seen_under(&self, spell: &Spell) -> Row {
-        let sighted = self.sightings_under(spell).map(|it| it.covered.clone());
-        union(sighted.chain([spell.covered()]))
-    }
-
-    fn sightings_under(&self, spell: &Spell) -> impl Iterator<Item = &Sighting> {
-        let all = || self.sightings.iter().map(|(_, sighting)| sighting);
-        let holds = |sighting: &Sighting, with_heirs: bool| match &sighting.under {
-            // No writer is shown a spell whose deadlines were all given to an empty cart.
-            Under::Any | Under::AnyDespite(_) => !spell.covered().is_empty(),
-            Under::ThoseOf(strings) => with_heirs && !common(strings, &spell.covered()).is_empty(),
-            Under::None => false,
-        };
-        // Any other string may be that of a plain `SET`, which came between and dropped the deadline.
-        let with_heirs = self.heirs().next().is_some() && {
-            let sighted = (all().filter(|it| holds(it, true))).map(|it| it.covered.clone());
-            let seen = union(sighted.chain([spell.covered(), self.hidden.clone()]));
-            (self.row.assignments(STRING_FIELD)).all(|(dots, _)| meets(&seen, dots))
-        };
-        all().filter(move |sighting| holds(sighting, with_heirs))
-    }
-
-    /// The sightings of strings that are to keep a deadline which their writers could not see.
-    fn heirs(&self) -> impl Iterator<Item = &(Span, Sighting)> {
-        (self.sightings.iter()).filter(|(_, it)| matches!(it.under, Under::ThoseOf(_)))
-    }
-
-    /// The dots, live or superseded, of the fields that have something to show. Hidden dots are left out.
+    /// The live dots of the lines that show, as dead.
     fn in_shown_lines(&self) -> Row {
-        self.in_shown(|field| !is_expiry_field(field))
+        let left = self.left();
+        let records = left.only_fields(FIELDS.into_iter());
+        left.seen().without(&left.ended()).without(&records)
     }
 
-    fn in_shown(&self, is_wanted: impl Fn(&[u8]) -> bool) -> Row {
-        let shown = self.row.without(&self.hidden);
-        let fields = shown.lines().map(|line| line.field);
-        let lines = shown.only_fields(fields.filter(|field| is_wanted(field)));
-        lines.seen().without(&lines.dead())
-    }
-
-    /// When the cart was emptied during a spell, by a writer who could not see it.
-    fn overtaken_at(&self, spell: &Spell) -> Option<Timestamp> {
-        let recorded = (self.lapses.iter()).filter_map(|(_, lapse)| lapse.overtaken_at);
-        let overtakes = |emptied: &Timestamp| {
-            let is_earlier = |it: &Lifetime| it.given.is_some_and(|given| given < *emptied);
-            let lifetimes = || spell.lifetimes.iter().map(|(_, lifetime)| lifetime);
-            Deadline::At(*emptied) <= spell.until
-                && lifetimes().any(is_earlier)
-                && lifetimes().all(|it| is_earlier(it) || it.covered.is_empty())
-        };
-        let emptied = (spell.given()).filter_map(|given| self.emptyings.first_after(given));
-        recorded.chain(emptied).filter(overtakes).min()
-    }
-
-    fn running_overtaken_at(&self) -> Option<Timestamp> {
-        self.overtaken_at(self.running()?)
-    }
-
-    pub(super) fn revivable(&self) -> Option<Revivable> {
-        let spell = self.spells.last().filter(|it| it.state == State::Idle)?;
-        (!spell.covered().is_empty() && self.overtaken_at(spell).is_none()).then(|| Revivable {
-            given: spell.given().max().filter(|_| !spell.is_old()),
-            until: spell.until,
-        })
-    }
-
-    /// If a spell was overtaken, this is all that it may take: what was seen under it before then, or in time
-    /// by a writer who knew of the emptying and was shown the deadline all the same.
-    fn left_by_emptying(&self, spell: &Spell) -> Option<Row> {
-        let emptied = self.overtaken_at(spell)?;
-        let is_left = |it: &&Sighting| {
-            let knew = matches!(it.under, Under::AnyDespite(known) if known >= emptied);
-            (it.by).is_some_and(|by| (by < emptied || knew) && spell.surely_lasts_until(by))
-        };
-        let sighted = (self.sightings_under(spell).filter(is_left)).map(|it| &it.covered);
-        let seen = sighted.chain(spell.lifetimes.iter().map(|(_, it)| &it.hidden));
-        Some(union(seen.cloned().chain([spell.covered()])))
-    }
-
-    /// The dots that are known to have come before the end of a spell, and to be under it.
-    fn taken_by(&self, spell: &Spell, end: Timestamp, noted: Row) -> Row {
-        let records = self.row.only_fields(FIELDS.into_iter());
-        if let Some(left) = self.left_by_emptying(spell) {
-            return left.without(&records);
-        }
-        let is_in_time = |it: &&Sighting| it.by.is_some_and(|by| spell.surely_lasts_until(by));
-        let noted = Some(noted).filter(|_| spell.surely_lasts_until(end));
-        let sighted = self.sightings_under(spell).filter(is_in_time);
-        let dated = (self.sightings.iter().map(|(_, sighting)| sighting))
-            .filter(|it| it.under == Under::None && is_in_time(it));
-        let noted = union(dated.map(|it| it.covered.clone())).merge(&noted.unwrap_or_default());
+    /// The dots that came before the end of a spell, and are under it.
+    fn taken_by(&self, spell: &Spell, end: Timestamp) -> Row {
+        let is_for = |it: Stamp| spell.is_for(it.born.unwrap_or(it.made));
+        // A line whose writer could see no cart has joined the one that was there.
         let lapses = self.lapses.iter().filter(|(_, lapse)| lapse.time <= end);
-        let known = (spell.lifetimes.iter().map(|(_, it)| &it.hidden))
-            .chain(sighted.map(|sighting| &sighting.covered))
-            .chain(lapses.map(|(_, lapse)| &lapse.hidden));
-        let mut taken = union(known.cloned().chain([spell.covered()]));
+        let had_lines = lapses
+            .clone()
+            .any(|(_, it)| it.time == end && !it.hidden.is_empty());
+        let first = lines(self.left())
+            .filter(|it| is_for(it.1))
+            .map(|it| it.1.made);
+        let first = first.chain(had_lines.then_some(spell.since)).min();
+        let has_joined =
+            |it: Stamp| it.born.is_none() && first.is_some_and(|first| first <= it.made);
+        let sure_end = spell.sure_end();
+        let (mut in_time, mut foreign, mut amended) = (Vec::new(), Vec::new(), Vec::new());
+        for (_, span, stamp) in self.left().live_stamps() {
+            let Some(stamp) = stamp else { continue };
+            amended.extend(stamp.is_amended.then_some(span));
+            if !is_for(stamp) && !has_joined(stamp) {
+                foreign.push(span);
+            } else if Deadline::At(stamp.made) <= sure_end {
+                in_time.push(span);
+            }
+        }
+        // What has been shown as expired stays so, unless that was by a stamp which had yet to be amended.
+        let expired =
+            (spell.lifetimes().map(|it| &it.hidden)).chain(lapses.map(|(_, it)| &it.hidden));
+        let expired = union(expired.cloned()).without(&Row::killing(amended));
 
-        // A plain `SET` drops the deadline, so a string that was not seen under this one is not its to take.
-        let strings = || self.row.assignments(STRING_FIELD);
-        let plain = Row::killing(strings().map(|(dots, _)| dots)).without(&self.seen_under(spell));
-        taken = taken.merge(&match spell.is_old() {
-            true => noted,
-            false => noted.without(&plain),
-        });
-        // But an earlier one, which that `SET` could not see and so could not replace, must not show again.
+        // A plain `SET` drops the deadline, also for a later string that was to keep it and could not see that `SET`.
+        let strings = || self.left().assignments(STRING_FIELD);
+        let first_among = |dots: &Row| {
+            strings()
+                .filter(|it| meets(dots, it.0))
+                .map(|it| it.1)
+                .min()
+        };
+        let plain = first_among(&Row::killing(foreign));
+        let spared = strings().filter(|(_, string)| plain.is_some_and(|plain| plain < *string));
+        let in_time = Row::killing(in_time).without(&Row::killing(spared.map(|(dots, _)| dots)));
+        let mut taken = Row::merge_all(&mut [spell.covered(), in_time, expired]);
+        // But an earlier one, which a `SET` could not see and so could not replace, must not show again.
         let is_taken = |(dots, _): &(Span, Assignment)| meets(&taken, *dots);
         let latest = strings().filter(is_taken).map(|(_, it)| it).max();
-        if spell.lifetimes.iter().all(|(_, it)| it.is_ordered) {
+        if spell.lifetimes().all(|it| it.is_ordered) {
             let earlier = strings().filter(|(_, string)| Some(*string) < latest);
             taken = taken.merge(&Row::killing(earlier.map(|(dots, _)| dots)));
         }
-        taken.without(&records)
+        taken.without(&self.row.only_fields(FIELDS.into_iter()))
+    }
+
+    /// The stamp of a line that is made at `now` or a little later, beside those that show and are `heeded`.
+    pub(super) fn stamp(&self, now: Timestamp, is_heeded: impl Fn((Span, Stamp)) -> bool) -> Stamp {
+        let made = now.max(self.last_end().map_or(now, just_after));
+        let joined = latest_birth(lines(self.left()).filter(|line| is_heeded(*line)));
+        Stamp {
+            made,
+            born: Some(joined.unwrap_or_else(|| self.new_birth(made))),
+            is_amended: false,
+        }
+    }
+
+    /// The first time from `born` on that is the birth of no cart with a deadline.
+    fn new_birth(&self, mut born: Timestamp) -> Timestamp {
+        let lifetimes = self.spells.iter().flat_map(Spell::lifetimes);
+        born = lifetimes.map(|it| it.born_before).fold(born, Ord::max);
+        while born < just_after(born) && self.spells.iter().any(|it| it.is_for(born)) {
+            born = just_after(born);
+        }
+        born
+    }
+
+    /// The last spell, unless it is over.
+    fn coming(&self) -> Option<&Spell> {
+        self.spells.last().filter(|it| it.state != State::Over)
+    }
+
+    /// Whether a deadline that has yet to pass was given to the cart that a stamp names.
+    pub(super) fn would_take(&self, stamp: Stamp) -> bool {
+        (self.coming().zip(stamp.born)).is_some_and(|(spell, born)| spell.is_for(born))
+    }
+
+    pub(super) fn names(&self, dots: Span) -> bool {
+        self.spells.iter().any(|spell| spell.names(dots))
+    }
+
+    pub(super) fn has_lines(&self) -> bool {
+        lines(self.left()).next().is_some()
+    }
+
+    /// The deadlines that are to end if the cart has no line that is `heeded`, as dead. None that has passed is among them, since
+    /// lines that are out of sight would come back, and none that could only keep such lines.
+    pub(super) fn dropped_with(&self, is_heeded: impl Fn((Span, Stamp)) -> bool) -> Row {
+        let is_empty = !lines(self.left()).any(&is_heeded);
+        let spell = self
+            .coming()
+            .filter(|it| is_empty && !self.counts(it, &is_heeded));
+        let lifetimes = spell.into_iter().flat_map(|spell| &spell.lifetimes);
+        let may_take = lifetimes.filter(|(_, it)| !it.is_blank() && it.until != Deadline::Never);
+        Row::killing(may_take.map(|(dots, _)| *dots))
     }
 
     fn ends(&self) -> impl DoubleEndedIterator<Item = Timestamp> {
@@ -299,31 +269,20 @@ impl<'a> Timeline<'a> {
     /// The record that would make the last expiry hold for every reader, unless the row has one.
     pub fn missing_lapse(&self) -> Option<Lapse> {
         let time = self.last_end()?;
-        let hidden = self.hidden.clone();
+        let hidden = self.hidden.without(&self.row.ended());
         let is_missing = self.lapses.iter().all(|(_, lapse)| lapse.time != time);
-        is_missing.then(|| Lapse {
-            time,
-            hidden,
-            overtaken_at: None,
-        })
+        is_missing.then_some(Lapse { time, hidden })
     }
 
-    /// Whether the last deadline that has passed may have taken more lines than are known.
+    /// Whether any line has outlived the last deadline that has passed.
     pub fn has_survivors(&self) -> bool {
-        self.last_end().is_some() && !self.in_shown_lines().is_empty()
+        self.last_end().is_some() && self.has_lines()
     }
 
-    /// The spell whose deadline a read shows. There is none if the latest string was set without one, or if there are
-    /// lines from after the cart was emptied.
+    /// The spell whose deadline a read shows, which is the one that an add would come under.
     fn running(&self) -> Option<&Spell> {
         let spell = self.spells.last().filter(|it| it.state == State::Running)?;
-        let strings = self.row.assignments(STRING_FIELD);
-        let latest = (strings.filter(|(dots, _)| !meets(&self.hidden, *dots)))
-            .max_by_key(|(_, string)| *string);
-        let is_under_it = |(dots, _)| spell.is_old() || meets(&self.seen_under(spell), dots);
-        let takes_all = |left: Row| self.in_shown_lines().without(&left).is_empty();
-        (latest.is_none_or(is_under_it) && self.left_by_emptying(spell).is_none_or(takes_all))
-            .then_some(spell)
+        (latest_birth(lines(self.left())).is_none_or(|born| spell.is_for(born))).then_some(spell)
     }
 
     /// The dots of the deadlines that ended by `time`, and of the other records about them.
@@ -331,12 +290,9 @@ impl<'a> Timeline<'a> {
         let is_past = |it: &&Spell| it.state == State::Over && it.until <= Deadline::At(time);
         let later = self.spells.iter().filter(|spell| !is_past(spell));
         let lapses = self.lapses.iter().filter(|(_, lapse)| lapse.time <= time);
-        let sightings =
-            (self.sightings.iter()).filter(|(_, it)| it.by.is_some_and(|by| by <= time));
         (self.spells.iter().filter(is_past).flat_map(Spell::dots))
             .chain(self.datings_apart_from(&Row::killing(later.flat_map(Spell::dots))))
             .chain(lapses.map(|(dots, _)| *dots))
-            .chain(sightings.map(|(dots, _)| *dots))
             .collect()
     }
 
@@ -370,20 +326,27 @@ impl<'a> Timeline<'a> {
             State::Running => true,
             State::Over => false,
         };
-
+        let next_end = |spell: &Spell| {
+            let end = spell.sure_end().time().filter(|_| !spell.is_blank());
+            end.unwrap_or(Timestamp(u64::MAX))
+        };
+        let births =
+            BTreeSet::from_iter(lines(self.left()).map(|(_, it)| it.born.unwrap_or(it.made)));
         Moment {
             clocks,
+            agreed_before: Timestamp(0),
             since: self.spells.last().filter(lasts).map(|spell| spell.since),
+            next_end: self
+                .spells
+                .iter()
+                .filter(|it| it.state != State::Over)
+                .map(next_end)
+                .min(),
             lapsed: self.last_end(),
-            emptyings: self.emptyings.last().map(|_| {
-                let given = self.spells.iter().flat_map(Spell::given);
-                self.emptyings.clone().beside(given).into()
-            }),
-            overtaken_at: self.running_overtaken_at(),
-            revivable: self.revivable().map(Box::new),
-            shown: self.in_shown_lines(),
+            new_birth: self.new_birth(clocks.map_or(Timestamp(0), |it| it.latest)),
+            may_lack_the_cart: false,
+            shown: Some(Box::new((self.in_shown_lines(), Vec::from_iter(births)))),
             hidden: self.hidden.clone(),
-            hidden_in_doubt: None,
             hidden_bytes: common(&self.row, &self.hidden).cart_bytes(),
             with_moves: self.with_moves.cloned().map(Box::new),
         }
@@ -405,9 +368,6 @@ impl<'a> Timeline<'a> {
             // What was superseded still has the name of its field, and so has a lowering that outlived its units.
             dead = dead.merge(&self.row.ended()).merge(&self.row.bookkeeping());
         }
-        // The deadline that one of these is to keep may still be on its way.
-        let waiting = (self.heirs()).filter(|(_, heir)| heir.by.is_some_and(|by| by >= horizon));
-        let dead = dead.without(&Row::killing(waiting.map(|(dots, _)| *dots)));
         let dead = dead.without(&self.row.hidden_by_moves().unwrap_or_default());
         let dead = dead.merge(&common(&self.row, &dead).emptying());
         let dead = dead.merge(&self.row.dead()).without(&over);
@@ -418,11 +378,10 @@ impl<'a> Timeline<'a> {
     /// The dots of the records that mean nothing once these deadlines have gone, theirs included.
     fn spent_records(&self, deadlines: &Row) -> Row {
         let left = Row::killing(self.spells.iter().flat_map(Spell::dots)).without(deadlines);
-        let pins = (self.pins.iter()).filter(|(_, pin)| common(&pin.deadlines, &left).is_empty());
-        let mut spent = Vec::from_iter(pins.map(|(dots, _)| *dots));
+        let old = self.row.only_fields([SIGHTING, PIN].into_iter());
+        let mut spent = Vec::from_iter(old.live_spans());
         spent.extend(self.datings_apart_from(&left));
         if left.is_empty() {
-            spent.extend(self.sightings.iter().map(|(dots, _)| *dots));
             spent.extend(self.lapses.iter().map(|(dots, _)| *dots));
         } else if let Some(end) = self.last_end() {
             spent.extend(self.records_until(end));
@@ -445,77 +404,18 @@ impl<'a> Timeline<'a> {
     }
 }
 
-impl Spell {
-    fn dots(&self) -> impl Iterator<Item = Span> {
-        self.lifetimes.iter().map(|(dots, _)| *dots)
-    }
-
-    fn covered(&self) -> Row {
-        union(self.lifetimes.iter().map(|(_, it)| it.covered.clone()))
-    }
-
-    fn given(&self) -> impl Iterator<Item = Timestamp> {
-        self.lifetimes.iter().filter_map(|(_, it)| it.given)
-    }
-
-    fn is_old(&self) -> bool {
-        self.lifetimes.iter().any(|(_, lifetime)| lifetime.is_old)
-    }
-
-    /// Whether a write that was made at `time` was in time for a deadline as its client meant it.
-    fn surely_lasts_until(&self, time: Timestamp) -> bool {
-        let lasts =
-            |it: &Lifetime| Deadline::At(time) <= it.until.min(it.earliest_end.unwrap_or(it.until));
-        self.lifetimes.iter().any(|(_, lifetime)| lasts(lifetime))
-    }
-
-    /// Whether a sweep knows all the times that it needs.
-    fn is_dated(&self) -> bool {
-        let is_given = |(_, lifetime): &(Span, Lifetime)| lifetime.given.is_some();
-        !matches!(self.until, Deadline::After(_))
-            && (self.state != State::Idle || self.lifetimes.iter().all(is_given))
-    }
-
-    /// An idle spell is kept until every deadline that it may have been meant to lengthen has turned up.
-    fn falls_due(&self) -> Option<Timestamp> {
-        match self.state {
-            _ if !self.is_dated() => Some(Timestamp(0)),
-            State::Idle => self.given().max(),
-            State::Running | State::Over => self.until.time(),
-        }
-    }
-}
-
-fn spells_of(row: &Row) -> Vec<Spell> {
-    let mut lifetimes = Vec::from_iter(Lifetime::all_dated_in(row));
-    lifetimes.sort_by_key(|(_, lifetime)| lifetime.since);
-    let mut spells = Vec::<Spell>::new();
-    for (dots, lifetime) in lifetimes {
-        let Lifetime { since, until, .. } = lifetime;
-        match spells.last_mut() {
-            Some(spell) if Deadline::At(since) <= spell.until => {
-                spell.until = spell.until.max(until);
-                spell.lifetimes.push((dots, lifetime));
-            }
-            _ => spells.push(Spell {
-                since,
-                until,
-                lifetimes: vec![(dots, lifetime)],
-                state: State::Idle,
-            }),
-        }
-    }
-    spells
+pub(super) fn just_after(Timestamp(time): Timestamp) -> Timestamp {
+    Timestamp(time.saturating_add(1))
 }
 
 pub(super) fn union(sets: impl Iterator<Item = Row>) -> Row {
     Row::merge_all(&mut Vec::from_iter(sets.map(|set| set.dead())))
 }
 
-fn common(a: &Row, b: &Row) -> Row {
+pub(super) fn common(a: &Row, b: &Row) -> Row {
     a.without(&a.without(b))
 }
 
 pub(super) fn meets(set: &Row, dots: Span) -> bool {
-    !common(&Row::killing([dots]), set).is_empty()
+    set.has_seen(dots)
 }

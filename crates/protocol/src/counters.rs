@@ -74,14 +74,18 @@ counters! {
     merges_corrected,
     /// Copies of merges that found too many of their guest's earlier merges open, which are then corrected no further
     merges_closed_early,
-    /// Reads made again with the owners' clocks and notes, because a deadline seemed to have passed
+    /// Reads made again with the owners' clocks, because a deadline seemed to have passed
     expiry_checks,
     /// Carts that this node read only because they had fallen due
     carts_swept,
-    /// Reads that this node made for a write that made none, to tell how it stands to its cart's deadline or details
+    /// Reads that this node made for a removal that made none, to tell which lines keep their details
     looks,
-    /// Writes that went without such a read, because it was late, reached no owner, or found too many under way
+    /// Writes that went without such a read, because it was late or reached no owner
     looks_given_up,
+    /// Writes that were stored a second time, to correct which cart they joined or to end an emptied cart's deadline
+    writes_amended,
+    /// Deadlines that were saved with no read
+    renewals_without_reads,
     /// Reads that sent nothing of their own, because they went with another of the same key
     shared_reads,
     /// Reads that found more than their client had set memory aside for, and were made again

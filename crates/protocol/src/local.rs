@@ -90,8 +90,6 @@ pub(crate) struct Local {
     pub unanswered: Map<Ticket, Refusal>,
     /// How the node's own requests have ended during the present event. One that was abandoned has no reply.
     pub own_replies: Vec<(Ticket, Option<Reply>)>,
-    /// As [`ForExpiry::deadline_held`].
-    deadline_held: Timestamp,
     /// Messages to handle before the present event ends: its own to itself, and those that have waited.
     pub loopback: VecDeque<(ReplyTo, Body)>,
     /// Replies that may leave once the batch with that number is synced.
@@ -148,7 +146,6 @@ impl Local {
             outputs: VecDeque::new(),
             unanswered: Map::default(),
             own_replies: Vec::new(),
-            deadline_held: Timestamp(0),
             loopback: VecDeque::new(),
             unsynced: UnsyncedReplies::default(),
 
@@ -194,11 +191,6 @@ impl Local {
             .is_some_and(|name| name.cluster_id != self.settings.cluster_id)
         {
             stored.forget_addresses();
-        }
-        if (stored.name.as_ref())
-            .is_some_and(|name| name.record.machine != self.settings.me.machine)
-        {
-            self.store.distrust_notes();
         }
         self.view.merge(&self.settings.layout, stored.members);
 
@@ -412,6 +404,10 @@ impl Local {
         self.wall_clock.at(self.real_now)
     }
 
+    pub fn time(&self) -> expiry::Estimate {
+        self.agreement.estimate(self.own_clock(), self.now)
+    }
+
     pub fn machine_of(&self, node: NodeId) -> Option<Machine> {
         Machine::of(self.view.members(), node)
     }
@@ -434,38 +430,32 @@ impl Local {
         })
     }
 
-    /// Takes in a member's clock, and how far it has got with handing over.
-    pub fn hear_for_expiry(&mut self, from: NodeId, asked: Option<Asked>, news: &ForExpiry) {
-        self.deadline_held = self.deadline_held.max(news.deadline_held);
+    /// Takes in a member's clock, and how far it has got with handing over, from the answer to a ping that was `sent` then.
+    pub fn hear_for_expiry(
+        &mut self,
+        from: NodeId,
+        sent: Time,
+        asked: Option<Asked>,
+        news: &ForExpiry,
+    ) {
         let (Some(own), Some(theirs)) = (self.machine_of(self.me), self.machine_of(from)) else {
             return;
         };
         let (own, theirs) = ((own, self.own_clock()), (theirs, news.clock));
-        self.agreement
-            .heard(own, theirs, self.clocks_needed(), self.now);
+        let (needed, now) = (self.clocks_needed(), self.now);
+        self.agreement.heard(own, theirs, needed, now);
+        (self.agreement.offsets).heard(own, theirs, sent, needed, now);
         if let Some(handover) = news.handover.filter(|_| self.view.is_present(from)) {
             self.horizon.heard(from, asked, handover, self.now);
         }
     }
 
     /// What this node's pongs tell of.
-    pub fn news_for_expiry(&mut self) -> ForExpiry {
-        if self.store.may_have_deadlines() {
-            self.deadline_held = self.agreement.time;
-        }
+    pub fn news_for_expiry(&self) -> ForExpiry {
         ForExpiry {
             clock: self.own_clock(),
             handover: self.handover(),
-            deadline_held: self.deadline_held,
         }
-    }
-
-    /// Whether any cart may have a deadline. A cluster that gives none makes no [looks](crate::expiry::Look).
-    pub fn are_deadlines_in_use(&self) -> bool {
-        const REMEMBERED_MILLIS: u64 = 600_000;
-        let Timestamp(held) = self.deadline_held;
-        self.store.may_have_deadlines()
-            || (held > 0 && self.agreement.time.0.saturating_sub(held) < REMEMBERED_MILLIS)
     }
 
     /// What a sweep may destroy of a key with these owners.

@@ -258,8 +258,6 @@ pub(crate) struct ForExpiry {
     pub clock: Timestamp,
     /// `None` from a node that cannot read its disk.
     pub handover: Option<Handover>,
-    /// The last time at which some node is known to have held a cart with a deadline, or 0.
-    pub deadline_held: Timestamp,
 }
 
 /// To a replica, with no reply.

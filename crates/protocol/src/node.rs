@@ -199,10 +199,12 @@ impl Node {
     /// Tells the node how long after 1970 `now` is by the wall clock. Call it before the first event, and again before any
     /// event at which the wall clock may have been set since.
     pub fn set_wall_clock(&mut self, now: Time, reading: Duration) {
-        self.local.wall_clock = WallClock {
+        let new = WallClock {
             read_at: now,
             reading,
         };
+        let old = std::mem::replace(&mut self.local.wall_clock, new);
+        (self.local.agreement.offsets).follow(old, new, self.local.now);
     }
 
     /// Any event may bring this forward.

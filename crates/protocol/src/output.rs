@@ -8,10 +8,6 @@ use cartwheel_ring::{Member, NodeId};
 use crate::{Message, Reply, Ticket, Voucher};
 
 #[derive(Debug)]
-#[expect(
-    clippy::large_enum_variant,
-    reason = "the largest is a usual one, and none is kept"
-)]
 pub enum Output {
     /// Never addressed to the node's own id. Drop it if the member has no known address.
     Send {

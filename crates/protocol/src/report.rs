@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::Refusal;
-use crate::expiry::{REPORTED_FIELDS, is_involved};
+use crate::expiry::{REPORTED_FIELDS, is_expiry_field, is_involved};
 use crate::readiness::Readiness;
 use crate::serve::Turn;
 use crate::store::{Digest, StoreUnavailable};
@@ -26,7 +26,9 @@ pub fn why_no_number<'a>(
     }
     // No add counts beside text, even if a concurrent number is what shows.
     let is_text = |field: &Field| cart.line(field).is_some_and(|line| line.sum().is_none());
-    fields.any(is_text).then_some(Refusal::NotANumber)
+    fields
+        .any(|it| !is_expiry_field(it) && is_text(it))
+        .then_some(Refusal::NotANumber)
 }
 
 /// Asks for a report with the confirmation of a write.

@@ -4,6 +4,7 @@
 //! in `1..=N`, the edit suits the key's space, and contexts and tokens have been verified.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use cartwheel_causal::{Change, Context, PageCursor, Row, Timestamp};
@@ -122,6 +123,8 @@ pub struct Write {
     pub takes_turn: bool,
     /// What such a write was worked out from, if it is an edit.
     pub turn: Option<InTurn>,
+    /// Gives the cart a deadline so long after the write, with no read. It must have no context and no idempotency key, and may have no changes.
+    pub lifetime: Option<Duration>,
     /// The driver fills it in, if the write [assigns](Self::assigns) anything and its client has left it at 0.
     pub timestamp: Timestamp,
 }
@@ -139,6 +142,7 @@ impl Write {
             needs_numbers: false,
             takes_turn: false,
             turn: None,
+            lifetime: None,
             timestamp: Timestamp::default(),
         }
     }
@@ -170,7 +174,7 @@ impl Edit {
             Change::Add { field, .. } | Change::Lower { field, .. } => field.len(),
             Change::Set { field, value } => field.len() + value.len(),
             Change::Graft(graft) => graft.cart_bytes_at_most(),
-            Change::Remove { .. } | Change::Clear => 0,
+            Change::Remove { .. } | Change::Clear | Change::Stamp(_) => 0,
         };
         match self {
             Self::Cart(changes) => changes.iter().map(bytes_of).sum(),
@@ -206,8 +210,6 @@ pub struct Found {
     pub degraded: bool,
     pub moment: Moment,
     pub source: Source,
-    /// About when a cart was read, if the node can tell.
-    pub read_at: Option<Timestamp>,
     /// The receipts that the read found on too few disks, for [`Context::records`].
     pub records: Bytes,
     /// In a degraded answer, the owners that had caught up and whose copies went into it.
@@ -232,14 +234,8 @@ pub enum Source {
 impl Found {
     /// What the client is to send back with an edit.
     pub fn context(&self) -> Context {
-        let mut context = self.undated_context();
-        context.read_at = self.read_at;
-        context
-    }
-
-    /// The same for a write that the node itself builds on the read, and that asks the clocks if it needs the time.
-    pub fn undated_context(&self) -> Context {
         let mut context = Context::of(&self.decoded);
+        context.deadline = self.moment.next_end;
         context.records = self.records.clone();
         context
     }
@@ -273,6 +269,18 @@ pub struct Saved {
     /// reads know them. `None` if no such replica has confirmed it, or if they may lack a write and no read has found that in time.
     pub known: Option<Arc<Row>>,
     pub degraded: bool,
+    /// If it had a [`Write::lifetime`].
+    pub renewed: Option<Renewed>,
+}
+
+/// How a deadline that was given with no read has turned out.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Renewed {
+    InTime,
+    /// A replica has a longer deadline, or no cart, or another time. It is to be given again, from a read.
+    InDoubt,
+    /// It was saved so long after the old one that the cart may have been destroyed.
+    Late,
 }
 
 /// The owners that have not confirmed a saved write. They become fewer after it is answered, for as long as it is pursued.
@@ -325,6 +333,9 @@ pub enum Refusal {
     /// The same.
     #[error("Operation against a key holding the wrong kind of value")]
     OnlyAString,
+    /// Nothing was written. Only a write with a [lifetime](Write::lifetime) is refused so.
+    #[error("this deadline can be given only after a read")]
+    NeedsARead,
 }
 
 impl Refusal {
@@ -336,6 +347,7 @@ impl Refusal {
                 | Self::CartFull { .. }
                 | Self::NotANumber
                 | Self::OnlyAString
+                | Self::NeedsARead
         )
     }
 }

@@ -306,10 +306,8 @@ impl<'h> Cart<'h> {
         })
     }
 
-    /// Whether the read that a coordinator makes for a removal must have had a majority. Its answer does not say so. But it was
-    /// saved on a quorum before that read could be given up, and no fault was under way or just over.
+    /// Whether a removal must have reached a majority promptly: it was soon saved on a quorum, and no fault was under way or just over.
     fn has_looked(&self, write: &Operation) -> bool {
-        // It is given 700 ms, by a clock that may run fast.
         const LOOKS_FOR: Time = 650_000_000;
         let is_near = |fault: &Fault| {
             !matches!(fault.kind, FaultKind::WrongClock(_))

@@ -154,7 +154,7 @@ fn renewals_that_are_saved_across_cuts_hold() {
 #[test]
 fn removals_with_old_contexts_bring_no_expired_line_back() {
     let report = check(FIRST_OLD_CONTEXT_SEED..FIRST_OLD_CONTEXT_SEED + 200);
-    assert!(report.runs_reaching("looks") >= 50, "{report}");
+    assert!(report.runs_reaching("writes_amended") >= 50, "{report}");
 }
 
 #[test]

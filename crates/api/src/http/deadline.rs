@@ -208,7 +208,7 @@ async fn save_deadline(
     }
     let change = deadline.map_or(Change::Clear, |deadline| found.moment.assigning(deadline));
     let write = Write {
-        context: Some(found.undated_context()),
+        context: Some(found.context()),
         w,
         ..Write::of(key.clone(), Edit::Cart(vec![change]))
     };

@@ -1,31 +1,52 @@
-//! Positive `HINCRBY`s, which are written without a read, and answered from what the replicas report.
+//! Positive `HINCRBY`s, which are written without a read, and answered from what the replicas report. So are the plain
+//! `EXPIRE`s beside them, if the key's home finds that they only lengthen its life.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cartwheel_causal::{Change, Context, Field};
 use cartwheel_commands::{Answer, Command, Job, Reply};
-use cartwheel_protocol::{Edit, Read, Refusal, Request, Saved, Write};
+use cartwheel_protocol::{Edit, Read, Refusal, Renewed, Request, Saved, Write};
 use cartwheel_ring::Key;
 use foldhash::HashMap;
 
 use super::ask::{adding, may_have_expired, overflows, quantity_after_add};
+use super::attempt::{Attempt, Ran};
 use super::execution::{Execution, Snapshot};
 use crate::store::{self, Failure};
 
 /// Saves a job's `adds` as one write. If one found no number, or overflowed, none stays and there are no answers: only a
-/// read can tell which of them fit.
+/// read can tell which of them fit. The same goes for a `lifetime` that needs a read.
 pub async fn save(
     execution: Execution<'_>,
     key: &Key,
     job: &Job,
-    adds: Vec<Change>,
-) -> Result<Option<Vec<Answer>>, Failure> {
-    execution.environment.client.ensure_nothing_dropped()?;
-    let mut saved = match store::saved(execution.save(key, adding(key.clone(), adds)).await) {
-        Err(Failure::Refused(Refusal::NotANumber | Refusal::OnlyAString)) => return Ok(None),
+    (adds, lifetime): (Vec<Change>, Option<Duration>),
+) -> Result<Option<Ran>, Failure> {
+    let (client, own_writes) = (
+        execution.environment.client,
+        &execution.environment.own_writes,
+    );
+    client.ensure_nothing_dropped()?;
+    if lifetime.is_some() && (own_writes.may_be_ahead(key) || !client.presence.is_certain()) {
+        return Ok(None);
+    }
+    let only_renews = adds.is_empty() && lifetime.is_some();
+    let write = Request::Write(Write {
+        lifetime,
+        ..adding(key.clone(), adds)
+    });
+    let mut saved = match store::saved(execution.save(key, write).await) {
+        Err(Failure::Refused(Refusal::NotANumber | Refusal::OnlyAString | Refusal::NeedsARead)) => {
+            return Ok(None);
+        }
         outcome => outcome?,
     };
-    if may_have_expired(&saved) {
+    let is_in_doubt = saved.renewed == Some(Renewed::InDoubt);
+    if only_renews && (is_in_doubt || saved.degraded) {
+        return Ok(None);
+    }
+    if !only_renews && may_have_expired(&saved) {
         learn_what_is_left(execution, key.clone(), &mut saved).await;
     }
     let has_overflowed = |it: &Command| it.adds().any(|(field, _)| overflows(&saved, field, 0));
@@ -33,7 +54,29 @@ pub async fn save(
         take_back(execution, key, &saved).await?;
         return Ok(None);
     }
-    Ok(Some(answers(job, &saved)))
+    Ok(Some(Ran {
+        is_renewed_late: saved.renewed == Some(Renewed::Late)
+            || (is_in_doubt && !Box::pin(renew_from_a_read(execution, key, job)).await),
+        answers: answers(job, &saved),
+        ..Ran::default()
+    }))
+}
+
+/// Runs the job's last `EXPIRE` again, as an edit. Says whether that is saved.
+async fn renew_from_a_read(execution: Execution<'_>, key: &Key, job: &Job) -> bool {
+    let mut steps = job.commands().iter().flat_map(|command| &command.steps);
+    let Some(last) = steps.rfind(|step| step.is_renewal()) else {
+        return true;
+    };
+    let job = &Job::of(Command::of(last.clone()));
+    let ran = Attempt {
+        execution,
+        key,
+        job,
+    }
+    .edit()
+    .await;
+    ran.is_ok_and(|it| it.unsaved.is_none() && !it.is_renewed_late && it.answers[0].reply.is_ok())
 }
 
 /// Each add is answered with the final quantity, less the adds that follow it.
@@ -48,7 +91,11 @@ fn answers(job: &Job, saved: &Saved) -> Vec<Answer> {
         if command.is_transaction {
             reply.array(command.steps.len());
         }
-        for (field, quantity) in command.adds() {
+        for step in &command.steps {
+            let Some((field, quantity)) = step.as_add() else {
+                reply.flag(true);
+                continue;
+            };
             let later = later.entry(field).or_insert_with(|| left.quantity(field));
             *later = later.saturating_sub(quantity.into());
             quantity_after_add(saved, field, *later, &mut reply);
@@ -56,7 +103,7 @@ fn answers(job: &Job, saved: &Saved) -> Vec<Answer> {
         answers.push(Answer {
             reply: Ok(reply.bytes),
             awaits_the_write: true,
-            renews: false,
+            renews: !command.only_adds(),
         });
     }
     answers

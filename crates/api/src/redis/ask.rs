@@ -33,20 +33,20 @@ impl Ask {
             quantity,
         };
         Self {
-            request: adding(key.clone(), vec![add]),
+            request: Request::Write(adding(key.clone(), vec![add])),
             shape: Shape::Increment { key, field },
         }
     }
 }
 
 /// The write for positive `HINCRBY`s that have made no read.
-pub fn adding(key: Key, adds: Vec<Change>) -> Request {
-    Request::Write(Write {
-        report: true,
+pub fn adding(key: Key, adds: Vec<Change>) -> Write {
+    Write {
+        report: !adds.is_empty(),
         takes_turn: true,
-        needs_numbers: true,
+        needs_numbers: !adds.is_empty(),
         ..Write::of(key, Edit::Cart(adds))
-    })
+    }
 }
 
 /// Our own commands' replies are plain arrays in RESP3 too, so one recipe suits either protocol.

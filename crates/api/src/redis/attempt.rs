@@ -66,13 +66,15 @@ impl Attempt<'_> {
     pub async fn run(self) -> Result<Ran, Halt> {
         if let Some(adds) = self.job.as_adds() {
             let saved = adds::save(self.execution, self.key, self.job, adds).await;
-            if let Some(answers) = saved.map_err(|failure| self.halt(failure))? {
-                return Ok(Ran {
-                    answers,
-                    ..Ran::default()
-                });
+            if let Some(ran) = saved.map_err(|failure| self.halt(failure))? {
+                return Ok(ran);
             }
         }
+        self.edit().await
+    }
+
+    /// Works the commands out from a read.
+    pub async fn edit(self) -> Result<Ran, Halt> {
         // The read's memory is for the first reply too, so a reply that is larger asks for a larger read.
         let (mut room, mut newer, mut began) = (None, None, Instant::now());
         let mut place = Place {
@@ -310,7 +312,7 @@ impl Attempt<'_> {
             let may_write = client.ensure_may_write(&found.decoded, &changes);
             may_write.map_err(|failure| self.halt(failure))?;
             let write = Write {
-                context: Some(found.undated_context()),
+                context: Some(found.context()),
                 takes_turn: true,
                 turn,
                 // Of concurrent values the latest is shown, and no one clock is to say which that is.

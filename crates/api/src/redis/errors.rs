@@ -56,7 +56,10 @@ fn code_of(failure: &Failure) -> &'static str {
         | Failure::Abandoned
         | Failure::Inexact(Inexact::Contested)
         | Failure::Refused(
-            Refusal::IdempotencyKeyReused | Refusal::CartFull { .. } | Refusal::NotANumber,
+            Refusal::IdempotencyKeyReused
+            | Refusal::CartFull { .. }
+            | Refusal::NotANumber
+            | Refusal::NeedsARead,
         ) => "ERR",
         Failure::Refused(Refusal::Unconfirmed { .. })
         | Failure::WriteStopped

@@ -473,3 +473,34 @@ fn carts_that_fall_due_together_are_swept_in_time_to_be_erased() -> Result<()> {
     );
     Ok(())
 }
+
+#[test]
+fn an_expire_that_makes_no_read_answers_as_one_that_does() -> Result<()> {
+    let mut cluster = one_node(&[])?;
+    let mut redis = redis(&cluster)?;
+    let count =
+        |it: &Cluster| (it.client(NODE)).metric("cartwheel_renewals_without_reads_total", &[]);
+    // A node that has just started may not know yet that its own clock is enough.
+    cluster.wait_for("a renewal without a read", |cluster| {
+        let answers = replies(&mut redis, &["HINCRBY j mug 1", "EXPIRE j 1000"])?;
+        assert!(answers.ends_with(", :1"), "{answers}");
+        ensure!(count(cluster)? > 0.0);
+        Ok(())
+    })?;
+    let pairs = [
+        "HINCRBY k mug 2",
+        "EXPIRE k 9000",
+        "HINCRBY k mug 3",
+        "EXPIRE k 5000",
+    ];
+    assert_eq!(redis.say("EXPIRE k 9000")?, ":0");
+    assert_eq!(replies(&mut redis, &pairs)?, ":2, :1, :5, :1");
+    for lifetime in [None, Some(7000), Some(3000)] {
+        if let Some(lifetime) = lifetime {
+            assert_eq!(redis.say(&format!("EXPIRE k {lifetime}"))?, ":1");
+        }
+        let left: u64 = redis.say("TTL k")?[1..].parse()?;
+        assert_eq!((left + 500) / 1000 * 1000, lifetime.unwrap_or(5000));
+    }
+    Ok(())
+}

@@ -88,7 +88,7 @@ impl Sweeper {
     pub fn beat(&mut self, local: &mut Local) {
         let (sent, agreed) = (local.now, local.agreement.time);
         let news = local.news_for_expiry();
-        local.hear_for_expiry(local.me, Some(Asked { sent, agreed }), &news);
+        local.hear_for_expiry(local.me, sent, Some(Asked { sent, agreed }), &news);
         let Some(earliest) = earliest_due(local, self.sweep.as_ref()) else {
             return;
         };
@@ -129,7 +129,6 @@ impl Sweeper {
             let Some(earliest) = local.store.earliest_due() else {
                 return Vec::new();
             };
-            local.store.date_salvage(local.own_clock());
             if earliest >= self.horizon || local.now < self.rests_until {
                 return Vec::new();
             }

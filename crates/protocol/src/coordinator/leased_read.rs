@@ -53,7 +53,6 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
         passed_over_an_owner: false,
         basis: None,
         moment: Moment::default(),
-        read_at: local.agreement.bound(local.own_clock()),
         records: Default::default(),
     })
 }

@@ -11,6 +11,7 @@ mod readers;
 mod recount;
 mod repairs;
 mod size_check;
+mod stamping;
 mod write;
 mod writers;
 
@@ -244,7 +245,7 @@ impl Coordinator {
             }
         }
         let desk = &mut self.desk;
-        (desk.size_checks).decide(local, &mut desk.write_convoys, &mut desk.looks);
+        (desk.size_checks).decide(local, &mut desk.write_convoys);
         desk.expiries.start_writes(local, &mut desk.write_convoys);
         while let Some(convoy) = self.desk.write_convoys.next_to_leave() {
             self.begin(local, |local, id| {
@@ -254,7 +255,7 @@ impl Coordinator {
         let desk = &self.desk;
         if !local.own_replies.is_empty()
             || !desk.recounts.arriving.is_empty()
-            || desk.looks.has_arrivals()
+            || !desk.looks.arriving.is_empty()
         {
             self.start_convoys(local);
         }

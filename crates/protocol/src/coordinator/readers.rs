@@ -54,7 +54,7 @@ impl Question {
         }
     }
 
-    /// The same question, put to at least `r` owners, who are to give their clocks and notes.
+    /// The same question, put to at least `r` owners, who are to give their clocks.
     pub fn for_expiry(&self, r: usize) -> Self {
         Self {
             r: self.r.max(Some(r)),

@@ -22,7 +22,6 @@
 //! So is one that grows a cart whose expired lines, which may wait a whole outage to be destroyed, are over it by themselves.
 //!
 //! A write that [needs numbers](crate::Write::needs_numbers) takes the first step too, if the issuer finds text. It is refused only if a read that is not degraded agrees.
-//! So does one that would end a deadline which a delete has overtaken. If the read agrees, it goes on to a [look](super::looking).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -31,7 +30,6 @@ use cartwheel_causal::{Allocation, Context, Lane, Line, Need, Plan, Row, Span, w
 use cartwheel_ring::NodeId;
 use smallvec::SmallVec;
 
-use super::looking::{Looks, Waiting};
 use super::readers::{Asker, ReadConvoys, Readers};
 use super::writers::{Destination, WriteConvoys, Writer};
 use crate::local::Local;
@@ -137,9 +135,9 @@ impl SizeChecks {
     }
 
     /// Takes the next step for each batch whose read has ended.
-    pub fn decide(&mut self, local: &mut Local, writes: &mut WriteConvoys, looks: &mut Looks) {
+    pub fn decide(&mut self, local: &mut Local, writes: &mut WriteConvoys) {
         for (id, cart) in std::mem::take(&mut self.ended) {
-            self.decide_one(local, writes, looks, id, cart.as_ref());
+            self.decide_one(local, writes, id, cart.as_ref());
         }
     }
 
@@ -147,7 +145,6 @@ impl SizeChecks {
         &mut self,
         local: &mut Local,
         writes: &mut WriteConvoys,
-        looks: &mut Looks,
         id: Id,
         cart: Option<&Found>,
     ) {
@@ -159,7 +156,6 @@ impl SizeChecks {
             return batch.pass_undecided(local, writes);
         };
 
-        let is_overtaken = cart.moment.overtaken_at.is_some();
         let ceiling = local.settings.ceiling();
         let hides_too_much = cart.moment.hidden_bytes > ceiling;
         let is_degraded = cart.degraded;
@@ -191,15 +187,7 @@ impl SizeChecks {
             if !is_piling_up && !overflows(cart, &writer.plan, writer.context.as_ref(), limit) {
                 local.counters.size_checks_undecided += u64::from(is_degraded);
                 writer.size_check = SizeCheck::Passed { up_to };
-                match is_overtaken {
-                    true => looks.arriving.push(Waiting {
-                        is_for_expiry: true,
-                        destination: batch.destination.clone(),
-                        writer,
-                        since: batch.since,
-                    }),
-                    false => fitting.push(writer),
-                }
+                fitting.push(writer);
             } else if writer.request.is_some() {
                 match is_piling_up
                     || overflows(cart, &writer.plan, writer.context.as_ref(), ceiling)

@@ -1,6 +1,7 @@
 //! A write at its entry: it gets an offer of dots from the key's home, makes the delta, and has a home save that.
 //!
-//! The writers of a batch share the offer and the delta. One whose cart may be full leaves the batch for [`size_check`].
+//! The writers of a batch share the offer and the delta. One whose stamps are amended goes round again, before it is
+//! answered. One whose cart may be full leaves the batch for [`size_check`].
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +19,7 @@ use crate::local::Local;
 use crate::message::Id;
 use crate::serve::{self, Done, Errand, Grant, Holder, Number, Offer, Outcome, Save, Tag, Voter};
 use crate::timing::write::REFUSE_AFTER;
-use crate::{InTurn, Laggards, Refusal, Reply, Saved, Ticket, expiry};
+use crate::{InTurn, Laggards, Refusal, Reply, Saved, Ticket};
 
 pub(super) struct Writing {
     convoy: Convoy<Destination, Writer>,
@@ -32,9 +33,7 @@ pub(super) struct Writing {
 }
 
 impl Writing {
-    pub fn new(local: &Local, id: Id, mut convoy: Convoy<Destination, Writer>) -> Self {
-        let escorts = Vec::from_iter(convoy.riders.iter_mut().filter_map(|it| it.escort.take()));
-        convoy.riders.extend(escorts.into_iter().map(|it| *it));
+    pub fn new(local: &Local, id: Id, convoy: Convoy<Destination, Writer>) -> Self {
         let mut errand = Errand::new(
             id,
             convoy.since,
@@ -215,7 +214,7 @@ impl Writing {
         };
         let fits = |(writer, grant): (&Writer, &Grant)| match grant {
             Grant::Dots(allocation, receipt) => writer.can_use(allocation, *receipt),
-            Grant::KeyReused => true,
+            Grant::KeyReused | Grant::NeedsARead => true,
             Grant::MayBeFull(fullness) => Some(fullness.total()) > writer.checked_up_to(),
         };
         !grants.is_empty() && grants.len() == waiting().count() && waiting().zip(grants).all(fits)
@@ -227,25 +226,29 @@ impl Writing {
         local: &mut Local,
         desk: &mut Desk,
         issuer: NodeId,
-        Offer { grants, dead }: Offer,
+        Offer {
+            grants,
+            stamps,
+            dead,
+        }: Offer,
     ) {
         let issuers_dead = (!dead.is_empty()).then(|| Arc::new(dead.dead()));
         let mut grants = grants.into_iter();
+        let mut stamps = stamps.into_iter();
         let mut doubted = None;
         for mut writer in std::mem::take(&mut self.convoy.riders) {
+            let stamped = writer.needs_dots().then(|| stamps.next()?).flatten();
             match writer.needs_dots().then(|| grants.next()).flatten() {
                 Some(Grant::Dots(allocation, receipt)) => {
-                    let riders = &self.convoy.riders;
-                    let with = |ticket| riders.iter().find(|it| it.ticket == ticket);
-                    if let Some(escorted) = writer.escorts.and_then(with) {
-                        expiry::cover(&mut writer.plan, &escorted.made());
-                    }
-                    writer.take_dots(allocation, receipt, issuers_dead.clone());
+                    writer.take_dots(allocation, receipt, stamped, issuers_dead.clone());
                     self.convoy.riders.push(writer);
                 }
                 Some(Grant::KeyReused) => {
                     local.counters.refused_writes += 1;
                     local.reply(writer.ticket, Reply::Refused(Refusal::IdempotencyKeyReused));
+                }
+                Some(Grant::NeedsARead) => {
+                    local.reply(writer.ticket, Reply::Refused(Refusal::NeedsARead))
                 }
                 Some(Grant::MayBeFull(fullness)) => {
                     let batch = doubted.get_or_insert_with(|| Doubted {
@@ -268,8 +271,7 @@ impl Writing {
     /// Ends the write if all of its clients have gone, and it has yet to leave or has stalled. One that has left may still
     /// appear, like a refused one.
     pub fn abandon(&mut self, local: &mut Local, desk: &mut Desk, unwanted: Unwanted) -> Progress {
-        // An escort is wanted for as long as its writer is.
-        let is_wanted = |it: &Writer| !unwanted.includes(it.escorts.or(Some(it.ticket)));
+        let is_wanted = |it: &Writer| !unwanted.includes(Some(it.ticket));
         // Dots that it has asked for would be a gap for good. This node numbers no more writes while its own have stalled.
         let may_leave_a_gap =
             self.save.is_none() && !unwanted.is_full && !self.errand.has_been_only_to(local.me);
@@ -297,21 +299,20 @@ impl Writing {
         untaken.for_each(|it| it.decline(&mut local.peers, outcome));
     }
 
-    /// Tells each writer that it is saved.
+    /// Tells each writer that it is saved, unless it is amended.
     fn answer(&mut self, local: &mut Local, desk: &mut Desk, home: NodeId, done: Done) {
         let Done {
             is_short,
             voters,
             has_passed_an_owner,
             turn,
-            findings,
+            mut findings,
         } = done;
         let convoy = &mut self.convoy;
         let owners = local.owners_of(&convoy.route.key);
         let degraded = is_short || (convoy.route.w > 1 && local.has_lost_most(&owners));
         let has_usual_w = convoy.route.w >= local.settings.w;
         local.counters.shared_writes += convoy.riders.len() as u64 - 1;
-        desk.looks.date(local, convoy, degraded || !has_usual_w);
 
         let has_reported = |node| voters.iter().any(|it: &Voter| it.node == node);
         let holders = local
@@ -326,7 +327,7 @@ impl Writing {
         let may_miss_a_holder = findings.known.is_some()
             && (self.holders.as_ref())
                 .is_none_or(|first| !first.iter().chain(&holders).all(is_heard));
-        let known = findings.known.map(Arc::new);
+        let known = findings.known.take().map(Arc::new);
         let may_lack_units = (has_usual_w && degraded) || known.is_none();
         let is_disputed = known
             .as_ref()
@@ -338,11 +339,17 @@ impl Writing {
         let has_had_turn = self.errand.takes_turn
             && has_reported(home)
             && self.errand.has_had_turn(&local.turn(), home);
-        let (mut adds, mut in_turn) = (Vec::new(), 0);
+        let now = writers::instant(local);
+        let (mut again, mut adds, mut in_turn) = (SmallVec::new(), Vec::new(), 0);
         // Each add is told the sum at its own turn.
         let mut told = known.clone();
         for (place, mut writer) in convoy.riders.drain(..).enumerate().rev() {
             writer.doubt_dead(&findings.not_dead);
+            if writer.amend(&findings, now, degraded) {
+                local.counters.writes_amended += 1;
+                again.push(writer);
+                continue;
+            }
             let (ticket, wants_report) = (writer.ticket, writer.report);
             let has_kept_turn = has_had_turn && (turn.is_some() || !wants_report);
             local.counters.turns_lost += u64::from(writer.takes_turn && !has_kept_turn);
@@ -353,6 +360,7 @@ impl Writing {
                 told = told.map(|it| it.before(&saved.delta).into());
             }
             local.counters.writes += 1;
+            local.counters.renewals_without_reads += u64::from(saved.renewed.is_some());
             local.counters.degraded_writes += u64::from(saved.degraded);
             if is_in_doubt && wants_report {
                 adds.push((ticket, saved));
@@ -376,6 +384,7 @@ impl Writing {
                 since: convoy.since,
             });
         }
+        (desk.write_convoys).send_again(local.now, &convoy.route, convoy.since, again);
     }
 }
 

@@ -12,14 +12,13 @@ use smallvec::SmallVec;
 
 use super::basis::{Basis, InTurn};
 use super::convoy::Convoys;
-use super::expiring::own_ticket;
 use super::looking::Waiting;
 use super::size_check::SizeCheck;
-use crate::expiry::{Escort, Look};
+use super::stamping::{Instant, Stamping};
 use crate::idempotency::{self, KeyedRequest, Receipt, Receipts};
 use crate::local::Local;
 use crate::message::Id;
-use crate::serve::{Claim, Delta, Untaken, Wanted};
+use crate::serve::{Claim, Delta, Findings, Stamped, Untaken, Wanted};
 use crate::store::Parcel;
 use crate::{DEADLINE, Edit, Laggards, Saved, Ticket, Time, Write, expiry};
 
@@ -61,11 +60,9 @@ pub(super) struct Writer {
     /// Added to the updated context, so that a client who only ever writes gathers no gaps. Only those are added that are dead
     /// on the replicas that save the write too. Any other may be half of a request, which the client's next write would spread.
     issuers_dead: Option<Arc<Row>>,
-
-    /// The records that a look has called for. They become a writer of the same batch when that leaves.
-    pub escort: Option<Box<Writer>>,
-    /// The writer whose escort this is.
-    pub escorts: Option<Ticket>,
+    /// Whether an earlier round of storing it was degraded.
+    was_degraded: bool,
+    stamping: Stamping,
     /// The home that has saved it once already, and so knows which nodes are prompt.
     pub saved_by: Option<cartwheel_ring::NodeId>,
 }
@@ -91,6 +88,7 @@ impl Writer {
             has_old_context,
             takes_turn,
             turn,
+            lifetime,
             ..
         } = write;
         let (mut plan, value) = match edit {
@@ -107,21 +105,20 @@ impl Writer {
             ),
             Edit::Delete => (Plan::of([Change::Clear]), None),
         };
-        if let Some(context) = &context {
-            expiry::prepare(&mut plan, context);
+        let mut stamping = Stamping::default();
+        if key.space() == Space::Cart {
+            stamping = Stamping::of(&mut plan, context.as_ref(), instant(local), lifetime);
+            stamping.stamp_graft(&plan);
         }
         let may_be_outdated = has_old_context && key.space() == Space::Cart;
         let is_for_details =
             may_be_outdated && (context.as_ref()).is_some_and(|it| plan.may_remove_details(it));
-        let is_for_expiry = may_be_outdated
-            && (context.as_ref().is_some_and(expiry::has_records) || local.are_deadlines_in_use())
-            && expiry::is_worth_a_look(&plan);
         // A sweep counts on every saved renewal being on the cluster's W nodes.
         let w = match plan.assigned(DEADLINE) {
             Some(_) => w.max(Some(local.settings.w)),
             None => w,
         };
-        let mut writer = Self::new(ticket, plan, context, timestamp);
+        let mut writer = Self::new(ticket, plan, context, timestamp, stamping);
         writer.takes_turn = takes_turn;
         writer.turn = turn.map(
             |InTurn {
@@ -150,16 +147,21 @@ impl Writer {
             destination: Destination { key, w },
             writer,
             since,
-            is_for_expiry,
         };
-        if is_for_expiry || is_for_details {
+        if is_for_details {
             return Some(waiting);
         }
         waiting.go_on(local, convoys);
         None
     }
 
-    fn new(ticket: Ticket, plan: Plan, context: Option<Context>, timestamp: Timestamp) -> Self {
+    fn new(
+        ticket: Ticket,
+        plan: Plan,
+        context: Option<Context>,
+        timestamp: Timestamp,
+        stamping: Stamping,
+    ) -> Self {
         let needs: SmallVec<[Need; 1]> = plan.needs().collect();
         // The read that checks a cart's size may itself have to save an expiry first.
         let size_check = match needs
@@ -188,37 +190,21 @@ impl Writer {
             },
             delta: Row::default(),
             issuers_dead: None,
-
+            was_degraded: false,
             receipt: None,
-            escort: None,
-            escorts: None,
+            stamping,
             saved_by: None,
         };
         writer.make_delta_without_dots();
         writer
     }
 
-    pub fn of_escort(local: &mut Local, Escort { changes, context }: Escort) -> Self {
-        let (ticket, plan) = (own_ticket(local), Plan::of(changes));
-        Self::new(ticket, plan, Some(context), Timestamp::default())
-    }
-
     fn make_delta_without_dots(&mut self) {
         if !self.needs_dots() {
-            self.delta = expiry::delta(&self.plan, self.context.as_ref(), &self.allocation);
+            self.delta = self
+                .stamping
+                .delta(&self.plan, self.context.as_ref(), &self.allocation);
         }
-    }
-
-    /// Goes by what a look has found. It must not have its dots yet.
-    pub fn correct(&mut self, local: &mut Local, look: &Look) {
-        let escort = look.correct(&mut self.plan, self.context.as_mut());
-        self.escort = escort.map(|escort| {
-            Box::new(Self {
-                escorts: Some(self.ticket),
-                ..Self::of_escort(local, escort)
-            })
-        });
-        self.make_delta_without_dots();
     }
 
     /// Leaves their details to the lines of `cart` that the write leaves. It must not have its dots yet.
@@ -229,18 +215,12 @@ impl Writer {
         }
     }
 
-    /// The dots of the lines that it makes, once it has them.
-    pub fn made(&self) -> Row {
-        expiry::made_by(&self.delta)
-    }
-
     /// Roughly the bytes that it adds to a batch's messages. Contexts mostly repeat each other.
     pub fn weight(&self) -> usize {
         WRITE_OVERHEAD_BYTES
             + self.plan.bytes()
             + self.value.as_ref().map_or(0, Bytes::len)
             + (self.context.as_ref()).map_or(0, |it| it.run_count() + it.records.len())
-            + self.escort.as_deref().map_or(0, Self::weight)
     }
 
     pub fn needs_dots(&self) -> bool {
@@ -275,12 +255,14 @@ impl Writer {
             request: self.request,
             checked_up_to: self.checked_up_to(),
             needs_numbers: self.needs_numbers,
+            occasion: self.stamping.wanted().cloned(),
         }
     }
 
     /// About the size of that.
     pub fn bytes_wanted(&self) -> usize {
         WRITE_OVERHEAD_BYTES
+            + (self.stamping.wanted()).map_or(0, |it| 4 * it.ends_first.run_count())
             + self
                 .needs
                 .iter()
@@ -297,10 +279,13 @@ impl Writer {
         &mut self,
         allocation: Allocation,
         receipt: Option<Dot>,
+        stamped: Option<Stamped>,
         issuers_dead: Option<Arc<Row>>,
     ) {
-        expiry::complete(&mut self.plan, self.context.as_ref(), &allocation);
-        self.delta = expiry::delta(&self.plan, self.context.as_ref(), &allocation);
+        let context = self.context.as_ref();
+        self.stamping
+            .take(stamped, &mut self.plan, context, &allocation);
+        self.delta = self.stamping.delta(&self.plan, context, &allocation);
         if let Some((hash, dot)) = self.value_hash.zip(allocation.spans.first()) {
             self.delta = self.delta.merge(&Row::version(*dot, hash));
         }
@@ -349,6 +334,16 @@ impl Writer {
         Some(context)
     }
 
+    /// Gets ready to go round again, if its replicas have shown that it stands otherwise to a deadline than it seemed to.
+    pub fn amend(&mut self, findings: &Findings, now: Instant, was_degraded: bool) -> bool {
+        let is_amended = (self.stamping).review(&mut self.delta, &self.allocation, findings, now);
+        if is_amended {
+            self.turn = None;
+            self.was_degraded |= was_degraded;
+        }
+        is_amended
+    }
+
     pub fn saved(
         self,
         known: Option<&Arc<Row>>,
@@ -356,15 +351,24 @@ impl Writer {
         has_usual_w: bool,
         laggards: Laggards,
     ) -> Saved {
+        let degraded = degraded || self.was_degraded;
         Saved {
-            token: self.delta.nameless(),
+            token: self.stamping.token(&self.delta),
             context: self.updated_context(),
             known: known.filter(|_| self.report).cloned(),
             degraded,
             is_on_quorum: has_usual_w && !degraded,
             laggards,
+            renewed: self.stamping.renewed,
             delta: self.delta,
         }
+    }
+}
+
+pub(super) fn instant(local: &Local) -> Instant {
+    Instant {
+        time: local.time().time,
+        real: local.real_now,
     }
 }
 

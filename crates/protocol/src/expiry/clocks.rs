@@ -6,7 +6,7 @@ use cartwheel_causal::Timestamp;
 use cartwheel_ring::{Member, Members, NodeId};
 use smallvec::SmallVec;
 
-use super::Clocks;
+use super::{Clocks, Estimate, Offsets};
 use crate::Time;
 use crate::membership::View;
 use crate::time::millis;
@@ -51,24 +51,25 @@ pub(crate) fn clocks_needed(view: &View, replicas: usize) -> usize {
 }
 
 /// A time that has truly come, as far as this node's reads and pings have shown.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Default)]
 pub(crate) struct Agreement {
     pub time: Timestamp,
     /// The last clock that a pong told of, and when.
     last_heard: Option<(Machine, Timestamp, Time)>,
+    pub offsets: Offsets,
 }
 
 /// How long a clock's reading is kept. By then it may have been put right, and another have gone wrong.
 const READING_LIFE: Duration = millis(1000);
 
-/// How far the agreed time may be behind, while a node is in touch with another machine.
-const MOST_LAG: Duration = millis(3000);
-
 impl Agreement {
-    /// A reading of one clock, kept close to what two have agreed on. `None` until they have.
-    pub fn bound(&self, reading: Timestamp) -> Option<Timestamp> {
-        let latest = Timestamp(self.time.0.saturating_add(MOST_LAG.as_millis() as u64));
-        (self.time > Timestamp(0)).then(|| reading.clamp(self.time, latest))
+    /// The time, if this node's own clock says `own`.
+    pub fn estimate(&self, own: Timestamp, now: Time) -> Estimate {
+        let estimate = self.offsets.estimate(own, now);
+        Estimate {
+            time: estimate.time.max(self.time),
+            ..estimate
+        }
     }
 
     /// It goes back only if two clocks were wrong at once, and have been put right.

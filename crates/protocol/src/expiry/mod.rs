@@ -8,13 +8,13 @@
 //! The rules here are pure functions:
 //!
 //! - [`cartwheel_expiry`]: the records that expiry keeps in a cart, what a write adds to them, and which lines they hide.
-//!   `coordinator/looking.rs` makes the read for a write that made none of its own.
-//! - `clocks`: no clock is believed alone. A read can collect the clocks of the nodes that answer it.
-//! - `note`: each owner keeps a note of what its copy held when the deadline passed.
+//!   That goes by the stamps of the lines: `serve/home/stamping.rs` offers them, and `coordinator/stamping.rs` has them amended.
+//! - `clocks`, `witnesses`: no clock is believed alone. A read can collect the clocks of the nodes that answer it.
+//! - `offsets`: a write that makes no read goes by the clocks that pongs have told of.
 //! - `horizon`: the time up to which every saved renewal has reached its owners.
 //! - `verdict`: what a coordinator does when a read finds a deadline.
 //!
-//! `coordinator/expiring.rs` carries verdicts out, `store/deadlines.rs` keeps the notes in an index of deadlines, and
+//! `coordinator/expiring.rs` carries verdicts out, `store/deadlines.rs` keeps an index of deadlines, and
 //! `background/sweep.rs` has carts destroyed. `model.rs` shows that each rule for hiding is needed, and
 //! `horizon/model.rs` each rule for destroying.
 //!
@@ -25,8 +25,9 @@ mod clocks;
 mod horizon;
 #[cfg(test)]
 mod model;
-mod note;
+mod offsets;
 mod verdict;
+mod witnesses;
 
 pub(crate) use cartwheel_expiry::records::{REPORTED_FIELDS, is_involved, shown_expiries};
 pub use cartwheel_expiry::{
@@ -34,13 +35,14 @@ pub use cartwheel_expiry::{
     unexpired,
 };
 pub(crate) use cartwheel_expiry::{
-    Escort, Look, complete, cover, delta, has_records, is_overtaken, is_worth_a_look, made_by,
-    prepare,
+    Renewal, Review, complete, conversion, delta, doubts, ends_first, outline, prepare,
+    stamp_at_home, stamp_of_attempt, stamped,
 };
 use cartwheel_expiry::{records, timeline};
 
 pub(crate) use self::clocks::{Agreement, Machine, WallClock, clocks_needed};
 pub use self::horizon::RENEWAL_GRACE;
 pub(crate) use self::horizon::{Asked, Clearance, Handover, Horizon};
-pub(crate) use self::note::{Note, StoredNote, Witness, Witnesses, note_after_merge};
-pub(crate) use self::verdict::{Ending, Findings, Verdict, judge, wants_another_witness};
+pub(crate) use self::offsets::{Estimate, Offsets};
+pub(crate) use self::verdict::{Ending, Findings, Verdict, judge};
+pub(crate) use self::witnesses::{Witness, Witnesses};

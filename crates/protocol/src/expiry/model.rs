@@ -23,16 +23,16 @@ const MUG_DEAD: Facts = 8;
 const PEN_DEAD: Facts = 16;
 /// The deadline's dot has been ended by an expiry.
 const MARK: Facts = 32;
+/// The pen's stamp says that it was made after the deadline.
+const LATE: Facts = 64;
 const DEAD: Facts = MUG_DEAD | PEN_DEAD;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Rule {
     TwoClocksSayThatTheDeadlineHasPassed,
     TheyHaveSaidSoBeforeTheReadBegins,
-    TwoNotesSayThatAWriteCameInTime,
-    ADeadlineThatArrivesLateLeavesAnEmptyNote,
-    ADeadlineCoversWhatItsWriterSaw,
-    TheThirdOwnerIsAskedWhenNotesDiffer,
+    AReplicasClockAmendsAStamp,
+    AnAmendmentUndoesASavedExpiry,
     AnExpiryIsSavedBeforeItIsShown,
     AReadSavesAnExpiryThatSomeCopyLacks,
 }
@@ -42,15 +42,11 @@ enum Broken {
     ExpiredEarly,
     TookALateWrite,
     CameBack,
-    /// The mug outlived its deadline, or the pen did although it was on every owner in time.
-    LeftSomethingBehind,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Owner {
     facts: Facts,
-    /// Whether the pen is in its note. `None` while the note is the whole row.
-    noted_pen: Option<bool>,
     has_replied: bool,
 }
 
@@ -62,15 +58,16 @@ struct Replies {
     /// The dead dots that some copy lacks.
     lacked: Facts,
     clocks_past_deadline: u8,
-    notes_with_pen: u8,
+    began_after_the_pen: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Read {
     Asking(Replies),
-    /// It waits until two owners have `delta`, and then shows the dead dots in it.
+    /// It waits until two owners have `delta`, and then shows it, with what it knows of the `pen`.
     Saving {
         delta: Facts,
+        pen: Facts,
     },
 }
 
@@ -78,9 +75,12 @@ enum Read {
 struct World {
     has_passed: bool,
     owners: [Owner; OWNERS],
-    /// The pen reached no owner before the deadline, so it may have been added afterwards.
+    /// The pen was added after the deadline.
     is_pen_late: bool,
-    was_pen_everywhere_in_time: bool,
+    /// Its delta as its home stamped it, and as it is to be saved.
+    first_pen: Facts,
+    last_pen: Facts,
+    is_pen_answered: bool,
     was_refresh_saved_in_time: bool,
     /// The coordinator remembers that the clocks have said that the deadline has passed.
     has_agreement: bool,
@@ -132,20 +132,45 @@ impl Model {
         if !world.has_passed {
             steps.push(Ok(World {
                 has_passed: true,
-                is_pen_late: holders(PEN) == 0,
-                was_pen_everywhere_in_time: holders(FIRST_WRITE | PEN) == OWNERS,
                 was_refresh_saved_in_time: holders(REFRESH) >= 2,
+                ..world
+            }));
+        }
+        if world.first_pen == 0 {
+            // Whichever owner is its home, no stamp can be worse than the first one's.
+            for &says_passed in readings(&world, 0) {
+                let pen = if says_passed { PEN | LATE } else { PEN };
+                steps.push(Ok(World {
+                    is_pen_late: world.has_passed,
+                    first_pen: pen,
+                    last_pen: pen,
+                    ..world
+                }));
+            }
+        } else if holders(world.last_pen) >= 2 {
+            steps.push(Ok(World {
+                is_pen_answered: true,
                 ..world
             }));
         }
         let sent = (0..8)
             .filter(|bit| world.sent & 1 << bit != 0)
             .map(|bit| bit << 3);
-        for delta in [FIRST_WRITE, PEN, REFRESH].into_iter().chain(sent) {
+        for delta in [FIRST_WRITE, world.first_pen, world.last_pen, REFRESH]
+            .into_iter()
+            .chain(sent)
+        {
             for owner in (0..OWNERS).filter(|owner| world.owners[*owner].facts & delta != delta) {
                 for &says_passed in readings(&world, owner) {
                     let mut next = world;
-                    next.owners[owner] = self.merge(world.owners[owner], delta, says_passed);
+                    next.owners[owner].facts = join(world.owners[owner].facts, delta);
+                    if delta == PEN
+                        && says_passed
+                        && !world.is_pen_answered
+                        && self.keeps(Rule::AReplicasClockAmendsAStamp)
+                    {
+                        next.last_pen = PEN | LATE;
+                    }
                     steps.push(Ok(next));
                 }
             }
@@ -153,34 +178,25 @@ impl Model {
 
         steps.push(Ok(with_read(world, None)));
         let replies = match world.read {
-            Some(Read::Saving { delta }) => {
+            Some(Read::Saving { delta, pen }) => {
                 let may_show =
                     holders(delta) >= 2 || !self.keeps(Rule::AnExpiryIsSavedBeforeItIsShown);
-                steps.extend(may_show.then(|| show(world, delta)));
+                steps.extend(may_show.then(|| self.show(world, delta, pen)));
                 return steps;
             }
             Some(Read::Asking(replies)) => replies,
             None => Replies {
                 began_after_agreement: world.has_agreement,
+                began_after_the_pen: world.is_pen_answered,
                 ..Replies::default()
             },
         };
-        for (
-            owner,
-            &Owner {
-                facts,
-                noted_pen,
-                has_replied,
-            },
-        ) in world.owners.iter().enumerate()
-        {
+        for (owner, &Owner { facts, has_replied }) in world.owners.iter().enumerate() {
             for &says_passed in readings(&world, owner).iter().filter(|_| !has_replied) {
-                let has_pen_in_note = has_deadline(facts) && noted_pen.unwrap_or(facts & PEN != 0);
                 let replies = Replies {
-                    merged: replies.merged | facts,
+                    merged: join(replies.merged, facts),
                     lacked: replies.lacked | (DEAD & !facts),
                     clocks_past_deadline: replies.clocks_past_deadline + u8::from(says_passed),
-                    notes_with_pen: replies.notes_with_pen + u8::from(has_pen_in_note),
                     ..replies
                 };
                 let mut next = World {
@@ -191,41 +207,23 @@ impl Model {
                 let count = next.owners.iter().filter(|owner| owner.has_replied).count();
                 steps.extend((count < OWNERS).then_some(Ok(next)));
                 if count >= 2 {
-                    steps.extend(self.conclude(next, replies, count));
+                    steps.extend(self.conclude(next, replies));
                 }
             }
         }
         steps
     }
 
-    fn merge(&self, old: Owner, delta: Facts, says_passed: bool) -> Owner {
-        let facts = old.facts | delta;
-        let noted_pen = if !has_deadline(facts) || !says_passed {
-            None
-        } else if has_deadline(old.facts) {
-            old.noted_pen.or(Some(old.facts & PEN != 0))
-        } else {
-            Some(
-                old.facts & PEN != 0
-                    && !self.keeps(Rule::ADeadlineThatArrivesLateLeavesAnEmptyNote),
-            )
-        };
-        Owner {
-            facts,
-            noted_pen,
-            ..old
-        }
-    }
-
     /// What the coordinator may do with these replies.
-    fn conclude(
-        &self,
-        mut world: World,
-        replies: Replies,
-        count: usize,
-    ) -> Vec<Result<World, Broken>> {
+    fn conclude(&self, mut world: World, replies: Replies) -> Vec<Result<World, Broken>> {
         let needed = |rule| if self.keeps(rule) { 2 } else { 1 };
         let merged = replies.merged;
+        // Nothing is promised of a write that has yet to be answered.
+        let pen = if replies.began_after_the_pen {
+            merged & (PEN | LATE)
+        } else {
+            0
+        };
         world.has_agreement =
             replies.clocks_past_deadline >= needed(Rule::TwoClocksSayThatTheDeadlineHasPassed);
 
@@ -234,51 +232,51 @@ impl Model {
         let mut steps = vec![match is_unsaved
             && self.keeps(Rule::AReadSavesAnExpiryThatSomeCopyLacks)
         {
-            true => Ok(save(world, merged & DEAD)),
-            false => show(world, merged),
+            true => Ok(save(world, merged & (MARK | DEAD), pen)),
+            false => self.show(world, merged, pen),
         }];
 
         let is_confirmed = match self.keeps(Rule::TheyHaveSaidSoBeforeTheReadBegins) {
             true => replies.began_after_agreement,
             false => world.has_agreement,
         };
-        let takes_pen = replies.notes_with_pen >= needed(Rule::TwoNotesSayThatAWriteCameInTime);
-        let is_pen_left = merged & (PEN | PEN_DEAD) == PEN && !takes_pen;
-        let awaits_third = count < OWNERS && self.keeps(Rule::TheThirdOwnerIsAskedWhenNotesDiffer);
         if has_deadline(merged) && is_confirmed {
-            let has_two_notes = world
-                .owners
-                .iter()
-                .filter(|it| it.has_replied && has_deadline(it.facts))
-                .count()
-                >= 2;
-            let takes_mug = self.keeps(Rule::ADeadlineCoversWhatItsWriterSaw) || has_two_notes;
-            steps.push(if !world.has_passed || world.was_refresh_saved_in_time {
-                Err(Broken::ExpiredEarly)
-            } else if takes_pen && world.is_pen_late {
-                Err(Broken::TookALateWrite)
-            } else if !takes_mug || (is_pen_left && !awaits_third && self.should_take_pen(world)) {
-                Err(Broken::LeftSomethingBehind)
+            let taken = if merged & (PEN | LATE) == PEN {
+                DEAD
             } else {
-                // This includes going on without a third owner that is down.
-                Ok(save(
-                    world,
-                    MARK | MUG_DEAD
-                        | if takes_pen {
-                            PEN_DEAD
-                        } else {
-                            merged & PEN_DEAD
-                        },
-                ))
+                MUG_DEAD
+            };
+            steps.push(match !world.has_passed || world.was_refresh_saved_in_time {
+                true => Err(Broken::ExpiredEarly),
+                false => Ok(save(world, MARK | taken, pen)),
             });
         }
         steps
     }
 
-    /// Once an earlier expiry or the refresh has reached an owner, that owner has no note.
-    fn should_take_pen(&self, world: World) -> bool {
-        world.was_pen_everywhere_in_time
-            && world.owners.iter().all(|owner| has_deadline(owner.facts))
+    fn show(&self, world: World, facts: Facts, pen: Facts) -> Result<World, Broken> {
+        let stays_named = facts & PEN_DEAD != 0 && !self.keeps(Rule::AnAmendmentUndoesASavedExpiry);
+        let hides_pen = facts & MARK != 0 && pen != 0 && (pen == PEN || stays_named);
+        let shown_dead = facts & MUG_DEAD | if hides_pen { PEN_DEAD } else { 0 };
+        if hides_pen && world.is_pen_late {
+            Err(Broken::TookALateWrite)
+        } else if world.shown_dead & !shown_dead != 0 {
+            Err(Broken::CameBack)
+        } else {
+            Ok(World {
+                shown_dead,
+                ..with_read(world, None)
+            })
+        }
+    }
+}
+
+/// Adds the facts that can no longer matter, so that copies which differ only in those are one state.
+fn join(a: Facts, b: Facts) -> Facts {
+    match a | b {
+        facts if facts & MARK != 0 => facts | FIRST_WRITE | REFRESH,
+        facts if facts & REFRESH != 0 => facts | FIRST_WRITE,
+        facts => facts,
     }
 }
 
@@ -306,20 +304,10 @@ fn with_read(world: World, read: Option<Read>) -> World {
     }
 }
 
-fn save(world: World, delta: Facts) -> World {
+fn save(world: World, delta: Facts, pen: Facts) -> World {
     World {
         sent: world.sent | 1 << (delta >> 3),
-        ..with_read(world, Some(Read::Saving { delta }))
-    }
-}
-
-fn show(world: World, facts: Facts) -> Result<World, Broken> {
-    match world.shown_dead & !facts {
-        0 => Ok(World {
-            shown_dead: facts & DEAD,
-            ..with_read(world, None)
-        }),
-        _ => Err(Broken::CameBack),
+        ..with_read(world, Some(Read::Saving { delta, pen }))
     }
 }
 
@@ -339,22 +327,8 @@ fn each_rule_is_needed() {
             Rule::TheyHaveSaidSoBeforeTheReadBegins,
             Broken::ExpiredEarly,
         ),
-        (
-            Rule::TwoNotesSayThatAWriteCameInTime,
-            Broken::TookALateWrite,
-        ),
-        (
-            Rule::ADeadlineThatArrivesLateLeavesAnEmptyNote,
-            Broken::TookALateWrite,
-        ),
-        (
-            Rule::ADeadlineCoversWhatItsWriterSaw,
-            Broken::LeftSomethingBehind,
-        ),
-        (
-            Rule::TheThirdOwnerIsAskedWhenNotesDiffer,
-            Broken::LeftSomethingBehind,
-        ),
+        (Rule::AReplicasClockAmendsAStamp, Broken::TookALateWrite),
+        (Rule::AnAmendmentUndoesASavedExpiry, Broken::TookALateWrite),
         (Rule::AnExpiryIsSavedBeforeItIsShown, Broken::CameBack),
         (Rule::AReadSavesAnExpiryThatSomeCopyLacks, Broken::CameBack),
     ];

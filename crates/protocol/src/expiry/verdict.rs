@@ -5,7 +5,7 @@ use cartwheel_ring::Key;
 
 use super::records::{DESTROYED, FIELDS, Record, shown_expiries};
 use super::timeline::Timeline;
-use super::{Clocks, Evidence, Moment, RENEWAL_GRACE, Witnesses};
+use super::{Clocks, Evidence, Moment, RENEWAL_GRACE};
 use crate::time::millis;
 
 /// All that a read has found out.
@@ -21,7 +21,6 @@ pub(crate) struct Findings<'a> {
     /// Some owner that has not voted may answer later reads alone, under a lease.
     pub missed_a_holder: bool,
     pub evidence: Evidence,
-    pub witnesses: &'a Witnesses,
     pub clocks: Option<Clocks>,
     pub own_clock: Timestamp,
     /// The time that two clocks were known to have reached before the read began.
@@ -33,7 +32,7 @@ pub(crate) struct Findings<'a> {
 /// What the coordinator is to do.
 pub(crate) enum Verdict {
     Show(Row, Moment),
-    /// From a majority of the owners, with their clocks and notes.
+    /// From a majority of the owners, with their clocks.
     ReadAgain,
     SaveFirst(Ending, Row, Moment),
 }
@@ -61,7 +60,6 @@ impl Ending {
 pub(crate) fn judge(findings: &Findings) -> Verdict {
     let Findings {
         row,
-        witnesses,
         clocks,
         agreed_before,
         ..
@@ -75,19 +73,17 @@ pub(crate) fn judge(findings: &Findings) -> Verdict {
         // This is only a suspicion, and a second read checks it.
         None => findings.own_clock.max(agreed_before),
     };
-    // Once an expiry is saved, a note must hide nothing more: the next read would not hear that note.
-    let mut timeline = Timeline::at(row, now, &|_| Row::default());
-    if timeline.missing_lapse().is_some() {
-        timeline = Timeline::at(row, now, &|end| witnesses.noted_by(end));
-    }
+    let timeline = Timeline::at(row, now);
+    let moment = || {
+        let mut moment = timeline.moment(clocks);
+        (moment.agreed_before, moment.may_lack_the_cart) = (agreed_before, findings.is_degraded);
+        moment
+    };
+    let show = || Verdict::Show(timeline.shown(), moment());
+    let save = |ending| Verdict::SaveFirst(ending, timeline.shown(), moment());
     if findings.is_degraded {
-        // It saves nothing, so one note is enough to keep the write that follows it from renewing a line that has expired.
-        let wary = Timeline::at(row, now, &|end| witnesses.noted_by_any(end));
-        let moment = wary.moment(clocks).sure_only_of(timeline.moment(clocks));
-        return Verdict::Show(wary.shown(), moment);
+        return show();
     }
-    let show = || Verdict::Show(timeline.shown(), timeline.moment(clocks));
-    let save = |ending| Verdict::SaveFirst(ending, timeline.shown(), timeline.moment(clocks));
 
     if findings.evidence == Evidence::Sweep {
         return (sweep_moves(findings).or_else(|| sweep(findings))).map_or_else(show, save);
@@ -97,10 +93,10 @@ pub(crate) fn judge(findings: &Findings) -> Verdict {
         // A fast clock may have replied before the deadline, and so before the last write that could move it. Only
         // a read that began after the deadline is sure to have seen that write.
         let began_after = || {
-            let before = Timeline::at(row, agreed_before, &|_| Row::default());
+            let before = Timeline::at(row, agreed_before);
             before.last_end() == Some(lapse.time)
         };
-        if !findings.is_majority || !began_after() || (timeline.has_survivors() && !has_evidence) {
+        if !findings.is_majority || !began_after() {
             return Verdict::ReadAgain;
         }
         let mut ending = Ending::merging(records());
@@ -150,7 +146,7 @@ fn sweep_moves(findings: &Findings) -> Option<Ending> {
 /// The next thing that a sweep has to do to a cart.
 fn sweep(findings: &Findings) -> Option<Ending> {
     let Findings { row, horizon, .. } = *findings;
-    let timeline = Timeline::as_of(row, horizon, &|end| findings.witnesses.noted_by(end));
+    let timeline = Timeline::as_of(row, horizon);
     if let Some(destruction) = timeline.destruction(horizon) {
         return Some(Ending {
             survivors: timeline.last_end().map(|_| timeline.has_survivors()),
@@ -163,12 +159,4 @@ fn sweep(findings: &Findings) -> Option<Ending> {
         first: Vec::new(),
         survivors: None,
     })
-}
-
-/// Whether a read that has its quorum should hear one more owner, to settle whether a line came in time.
-pub(crate) fn wants_another_witness(row: &Row, witnesses: &Witnesses, clocks: Clocks) -> bool {
-    super::is_involved(row) && {
-        let timeline = Timeline::at(row, clocks.earliest, &|end| witnesses.noted_by(end));
-        timeline.missing_lapse().is_some() && timeline.has_survivors()
-    }
 }

@@ -340,7 +340,7 @@ impl Gossip {
                 local.peers.note_round_trip(from, local.now - theirs.sent);
                 let (sent, agreed) = (theirs.sent, theirs.agreed);
                 let asked = Some(Asked { sent, agreed }).filter(|_| agrees && sent <= local.now);
-                local.hear_for_expiry(from, asked, &news);
+                local.hear_for_expiry(from, sent, asked, &news);
                 // Only a reply to a ping that was sent with the present list, and so with its own record.
                 let is_current = agrees && theirs.sent >= self.changed;
                 self.is_echoed |=

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cartwheel_causal::{Allocation, Dot, Dots, Field, Need, Row, Timestamp};
+use cartwheel_causal::{Allocation, Dot, Dots, Field, Need, Row, Stamp, Timestamp};
 use cartwheel_ring::{Key, NodeId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::read::receipts::Tips;
-use crate::expiry::{Evidence, Witness};
+use crate::expiry::{Evidence, Renewal, Witness};
 use crate::idempotency::{KeyedRequest, Receipts};
 use crate::leases::Holders;
 use crate::message::{Id, ListRequest, ListResponse};
@@ -186,12 +186,33 @@ pub(crate) struct Wanted {
     pub checked_up_to: Option<u64>,
     /// Until it has been checked, it is to get no dots for a field that holds no number.
     pub needs_numbers: bool,
+    /// Present if it needs a stamp.
+    pub occasion: Option<Occasion>,
+}
+
+/// What a home must know of a write to a cart, to stamp it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Occasion {
+    /// The dots that it ends before it makes a line, as dead.
+    pub ends_first: Row,
+    /// As [`Write::lifetime`](crate::Write::lifetime).
+    pub lifetime: Option<Duration>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Stamped {
+    pub stamp: Stamp,
+    /// It is from a read or an earlier attempt, and is not to be amended.
+    pub is_final: bool,
+    pub renewal: Option<Box<Renewal>>,
 }
 
 /// A grant for each write, and the home's dead dots if they were asked for.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Offer {
     pub grants: Vec<Grant>,
+    /// Beside each grant.
+    pub stamps: Vec<Option<Stamped>>,
     pub dead: Row,
 }
 
@@ -201,8 +222,10 @@ pub(crate) enum Grant {
     Dots(Allocation, Option<Dot>),
     /// Its idempotency key has been used for a different request.
     KeyReused,
-    /// It could take the home's copy past the limit, or adds to text there, or would end its deadline, and the home has no record of it.
+    /// It could take the home's copy past the limit, or adds to text there, and the home has no record of it.
     MayBeFull(Fullness),
+    /// Only a read can give it the deadline that it asks for.
+    NeedsARead,
 }
 
 /// How large a cart is, as far as a home knows.
@@ -266,8 +289,20 @@ pub(crate) struct Findings {
     pub known: Option<Row>,
     /// What the owners that were not fit have of those fields.
     pub objections: Row,
+    /// The latest of their clocks.
+    pub clock: Timestamp,
+    /// If any of them [doubted](crate::expiry::doubts) the delta.
+    pub outlines: Option<Box<Outlines>>,
     /// Those of [`Delta::issuers_dead`] that are not dead on all of them.
     pub not_dead: Row,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Outlines {
+    /// The merge of those that were taken before the delta was merged.
+    pub before: Row,
+    /// The home's as it answered, unless it had taken one before.
+    pub at_home: Row,
 }
 
 /// A delta to merge, and to confirm once it is on disk.
@@ -277,6 +312,10 @@ pub(crate) struct Store {
     pub keeping: Keeping,
     /// A node that is no owner is sent it too.
     pub has_stand_in: bool,
+    /// The home doubts it, and wants an outline from every replica.
+    pub is_doubted: bool,
+    /// The home's copy has a deadline.
+    pub may_expire: bool,
     pub report: Option<ReportWanted>,
     /// The owners that the home cannot reach. Their leases are to be revoked.
     pub revoke: SmallVec<[NodeId; 1]>,
@@ -325,6 +364,8 @@ pub(crate) struct Stored {
     /// As [`ReportWanted::news`] and [`ReportWanted::objection`].
     pub report: Option<Bytes>,
     pub objection: Option<Box<Row>>,
+    pub clock: Timestamp,
+    pub outline: Option<Box<Row>>,
     pub not_dead: Row,
 }
 

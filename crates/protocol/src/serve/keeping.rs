@@ -10,18 +10,14 @@ use crate::store::{Merged, Parcel, StoreUnavailable};
 impl Turn<'_> {
     /// This node's evidence for a read.
     #[inline]
-    pub fn witness(
-        &mut self,
-        key: &Key,
-        evidence: Evidence,
-    ) -> Result<Option<Box<Witness>>, StoreUnavailable> {
-        let notes = match evidence {
-            Evidence::None => return Ok(None),
-            _ if self.store.is_open() => self.store.notes(key)?,
-            _ => Vec::new(),
-        };
-        let (clock, run) = (self.own_clock(), self.run);
-        Ok(Some(Box::new(Witness { clock, run, notes })))
+    pub fn witness(&self, evidence: Evidence) -> Option<Box<Witness>> {
+        let run = self.run;
+        (evidence != Evidence::None).then(|| {
+            Box::new(Witness {
+                clock: self.own_clock(),
+                run,
+            })
+        })
     }
 
     /// Merges a parcel into this node's copy. A node keeps whatever it is sent, owner or not, and
@@ -33,9 +29,7 @@ impl Turn<'_> {
 
     /// The second half of [`Self::keep`].
     pub fn merge(&mut self, parcel: &Parcel, row: &Row) -> Result<Merged, StoreUnavailable> {
-        let merged = self
-            .store
-            .merge(parcel, row, || self.wall_clock.at(self.real_now))?;
+        let merged = self.store.merge(parcel, row)?;
         self.counters.dot_collisions += u64::from(merged.had_collision);
         self.counters.merges_closed_early += u64::from(merged.closed_moves_early);
         self.partitions.note_rows(self.partition_of(&parcel.key));

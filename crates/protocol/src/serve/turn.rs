@@ -4,7 +4,7 @@ use cartwheel_causal::Timestamp;
 use cartwheel_ring::{Key, NodeId, Owners, Partition};
 
 use super::Peers;
-use crate::expiry::{Agreement, WallClock};
+use crate::expiry::{Agreement, Estimate, WallClock};
 use crate::identity::Contacts;
 use crate::leases::Leases;
 use crate::membership::View;
@@ -51,6 +51,10 @@ impl Turn<'_> {
     /// What this node's own wall clock says, which may be wrong.
     pub fn own_clock(&self) -> Timestamp {
         self.wall_clock.at(self.real_now)
+    }
+
+    pub fn time(&self) -> Estimate {
+        self.agreement.estimate(self.own_clock(), self.now)
     }
 
     /// Whether another of these owners has lately taken this process for a member.

@@ -3,8 +3,8 @@
 //! ```text
 //! 'a'                                          1, until the leaves that an audit grew are all stored
 //! 'c' place:8                                  a commit in the log of changed keys
-//! 'd' due:8 partition:2 hash:12                a cart that falls due then, and the owner's note of it
-//! 'e'                                          when the disk was last salvaged or moved, if it had deadlines then
+//! 'd' due:8 partition:2 hash:12                a cart that falls due then
+//! 'e'                                          1, once the carts of formats 4 and 5 that fall due have their stamps
 //! 'f'                                          1, once the cluster is known to be founded
 //! 'g'                                          the disk's age, which tells the generation of receipts
 //! 'j' generation:4 partition:2 id:12           the receipts under one idempotency key
@@ -37,7 +37,7 @@ use crate::idempotency::IdempotencyId;
 pub const AUDITING: &[u8] = b"a";
 pub const COMMITS: u8 = b'c';
 pub const DEADLINES: u8 = b'd';
-pub const SALVAGED: &[u8] = b"e";
+pub const STAMPED: &[u8] = b"e";
 pub const FOUNDED: &[u8] = b"f";
 pub const AGE: &[u8] = b"g";
 /// No entry has this key. Deleting it exercises the disk.

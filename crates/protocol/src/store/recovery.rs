@@ -125,7 +125,6 @@ impl Store {
         self.staging.open(disk);
         let is_salvaged = is_salvaged || self.staging.get(layout::AUDITING)?.is_some();
         self.restore_receipts()?;
-        self.restore_deadlines(is_salvaged)?;
         self.restore_changes(is_salvaged)?;
         self.restore_cursors(is_salvaged)?;
 
@@ -148,6 +147,7 @@ impl Store {
             // The list may have holes and so may any partition, so neither is vouched for.
             stored.rows_salvaged = self.audit()?;
             self.put_covers(None);
+            self.restore_deadlines()?;
             self.open_old_records(actor)?;
             return Ok(stored);
         }
@@ -181,6 +181,7 @@ impl Store {
         self.staging.scan_all(layout::LEAVES, |entry, value| {
             self.trees.restore(entry, value)
         })?;
+        self.restore_deadlines()?;
         self.open_old_records(actor)?;
         Ok(stored)
     }

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use cartwheel_ring::{Key, Space};
-use cartwheel_sim::{add, seconds};
+use cartwheel_sim::{add, cart, seconds};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::three;
@@ -35,7 +35,7 @@ fn keys_that_were_made_to_collide_spread_over_tables_and_trees() {
     );
 }
 
-/// The first add to each of two carts of one partition makes the same bytes. If their digests were the same
+/// First adds at one moment to two carts of one partition make the same bytes. If their digests were the same
 /// too they would cancel in the tree, and a replica with neither would pass for one with both.
 #[test]
 fn equal_rows_under_such_keys_are_repaired() {
@@ -46,8 +46,15 @@ fn miss_two_equal_rows(is_wiped: bool) {
     let (mut cluster, [a, _, c]) = three();
     let keys = [colliding_key(1), colliding_key(2)];
     cluster.isolate(&[c]);
+    let partition_of = |key: &Key| cluster.layout().partition_of(key);
+    let mut others = (0..).map(|number: u32| cart(&number.to_string()));
+    let elsewhere = others
+        .find(|key| partition_of(key) != partition_of(&keys[0]))
+        .unwrap();
+    // The two wait for the same step of the witness, and so get the same stamp.
+    cluster.begin(a, &elsewhere, add("pen", 1));
     for key in &keys {
-        cluster.save(a, key, add("mug", 1));
+        cluster.begin(a, key, add("mug", 1));
     }
     cluster.run_for(seconds(60));
     assert_eq!(cluster.stored(a, &keys[0]), cluster.stored(a, &keys[1]));

@@ -311,3 +311,27 @@ fn copies_of_an_object_come_to_agree_although_only_some_have_dropped_their_hashe
     assert!(cluster.stored(A, &key).encode().len() < cluster.stored(C, &key).encode().len());
     cluster.finish();
 }
+
+#[test]
+fn a_cart_expires_although_all_its_lines_have_new_dots() {
+    let key = cart("k");
+    let snapshot = || {
+        snapshot_after(|cluster| {
+            let read = cluster.read(A, &key);
+            cluster.save(A, &key, remove(read, "pen"));
+        })
+    };
+    let mut cluster = snapshot();
+    cluster.save(A, &key, on_every_owner("mug"));
+    let read = cluster.read_time(A, &key);
+    cluster.save(A, &key, expire(read, Some(seconds(100))));
+    revert_with_the_witness(&mut cluster, snapshot);
+    cluster.isolate(&[C]);
+    cluster.save(A, &key, add("tv", 1));
+    cluster.run_for(seconds(300));
+    let cart = in_the_end(&mut cluster, &key);
+    assert!(
+        !cart.contains("mug"),
+        "a line outlives its deadline: {cart}"
+    );
+}

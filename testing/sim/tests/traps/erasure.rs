@@ -3,6 +3,7 @@
 use cartwheel_checker::{Change, Write};
 use cartwheel_sim::{add, cart, expire, millis, object, put, remove, seconds};
 
+use crate::renewals::clear;
 use crate::three;
 
 #[test]
@@ -86,4 +87,23 @@ fn a_salvage_leaves_no_value_that_its_row_does_not_know_of() {
     for key in &keys {
         assert_eq!(cluster.shows(b, key), "1 kept value");
     }
+}
+
+#[test]
+fn a_cart_that_is_emptied_again_and_again_leaves_at_most_forty_bytes() {
+    let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
+    let [first, _, third] = [(); 3].map(|()| {
+        for item in ["a", "b", "c", "d", "e"] {
+            cluster.save(a, &key, add(item, 2));
+        }
+        let read = cluster.read_time(a, &key);
+        cluster.save(a, &key, expire(read, Some(seconds(1000))));
+        let read = cluster.read_time(a, &key);
+        cluster.save(a, &key, clear(read));
+        cluster.run_for(seconds(60));
+        cluster.settle();
+        cluster.bytes_in_entries_with(b, &cluster.layout().hash_of(&key))
+    });
+    assert!((1..=40).contains(&first), "{first}");
+    assert!(third <= 40, "the cart has left over 40 bytes: {third}");
 }

@@ -160,7 +160,7 @@ fn a_degraded_read_expires_nothing() {
 }
 
 #[test]
-fn a_slow_clocks_note_takes_no_write_made_after_the_deadline() {
+fn a_slow_clock_takes_no_write_made_after_the_deadline() {
     let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
     mug_for(seconds(1), &mut cluster, b, &key);
     cluster.set_wall_clock(a, -DAY);
@@ -249,9 +249,8 @@ fn a_line_that_one_owner_missed_expires_on_the_word_of_the_other_two() {
     cluster.finish();
 }
 
-/// The first read saves the expiry without the third owner's note, so the pen outlives it until the sweep.
 #[test]
-fn a_note_that_turns_up_after_an_expiry_was_saved_hides_no_line_from_only_some_reads() {
+fn a_line_that_only_one_owner_in_reach_has_expires_for_every_read() {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
     mug_for(millis(500), &mut cluster, a, &key);
     cluster.run_for(millis(50));
@@ -260,8 +259,8 @@ fn a_note_that_turns_up_after_an_expiry_was_saved_hides_no_line_from_only_some_r
     });
     cluster.save(a, &key, add("pen", 1));
     cluster.run_for(millis(500));
-    cluster.hold(move |item| item.asks_for_read() && item.to == c);
-    assert_eq!(cluster.shows(a, &key), "1 pen");
+    cluster.hold_if_any(move |item| item.asks_for_read() && item.to == c);
+    assert_eq!(cluster.shows(a, &key), "nothing");
     cluster.release();
     let timed = cluster.read_time(c, &key);
     assert_eq!(cluster.says(timed), cluster.shows(a, &key));

@@ -329,7 +329,7 @@ fn a_hint_is_not_let_go_because_another_key_at_its_position_covers_it() {
     assert!(
         cluster
             .stored(owners[0], &first)
-            .covers(&cluster.stored(owners[0], &second))
+            .covers(&cluster.stored(owners[0], &second).nameless())
     );
     cluster.finish();
     assert_eq!(cluster.shows(owners[0], &second), "1 mug");

@@ -64,7 +64,7 @@ fn all_but_the_last_write_of_a_merge(cluster: &mut Cluster, host: Host) -> Chang
         );
         let mut save =
             |key, delta: Row| save(cluster, host, cart(key), None, Change::Graft(delta.into()));
-        match attempt.next(&guest, moment.all_hidden(), now) {
+        match attempt.next(&guest, moment.hidden(), now) {
             Step::Claim(claim) => save(GUEST, claim),
             Step::Yield => panic!("there is no rival"),
             Step::Move { graft, clearing } => {

@@ -120,7 +120,7 @@ impl Call {
         let times_overtaken = self.times_read;
         self.times_read += 1;
         (times_overtaken > 0 || !outcome.changes.is_empty()).then(|| Write {
-            context: Some(found.undated_context()),
+            context: Some(found.context()),
             takes_turn: true,
             turn: found.basis.clone().map(|basis| InTurn {
                 job: number as u64,
@@ -178,12 +178,12 @@ impl Shop {
             times_read: 0,
         };
         let request = match call.job().as_adds().filter(|_| orders.len() == 1) {
-            Some(adds) => Request::Write(Write {
+            Some((adds, None)) => Request::Write(Write {
                 report: true,
                 takes_turn: true,
                 ..Write::of(key, Edit::Cart(adds))
             }),
-            None => Request::Read(Read {
+            _ => Request::Read(Read {
                 is_for_edit: call.job().kind() != Kind::Read,
                 evidence: call.job().evidence(),
                 ..Read::of(key)
@@ -453,7 +453,7 @@ fn commands_take_turns_in_a_cut_off_data_center_whose_owner_has_been_away() {
     });
     shop.cluster.isolate(&shop.entries.clone());
     let away = shop.cluster.isolate(&shop.entries[..1]);
-    let add = Job::of(Command::of(Add(0).step())).as_adds().unwrap();
+    let add = Job::of(Command::of(Add(0).step())).as_adds().unwrap().0;
     let write = Write::of(shop.key.clone(), Edit::Cart(add));
     (shop.cluster).begin_unrecorded(shop.entries[1], Request::Write(write));
     shop.cluster.run_for(seconds(3));

@@ -9,11 +9,11 @@ use smallvec::SmallVec;
 
 use super::issuer::Issuer;
 use super::offers::{Asker, Numbered, Offers};
+use super::stamping::Stamper;
 use crate::Map;
-use crate::expiry::{self, is_expiry_field};
 use crate::idempotency::Receipt;
 use crate::report::why_no_number;
-use crate::serve::{Fullness, Grant, Number, Offer, Turn, Wanted};
+use crate::serve::{Fullness, Grant, Number, Offer, Stamped, Turn, Wanted};
 use crate::store::{StoreUnavailable, read_all};
 
 /// Where one write's dots come from.
@@ -26,6 +26,7 @@ enum Source {
     KeyReused,
     /// Nowhere, until the entry has checked the size of the cart.
     MayBeFull(Fullness),
+    NeedsARead,
 }
 
 /// The receipts that this node has under each write's idempotency key.
@@ -95,14 +96,16 @@ pub(super) fn grant(
         exactly: LazyCell::new(|| offers.growth(key, &row, now)),
         in_this_group: 0,
     };
+    let stamper = Stamper::new(turn, key, &row);
     let sifted = SmallVec::<[_; 1]>::from_iter(group.iter().map(|it| {
         let mut sources = sources(&it.number.writes, &it.known.records);
+        let stamps = stamps(&stamper, &it.number.writes, &mut sources);
         let growth = match key.space() {
             Space::Cart => hold_back(turn, &row, &promised, &it.number.writes, &mut sources),
             _ => 0,
         };
         promised.in_this_group += growth;
-        (it, sources, growth)
+        (it, sources, (growth, stamps))
     }));
 
     let writes = (sifted.iter()).flat_map(|(it, sources, _)| it.number.writes.iter().zip(sources));
@@ -119,7 +122,7 @@ pub(super) fn grant(
     let mut receipts = receipts.into_iter().flat_map(|span| span.dots());
 
     let (mut dots, dead) = (dots.into_iter(), LazyCell::new(|| row.dead()));
-    let offer = |(applicant, sources, growth): (&Applicant, SmallVec<[Source; 1]>, usize)| {
+    let offer = |(applicant, sources, (growth, stamps)): (&Applicant, SmallVec<[Source; 1]>, _)| {
         let Number {
             writes, with_dead, ..
         } = applicant.number;
@@ -155,6 +158,7 @@ pub(super) fn grant(
                 ),
                 Source::Beside(earlier) => grants[earlier].clone(),
                 Source::KeyReused => Grant::KeyReused,
+                Source::NeedsARead => Grant::NeedsARead,
                 Source::MayBeFull(fullness) => Grant::MayBeFull(fullness),
             });
         }
@@ -163,7 +167,15 @@ pub(super) fn grant(
         } else {
             Row::default()
         };
-        (applicant.asker, Offer { grants, dead }, numbered)
+        (
+            applicant.asker,
+            Offer {
+                grants,
+                stamps,
+                dead,
+            },
+            numbered,
+        )
     };
     sifted.into_iter().map(offer).collect()
 }
@@ -184,9 +196,6 @@ fn hold_back(
     sources: &mut [Source],
 ) -> usize {
     hold_back_adds_to_text(cart, writes, sources);
-    if expiry::is_overtaken(cart, || turn.own_clock()) {
-        hold_back_unsighted(cart, writes, sources);
-    }
     hold_back_surplus(cart, writes, sources, turn.settings.most_surplus_values());
     hold_back_growth(
         cart,
@@ -220,6 +229,21 @@ fn sources(writes: &[Wanted], all_recorded: &Records) -> SmallVec<[Source; 1]> {
     sources
 }
 
+/// Withholds new dots from each write that cannot have the deadline that it asks for.
+fn stamps(stamper: &Stamper, writes: &[Wanted], sources: &mut [Source]) -> Vec<Option<Stamped>> {
+    let stamp = |(write, source): (&Wanted, &mut Source)| {
+        let stamped = match source {
+            Source::Recorded(attempt) => stamper.offer(write, Some(&attempt.allocation)),
+            _ => stamper.offer(write, None),
+        };
+        if stamped.is_none() && write.occasion.is_some() {
+            *source = Source::NeedsARead;
+        }
+        stamped
+    };
+    writes.iter().zip(sources).map(stamp).collect()
+}
+
 /// Withholds new dots from each unchecked write that needs numbers, and would find none in `cart`.
 fn hold_back_adds_to_text(cart: &Row, writes: &[Wanted], sources: &mut [Source]) {
     let stored = LazyCell::new(|| saturate(cart.cart_bytes()));
@@ -233,22 +257,6 @@ fn hold_back_adds_to_text(cart: &Row, writes: &[Wanted], sources: &mut [Source])
                 stored: *stored,
                 promised: 0,
             });
-        }
-    }
-}
-
-/// Withholds new dots from each unchecked write that says nothing of the cart's deadline.
-fn hold_back_unsighted(cart: &Row, writes: &[Wanted], sources: &mut [Source]) {
-    let fullness = Fullness {
-        stored: saturate(cart.cart_bytes()),
-        promised: 0,
-    };
-    for (write, source) in writes.iter().zip(sources) {
-        if matches!(source, Source::New)
-            && write.checked_up_to.is_none()
-            && !write.needs.iter().any(|it| is_expiry_field(&it.field))
-        {
-            *source = Source::MayBeFull(fullness);
         }
     }
 }

@@ -9,6 +9,7 @@ mod numbering;
 mod offers;
 mod saving;
 mod sequels;
+mod stamping;
 mod turns;
 mod witnesses;
 

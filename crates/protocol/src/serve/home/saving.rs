@@ -18,7 +18,7 @@ use crate::serve::{
 };
 use crate::timing::serve::STAND_INS_PATIENCE;
 use crate::timing::write::MICROS_PER_BYTE;
-use crate::{Map, Reads, Time};
+use crate::{DEADLINE, Map, Reads, Time, expiry};
 
 /// Further entries are told to go elsewhere.
 const MAX_WRITES: usize = 1 << 17;
@@ -61,6 +61,8 @@ struct Write {
     /// The replicas that have made one. A second, for a `Store` that was sent again, would have later writes.
     reporters: smallvec::SmallVec<[NodeId; 3]>,
     findings: Findings,
+    is_doubted: bool,
+    may_expire: bool,
 }
 
 impl Saving {
@@ -96,6 +98,14 @@ impl Saving {
             (wanted, known)
         });
         (self.shared.sequels).note(turn, tag.id, key, &row, findings.known.is_some());
+        // If its own copy cannot be read just now, the replicas' doubts will do.
+        let copy = turn.store.row(key);
+        let may_expire = copy.as_ref().is_ok_and(|it| it.has_line(DEADLINE));
+        if let Ok(copy) = copy
+            && expiry::doubts(&copy, &row, false, || turn.time().time)
+        {
+            findings.outlines.get_or_insert_default().before = expiry::outline(&copy);
+        }
         let waited = waited.saturating_add(turn.peers.round_trip(entry) / 2);
         let write = Write {
             entry: Some((entry, tag)),
@@ -114,6 +124,8 @@ impl Saving {
             stranded: None,
             report,
             reporters: Default::default(),
+            may_expire,
+            is_doubted: findings.outlines.is_some(),
             findings,
             delta,
         };
@@ -216,6 +228,8 @@ impl Write {
             is_announced,
             report,
             objection,
+            clock,
+            outline,
             not_dead,
         } = stored;
         self.copies.merged(turn, from, acknowledgement, true);
@@ -236,6 +250,11 @@ impl Write {
         }
         if !not_dead.is_empty() {
             findings.not_dead = findings.not_dead.merge(&not_dead.dead());
+        }
+        findings.clock = findings.clock.max(clock);
+        if let Some(outline) = outline {
+            let outlines = findings.outlines.get_or_insert_default();
+            outlines.before = outlines.before.merge(&outline);
         }
         if let Some(objection) = objection {
             findings.objections = findings.objections.merge(&objection);
@@ -376,6 +395,8 @@ impl Write {
                     delta: self.delta.clone(),
                     keeping,
                     has_stand_in: self.copies.targets.len() > self.copies.owners.len(),
+                    is_doubted: self.is_doubted,
+                    may_expire: self.may_expire,
                     report,
                     revoke,
                 })))
@@ -412,6 +433,11 @@ impl Write {
     fn answer(&mut self, turn: &mut Turn, shared: &mut Shared, saved: Saved) {
         let is_of_its_turn = self.sift_reports(&shared.sequels);
         let (entry, tag) = self.entry.take().expect("it is answered once");
+        if let Some(outlines) = self.findings.outlines.as_mut().filter(|_| !self.is_doubted)
+            && let Ok(copy) = turn.store.row(&self.delta.parcel.key)
+        {
+            outlines.at_home = expiry::outline(&copy);
+        }
         let owners = &self.copies.targets[..self.copies.owners.len()];
         let voters = smallvec::SmallVec::<[_; 3]>::from_iter(self.copies.voters(turn.me));
         let has_reported = |node| voters.iter().any(|it| it.node == node);

@@ -132,12 +132,11 @@ impl Reading {
         };
         // Any node has a clock, though it may have no copy.
         if reading.read.evidence != Evidence::None {
-            let (clock, run, notes) = (turn.own_clock(), turn.run, Vec::new());
             reading.witnesses = Witnesses::needing(expiry::clocks_needed(
                 turn.view,
                 turn.settings.layout.replicas(),
             ));
-            reading.witnessed(turn, turn.me, Some(Box::new(Witness { clock, run, notes })));
+            reading.witnessed(turn, turn.me, turn.witness(reading.read.evidence));
         }
         let start = PageStart {
             from: reading.read.page.from,
@@ -151,9 +150,7 @@ impl Reading {
             && let Ok(mut page) = turn.page(&reading.read.key, start)
             && reading.make_room_for(&page)
             && let Ok(row) = turn.store.decode(&reading.read.key, &page.row)
-            && let Ok(witness) = turn.witness(&reading.read.key, reading.read.evidence)
         {
-            reading.witnessed(turn, turn.me, witness);
             reading.tips = Tips::of(row.receipts());
             reading.sharing.take_receipts(&mut page);
             reading.merged = Some(row);
@@ -327,7 +324,6 @@ impl Reading {
             is_majority: votes > self.poll.owners.len() / 2,
             missed_a_holder: turn.settings.reads == Reads::Local && votes < self.poll.owners.len(),
             evidence: self.read.evidence,
-            witnesses: &self.witnesses,
             own_clock: turn.own_clock(),
             agreed_before: self.agreed_before,
             clocks: found.moment.clocks,
@@ -457,7 +453,7 @@ impl Reading {
             has_copy: self.answered.iter().any(|asked| asked.copy.is_some()),
             awaits_holders: self.poll.awaits_holders(turn.peers),
             has_tokens: self.has_tokens(),
-            wants_witness: self.wants_clock(turn) || self.wants_note(turn),
+            wants_witness: self.wants_clock(turn),
             ..Tally::default()
         }
     }
@@ -467,17 +463,6 @@ impl Reading {
         let age = turn.now - self.began;
         self.read.evidence != Evidence::None
             && (self.witnesses.clocks(age)).is_none_or(|clocks| !clocks.are_close(age))
-    }
-
-    fn wants_note(&self, turn: &Turn) -> bool {
-        self.read.evidence != Evidence::None
-            && (self
-                .merged
-                .as_ref()
-                .zip(self.witnesses.clocks(turn.now - self.began)))
-            .is_some_and(|(row, clocks)| {
-                expiry::wants_another_witness(row, &self.witnesses, clocks)
-            })
     }
 
     /// Whether to ask only the owner in this data center, which is expected to answer under a lease.
@@ -556,11 +541,6 @@ impl Reading {
         };
         let receipts = merged.receipts().clone();
         let (mut found, values) = answer(&self.read, merged, whole.clone(), &self.copies, degraded);
-        if self.read.key.space() == Space::Cart {
-            let age = (turn.now - self.began).as_millis() as u64;
-            found.read_at =
-                (turn.agreement).bound(Timestamp(turn.own_clock().0.saturating_sub(age)));
-        }
         found.records = self.sharing.for_context(&found.decoded);
         if degraded {
             let has_voted = |it: &&Answered| self.poll.readiness(it.node) == Readiness::Quorum;

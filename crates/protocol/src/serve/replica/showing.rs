@@ -42,7 +42,7 @@ pub(super) fn answer(
                 .receipts(key, row.receipts(), &wanted, usize::MAX)?,
         );
     }
-    let witness = turn.witness(key, *evidence)?;
+    let witness = turn.witness(*evidence);
     let vote = Vote {
         released_in: holdings.released_in(partition),
         ..turn.vote(partition)

@@ -4,6 +4,7 @@ use cartwheel_causal::Row;
 use cartwheel_ring::NodeId;
 
 use super::Replica;
+use crate::expiry;
 use crate::serve::holdings::Holdings;
 use crate::serve::{Acknowledgement, CopyNews, Delta, Keeping, Reply, Store, Stored, Tag, Turn};
 use crate::store::StoreUnavailable;
@@ -25,6 +26,8 @@ impl Replica {
             delta,
             keeping,
             has_stand_in,
+            is_doubted,
+            may_expire,
             report,
             revoke,
         }: &Store,
@@ -51,6 +54,9 @@ impl Replica {
         turn.file_receipts(parcel)?;
         let news = report.as_ref().map(|report| report.news(turn, key, &row));
         let news = news.transpose()?.flatten();
+        let (copy, clock) = (turn.store.row(key)?, turn.time().time);
+        let is_doubted = *is_doubted || expiry::doubts(&copy, &row, *may_expire, || clock);
+        let outline = is_doubted.then(|| Box::new(expiry::outline(&copy)));
         let merged = turn.merge(parcel, &row)?;
         let is_hint = !turn.partitions.of(partition).is_owner;
         if *has_stand_in {
@@ -92,6 +98,8 @@ impl Replica {
             acknowledgement,
             is_announced: false,
             report: news,
+            clock,
+            outline,
             objection: report
                 .as_ref()
                 .and_then(|report| report.objection(turn, partition, &merged)),

@@ -1,7 +1,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use cartwheel_causal::{Lane, Row, Span, Timestamp};
+use cartwheel_causal::{Lane, Row, Span};
 use cartwheel_ring::{Key, Space};
 
 use super::*;
@@ -19,7 +19,7 @@ fn cart(number: u32) -> (Key, Row) {
 fn add(store: &mut Store, numbers: Range<u32>) {
     for (key, row) in numbers.map(cart) {
         let parcel = Parcel::bare(key, row.encode().into());
-        store.merge(&parcel, &row, || Timestamp(1)).unwrap();
+        store.merge(&parcel, &row).unwrap();
     }
 }
 

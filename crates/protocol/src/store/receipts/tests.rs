@@ -42,7 +42,7 @@ fn delta(receipt: &Receipt) -> Parcel {
 fn keep(store: &mut Store, parcel: &Parcel) {
     let aliases = store.file_receipts(&parcel.key, &parcel.receipts).unwrap();
     let row = parcel.open().unwrap().merge(&aliases);
-    store.merge(parcel, &row, Timestamp::default).unwrap();
+    store.merge(parcel, &row).unwrap();
 }
 
 /// Says whether that was the last page.

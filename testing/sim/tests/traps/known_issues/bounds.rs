@@ -2,10 +2,9 @@
 
 use cartwheel_checker::Write;
 use cartwheel_sim::storm::{Scenario, Storm};
-use cartwheel_sim::{Cluster, Cpu, Shape, add, cart, expire, millis, remove, seconds};
+use cartwheel_sim::{Cluster, Cpu, Shape, add, cart, millis, remove, seconds};
 
 use super::{A, B, C, add_alone, cluster_of, shape};
-use crate::renewals::clear;
 
 #[test]
 #[should_panic = "the row grows with every restart"]
@@ -90,27 +89,6 @@ fn a_cart_does_not_grow_with_the_writes_of_a_node_that_has_no_witness() {
         sizes[1] < sizes[0] + 100,
         "the row grows with every write: {sizes:?} bytes"
     );
-}
-
-/// One process numbers every write. The row keeps the times at which the cart was emptied, as it does after a `DEL`.
-#[test]
-#[should_panic = "the cart has left over 40 bytes"]
-fn a_cart_that_is_emptied_again_and_again_leaves_at_most_forty_bytes() {
-    let (key, mut cluster) = (cart("k"), cluster_of(1));
-    let [first, _, third] = [(); 3].map(|()| {
-        for item in ["a", "b", "c", "d", "e"] {
-            cluster.save(A, &key, add(item, 2));
-        }
-        let read = cluster.read_time(A, &key);
-        cluster.save(A, &key, expire(read, Some(seconds(1000))));
-        let read = cluster.read_time(A, &key);
-        cluster.save(A, &key, clear(read));
-        cluster.run_for(seconds(60));
-        cluster.settle();
-        cluster.bytes_in_entries_with(B, &cluster.layout().hash_of(&key))
-    });
-    assert!((1..=40).contains(&first), "{first}");
-    assert!(third <= 40, "the cart has left over 40 bytes: {third}");
 }
 
 /// The hot cart takes 500 writes a second through 30 nodes, and swamps each node that comes to have a copy.

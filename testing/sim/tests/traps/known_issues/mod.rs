@@ -5,7 +5,6 @@
 
 mod bounds;
 mod changes;
-mod expiry;
 mod leases;
 mod refusals;
 mod reverts;

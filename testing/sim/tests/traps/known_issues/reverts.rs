@@ -1,13 +1,13 @@
 //! A node is put back to a memory snapshot, and so is the witness that would have told it. It then gives a write the
 //! dots of one that it has forgotten.
 
-use cartwheel_sim::{Revert, add, cart, expire, remove, seconds, set};
+use cartwheel_sim::{Revert, add, cart, remove, seconds, set};
 
-use super::{A, C, add_alone, answer_to, at_snapshot, in_the_end, on_every_owner, only_member};
+use super::{A, add_alone, answer_to, at_snapshot, in_the_end, on_every_owner, only_member};
 use crate::cart_bound_for;
 use crate::collisions::{
     after_a_removal_with_a_read_from_before_a_revert, renewed_around_a_revert,
-    revert_with_the_witness, snapshot_after,
+    revert_with_the_witness,
 };
 
 #[test]
@@ -56,32 +56,6 @@ fn a_renewal_holds_although_its_dot_has_been_replaced_in_the_name_of_another() {
 fn a_removal_whose_read_is_from_before_a_revert_takes_the_item_that_it_saw() {
     let cart = after_a_removal_with_a_read_from_before_a_revert();
     assert_eq!(cart, "1 pen, 1 tv", "a removal leaves the item that it saw");
-}
-
-/// The deadline names the mug's old dot, which may be the tv's for all that it says.
-#[test]
-#[should_panic = "a line outlives its deadline"]
-fn a_cart_expires_although_all_its_lines_have_new_dots() {
-    let key = cart("k");
-    let snapshot = || {
-        snapshot_after(|cluster| {
-            let read = cluster.read(A, &key);
-            cluster.save(A, &key, remove(read, "pen"));
-        })
-    };
-    let mut cluster = snapshot();
-    cluster.save(A, &key, on_every_owner("mug"));
-    let read = cluster.read_time(A, &key);
-    cluster.save(A, &key, expire(read, Some(seconds(100))));
-    revert_with_the_witness(&mut cluster, snapshot);
-    cluster.isolate(&[C]);
-    cluster.save(A, &key, add("tv", 1));
-    cluster.run_for(seconds(300));
-    let cart = in_the_end(&mut cluster, &key);
-    assert!(
-        !cart.contains("mug"),
-        "a line outlives its deadline: {cart}"
-    );
 }
 
 /// The other owners refuse the set, but its home has merged it by then. Its dot is that of a mug which has been removed.

@@ -1,0 +1,399 @@
+//! When each live dot of a cart was made, and when the cart that it joined was born. Expiry goes by nothing else.
+//!
+//! A stamp belongs to its dots. It travels and merges with them, and ends when they do. It is in no context or token.
+//!
+//! ```text
+//! stamps = entry*                          they count off the live dots, in the order of their labels
+//! entry  = head [dots] [made [born]]       each time is a step: from the last `made`, and from this one
+//! head   = runs << 4 | has-dots << 3 | is-amended << 2 | form
+//! ```
+//!
+//! An entry reaches to the end of so many runs, and so many dots into the next. So a busy line takes a few, however many runs it has.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::encoding::{put, take};
+use crate::row::{Run, Stage};
+use crate::{Malformed, Row, Span, Timestamp};
+
+/// A line keeps so many stamps of one birth: its first, its last, and one for all between.
+const MOST_OF_ONE_BIRTH: usize = 3;
+/// And so many in all. Only a line that expires again and again, while nothing can be destroyed, has several births.
+const MOST_IN_A_LINE: usize = 16;
+
+const IS_AMENDED: u64 = 4;
+const HAS_DOTS: u64 = 8;
+const UNSTAMPED: u64 = 0;
+const SAME_BIRTH: u64 = 1;
+const UNKNOWN_BIRTH: u64 = 2;
+const OTHER_BIRTH: u64 = 3;
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Its write had begun by then.
+    pub made: Timestamp,
+    /// `None` if its writer could not tell whether there was a cart to join.
+    pub born: Option<Timestamp>,
+    /// It corrects the stamp that its write was first stored with.
+    pub is_amended: bool,
+}
+
+impl Stamp {
+    /// Later times can only keep a line for longer.
+    fn merge(self, other: Self) -> Self {
+        let (is_amended, born) = (self.is_amended, self.born).max((other.is_amended, other.born));
+        Self {
+            made: self.made.max(other.made),
+            born,
+            is_amended,
+        }
+    }
+}
+
+/// Disjoint spans of live dots, in order. Two that touch have different stamps.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Stamps(Vec<(Span, Stamp)>);
+
+/// Looks up spans that come in order.
+struct Cursor<'a>(&'a [(Span, Stamp)]);
+
+impl Cursor<'_> {
+    /// Takes off the front of `rest` the dots that have the stamp of its first.
+    fn split_off(&mut self, rest: &mut Span) -> Option<(Span, Option<Stamp>)> {
+        if rest.start == rest.end {
+            return None;
+        }
+        while self
+            .0
+            .first()
+            .is_some_and(|it| it.0.bound() <= rest.first())
+        {
+            self.0 = &self.0[1..];
+        }
+        let (end, stamp) = match self.0.first().filter(|it| it.0.lane == rest.lane) {
+            Some((next, stamp)) if next.start <= rest.start => (next.end, Some(*stamp)),
+            Some((next, _)) => (next.start, None),
+            None => (rest.end, None),
+        };
+        let end = end.min(rest.end);
+        let part = Span { end, ..*rest };
+        rest.start = end;
+        Some((part, stamp))
+    }
+}
+
+impl Stamps {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn push(&mut self, span: Span, stamp: Option<Stamp>) {
+        match (self.0.last_mut(), stamp) {
+            (Some(last), Some(stamp)) if last.1 == stamp && last.0.bound() == span.first() => {
+                last.0.end = span.end
+            }
+            (_, stamp) => self.0.extend(stamp.map(|stamp| (span, stamp))),
+        }
+    }
+
+    /// Visits each part of `spans`, which come in order, over which neither has a change of stamp.
+    fn overlay(
+        &self,
+        other: &Self,
+        spans: impl Iterator<Item = Span>,
+        mut visit: impl FnMut(Span, Option<Stamp>, Option<Stamp>),
+    ) {
+        let (mut mine, mut theirs) = (Cursor(&self.0), Cursor(&other.0));
+        for mut rest in spans {
+            while let Some((mut part, a)) = mine.split_off(&mut rest) {
+                while let Some((span, b)) = theirs.split_off(&mut part) {
+                    visit(span, a, b);
+                }
+            }
+        }
+    }
+
+    /// Those of both, for the dots that are live in `merged`.
+    pub fn merge(&self, other: &Self, merged: &Row) -> Self {
+        let mut all = Self(Vec::with_capacity(self.0.len() + other.0.len()));
+        if !self.is_empty() || !other.is_empty() {
+            self.overlay(other, merged.live_spans(), |span, a, b| {
+                all.push(span, either(a, b))
+            });
+        }
+        all
+    }
+}
+
+fn either(a: Option<Stamp>, b: Option<Stamp>) -> Option<Stamp> {
+    a.into_iter().chain(b).reduce(Stamp::merge)
+}
+
+impl Row {
+    /// The live units and values in the order of their dots, each with its field. Rows of disk formats 4 and 5 have no stamps.
+    pub fn live_stamps(&self) -> impl Iterator<Item = (&[u8], Span, Option<Stamp>)> {
+        let mut runs = self.live_runs().filter(|it| it.0.kind.is_contents());
+        let (mut cursor, mut run) = (Cursor(&self.stamps.0), runs.next());
+        std::iter::from_fn(move || {
+            loop {
+                let (label, rest) = run.as_mut()?;
+                if let Some((span, stamp)) = cursor.split_off(rest) {
+                    return Some((label.field, span, stamp));
+                }
+                run = runs.next();
+            }
+        })
+    }
+
+    /// This row, with the stamp that `choose` gives for each of its [`live_stamps`](Self::live_stamps).
+    #[must_use]
+    pub fn stamping(
+        self,
+        mut choose: impl FnMut(&[u8], Span, Option<Stamp>) -> Option<Stamp>,
+    ) -> Self {
+        let mut stamps = Stamps::default();
+        (self.live_stamps())
+            .for_each(|(field, span, old)| stamps.push(span, choose(field, span, old)));
+        Self { stamps, ..self }
+    }
+
+    /// The stamps of the dots `from`, for the dots with the same counters in another lane.
+    pub(crate) fn stamps_moved(&self, mut from: Span, Span { lane, .. }: Span) -> Stamps {
+        let (mut cursor, mut moved) = (Cursor(&self.stamps.0), Stamps::default());
+        while let Some((span, stamp)) = cursor.split_off(&mut from) {
+            moved.push(Span { lane, ..span }, stamp);
+        }
+        moved
+    }
+
+    /// Whether `other` has no stamp that would change one of this row's live dots.
+    pub(crate) fn covers_stamps_of(&self, other: &Self) -> bool {
+        let mut covered = true;
+        if !other.stamps.is_empty() {
+            (self.stamps).overlay(&other.stamps, self.live_spans(), |_, mine, theirs| {
+                covered &= either(mine, theirs) == mine
+            });
+        }
+        covered
+    }
+
+    /// The live runs, in the order of their labels.
+    fn live_by_label(&self) -> SmallVec<[Run; 16]> {
+        let live = self
+            .runs
+            .iter()
+            .filter(|run| self.stage(run.state) == Stage::Live);
+        let mut runs = SmallVec::<[Run; 16]>::from_iter(live.copied());
+        runs.sort_by_key(|run| run.state);
+        runs
+    }
+
+    /// The live dots in their order, cut wherever a run or a stamp ends.
+    fn pieces(&self) -> SmallVec<[Piece; 16]> {
+        let (mut cursor, mut pieces) = (
+            Cursor(&self.stamps.0),
+            SmallVec::with_capacity(self.stamps.0.len()),
+        );
+        for &Run { mut span, state } in self
+            .runs
+            .iter()
+            .filter(|run| self.stage(run.state) == Stage::Live)
+        {
+            while let Some((part, stamp)) = cursor.split_off(&mut span) {
+                let (run, ends_a_run) = (Run { span: part, state }, span.units() == 0);
+                pieces.push(Piece {
+                    run,
+                    stamp,
+                    ends_a_run,
+                });
+            }
+        }
+        pieces
+    }
+
+    /// This row as a replica stores it, so that a busy line does not grow with each add. The units between its first and its
+    /// last count as made with the latest of them. The order in which they came makes no difference.
+    #[must_use]
+    pub fn thinning_stamps(mut self) -> Self {
+        if self.stamps.0.len() <= MOST_OF_ONE_BIRTH {
+            return self;
+        }
+        let mut pieces = self.pieces();
+        let stamped = pieces
+            .iter_mut()
+            .filter_map(|it| Some((it.run.state, it.stamp.as_mut()?)));
+        let mut stamps = Vec::from_iter(stamped);
+        stamps.sort_by_key(|(state, _)| *state);
+        let lines = stamps.chunk_by_mut(|a, b| a.0 == b.0);
+        for line in lines.filter(|it| it.len() > MOST_OF_ONE_BIRTH) {
+            // A reader would take an unknown birth from the earlier units too.
+            line.sort_unstable_by_key(|(_, it)| (it.made, Reverse(it.born)));
+            line.iter_mut().fold(None, |latest, (_, it)| {
+                it.born = it.born.or(latest);
+                latest.max(it.born)
+            });
+            line.sort_by_key(|(_, it)| (it.born, it.is_amended));
+            for of_one_birth in
+                line.chunk_by_mut(|(_, a), (_, b)| (a.born, a.is_amended) == (b.born, b.is_amended))
+            {
+                join_the_middle(of_one_birth, MOST_OF_ONE_BIRTH);
+            }
+            join_the_middle(line, MOST_IN_A_LINE);
+        }
+        self.stamps.0.clear();
+        (pieces.into_iter()).for_each(|it| self.stamps.push(it.run.span, it.stamp));
+        self
+    }
+
+    pub(crate) fn encode_stamps(&self) -> Vec<u8> {
+        let mut pieces = self.pieces();
+        pieces.sort_by_key(|it| it.run.state);
+        let needed = pieces
+            .iter()
+            .rposition(|it| it.stamp.is_some())
+            .map_or(0, |it| it + 1);
+        let (mut out, mut last) = (Vec::with_capacity(16 + 4 * needed), Stamp::default());
+        for entry in pieces[..needed].chunk_by(|a, b| a.stamp == b.stamp) {
+            let runs = entry.iter().filter(|it| it.ends_a_run).count() as u64;
+            let part = entry.last().filter(|it| !it.ends_a_run);
+            put_entry(
+                &mut out,
+                &mut last,
+                runs,
+                part.map(|it| it.run.span.units()),
+                entry[0].stamp,
+            );
+        }
+        out
+    }
+
+    /// This row, which has no stamps yet, with those that [`Self::encode_stamps`] gave. No other form of them is accepted.
+    pub(crate) fn with_encoded_stamps(mut self, mut bytes: &[u8]) -> Result<Self, Malformed> {
+        let mut live = self.live_by_label();
+        let mut stamps = Vec::with_capacity(live.len() + bytes.len() / 4);
+        let (mut rest, mut last, mut previous) = (&mut live[..], Stamp::default(), None);
+        while !bytes.is_empty() {
+            let (runs, dots, stamp) = take_entry(&mut bytes, &mut last)?;
+            if (runs == 0 && dots.is_none()) || previous.replace(stamp) == Some(stamp) {
+                return Err(Malformed);
+            }
+            let mut give = |span| stamps.extend(stamp.map(|stamp| (span, stamp)));
+            let whole = rest.split_off_mut(..runs.try_into().or(Err(Malformed))?);
+            whole
+                .ok_or(Malformed)?
+                .iter()
+                .for_each(|run| give(run.span));
+            if let Some(dots) = dots {
+                let next = rest
+                    .first_mut()
+                    .filter(|it| (1..it.span.units()).contains(&dots));
+                let span = &mut next.ok_or(Malformed)?.span;
+                let end = span.start + dots;
+                give(Span { end, ..*span });
+                span.start = end;
+            }
+        }
+        stamps.sort_unstable_by_key(|(span, _)| span.first());
+        stamps.dedup_by(|next, last| {
+            let joins = last.1 == next.1 && last.0.bound() == next.0.first();
+            if joins {
+                last.0.end = next.0.end;
+            }
+            joins
+        });
+        self.stamps = Stamps(stamps);
+        matches!(previous, Some(Some(_)))
+            .then_some(self)
+            .ok_or(Malformed)
+    }
+}
+
+struct Piece {
+    run: Run,
+    stamp: Option<Stamp>,
+    ends_a_run: bool,
+}
+
+/// Leaves at `most` so many different stamps among some that are in order, by giving the oldest but the first their merge.
+fn join_the_middle<T>(stamps: &mut [(T, &mut Stamp)], most: usize) {
+    let is_new = |place: &usize| stamps[*place].1 != stamps[place - 1].1;
+    let mut changes = (1..stamps.len()).filter(is_new);
+    if let Some((from, until)) = changes.next().zip(changes.nth_back(most - 3)) {
+        let middle = &mut stamps[from..until];
+        let merged = middle.iter().fold(*middle[0].1, |all, it| all.merge(*it.1));
+        middle.iter_mut().for_each(|it| *it.1 = merged);
+    }
+}
+
+fn form_of(stamp: Stamp, last: Stamp) -> u64 {
+    match stamp.born {
+        born if born == last.born => SAME_BIRTH,
+        None => UNKNOWN_BIRTH,
+        Some(_) => OTHER_BIRTH,
+    }
+}
+
+fn put_entry(
+    out: &mut Vec<u8>,
+    last: &mut Stamp,
+    runs: u64,
+    dots: Option<u64>,
+    stamp: Option<Stamp>,
+) {
+    let form = stamp.map_or(UNSTAMPED, |it| form_of(it, *last));
+    let amended = stamp.filter(|it| it.is_amended).map_or(0, |_| IS_AMENDED);
+    put(
+        out,
+        runs << 4 | dots.map_or(0, |_| HAS_DOTS) | amended | form,
+    );
+    dots.into_iter().for_each(|dots| put(out, dots));
+    let Some(stamp) = stamp else { return };
+    put_step(out, last.made, stamp.made);
+    if let Some(born) = stamp.born.filter(|_| form == OTHER_BIRTH) {
+        put_step(out, stamp.made, born);
+    }
+    *last = stamp;
+}
+
+fn take_entry(
+    bytes: &mut &[u8],
+    last: &mut Stamp,
+) -> Result<(u64, Option<u64>, Option<Stamp>), Malformed> {
+    let head = take(bytes)?;
+    let (runs, is_amended, form) = (head >> 4, head & IS_AMENDED != 0, head & 3);
+    let dots = (head & HAS_DOTS != 0).then(|| take(bytes)).transpose()?;
+    if form == UNSTAMPED && !is_amended {
+        return Ok((runs, dots, None));
+    }
+    let made = take_step(bytes, last.made)?;
+    let born = match form {
+        SAME_BIRTH => last.born,
+        OTHER_BIRTH => Some(take_step(bytes, made)?),
+        _ => None,
+    };
+    let stamp = Stamp {
+        made,
+        born,
+        is_amended,
+    };
+    let is_sound = form_of(stamp, std::mem::replace(last, stamp)) == form;
+    is_sound
+        .then_some((runs, dots, Some(stamp)))
+        .ok_or(Malformed)
+}
+
+/// Steps wrap around, so that any two times have exactly one.
+fn put_step(out: &mut Vec<u8>, from: Timestamp, to: Timestamp) {
+    let step = to.0.wrapping_sub(from.0).cast_signed();
+    put(out, (step << 1 ^ step >> 63).cast_unsigned());
+}
+
+fn take_step(bytes: &mut &[u8], from: Timestamp) -> Result<Timestamp, Malformed> {
+    let step = take(bytes)?;
+    Ok(Timestamp(
+        from.0.wrapping_add(step >> 1 ^ (step & 1).wrapping_neg()),
+    ))
+}

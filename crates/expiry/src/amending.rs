@@ -1,0 +1,164 @@
+//! Correcting a write that made no read, before it is answered.
+//!
+//! Its home stamped it from one copy and one clock. A replica whose copy [`doubts`] that sends an [`outline`] of the
+//! copy with its confirmation, and every confirmation has the replica's clock. So the entry learns what a read would have shown,
+//! with no further round. Only if that contradicts the write is it stored again, [corrected](Review::correction).
+
+use cartwheel_causal::{Row, STRING_FIELD, Span, Stamp, Timestamp};
+
+use super::readings::SKEW;
+use super::records::{FIELDS, Lifetime, Record, is_involved, later, may_have_expired};
+use super::stamping::{Renewal, latest_birth, lines};
+use super::timeline::Timeline;
+use super::{DEADLINE, Deadline};
+
+/// Whether a delta may stand otherwise to a deadline than its home took it to. `copy` has yet to merge it.
+/// It may lack a deadline that is `elsewhere`.
+pub fn doubts(copy: &Row, delta: &Row, elsewhere: bool, clock: impl FnOnce() -> Timestamp) -> bool {
+    if !elsewhere && !is_involved(copy) && !is_involved(delta) {
+        return false;
+    }
+    let copy = &*copy.hiding_moves();
+    let (birth, own) = (
+        latest_birth(lines(copy)),
+        Lifetime::all_in(delta).map(|(_, it)| it),
+    );
+    let own = own.min_by_key(|it| it.until);
+    let others = Lifetime::all_in(copy).filter(|(dots, _)| !delta.has_seen(*dots));
+    let mut others = others.map(|(_, it)| it).peekable();
+    let mut made = lines(delta).peekable();
+    match own {
+        Some(own) if birth.is_none() && made.peek().is_none() => !own.is_blank(),
+        _ if others.peek().is_none() && !elsewhere => false,
+        _ if may_have_expired(copy, clock()) => true,
+        Some(own) => others.any(|it| it.outlasts(&own)),
+        None if made.peek().is_some() => made.any(|(_, it)| it.born != birth),
+        None => lines(copy).all(|(span, _)| delta.has_seen(span)),
+    }
+}
+
+/// All that expiry needs of a copy: its records, and its lines' dots and stamps under one name.
+pub fn outline(copy: &Row) -> Row {
+    let copy = copy.hiding_moves();
+    let line = |(span, stamp)| Row::live(STRING_FIELD, span).stamping(|_, _, _| Some(stamp));
+    let mut parts = Vec::from_iter(lines(&copy).map(line));
+    parts.extend([
+        copy.ended(),
+        copy.only_fields(FIELDS.into_iter()).without(&copy.ended()),
+    ]);
+    Row::merge_all(&mut parts)
+}
+
+/// A write that has been saved once, and what its replicas have said.
+pub struct Review<'a> {
+    pub delta: &'a Row,
+    /// Unless it came from a read, or from an earlier attempt.
+    pub stamp: Option<Stamp>,
+    pub renewal: Option<&'a Renewal>,
+    /// The dots that it ends before it makes a line.
+    pub ends_first: &'a Row,
+    /// The merge of the replicas' outlines from before the write, if any had a doubt, and one of the home's from any time.
+    pub outlines: Option<(&'a Row, &'a Row)>,
+    /// The latest of their clocks.
+    pub clock: Timestamp,
+    /// The earliest that the write can have begun, if that clock is right.
+    pub began: Timestamp,
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Correction {
+    pub stamp: Option<Stamp>,
+    /// Records to end, as dead.
+    pub ended: Row,
+    /// Only a read can tell what the write's [`Renewal`] should have done.
+    pub needs_a_read: bool,
+}
+
+impl Review<'_> {
+    pub fn correction(&self) -> Correction {
+        let is_slow = self
+            .stamp
+            .is_some_and(|it| later(it.made, SKEW) < self.began);
+        if !is_slow && self.outlines.is_none() {
+            return Correction::default();
+        }
+        let nothing = Row::default();
+        let (before, homes) = self.outlines.unwrap_or((&nothing, &nothing));
+        let others = before.merge(homes).merge(&self.delta.seen());
+        let cart = Timeline::at(&others, self.clock);
+        let own = self.stamp.filter(|_| lines(self.delta).next().is_some());
+        let mut correction = Correction {
+            stamp: own.filter(|_| is_slow).map(|own| Stamp {
+                made: self.clock,
+                born: own
+                    .born
+                    .map(|born| if born < own.made { born } else { self.clock }),
+                is_amended: true,
+            }),
+            ..Correction::default()
+        };
+        if let Some(renewal) = self.renewal {
+            let is_void = is_slow || self.came_too_late(renewal, before);
+            if is_void {
+                correction.ended = Row::killing(self.delta.assignments(DEADLINE).map(|it| it.0));
+            }
+            correction.needs_a_read = is_void
+                || (own.is_none() && !cart.has_lines())
+                || Lifetime::all_in(&others).any(|(_, it)| it.outlasts(&renewal.lifetime));
+        } else if !self.delta.has_line(DEADLINE) {
+            self.join(&cart, own, &mut correction);
+        }
+        correction
+    }
+
+    /// Whether a shorter deadline, which the home had missed, has replaced those that it renewed, and had passed by then.
+    fn came_too_late(&self, renewal: &Renewal, before: &Row) -> bool {
+        let then = Timeline::at(before, renewal.lifetime.born_before);
+        then.last_end()
+            .is_some_and(|end| end >= renewal.lifetime.since)
+            && renewal.running.without(&before.ended()).is_empty()
+            && !self.delta.live_spans().any(|span| before.has_seen(span))
+    }
+
+    /// Puts the write's lines in the right cart, and ends the deadlines of one that has been emptied.
+    fn join(&self, cart: &Timeline, own: Option<Stamp>, correction: &mut Correction) {
+        let Some(own) = own else {
+            if !self.ends_first.is_empty() && lines(self.delta).next().is_none() {
+                correction.ended = cart.dropped_with(|_| true);
+            }
+            return;
+        };
+        // A later write may have copied this one's birth, and so is no sign that it was right.
+        let counts = |(span, it): (Span, Stamp)| {
+            it.born != own.born || it.made < own.made || cart.names(span)
+        };
+        let ended_later = self.delta.ended().without(self.ends_first);
+        let replaces_a_line = ended_later.spans().any(|it| it.lane.shadowed().is_none());
+        let is_overdue = cart.last_end() >= Some(own.made);
+        if replaces_a_line && !is_overdue {
+            return;
+        }
+        let right = cart.stamp(self.clock.max(own.made), counts);
+        // The cart that it joined had been emptied, and may have a deadline that is out of sight.
+        let is_orphan =
+            own.born.is_some_and(|born| born < own.made) && right.born >= Some(right.made);
+        let is_wrong = is_overdue || cart.would_take(own) != cart.would_take(right) || is_orphan;
+        if is_wrong {
+            correction.stamp = Some(Stamp {
+                is_amended: true,
+                ..right
+            });
+        }
+        if is_wrong || !self.ends_first.is_empty() {
+            correction.ended = cart.dropped_with(counts);
+        }
+    }
+}
+
+impl Lifetime {
+    /// Whether the `other` was meant to shorten this one. Of two that were given at once, the longer counts.
+    fn outlasts(&self, other: &Self) -> bool {
+        let end = other.until.time().map(|end| Deadline::At(later(end, SKEW)));
+        self.given <= other.given && end.is_some_and(|end| self.until > end)
+    }
+}

@@ -1,0 +1,131 @@
+//! Deadlines that follow each other without a break.
+
+use cartwheel_causal::{Row, Span, Timestamp};
+
+use super::Deadline;
+use super::records::Lifetime;
+use super::stamping::lines;
+use super::timeline::union;
+
+pub(super) struct Spell {
+    pub since: Timestamp,
+    pub until: Deadline,
+    pub lifetimes: Vec<(Span, Lifetime)>,
+    /// It was given to the carts that were born before this, and to those with these births.
+    born_before: Timestamp,
+    births: Vec<Timestamp>,
+    pub state: State,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum State {
+    /// The cart has no line that it was given to.
+    Idle,
+    Running,
+    Over,
+}
+
+/// In order, and all idle.
+pub(super) fn spells_of(row: &Row) -> Vec<Spell> {
+    let mut lifetimes = Vec::from_iter(Lifetime::all_dated_in(row));
+    lifetimes.sort_by_key(|(_, lifetime)| lifetime.since);
+    let mut spells = Vec::<Spell>::new();
+    for (dots, lifetime) in lifetimes {
+        let Lifetime { since, until, .. } = lifetime;
+        if spells
+            .last()
+            .is_none_or(|it| it.until < Deadline::At(since))
+        {
+            spells.push(Spell {
+                since,
+                until,
+                lifetimes: Vec::new(),
+                born_before: Timestamp(0),
+                births: Vec::new(),
+                state: State::Idle,
+            });
+        }
+        let spell = spells.last_mut().expect("there is one by now");
+        spell.until = spell.until.max(until);
+        if !lifetime.is_blank() {
+            spell.born_before = spell.born_before.max(lifetime.born_before);
+        }
+        lifetime.births.iter().for_each(|born| spell.give_to(*born));
+        spell.lifetimes.push((dots, lifetime));
+    }
+    // A line may have been amended since a deadline saw it.
+    for spell in &mut spells {
+        for (span, stamp) in lines(row) {
+            let born = stamp.born.unwrap_or(stamp.made);
+            if !spell.is_for(born) && spell.names(span) {
+                spell.give_to(born);
+            }
+        }
+    }
+    spells
+}
+
+impl Spell {
+    fn give_to(&mut self, born: Timestamp) {
+        if !self.is_for(born) {
+            self.births.push(born);
+        }
+    }
+
+    /// Whether it was given to the cart with this birth.
+    pub fn is_for(&self, born: Timestamp) -> bool {
+        born < self.born_before || self.births.contains(&born)
+    }
+
+    /// Whether a writer of one of its deadlines saw any of these dots.
+    pub fn names(&self, dots: Span) -> bool {
+        self.lifetimes().any(|it| it.covered.has_seen(dots))
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.lifetimes().all(Lifetime::is_blank)
+    }
+
+    pub fn lifetimes(&self) -> impl Iterator<Item = &Lifetime> {
+        self.lifetimes.iter().map(|(_, lifetime)| lifetime)
+    }
+
+    pub fn dots(&self) -> impl Iterator<Item = Span> {
+        self.lifetimes.iter().map(|(dots, _)| *dots)
+    }
+
+    pub fn covered(&self) -> Row {
+        union(self.lifetimes().map(|it| it.covered.clone()))
+    }
+
+    pub fn given(&self) -> impl Iterator<Item = Timestamp> {
+        self.lifetimes().filter_map(|it| it.given)
+    }
+
+    /// A write that was made by then was in time for a deadline as its client meant it.
+    pub fn sure_end(&self) -> Deadline {
+        let ends = self
+            .lifetimes()
+            .map(|it| it.until.min(it.earliest_end.unwrap_or(it.until)));
+        ends.max().unwrap_or(self.until)
+    }
+
+    pub fn surely_lasts_until(&self, time: Timestamp) -> bool {
+        Deadline::At(time) <= self.sure_end()
+    }
+
+    /// Whether a sweep knows all the times that it needs.
+    pub fn is_dated(&self) -> bool {
+        !matches!(self.until, Deadline::After(_))
+            && (self.state != State::Idle || self.lifetimes().all(|it| it.given.is_some()))
+    }
+
+    /// An idle spell is kept until every deadline that it may have been meant to lengthen has turned up.
+    pub fn falls_due(&self) -> Option<Timestamp> {
+        match self.state {
+            _ if !self.is_dated() => Some(Timestamp(0)),
+            State::Idle => self.given().max(),
+            State::Running | State::Over => self.until.time(),
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Which cart a write joins.
+//!
+//! A cart is known by its **birth**, which each write copies from the lines that show. If none shows, a cart is born. A write that
+//! was worked out from a read takes its [`Stamp`] from that. Any other gets one from its home, and may have to be
+//! [amended](super::amending).
+
+use std::time::Duration;
+
+use cartwheel_causal::{Allocation, Change, Row, Span, Stamp, Timestamp, makes_a_key};
+use serde::{Deserialize, Serialize};
+
+use super::Deadline;
+use super::readings::SKEW;
+use super::records::{
+    DATING, DEADLINE, LAPSE, Lifetime, Record, is_expiry_field, is_involved, later,
+};
+use super::timeline::Timeline;
+
+/// The birth of the carts that were stored before there were stamps.
+pub(super) const BEFORE_STAMPS: Timestamp = Timestamp(0);
+
+/// The stamps of the dots that make a key exist.
+pub(super) fn lines(row: &Row) -> impl Iterator<Item = (Span, Stamp)> {
+    let old = Stamp {
+        born: Some(BEFORE_STAMPS),
+        ..Stamp::default()
+    };
+    let lines = row.live_stamps().filter(|(field, ..)| makes_a_key(field));
+    lines.map(move |(_, span, stamp)| (span, stamp.unwrap_or(old)))
+}
+
+/// The birth of the latest cart among some lines. One whose birth is unknown began a cart only if it is the first.
+pub(super) fn latest_birth(lines: impl Iterator<Item = (Span, Stamp)>) -> Option<Timestamp> {
+    let (mut latest, mut first) = (None, None);
+    for (_, Stamp { made, born, .. }) in lines {
+        latest = latest.max(born);
+        first = first.into_iter().chain([(made, born.is_none())]).min();
+    }
+    latest.max(first.and_then(|(made, is_unknown)| is_unknown.then_some(made)))
+}
+
+/// The stamp of a write that ends some dots of a stored copy, and then makes its own at `now`. A copy that `may_lack_the_cart`
+/// says nothing of a key that it has never seen.
+pub fn stamp_at_home(
+    copy: &Row,
+    ends_first: &Row,
+    now: Timestamp,
+    may_lack_the_cart: bool,
+) -> Stamp {
+    let left = (!ends_first.is_empty()).then(|| copy.merge(ends_first));
+    let left = left.as_ref().unwrap_or(copy);
+    if is_involved(left) {
+        return Timeline::at(left, now).stamp(now, |_| true);
+    }
+    let is_blank = || lines(left).all(|(_, it)| it.born.is_none()) && left.ended().is_empty();
+    Stamp {
+        made: now,
+        born: (!(may_lack_the_cart && is_blank()))
+            .then(|| latest_birth(lines(left)).unwrap_or(now)),
+        is_amended: false,
+    }
+}
+
+/// The stamp that a copy has for an earlier attempt at a write. A retry repeats it, or it would outlive that attempt's cart.
+pub fn stamp_of_attempt(copy: &Row, attempt: &Allocation) -> Option<Stamp> {
+    let dots = Row::killing(attempt.spans.iter().copied());
+    (copy.live_stamps()).find_map(|(_, span, stamp)| stamp.filter(|_| dots.has_seen(span)))
+}
+
+/// A delta, with this stamp on those of its lines that are `own`. It may repeat others.
+pub fn stamped(delta: Row, stamp: Stamp, is_own: impl Fn(Span) -> bool) -> Row {
+    delta.stamping(
+        |field, span, old| match !is_expiry_field(field) && is_own(span) {
+            true => Some(stamp),
+            false => old,
+        },
+    )
+}
+
+/// A deadline that a home has worked out from its own copy, so that a plain `EXPIRE` needs no read.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Renewal {
+    pub(super) lifetime: Lifetime,
+    /// All of the copy's deadlines, as dead.
+    replaced: Row,
+    /// Those of them that were live, and when the last would have passed.
+    pub(super) running: Row,
+    pub old_end: Option<Timestamp>,
+}
+
+impl Renewal {
+    /// For a write with this stamp. There is none unless it simply lengthens the life of a cart, which the write may begin.
+    pub fn of(copy: &Row, stamp: Stamp, lifetime: Duration, makes_a_line: bool) -> Option<Self> {
+        let (now, end) = (stamp.made, later(stamp.made, lifetime));
+        let (mut since, mut old_end, mut running) = (now, None, Vec::new());
+        for (dots, old) in Lifetime::all_in(copy) {
+            // Another right clock may be a little ahead.
+            let until = old
+                .until
+                .time()
+                .filter(|it| (now..=later(end, SKEW)).contains(it))?;
+            (since, old_end) = (since.min(old.since), old_end.max(Some(until)));
+            running.push(dots);
+        }
+        let mut births = vec![stamp.born?];
+        let mut has_a_line = makes_a_line;
+        for (field, _, stamp) in copy.hiding_moves().live_stamps() {
+            if makes_a_key(field) {
+                // Only a deadline that names them could take the others.
+                let stamp = stamp.filter(|it| it.made <= end)?;
+                births.extend(stamp.born.filter(|it| *it >= now && !births.contains(it)));
+                has_a_line = true;
+            }
+        }
+        let deadlines = copy.only_fields([DEADLINE].into_iter());
+        (has_a_line && !copy.has_line(DATING) && !copy.has_line(LAPSE)).then(|| Self {
+            lifetime: Lifetime {
+                since,
+                given: Some(now),
+                born_before: now,
+                births,
+                ..Lifetime::until(Deadline::At(end.max(old_end.unwrap_or(end))))
+            },
+            replaced: deadlines.seen().without(&deadlines.dead()),
+            running: Row::killing(running),
+            old_end,
+        })
+    }
+
+    /// The change that stands in a plan until its home has made the offer.
+    pub fn placeholder() -> Change {
+        Lifetime::until(Deadline::Never).assigning()
+    }
+
+    pub fn assigning(&self) -> Change {
+        self.lifetime.assigning()
+    }
+
+    /// To be merged into the delta.
+    pub fn ending(&self) -> Row {
+        self.replaced.superseded_in(DEADLINE)
+    }
+}

@@ -1,0 +1,181 @@
+//! One write's part in [expiry](crate::expiry): its stamp, its deadline, and what its replicas correct of them.
+
+use std::time::Duration;
+
+use cartwheel_causal::{Allocation, Context, Plan, Row, Stamp, Timestamp};
+
+use crate::expiry::{self, RENEWAL_GRACE, Renewal, Review, is_expiry_field};
+use crate::serve::{Findings, Occasion, Stamped};
+use crate::{Renewed, Time};
+
+/// A moment at the entry, by its best guess at the time, and on the clock that counts pauses.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Instant {
+    pub time: Timestamp,
+    pub real: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Stamping {
+    /// When it came to its entry.
+    came: Instant,
+    /// `None` for an object.
+    occasion: Option<Occasion>,
+    stamped: Option<Stamped>,
+    is_reviewed: bool,
+    /// The records that a correction has ended. They are no part of what the client wrote.
+    ended: Row,
+    pub renewed: Option<Renewed>,
+}
+
+impl Stamping {
+    /// Prepares the plan of a write to a cart.
+    pub fn of(
+        plan: &mut Plan,
+        context: Option<&Context>,
+        came: Instant,
+        lifetime: Option<Duration>,
+    ) -> Self {
+        let mut ends_first = Row::default();
+        if let Some(context) = context {
+            expiry::prepare(plan, context);
+            ends_first = expiry::ends_first(plan, context);
+        }
+        if lifetime.is_some() {
+            plan.push(Renewal::placeholder());
+        }
+        Self {
+            came,
+            occasion: Some(Occasion {
+                ends_first,
+                lifetime,
+            }),
+            stamped: plan.stamp.map(|stamp| Stamped {
+                stamp,
+                is_final: true,
+                renewal: None,
+            }),
+            ..Self::default()
+        }
+    }
+
+    /// A graft asks no home for dots, so which cart it joins is left to its replicas and readers.
+    pub fn stamp_graft(&mut self, plan: &Plan) {
+        let has_lines =
+            |it: &&Row| !it.has_moves() && it.live_stamps().any(|it| !is_expiry_field(it.0));
+        if let Some((graft, occasion)) = plan.graft().filter(has_lines).zip(self.occasion.as_mut())
+        {
+            occasion.ends_first = graft.ended();
+            let stamp = Stamp {
+                made: self.came.time,
+                ..Stamp::default()
+            };
+            self.stamped = Some(Stamped {
+                stamp,
+                is_final: false,
+                renewal: None,
+            });
+        }
+    }
+
+    /// What to ask its home for.
+    pub fn wanted(&self) -> Option<&Occasion> {
+        self.occasion.as_ref().filter(|_| self.stamped.is_none())
+    }
+
+    /// Completes the plan with what its home has offered.
+    pub fn take(
+        &mut self,
+        offered: Option<Stamped>,
+        plan: &mut Plan,
+        context: Option<&Context>,
+        allocation: &Allocation,
+    ) {
+        self.stamped = self.stamped.take().or(offered);
+        if let Some(renewal) = self.renewal() {
+            plan.push(renewal.assigning());
+        }
+        expiry::complete(
+            plan,
+            context,
+            allocation,
+            self.stamped.as_ref().map(|it| it.stamp),
+        );
+    }
+
+    fn renewal(&self) -> Option<&Renewal> {
+        self.stamped.as_ref()?.renewal.as_deref()
+    }
+
+    pub fn delta(&self, plan: &Plan, context: Option<&Context>, allocation: &Allocation) -> Row {
+        let mut delta = expiry::delta(plan, context, self.came.time, allocation);
+        if let Some(renewal) = self.renewal() {
+            delta = delta.merge(&renewal.ending());
+        }
+        match &self.stamped {
+            Some(it) => with_stamp(delta, it.stamp, allocation),
+            None => delta,
+        }
+    }
+
+    /// Corrects a delta that has been saved. Says whether it must be saved again, which happens once at most.
+    pub fn review(
+        &mut self,
+        delta: &mut Row,
+        allocation: &Allocation,
+        findings: &Findings,
+        now: Instant,
+    ) -> bool {
+        let Some(occasion) = self.occasion.as_ref().filter(|_| !self.is_reviewed) else {
+            return false;
+        };
+        self.is_reviewed = true;
+        // That clock may run slow.
+        let age = (now.real - self.came.real) * 9 / 8;
+        let review = Review {
+            delta,
+            stamp: (self.stamped.as_ref()).and_then(|it| (!it.is_final).then_some(it.stamp)),
+            renewal: self.renewal(),
+            ends_first: &occasion.ends_first,
+            outlines: findings
+                .outlines
+                .as_deref()
+                .map(|it| (&it.before, &it.at_home)),
+            clock: findings.clock,
+            began: Timestamp(findings.clock.0.saturating_sub(age.as_millis() as u64)),
+        };
+        let correction = review.correction();
+        let is_long_past = |end: Timestamp| {
+            Duration::from_millis(now.time.max(findings.clock).0.saturating_sub(end.0))
+                >= RENEWAL_GRACE
+        };
+        self.renewed = self.renewal().map(|renewal| match renewal.old_end {
+            Some(end) if is_long_past(end) => Renewed::Late,
+            _ if correction.needs_a_read => Renewed::InDoubt,
+            _ => Renewed::InTime,
+        });
+        if let Some(stamp) = correction.stamp {
+            *delta = with_stamp(std::mem::take(delta), stamp, allocation);
+        }
+        if !correction.ended.is_empty() {
+            *delta = delta.merge(&correction.ended);
+        }
+        self.ended = correction.ended;
+        correction.stamp.is_some() || !self.ended.is_empty()
+    }
+
+    pub fn token(&self, delta: &Row) -> Row {
+        match self.ended.is_empty() {
+            true => delta.nameless(),
+            false => delta.before(&self.ended).nameless(),
+        }
+    }
+}
+
+/// A write with no dots from an issuer has a stamp only if it is a graft.
+fn with_stamp(delta: Row, stamp: Stamp, Allocation { spans, .. }: &Allocation) -> Row {
+    let issued = Row::killing(spans.iter().copied());
+    expiry::stamped(delta, stamp, |span| {
+        issued.is_empty() || issued.has_seen(span)
+    })
+}

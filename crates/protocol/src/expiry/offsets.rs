@@ -1,0 +1,103 @@
+//! The time that a node stamps a write with: its own clock's, unless the pongs of other machines show that to be wrong.
+
+use std::time::Duration;
+
+use cartwheel_causal::Timestamp;
+use smallvec::SmallVec;
+
+use super::{Machine, WallClock};
+use crate::Time;
+use crate::time::millis;
+
+/// With its own clock, two others outvote a wrong one. A third is there in case one has just gone.
+const MACHINES_KEPT: usize = 3;
+const LIFE: Duration = millis(10_000);
+/// A pong that took longer says too little.
+const SLOWEST_PONG: Duration = millis(500);
+/// A node that has had no event for this long has been paused.
+const LONGEST_STEP: Duration = millis(200);
+/// Clocks that differ by no more than so many milliseconds are alike.
+const ALIKE: i64 = 3;
+
+/// How far the clocks of the machines that were heard last are ahead of this node's.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Offsets {
+    /// The latest is last.
+    heard: SmallVec<[Offset; MACHINES_KEPT]>,
+    /// There is no other machine to ask.
+    is_alone: bool,
+    /// Pings are timed by a clock that stands still in a pause. So those that were sent by the end of one say nothing.
+    doubted: Time,
+}
+
+/// In milliseconds.
+#[derive(Debug, Clone, Copy)]
+struct Offset {
+    machine: Machine,
+    at_least: i64,
+    at_most: i64,
+    heard: Time,
+}
+
+/// What a node takes the time to be.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Estimate {
+    pub time: Timestamp,
+    /// Two machines say so. Otherwise it is the later of what two say, or the word of one.
+    pub is_sure: bool,
+}
+
+impl Offsets {
+    /// Takes in the answer to a ping that was `sent` then. One of its own tells only how many clocks are `needed`.
+    pub fn heard(
+        &mut self,
+        own: (Machine, Timestamp),
+        (machine, clock): (Machine, Timestamp),
+        sent: Time,
+        needed: usize,
+        now: Time,
+    ) {
+        self.is_alone = needed == 1;
+        let took = now - sent;
+        if machine == own.0 || took > SLOWEST_PONG || sent <= self.doubted {
+            return;
+        }
+        self.heard.retain(|it| it.machine != machine);
+        if self.heard.len() == MACHINES_KEPT {
+            self.heard.remove(0);
+        }
+        let at_least = clock.0.wrapping_sub(own.1.0).cast_signed();
+        self.heard.push(Offset {
+            machine,
+            at_least,
+            at_most: at_least.saturating_add(took.as_millis() as i64 + 1),
+            heard: now,
+        });
+    }
+
+    /// Forgets them if this node's clock has been set, or has run on while its machine was suspended.
+    pub fn follow(&mut self, old: WallClock, new: WallClock, now: Time) {
+        let passed = new.read_at - old.read_at;
+        let has_stepped =
+            new.reading.abs_diff(old.reading + passed) > millis(ALIKE as u64) + passed / 4;
+        if has_stepped {
+            self.heard.clear();
+        }
+        if has_stepped || passed > LONGEST_STEP {
+            self.doubted = now;
+        }
+    }
+
+    pub fn estimate(&self, own: Timestamp, now: Time) -> Estimate {
+        let recent = || (self.heard.iter()).filter(|it| !self.is_alone && now - it.heard < LIFE);
+        let is_confirmed = recent().any(|it| it.at_least <= ALIKE && it.at_most >= -ALIKE);
+        let mut offsets = SmallVec::<[i64; 4]>::from_iter(recent().map(|it| it.at_most).chain([0]));
+        offsets.sort_unstable();
+        // Of any two clocks one is right, so the second from the bottom is not behind.
+        let offset = offsets.get(1).filter(|_| !is_confirmed);
+        Estimate {
+            time: Timestamp(own.0.saturating_add_signed(offset.copied().unwrap_or(0))),
+            is_sure: self.is_alone || is_confirmed || offsets.len() > 2,
+        }
+    }
+}

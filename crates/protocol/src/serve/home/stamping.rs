@@ -1,0 +1,78 @@
+//! What a home adds to an offer of dots for [expiry](crate::expiry)'s sake.
+
+use std::cell::OnceCell;
+use std::time::Duration;
+
+use cartwheel_causal::{Allocation, Row, Stamp, makes_a_key};
+use cartwheel_ring::Key;
+
+use crate::expiry::{self, Estimate, Renewal};
+use crate::serve::{Stamped, Standing, Turn, Wanted};
+
+/// Stamps the writes to one cart that are numbered together.
+pub(super) struct Stamper<'a> {
+    copy: &'a Row,
+    now: Estimate,
+    /// The node does not vote, or may be cut off from all who do.
+    may_lack_the_cart: bool,
+    /// A read would ask a node that the write will not reach.
+    may_miss_a_write: bool,
+    /// That of a write which ends nothing first.
+    usual: OnceCell<Stamp>,
+}
+
+impl<'a> Stamper<'a> {
+    pub fn new(turn: &Turn, key: &Key, copy: &'a Row) -> Self {
+        let partition = turn.partition_of(key);
+        let owners = turn.view.ring().owners(partition);
+        let mut others = owners.iter().filter(|it| **it != turn.me);
+        let is_in_touch =
+            owners.len() == 1 || others.any(|it| turn.peers.link(*it) == Standing::Prompt);
+        let holders = turn.peers.holders.of(partition);
+        Self {
+            copy,
+            now: turn.time(),
+            may_lack_the_cart: !(is_in_touch && turn.votes_in(partition) && turn.has_disk())
+                || turn.store.is_slow(turn.now),
+            may_miss_a_write: turn.settings.w <= owners.len() / 2
+                || !turn.peers.has_heard_all()
+                || (holders.iter()).any(|it| turn.peers.link(it.node) != Standing::Silent),
+            usual: OnceCell::new(),
+        }
+    }
+
+    /// `None` if the write has a stamp already, or asks for a deadline that only a read can give it.
+    pub fn offer(&self, write: &Wanted, earlier_attempt: Option<&Allocation>) -> Option<Stamped> {
+        let occasion = write.occasion.as_ref()?;
+        let repeated = earlier_attempt.and_then(|it| expiry::stamp_of_attempt(self.copy, it));
+        let fresh = || {
+            expiry::stamp_at_home(
+                self.copy,
+                &occasion.ends_first,
+                self.now.time,
+                self.may_lack_the_cart,
+            )
+        };
+        let stamp = repeated.unwrap_or_else(|| match occasion.ends_first.is_empty() {
+            true => *self.usual.get_or_init(fresh),
+            false => fresh(),
+        });
+        let renewal = match occasion.lifetime {
+            Some(lifetime) => Some(Box::new(self.renewal(write, stamp, lifetime)?)),
+            None => None,
+        };
+        Some(Stamped {
+            stamp,
+            is_final: repeated.is_some(),
+            renewal,
+        })
+    }
+
+    fn renewal(&self, write: &Wanted, stamp: Stamp, lifetime: Duration) -> Option<Renewal> {
+        if !self.now.is_sure || self.may_lack_the_cart || self.may_miss_a_write {
+            return None;
+        }
+        let makes_a_line = write.needs.iter().any(|it| makes_a_key(&it.field));
+        Renewal::of(self.copy, stamp, lifetime, makes_a_line)
+    }
+}
