@@ -1,6 +1,6 @@
 # Storms on the new data path
 
-*2027-01-08. Status: current. It uses [the simulated storms](simulating-storms.md).*
+*2027-01-08. Status: current. It uses [the simulated storms](simulating-storms.md). [Followers](followers.md) have since cured the cut.*
 
 **Decision.** All of a node's probes share one ration. A cluster of over 25 members is swept only on good evidence, and not at all by a node whose own link seems full.
 Only the beginning of an episode is announced at once.

@@ -249,6 +249,26 @@ impl Channel {
         }
     }
 
+    /// Hundreds of nodes like this one may be waiting for the peer. If it stalls, their probes must not fill its link.
+    pub fn set_crowd(&mut self, peer: NodeId, is_in_crowd: bool) {
+        if self.is_in_crowd(peer) != is_in_crowd {
+            self.change(peer, |peer, _| peer.is_in_crowd = is_in_crowd);
+        }
+    }
+
+    pub fn is_in_crowd(&self, peer: NodeId) -> bool {
+        self.peers.get(&peer).is_some_and(|it| it.is_in_crowd)
+    }
+
+    /// How long the peer has answered nothing, although it was asked.
+    pub fn unanswered_for(&self, peer: NodeId, now: Time) -> Duration {
+        let since = self
+            .peers
+            .get(&peer)
+            .and_then(|it| it.paths.waiting_since());
+        since.map_or(Duration::ZERO, |since| now - since)
+    }
+
     /// Drops all that is kept for a peer that has gone for good. Until then a silent peer is probed.
     pub fn forget(&mut self, id: NodeId) {
         if let Some(peer) = self.peers.remove(&id) {

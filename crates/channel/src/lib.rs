@@ -42,4 +42,4 @@ pub use meters::{Counters, Gauges};
 pub use packet::{Packet, SMALL_ITEM_BYTES, Track, Way};
 pub use path::Verdict;
 pub use queue::Delivery;
-pub use timing::SILENT;
+pub use timing::{PROBE_IN_A_CROWD, SILENT};

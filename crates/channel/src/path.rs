@@ -166,9 +166,13 @@ impl Paths {
         self.paths[way as usize].waiting_since.is_some()
     }
 
+    pub fn waiting_since(&self) -> Option<Time> {
+        self.paths[self.quick_way() as usize].waiting_since
+    }
+
     /// When the peer becomes late and when silent, if nothing comes.
     pub fn deadlines(&self) -> Option<(Time, Time)> {
-        let since = self.paths[self.quick_way() as usize].waiting_since?;
+        let since = self.waiting_since()?;
         Some((since + self.round_trip() + LATE, since + self.patience()))
     }
 

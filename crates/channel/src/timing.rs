@@ -36,7 +36,7 @@ pub const PROBE_BEYOND_A_CUT: Duration = millis(1800);
 pub const PROBE_SPACING: Duration = millis(5);
 /// A node's ration is one probe in this time.
 pub const PROBE_COST: Duration = millis(10);
-/// The longest pause that the ration imposes, unless the node is congested. Three of them fit into [`SILENT`].
+/// The longest pause that the ration imposes, unless the node is congested, and that of a node in a crowd. Three of them fit into [`SILENT`].
 pub const PROBE_IN_A_CROWD: Duration = millis(500);
 /// When datagrams have gone unanswered for this long, the peer is also tried by stream. It is the shortest pause between
 /// probes on a stream too, since TCP itself takes half as long to repair a loss.

@@ -132,6 +132,7 @@ impl Kind {
             | Self::Merged
             | Self::Announced
             | Self::Alarm
+            | Self::Unfollow
             | Self::Backfill
             | Self::AskForReceipts
             | Self::Receipts

@@ -109,6 +109,13 @@ pub(crate) mod serve {
     pub const REJOIN: Duration = millis(1000);
     /// A new node takes its member list for whole once that has not grown for this long.
     pub const LIST_SETTLES: Duration = millis(600);
+    /// A scope follows the member list once that has not changed for this long.
+    pub const SCOPE_SETTLES: Duration = millis(3000);
+    /// A node stops following those whose partitions it has not read for this long, or at most twice that.
+    pub const INTEREST_LIFE: Duration = Duration::from_mins(5);
+    /// A peer that has answered so lately has not taken this node for silent since.
+    pub const RECENT_ANSWER: Duration = millis(800);
+    const _: () = assert!(is_rising(&[RECENT_ANSWER, cartwheel_channel::SILENT]));
     /// An offer that is still open after this no longer counts toward the size of its cart.
     pub const OFFER_LIFE: Duration = millis(10_000);
     /// Before a node that has said that it cannot help yet is asked again.
@@ -217,6 +224,8 @@ pub(crate) mod background {
     pub const PULL_INTERVAL: Duration = millis(1000);
     /// A peer that is late waits this much longer.
     pub const PULL_IF_LATE: Duration = millis(5000);
+    /// In a large cluster a peer that is back waits up to this much longer. At a heal, all pulls would otherwise begin at once.
+    pub const RETURN_SPREAD: Duration = millis(4000);
     /// Repair walks two trees that differ at least this often, even if pulls are at work between them.
     pub const THOROUGH_REPAIR: Duration = Duration::from_mins(30);
     /// Between the trimmings of the log. Each deletes a range, of which a disk takes only a few a minute.

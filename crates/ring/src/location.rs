@@ -37,6 +37,10 @@ impl Location {
         members.map(locate).collect()
     }
 
+    pub fn is_machine_of(self, other: Self) -> bool {
+        self.machine == other.machine
+    }
+
     pub fn sharing_with(self, holders: &[Self]) -> Sharing {
         if holders.iter().any(|holder| holder.machine == self.machine) {
             Sharing::Machine

@@ -274,7 +274,8 @@ impl Ring {
     ///
     /// That data center comes first, by number from the anchor on. The first two are moved up for sharing least with the anchor,
     /// the holders and each other, and leavers come last. The order does not depend on the partition, so all that one node cannot
-    /// place goes to the same two neighbours.
+    /// place goes to the same two neighbours. Each of those has the place on its machine that the anchor has on its own, or
+    /// all the nodes of a machine would have the same two.
     pub fn neighbours<'a>(
         &'a self,
         dc: usize,
@@ -293,11 +294,29 @@ impl Ring {
         let mut taken: SmallVec<[Location; 6]> =
             places.map(|it| near.members[it].location).collect();
         let mut first = SmallVec::<[NodeId; 2]>::new();
+        let is_beside_anchor =
+            |it: &&Placed| it.location.is_machine_of(near.members[start].location);
+        let place = near.members[..start]
+            .iter()
+            .filter(is_beside_anchor)
+            .count();
         for _ in 0..2 {
             let left = || in_turn(near, true).filter(|it| !first.contains(&it.id));
             let least = near.locations.least_sharing_with(&taken);
             let best = (left().find(|it| it.location.sharing_with(&taken) <= least))
                 .or_else(|| left().min_by_key(|it| it.location.sharing_with(&taken)));
+            let best = best.and_then(|best| {
+                let suits = |it: &&Placed| {
+                    it.location == best.location
+                        && it.number.is_some()
+                        && !holders.contains(&it.id)
+                        && !first.contains(&it.id)
+                };
+                match best.location.is_machine_of(near.members[start].location) {
+                    true => Some(best),
+                    false => near.members.iter().filter(suits).cycle().nth(place),
+                }
+            });
             taken.extend(best.map(|it| it.location));
             first.extend(best.map(|it| it.id));
         }

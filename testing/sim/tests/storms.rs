@@ -74,8 +74,16 @@ fn a_data_centers_rejoin_starts_no_storm() {
         scale: 30.0,
         ..Storm::new(Scenario::DatacenterCut, 210)
     };
-    // With leases it is a known issue.
     assert_passes_with(&storm, &[true]);
+}
+
+#[test]
+fn a_data_centers_rejoin_starts_no_storm_with_local_reads() {
+    let storm = Storm {
+        scale: 30.0,
+        ..Storm::new(Scenario::DatacenterCut, 210)
+    };
+    assert_passes_with(&storm, &[false]);
 }
 
 /// No protocol could serve this load through these links, so this shows that the verdict can fail.
@@ -101,7 +109,7 @@ fn links_that_are_too_thin_for_the_load_break_the_limits_but_cause_no_wrong_answ
     assert!(is_kept("right answers"), "{limits:?}");
 }
 
-/// Storms at the full size, with the default reads, against the promised read p99, and one with leases. Each is an open bug of
+/// Storms at the full size, with the default reads, against the promised read p99. Each is an open bug of
 /// `docs/known-issues.md`, and is expected to fail.
 mod known_issues {
     use std::process::Command;
@@ -134,13 +142,6 @@ mod known_issues {
             broken.is_empty(),
             "the storm has passed its limits: {broken:#?}"
         );
-    }
-
-    #[test]
-    #[should_panic = "the storm has passed its limits"]
-    fn a_data_centers_rejoin_starts_no_storm_with_local_reads() {
-        let said = run_with_right_answers(&["datacenter-cut", "--nodes", "210", "--scale", "30"]);
-        assert!(!said.contains("\nFAIL "), "the storm has passed its limits");
     }
 
     #[test]

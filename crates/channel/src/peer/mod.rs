@@ -41,6 +41,8 @@ pub(crate) struct Peer {
     pub is_wanted: bool,
     /// The last that it was sent is a [step in bulk](crate::Channel::step_in_bulk), and nothing else was out then.
     pub is_in_bulk: bool,
+    /// As [`set_crowd`](crate::Channel::set_crowd) has it.
+    pub is_in_crowd: bool,
     /// Nothing has come by any way after so many.
     ways_heard: u8,
     /// By way: the last packet that belongs to no session, until it has been answered.
@@ -83,6 +85,7 @@ impl Peer {
             is_called: false,
             is_wanted: false,
             is_in_bulk: false,
+            is_in_crowd: false,
             ways_heard: 0,
             strangers: Default::default(),
             timer: None,

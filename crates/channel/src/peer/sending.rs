@@ -13,7 +13,7 @@ use crate::packet::{
 use crate::path::Verdict;
 use crate::queue::Backlog;
 use crate::ration::{Pace, Ration};
-use crate::timing::{LATE, PROBE, PROBE_IN_A_CROWD};
+use crate::timing::{KNOCK, LATE, PROBE, PROBE_IN_A_CROWD};
 
 /// A probe by stream may need a dial, which takes about so many packets.
 const PROBES_LIKE_A_KNOCK: u32 = 4;
@@ -135,6 +135,11 @@ impl Peer {
             true => (PROBE_IN_A_CROWD.min(pace.always / 4), Duration::ZERO),
             false => (pace.always, 2 * pace.always.saturating_sub(PROBE)),
         };
+        // In a crowd only the first probes are quick, which mend a loss.
+        let waited = (paths.waiting_since().filter(|_| self.is_in_crowd))
+            .map_or(Duration::ZERO, |since| paths.last_asked(way) - since);
+        let rationed = rationed.max(PROBE_IN_A_CROWD.min(4 * waited));
+        let knock_delay = knock_delay.max(2 * KNOCK * u32::from(self.is_in_crowd));
         let again = || {
             let (least, longest) = match self.is_wanted && is_urgent {
                 true => (Duration::ZERO, PROBE),

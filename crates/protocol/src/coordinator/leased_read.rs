@@ -25,7 +25,7 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
     if !quorum::is_leased(&tally)
         || read.key.space() != Space::Cart
         || local.store.has_unsynced_expiry(&read.key)
-        || !local.peers.has_heard_all()
+        || !local.peers.knows_holders(partition)
         || !local.peers.holders.of(partition).is_empty()
         || local.late_check.is_some()
         || local.backing(&[], local.now) != Backing::Enough

@@ -47,7 +47,10 @@ impl Writing {
             .holders
             .of(local.partition_of(&convoy.route.key));
         Self {
-            holders: local.peers.has_heard_all().then_some(holders),
+            holders: local
+                .peers
+                .knows_holders(local.partition_of(&convoy.route.key))
+                .then_some(holders),
             convoy,
             errand,
             save: None,
@@ -66,7 +69,8 @@ impl Writing {
         match reply {
             serve::Reply::Offer(offer) if self.can_use(&offer.grants) => {
                 if self.errand.take_offer(home, tag) {
-                    desk.busy_keys.note(&self.convoy.route.key, &offer);
+                    desk.busy_keys
+                        .note(&self.convoy.route.key, &offer, local.now);
                     self.take(local, desk, home, offer);
                 }
             }
@@ -125,6 +129,8 @@ impl Writing {
         if riders.is_empty() {
             return self.end(local, desk);
         }
+        self.errand.is_for_busy_key = desk.busy_keys.contains(&route.key);
+        self.errand.is_for_hot_key = desk.busy_keys.is_hot(&route.key, local.now);
         let claim = riders[0].turn.as_ref().map(|(claim, _)| claim.clone());
         let waiting = || riders.iter().filter(|writer| writer.needs_dots());
         if waiting().next().is_some() {
@@ -136,7 +142,7 @@ impl Writing {
                 w: route.w,
             };
             let bytes = waiting().map(Writer::bytes_wanted).sum();
-            self.errand.is_for_busy_key = desk.busy_keys.contains(&route.key);
+
             (self.errand).number(&mut local.turn(), &mut desk.wake, only, bytes, ask);
         } else {
             let (save, bytes) = self.save.get_or_insert_with(|| {
@@ -230,6 +236,7 @@ impl Writing {
             grants,
             stamps,
             dead,
+            ..
         }: Offer,
     ) {
         let issuers_dead = (!dead.is_empty()).then(|| Arc::new(dead.dead()));

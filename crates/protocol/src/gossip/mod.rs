@@ -230,10 +230,14 @@ impl Gossip {
         self.spread_rumour(local);
 
         local.counters.members_found_unreachable += local.detector.beat(local.now);
-        for node in local.detector.due_pings(local.now).take(CHECKS_PER_BEAT) {
+        // A full link troubles every peer, and pings would keep it full.
+        let checks = CHECKS_PER_BEAT * usize::from(!local.peers.channel.is_congested(local.now));
+        for node in local.detector.due_pings(local.now).take(checks) {
             if !local.view.is_present(node) {
                 local.detector.forget(node);
-            } else if local.detector.may_yet_answer(node, local.now) {
+            } else if local.detector.may_yet_answer(node, local.now)
+                && !local.peers.is_awaited_by_a_crowd(node)
+            {
                 check_on(local, node);
             } else {
                 local.detector.take_ping(node, local.now);

@@ -15,6 +15,7 @@ mod datacenter;
 mod peer;
 mod round_trips;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cartwheel_ring::NodeId;
@@ -39,6 +40,8 @@ pub(crate) struct FailureDetector {
     me: NodeId,
     /// Only those that this node has asked something.
     peers: Map<NodeId, Peer>,
+    /// All of those that owe a reply or lag, so that a beat takes no time for the others.
+    watched: BTreeSet<NodeId>,
     datacenters: Vec<Datacenter>,
     /// Of the last ping that any peer answered. All of that time may have passed in this node's own queue, and
     /// the other peers' replies would then be waiting there too.
@@ -51,6 +54,7 @@ impl FailureDetector {
         Self {
             me,
             peers: Map::default(),
+            watched: BTreeSet::new(),
             datacenters: vec![Datacenter::new(); datacenters],
             last_round_trip: Duration::ZERO,
         }
@@ -59,6 +63,7 @@ impl FailureDetector {
     pub fn asked(&mut self, node: NodeId, dc: usize, now: Time) {
         self.datacenters[dc].asked(node, now);
         self.peer(node, dc).asked(now);
+        self.watched.insert(node);
     }
 
     /// A message has come from `node`, which is in the data center `dc`. Only a reply shows that a link works both ways.
@@ -84,6 +89,7 @@ impl FailureDetector {
             let datacenter = &mut self.datacenters[peer.dc];
             datacenter.timed(took);
             peer.timed(took, datacenter.distance(), now);
+            self.watched.extend(peer.is_lagging.then_some(node));
         }
     }
 
@@ -107,6 +113,7 @@ impl FailureDetector {
 
     pub fn forget(&mut self, node: NodeId) {
         self.peers.remove(&node);
+        self.watched.remove(&node);
     }
 
     /// Returns how many peers have become unreachable since the last beat.
@@ -115,15 +122,21 @@ impl FailureDetector {
             .iter_mut()
             .for_each(|datacenter| datacenter.beat(now));
         let mut newly_unreachable = 0;
-        for peer in self.peers.values_mut() {
+        self.watched.retain(|node| {
+            let peer = self.peers.get_mut(node).expect("it has been asked");
             peer.beat(now);
             if is_unreachable(peer, &self.datacenters, now)
                 && let Some(silence) = &mut peer.silence
             {
                 newly_unreachable += u64::from(!std::mem::replace(&mut silence.is_reported, true));
             }
-        }
+            peer.silence.is_some() || peer.is_lagging
+        });
         newly_unreachable
+    }
+
+    fn watched(&self) -> impl Iterator<Item = (&NodeId, &Peer)> {
+        self.watched.iter().map(|node| (node, &self.peers[node]))
     }
 
     fn peer(&mut self, node: NodeId, dc: usize) -> &mut Peer {
@@ -207,8 +220,7 @@ impl FailureDetector {
         let is_named = move |peer: &Peer| {
             !self.datacenters[peer.dc].is_down() && is_unreachable(peer, &self.datacenters, now)
         };
-        self.peers
-            .iter()
+        self.watched()
             .filter(move |(_, peer)| is_named(peer))
             .map(|(id, _)| *id)
     }
@@ -238,8 +250,7 @@ impl FailureDetector {
     /// first. The more there are, the likelier it is that they share one full link, so the pause grows with their number.
     pub fn due_pings(&self, now: Time) -> impl Iterator<Item = NodeId> + use<> {
         let troubled = || {
-            self.peers
-                .iter()
+            self.watched()
                 .filter(|(_, peer)| peer.is_troubled() && !self.is_cut_off(peer.dc))
         };
         let longest_pause = LONGEST_PING_PAUSE * troubled().count() as u32;

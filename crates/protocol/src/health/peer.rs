@@ -162,7 +162,12 @@ impl Peer {
             .troubled_since
             .map_or(Duration::ZERO, |since| now - since);
         let longest = longest_pause.max(self.last_round_trip / 2);
-        now - self.pinged.max(self.last_timed)
-            >= (troubled_for / 6).clamp(SHORTEST_PING_PAUSE, longest)
+        // Only background work keeps away from one that lags, so there is no hurry to see it recover.
+        let shortest = if self.silence.is_none() && self.is_lagging {
+            longest
+        } else {
+            SHORTEST_PING_PAUSE
+        };
+        now - self.pinged.max(self.last_timed) >= (troubled_for / 6).clamp(shortest, longest)
     }
 }

@@ -112,7 +112,7 @@ pub(crate) struct Contacts {
     life: Life,
     /// When this life last woke from a long pause. Every time here is on the driver's clock.
     woke: Option<Time>,
-    peers: Map<NodeId, Contact>,
+    peers: Map<NodeId, Box<Contact>>,
 }
 
 /// Both directions of the traffic with one peer.
@@ -354,7 +354,7 @@ impl Contacts {
         if self.peers.len() < MAX_CONTACTS {
             Some(self.peers.entry(peer).or_default())
         } else {
-            self.peers.get_mut(&peer)
+            self.peers.get_mut(&peer).map(Box::as_mut)
         }
     }
 }

@@ -295,8 +295,8 @@ impl Node {
     /// The process stood still from its event at `slept` until now.
     pub(super) fn woke(&mut self, slept: Time) {
         self.local.counters.pauses += 1;
-        self.serve.note_pause(self.local.now);
         let paused_for = self.local.real_now - slept;
+        self.serve.note_pause(self.local.now, paused_for);
         let is_long = paused_for >= LONG_PAUSE;
         if is_long {
             self.gossip.reopen_inquest(&self.local);

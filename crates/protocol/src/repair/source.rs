@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use cartwheel_channel::HANDFUL;
 use cartwheel_ring::{NodeId, Partition};
 
 use super::Turn;
@@ -17,7 +18,7 @@ use crate::message::Id;
 use crate::readiness::{Ownership, Reach};
 use crate::steps::Steps;
 use crate::store::Commit;
-use crate::timing::background::{PULL_IF_LATE, PULL_INTERVAL, TRIM_INTERVAL};
+use crate::timing::background::{PULL_IF_LATE, PULL_INTERVAL, RETURN_SPREAD, TRIM_INTERVAL};
 use crate::{Map, Time};
 
 /// After an overload every node may have hints for every other.
@@ -144,6 +145,10 @@ impl Source {
         for (node, audience) in &mut self.audiences {
             if (audience.has_news || audience.notice.is_some()) && (turn.is_down)(*node) {
                 audience.rounds_to_return = ROUNDS_TO_RETURN;
+                if turn.view.present().len() > HANDFUL {
+                    audience.rests_until =
+                        turn.now + PULL_INTERVAL + RETURN_SPREAD.mul_f32(turn.entropy.f32());
+                }
             }
         }
         if turn.now - self.last_survey >= REST_PER_STRAY * turn.partitions.strays().len() as u32 {

@@ -17,6 +17,8 @@
 //! Only the offer that was last asked for is taken, so two runs from one memory snapshot take the same. The delta is then
 //! the same at every home, and whichever saves it first will do.
 
+use std::time::Duration;
+
 use cartwheel_ring::{Key, NodeId, Partition};
 use smallvec::SmallVec;
 
@@ -34,6 +36,9 @@ pub(crate) struct Errand {
     /// Such a write waits longer for a home that it has asked for dots. Only those that follow it go elsewhere at once.
     pub is_for_busy_key: bool,
     pub takes_turn: bool,
+    /// Such a write does not age while its owners all limp. Hundreds of entries would otherwise take a flood of
+    /// writes round the cluster, and leave holders that every read must ask.
+    pub is_for_hot_key: bool,
     waiter: Waiter,
     partition: Partition,
     w: usize,
@@ -44,6 +49,8 @@ pub(crate) struct Errand {
     last_home: Option<NodeId>,
     /// Its age counts from here. That leaves out any wait for a prompt home's credit, which is only overload.
     began: Time,
+    /// How long the owners of a hot key have all limped, as of when.
+    limp: (Duration, Time),
     has_left: bool,
     rounds: u16,
     /// How often the delta has been sent.
@@ -89,6 +96,7 @@ impl Errand {
         Self {
             is_for_busy_key: false,
             takes_turn: false,
+            is_for_hot_key: false,
             waiter: Waiter {
                 since,
                 id,
@@ -100,6 +108,7 @@ impl Errand {
             taken: None,
             last_home,
             began: since,
+            limp: (Duration::ZERO, since),
             has_left: false,
             rounds: 0,
             saves: 0,
@@ -122,7 +131,9 @@ impl Errand {
     pub fn prepare(turn: &mut Turn, key: &Key, w: usize, since: Time) {
         let age = turn.now - since;
         if age >= ALARM_AFTER {
-            Route::of(turn, turn.partition_of(key)).prepare(turn, w, age);
+            Route::of(turn, turn.partition_of(key))
+                .for_one_of_many(turn)
+                .prepare(turn, w, age);
         }
     }
 
@@ -174,7 +185,7 @@ impl Errand {
                     || (Peers::is_small(bytes) && turn.peers.link(*it) == Standing::Late))
         });
         if let Some(home) = issuer.or_else(|| self.next_home(turn, bytes, Duty::Untimed)) {
-            let waited = turn.now - self.began;
+            let waited = self.age(turn.now);
             let claim = save.claim.clone().filter(|_| self.saves == 0);
             let request = || {
                 Request::Save(Box::new(Save {
@@ -323,6 +334,15 @@ impl Errand {
         });
     }
 
+    fn route<'a>(&self, turn: &Turn<'a>) -> Route<'a> {
+        let route = Route::of(turn, self.partition);
+        if self.is_for_busy_key {
+            route.for_one_of_many(turn)
+        } else {
+            route
+        }
+    }
+
     /// The last one that this home still remembers.
     fn visit_to(&self, peers: &Peers, home: NodeId) -> Option<&Visit> {
         (self.visits.iter()).rfind(|it| it.home == home && it.life == peers.life(home))
@@ -332,6 +352,25 @@ impl Errand {
         (self.visits.iter_mut()).rfind(|it| (it.home, it.tag) == (home, tag))
     }
 
+    fn age(&self, now: Time) -> Duration {
+        now - (self.began + self.limp.0)
+    }
+
+    /// Owners that turn out silent or stuck did not limp, so that time counts after all, short of making every entry a home.
+    fn note_limp(&mut self, turn: &Turn) {
+        let (peers, owners) = (&*turn.peers, turn.view.ring().owners(self.partition));
+        let works = |it: &&NodeId| peers.standing(**it, Duty::Storing) <= Standing::Late;
+        let limps = |it: &NodeId| {
+            peers.standing(*it, Duty::Untimed) != Standing::Prompt || peers.is_recovering(*it)
+        };
+        let (total, as_of) = &mut self.limp;
+        let passed = turn.now - std::mem::replace(as_of, turn.now);
+        *total = match owners.iter().filter(works).count() >= self.w {
+            true => *total + passed * owners.iter().all(limps).into(),
+            false => (*total).min((turn.now - self.began).saturating_sub(STAND_INS_PATIENCE)),
+        };
+    }
+
     fn grow_older(&mut self, turn: &mut Turn, wake: &mut Wake) {
         if let Some((home, since)) = &mut self.blocked_at {
             let waited = turn.now - std::mem::replace(since, turn.now);
@@ -339,9 +378,12 @@ impl Errand {
                 self.began += waited;
             }
         }
-        let age = turn.now - self.began;
+        if self.is_for_hot_key {
+            self.note_limp(turn);
+        }
+        let age = self.age(turn.now);
         if is_delayed(turn, wake, age) {
-            Route::of(turn, self.partition).prepare(turn, self.w, age);
+            self.route(turn).prepare(turn, self.w, age);
         }
     }
 
@@ -357,7 +399,7 @@ impl Errand {
             let since = if peers.has_answered_since(it.home, it.sent + LATE_ANSWER) {
                 it.sent
             } else {
-                self.began
+                self.began + self.limp.0
             };
             self.is_for_busy_key
                 && turn.now - since < OWNERS_PATIENCE
@@ -389,7 +431,7 @@ impl Errand {
 
     /// `None` if the write is to stay where it is.
     fn next_home(&self, turn: &mut Turn, bytes: usize, duty: Duty) -> Option<NodeId> {
-        let (is_save, me, age) = (duty != Duty::Numbering, turn.me, turn.now - self.began);
+        let (is_save, me, age) = (duty != Duty::Numbering, turn.me, self.age(turn.now));
         let visit = |peers: &Peers, home| {
             self.visit_to(peers, home)
                 .filter(|it| it.is_save == is_save)
@@ -409,15 +451,16 @@ impl Errand {
         if present.is_some_and(|it| standing(turn.peers, it.home) == Standing::Prompt) {
             return None;
         }
-        let route = Route::of(turn, self.partition);
+        let route = self.route(turn);
         if let Some(keeper) = self.keeper(turn, bytes, duty) {
             if turn.peers.link(keeper) != Standing::Prompt {
                 route.look_ahead(turn, self.w);
             }
             return visit(turn.peers, keeper).is_none().then_some(keeper);
         }
-        let is_owed_time =
-            age >= STAND_INS_PATIENCE && turn.peers.has_prompt(self.w, turn.view.present());
+        let is_owed_time = age >= STAND_INS_PATIENCE
+            && !route.may_be_swamped(turn)
+            && turn.peers.has_prompt(self.w, turn.view.present());
         let is_last_resort =
             last.is_some_and(|it| it.is_stranded || (!is_save && age >= PATIENCE && is_owed_time));
         if is_last_resort {
@@ -428,7 +471,7 @@ impl Errand {
         let is_better = |peers: &Peers, home| {
             standing(peers, home) == Standing::Prompt
                 && visit(peers, home).is_none()
-                && present.is_none_or(|it| match is_save {
+                && present.is_none_or(|it| match is_save && !self.is_for_hot_key {
                     true => peers.has_answered_since(home, it.sent + LATE_ANSWER),
                     false => peers.outdoes(home, it.sent),
                 })

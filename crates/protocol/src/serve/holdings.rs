@@ -1,4 +1,4 @@
-//! The partitions in which this node is a holder, and telling every member so.
+//! The partitions in which this node is a holder, and telling their [readers](super::peers::following) so.
 //!
 //! A node holds all the partitions of one set of owners together, since one fault makes short writes in them all. So an
 //! outage costs each node about three announcements, however many partitions and writes there are. Such an **episode**
@@ -13,12 +13,14 @@ use std::time::Duration;
 use cartwheel_channel::{Fate, HANDFUL, Position, SILENT};
 use cartwheel_ring::{NodeId, Partition, Ring};
 
-use super::{Holding, Standing, State, Turn, Version, Voter};
+use super::scope::OwnScope;
+use super::{Audience, Holding, Standing, State, Turn, Version, Voter};
 use crate::item::Item;
 use crate::message::Id;
 use crate::readiness::Ownership;
 use crate::steps::Steps;
 use crate::store::Digest;
+
 use crate::time::millis;
 use crate::{Map, Time};
 
@@ -26,28 +28,35 @@ use crate::{Map, Time};
 const MAX_EPISODES: usize = 64;
 /// In a large cluster, news that nothing waits for goes to one member in this time.
 const TRICKLE: Duration = millis(500);
+/// A new scope goes to so many at each beat, since all who lack it are followers.
+const TOLD_OF_SCOPE_PER_BEAT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Holdings {
     /// The life of the disk, whether the node has the use of it, and whether it is full.
     run: Option<(Id, [bool; 2])>,
     episodes: Vec<Episode>,
+    scope: OwnScope,
     /// The version in which the node last let go of rows.
     released: Map<Partition, Version>,
     version: Version,
     /// The latest that any write has waited for. Its episode may be over before it is published.
     awaited: Version,
+    /// Who must acknowledge what has been taken on since the last was published, and who is to hear of its other changes.
+    must_hear: Audience,
+    is_to_hear: Audience,
     /// The version that peers are being sent, and the member list that says who they are.
     published: (Version, Digest),
     /// The last of those in which the node took on more.
     urgent: Version,
-    /// Every member has acknowledged this one, or is silent.
+    /// All who must hear of this one have acknowledged it, or are silent.
     announced: Version,
     /// Until the node has the cluster's member list: when it will take its seeds for silent.
     awaits_list_until: Option<Time>,
     /// The members that lack the urgent version, and those that may lack a later one.
     untold: BTreeMap<NodeId, Telling>,
     outdated: Vec<NodeId>,
+    is_scope_new: bool,
     next_trickle: Time,
 }
 
@@ -57,9 +66,10 @@ struct Episode {
     /// Sorted.
     partitions: Vec<Partition>,
     backer: Option<Voter>,
+    audience: Audience,
     /// Those that may have short writes, each with the batch that has the last.
     short: Map<Partition, u64>,
-    /// The first that tells of it, with its present backer.
+    /// The first that tells of it, with its present backer and audience.
     version: Version,
 }
 
@@ -114,18 +124,22 @@ impl Holdings {
         });
         self.hold_all(turn, partitions);
         self.note_on_disk(turn);
+        self.scope.follow_ring(turn);
+        self.is_to_hear = Audience::Everybody;
         self.publish(turn);
         true
     }
 
     fn hold_all(&mut self, turn: &Turn, partitions: Vec<Partition>) {
         let batch = turn.store.latest_batch();
+        self.must_hear = Audience::Everybody;
         self.episodes
             .extend((!partitions.is_empty()).then(|| Episode {
                 owners: None,
                 short: partitions.iter().map(|it| (*it, batch)).collect(),
                 partitions,
                 backer: None,
+                audience: Audience::Everybody,
                 version: self.version,
             }));
     }
@@ -136,6 +150,7 @@ impl Holdings {
         turn: &mut Turn,
         partition: Partition,
         backer: Option<Voter>,
+        audience: Audience,
     ) -> Version {
         let ring = turn.view.ring();
         let owners = ring.owners(partition).digest();
@@ -153,6 +168,7 @@ impl Holdings {
                     .filter(|it| ring.owners(*it).digest() == owners)
                     .collect(),
                 backer,
+                audience,
                 short: Map::default(),
                 version: self.version,
             });
@@ -165,9 +181,17 @@ impl Holdings {
             self.episodes.len() - 1
         });
         let episode = &mut self.episodes[place];
-        if episode.backer.take_if(|it| Some(*it) != backer).is_some() {
+        if episode.backer.take_if(|it| Some(*it) != backer).is_some() || audience > episode.audience
+        {
             self.version += 1;
             episode.version = self.version;
+        }
+        if episode.version > self.published.0 {
+            episode.audience = match self.scope.covers(&episode.partitions) {
+                true => episode.audience.max(audience),
+                false => Audience::Everybody,
+            };
+            self.must_hear = self.must_hear.max(episode.audience);
         }
         episode.short.insert(partition, turn.store.latest_batch());
         self.awaited = self.awaited.max(episode.version);
@@ -197,7 +221,10 @@ impl Holdings {
 
     /// Ends the episodes that are over.
     pub fn beat(&mut self, turn: &mut Turn) {
-        if turn.now >= self.next_trickle {
+        self.is_scope_new &= !self.outdated.is_empty();
+        if self.is_scope_new {
+            self.tell_outdated(turn, TOLD_OF_SCOPE_PER_BEAT);
+        } else if turn.now >= self.next_trickle {
             self.next_trickle = turn.now + TRICKLE;
             self.tell_outdated(turn, 1);
         }
@@ -209,18 +236,27 @@ impl Holdings {
                     false => turn.partitions.strays().contains(partition),
                 }
             });
+            if episode.short.is_empty() {
+                self.is_to_hear = self.is_to_hear.max(episode.audience);
+            }
             !episode.short.is_empty()
         });
         let mut has_changed = self.episodes.len() < before;
         for episode in &mut self.episodes {
-            has_changed |= !turn.peers.is_list_growing() && episode.narrow(turn.view.ring());
+            if !turn.peers.is_list_growing() && episode.narrow(turn.view.ring()) {
+                (has_changed, self.is_to_hear) = (true, Audience::Everybody);
+            }
         }
         if has_changed {
             self.version += 1;
             self.note_on_disk(turn);
         }
         let run = Some((turn.run, [turn.has_disk(), turn.store.is_full()]));
-        self.version += u64::from(std::mem::replace(&mut self.run, run) != run);
+        let has_moved = self.scope.follow_ring(turn);
+        self.is_scope_new |= has_moved;
+        if std::mem::replace(&mut self.run, run) != run || has_moved {
+            (self.version, self.is_to_hear) = (self.version + 1, Audience::Everybody);
+        }
     }
 
     /// Sends the state to the members that lack it. Call it as a turn ends, so that all its changes go together.
@@ -228,7 +264,7 @@ impl Holdings {
         if turn.peers.take_oversight() {
             for partition in turn.partitions.strays().clone() {
                 if turn.partitions.of(partition).ownership == Ownership::Releasing {
-                    self.hold(turn, partition, None);
+                    self.hold(turn, partition, None, Audience::Everybody);
                 }
             }
         }
@@ -253,6 +289,7 @@ impl Holdings {
                 is_full: self.run.is_some_and(|(_, [_, is_full])| is_full),
                 version: self.version,
                 holdings,
+                scope: self.scope.declaration(),
             };
             turn.peers
                 .channel
@@ -263,18 +300,25 @@ impl Holdings {
         let versions = self.episodes.iter().map(|it| it.version);
         let earlier = self.urgent;
         self.urgent = versions.fold(earlier.max(self.awaited), Version::max);
-        let (me, mut due) = (turn.me, Vec::new());
-        let others = turn.view.present().iter().copied().filter(|it| *it != me);
+        let (view, peers) = (turn.view, &*turn.peers);
+        let all = |audience| {
+            (view.present().iter().copied()).filter(move |it| peers.is_in(audience, *it))
+        };
+        let (must_hear, mut due) = (std::mem::take(&mut self.must_hear), Vec::new());
         if self.urgent > earlier {
-            due.extend(others);
+            due.extend(all(must_hear));
         } else if members != self.published.1 && !self.episodes.is_empty() {
             // A newcomer may lack the state.
-            due.extend(others.filter(|it| !turn.peers.channel.has_sent_state(*it)));
-        } else if is_news {
-            self.outdated = others.collect();
-            let first = me.0 as usize % self.outdated.len().max(1);
-            self.outdated.rotate_left(first);
-            if !turn.peers.is_large() {
+            due.extend(all(Audience::Followers).filter(|it| !peers.channel.has_sent_state(*it)));
+        }
+        if is_news {
+            self.outdated
+                .extend(all(std::mem::take(&mut self.is_to_hear)));
+            // Each node begins with others.
+            self.outdated
+                .sort_unstable_by_key(|it| it.0.wrapping_sub(turn.me.0));
+            self.outdated.dedup();
+            if !peers.is_large() {
                 self.tell_outdated(turn, HANDFUL);
             }
         }
@@ -288,13 +332,13 @@ impl Holdings {
     }
 
     /// Whatever else goes to a member takes the state with it.
-    fn tell_outdated(&mut self, turn: &mut Turn, most: usize) {
-        for node in self
-            .outdated
-            .drain(self.outdated.len().saturating_sub(most)..)
+    fn tell_outdated(&mut self, turn: &mut Turn, mut most: usize) {
+        while most > 0
+            && let Some(node) = self.outdated.pop()
         {
             if turn.view.is_present(node) && !turn.peers.channel.has_sent_state(node) {
                 turn.peers.channel.step_in_bulk(node);
+                most -= 1;
             }
         }
     }

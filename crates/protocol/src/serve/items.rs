@@ -29,6 +29,23 @@ pub(crate) struct State {
     pub is_full: bool,
     pub version: Version,
     pub holdings: Vec<Holding>,
+    pub scope: Option<Scope>,
+}
+
+/// The partitions in which a node may become a holder, and tell only its followers.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Scope {
+    /// It has another whenever it has gained one.
+    pub name: Id,
+    pub partitions: Steps,
+}
+
+/// Who must hear of a holder.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Audience {
+    #[default]
+    Followers,
+    Everybody,
 }
 
 /// Counts the changes to one process's [`State`], from 1.
@@ -61,7 +78,9 @@ pub(crate) enum Item {
     /// "My disk no longer does."
     Freed(Id),
     /// "We may be cut off. Find out who is silent, before a write has to."
-    Alarm(Concern),
+    Alarm(Concern, Audience),
+    /// "I read nothing of the scope with this name. I will call before I do."
+    Unfollow(Id),
 }
 
 /// Why a write may have to be short. The graver reason is worth more probes.
@@ -93,7 +112,7 @@ pub(crate) enum Request {
         copy: Box<Row>,
     },
     Replica(ToReplica),
-    /// Answered by [`Reply::Present`], which the receiver's [`State`] precedes.
+    /// Answered by [`Reply::Present`], which the receiver's [`State`] precedes. The caller follows it from then on.
     Roll,
 }
 
@@ -213,6 +232,8 @@ pub(crate) struct Offer {
     pub grants: Vec<Grant>,
     /// Beside each grant.
     pub stamps: Vec<Option<Stamped>>,
+    /// So many writes of the key are unconfirmed here that none is promised any time.
+    pub is_hot: bool,
     pub dead: Row,
 }
 
@@ -328,6 +349,7 @@ pub(crate) enum Keeping {
     /// The write is short, so the replica becomes a holder.
     Holding {
         backer: Option<Voter>,
+        audience: Audience,
     },
 }
 

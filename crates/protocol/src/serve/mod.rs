@@ -1,7 +1,7 @@
 //! The data path: what nodes do for each other so that a client's read or write is served.
 //!
 //! The client's node is the **entry**. It sends a write to the key's **home**, which numbers it and then saves it on the
-//! replicas. A write that too few voters have is **short**, and the nodes that keep it tell every member that they are
+//! replicas. A write that too few voters have is **short**, and the nodes that keep it tell its readers that they are
 //! **holders**. A read hears R voters and every holder.
 //!
 //! Everything here travels on the channel, so nothing is sent twice in a session. What is known of a fault is kept for
@@ -23,6 +23,7 @@ mod poll;
 mod read;
 mod replica;
 mod route;
+mod scope;
 mod turn;
 mod wake;
 
@@ -76,6 +77,7 @@ impl Serve {
                 self.admit(turn, (from, tag), Step::Number(ask))
             }
             Item::Request(tag, Request::Roll) => {
+                turn.peers.excuse(from, None);
                 let mut all = turn.settings.layout.all_partitions();
                 let has_moved_in = all.any(|it| turn.partitions.of(it).has_moved_in());
                 turn.peers.reply(from, tag, Reply::Present { has_moved_in })
@@ -114,7 +116,8 @@ impl Serve {
                 self.numbering.close(turn, from, tag, outcome);
                 self.batches.call_off(turn, &mut self.saving, (from, tag));
             }
-            Item::Alarm(concern) => turn.peers.probe_members(concern),
+            Item::Alarm(concern, audience) => turn.peers.probe_audience(concern, audience),
+            Item::Unfollow(scope) => turn.peers.excuse(from, Some(scope)),
         }
         None
     }
@@ -176,8 +179,8 @@ impl Serve {
         self.holdings.beat(turn);
     }
 
-    pub fn note_pause(&mut self, now: Time) {
-        self.numbering.note_pause(now);
+    pub fn note_pause(&mut self, now: Time, paused_for: Duration) {
+        self.numbering.note_pause(now, paused_for);
     }
 
     /// Gives up every actor, since a lost past may have used its next dots.

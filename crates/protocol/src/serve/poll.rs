@@ -34,6 +34,8 @@ pub(crate) struct Poll {
     needed_round: u16,
     is_idle: bool,
     covering: Covering,
+    /// The node has yet to hear from some who may hold its partitions. It asks nobody until then.
+    awaits_word: bool,
 }
 
 /// A node that the poll has turned to.
@@ -65,7 +67,7 @@ pub(crate) struct Outlook {
 
 impl Poll {
     /// For partitions that all have these owners. The node must have [heard all](Peers::has_heard_all) members.
-    pub fn new(turn: &Turn, id: Id, owners: Owners, partitions: &[Partition]) -> Self {
+    pub fn new(turn: &mut Turn, id: Id, owners: Owners, partitions: &[Partition]) -> Self {
         let mut poll = Self {
             waiter: Waiter {
                 since: turn.now,
@@ -80,13 +82,25 @@ impl Poll {
             needed_round: 0,
             is_idle: false,
             covering: Covering::Nothing,
+            awaits_word: !follow(turn.peers, partitions),
         };
         poll.follow_holders(turn);
         poll
     }
 
     /// Takes on the holders that are now known, unless they have been asked already.
-    pub fn follow_holders(&mut self, turn: &Turn) {
+    pub fn follow_holders(&mut self, turn: &mut Turn) {
+        if self.awaits_word && follow(turn.peers, &self.partitions) {
+            self.awaits_word = false;
+            // A holder may have let go since this node looked at its own copy.
+            if self.voters().next().is_some() {
+                self.round = self.round.saturating_add(1);
+                self.needed_round = self.round;
+            }
+        }
+        if self.awaits_word {
+            return;
+        }
         for holder in self
             .partitions
             .iter()
@@ -207,7 +221,9 @@ impl Poll {
 
     /// Whether it lacks the word of some holder that is not silent, or of an owner in the place of one.
     pub fn awaits_holders(&self, peers: &Peers) -> bool {
-        self.has_holders() && (self.awaits_round() || !self.wanted_for_holders(peers).is_empty())
+        self.awaits_word
+            || self.awaits_round()
+            || (self.has_holders() && !self.wanted_for_holders(peers).is_empty())
     }
 
     /// Asks whoever it must, to hear so many voters and the holders. `question` is told whether it is for a holder.
@@ -217,7 +233,14 @@ impl Poll {
         votes: usize,
         question: impl Fn(bool) -> ToReplica,
     ) -> Outlook {
-        let route = Route::through(turn, &self.owners);
+        if self.awaits_word {
+            return Outlook {
+                expects_reply: true,
+                expects_first_reply: true,
+                may_get_reply: true,
+            };
+        }
+        let route = Route::through(turn, &self.owners).for_one_of_many(turn);
         let mut wanted = self.wanted_for_holders(turn.peers);
         wanted.retain(|node| !self.has_replied(*node));
         if turn.peers.is_large()
@@ -394,4 +417,13 @@ impl Poll {
         });
         &mut self.voices[place]
     }
+}
+
+/// Says whether the holders of all these partitions are known.
+fn follow(peers: &mut Peers, partitions: &[Partition]) -> bool {
+    partitions
+        .iter()
+        .filter(|it| !peers.follow_partition(**it))
+        .count()
+        == 0
 }

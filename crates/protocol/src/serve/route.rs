@@ -5,13 +5,13 @@ use std::time::Duration;
 use cartwheel_ring::{NodeId, Owners, Partition};
 use smallvec::SmallVec;
 
-use super::{Concern, Duty, Standing, Turn, Wake};
+use super::{Audience, Concern, Duty, Standing, Turn, Wake};
 use crate::membership::View;
 use crate::timing::serve::{ALARM_AFTER, OWNERS_PATIENCE, PROBE_PAUSE};
 use crate::timing::write::ANSWER_WITHIN;
 
 /// The neighbours of an owner that stand in for absent ones.
-const STAND_INS: usize = 2;
+pub(super) const STAND_INS: usize = 2;
 /// An alarm goes to no more nodes than this that have yet to show that they answer.
 const MOST_ALARMED_IN_DOUBT: usize = 12;
 
@@ -24,6 +24,8 @@ pub(super) struct Route<'a> {
     /// Whose neighbours follow the owners: the first owner in this data center, if there is one.
     anchor: NodeId,
     dc: usize,
+    /// Hundreds of entries may be in the same trouble as this one, so it must not ask every member while the few are only slow.
+    is_one_of_many: bool,
 }
 
 impl<'a> Route<'a> {
@@ -47,6 +49,16 @@ impl<'a> Route<'a> {
             owners,
             anchor,
             dc,
+            is_one_of_many: false,
+        }
+    }
+
+    /// For the entry of a request that many others may have too.
+    pub fn for_one_of_many(self, turn: &Turn) -> Self {
+        let is_one_of_many = turn.peers.is_large() && !self.owners.contains(&turn.me);
+        Self {
+            is_one_of_many,
+            ..self
         }
     }
 
@@ -117,13 +129,24 @@ impl<'a> Route<'a> {
         }
     }
 
-    /// Whether it is worth this node's asking every member. In a large cluster it is not while one of the few can be the home, or all the
-    /// entries of one hot key would.
+    /// Whether it is worth looking beyond the few. In a large cluster it is not while enough of them may do.
     fn may_need_anybody(&self, turn: &Turn, needed: usize) -> bool {
-        let is_prompt = |it: &NodeId| turn.peers.standing(*it, Duty::Storing) == Standing::Prompt;
+        let is_prompt = |it: &NodeId| match turn.peers.link(*it) {
+            Standing::Late => !turn.peers.is_worth_a_sweep(*it),
+            _ if self.is_one_of_many => turn.peers.standing(*it, Duty::Storing) < Standing::Stuck,
+            _ => turn.peers.standing(*it, Duty::Storing) == Standing::Prompt,
+        };
         let others = self.few().into_iter().filter(|it| *it != turn.me);
         !turn.peers.is_large()
             || others.filter(is_prompt).count() + usize::from(is_prompt(&turn.me)) < needed.max(2)
+    }
+
+    /// Whether some of the few may be late only because so many entries are turning to them.
+    pub fn may_be_swamped(&self, turn: &Turn) -> bool {
+        let is_swamped = |it: &NodeId| {
+            turn.peers.link(*it) == Standing::Late && !turn.peers.is_worth_a_sweep(*it)
+        };
+        self.is_one_of_many && self.few().iter().any(is_swamped)
     }
 
     /// Whether the disks at hand are late but will still do in time, as when all are overloaded. A large cluster is then not searched.
@@ -139,7 +162,7 @@ impl<'a> Route<'a> {
             && few.iter().all(|it| standing(it) != Standing::Stuck)
     }
 
-    /// Has those that may soon be holders probe every member. The trouble is of this `age`.
+    /// Has those that may soon be holders probe all whom they would tell. The trouble is of this `age`.
     fn raise_alarm(&self, turn: &mut Turn, needed: usize, concern: Concern, age: Duration) {
         if turn.peers.is_congested() {
             return;
@@ -148,6 +171,10 @@ impl<'a> Route<'a> {
         if is_wide {
             turn.peers.probe_members(concern);
         }
+        let audience = match is_wide || needed < 2 {
+            true => Audience::Everybody,
+            false => Audience::Followers,
+        };
         let lately = turn.now.saturating_sub(age);
         let (mut sure, mut in_doubt) = (0, 0);
         let enough = self.owners.len().max(needed) + STAND_INS;
@@ -163,7 +190,7 @@ impl<'a> Route<'a> {
             let is_sure = turn.peers.has_answered_since(node, lately)
                 && turn.peers.standing(node, Duty::Storing) == Standing::Prompt;
             if is_sure || in_doubt < MOST_ALARMED_IN_DOUBT {
-                turn.peers.alarm(node, concern);
+                turn.peers.alarm(node, concern, audience);
             }
             if is_wide && turn.peers.is_large() && !is_sure && sure + in_doubt < enough {
                 turn.peers.probe(node);

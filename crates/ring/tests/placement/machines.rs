@@ -144,3 +144,18 @@ fn a_move_to_another_machine_can_move_partitions_only_with_several_owners_in_a_d
     assert!(layout(&["east"], 2).may_move_partitions(&listed, &moved));
     assert!(!layout(&["east"], 2).may_move_partitions(&moved, &listed));
 }
+
+#[test]
+fn each_member_stands_in_for_two_that_are_on_other_machines() {
+    let members = Members::from_iter(housed("east", 200, 40, 40));
+    let ring = Ring::new(&layout(&["east"], 1), &members);
+    let mut all = Vec::new();
+    for anchor in housed("east", 200, 40, 40).map(|member| member.id()) {
+        let mut few = Vec::from_iter(ring.neighbours(0, anchor, &[anchor]).take(2));
+        all.extend(&few);
+        few.push(anchor);
+        assert_eq!(extent(&members, &few), [3, 3]);
+    }
+    all.sort();
+    assert!(all.chunk_by(NodeId::eq).all(|same| same.len() == 2));
+}

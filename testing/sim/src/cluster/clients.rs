@@ -164,7 +164,7 @@ impl Cluster {
     /// Frees the context and the token that an operation returned. No later request may refer to it.
     pub(crate) fn forget_context(&mut self, id: OperationId) {
         let call = &mut self.clients.calls[id as usize];
-        (call.context, call.token) = (None, None);
+        (call.context, call.token, call.row) = (None, None, None);
     }
 
     pub(super) fn moment_of(&self, read: OperationId) -> &Moment {

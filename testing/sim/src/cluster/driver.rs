@@ -154,6 +154,7 @@ impl Cluster {
     /// Has the node do the work that has come, unless a story holds it, and then takes an output.
     fn next_output(&mut self, host: Host, now: Time) -> Option<Output> {
         while let Some(work) = self.node_mut(host).take_work(now) {
+            self.work_taken.count(&work.message, 0);
             if let Some(work) = self.intercept_work(host, work) {
                 let from = self.hosts.get(&work.from);
                 trace!(

@@ -213,6 +213,7 @@ pub struct Cluster {
     untimely_reverts: untimely_reverts::UntimelyReverts,
     gossip_bytes: u64,
     messages_sent: MessagesSent,
+    work_taken: MessagesSent,
     fingerprint: fingerprint::Fingerprint,
 }
 
@@ -290,6 +291,7 @@ impl Cluster {
             untimely_reverts: Default::default(),
             gossip_bytes: 0,
             messages_sent: MessagesSent::default(),
+            work_taken: MessagesSent::default(),
             fingerprint: Default::default(),
         };
         for host in 0..cluster.shape.datacenters * cluster.shape.nodes_per_dc {
@@ -370,6 +372,11 @@ impl Cluster {
     /// What all the nodes that have run have sent.
     pub(crate) fn messages_sent(&self) -> &MessagesSent {
         &self.messages_sent
+    }
+
+    /// What nodes have taken from their channels, without its size.
+    pub(crate) fn work_taken(&self) -> &MessagesSent {
+        &self.work_taken
     }
 
     fn settings(&self, host: Host, seeds: usize) -> Settings {

@@ -144,6 +144,7 @@ impl Cluster {
             .iter()
             .position(|stream| stream.traffic == traffic)
             .unwrap_or_else(|| {
+                streams.reserve_exact(1);
                 streams.push(Stream {
                     traffic,
                     queue: VecDeque::new(),
@@ -266,7 +267,7 @@ impl Cluster {
         let stream = self.stream(from, to, traffic);
         let waiting = stream.queued_bytes - stream.sent_bytes;
         if waiting == 0 {
-            return;
+            return stream.queue.shrink_to_fit();
         }
         // A cut breaks the stream, and all that is queued is lost with it.
         let window = match self.network.is_cut(from, to) {

@@ -7,12 +7,14 @@
 //! - `founding`: a quick way to the cluster that they strike.
 //! - `load`: the clients.
 //! - `watch`: what is measured in each window.
+//! - `trace`: what the nodes did in each second.
 //! - `report`: the table, and the verdict against the limits.
 
 mod founding;
 mod load;
 mod report;
 mod scenario;
+mod trace;
 mod watch;
 
 use std::time::Duration;
@@ -24,6 +26,7 @@ use load::Load;
 pub use report::{Limit, Report};
 pub use scenario::Scenario;
 use scenario::{Step, Timeline};
+use trace::Trace;
 use watch::{Watch, Window};
 
 use crate::{Cluster, Cpu, Shape, Uplink, millis, seconds};
@@ -103,6 +106,10 @@ pub struct Storm {
     /// How many kinds of message to name in each window
     #[arg(long, default_value_t = 4)]
     pub kinds: usize,
+    // Gains the cause of a failure. Off because it is long. Turn it on when a storm fails. See journal/followers.md.
+    /// Print what the nodes did in each second
+    #[arg(long)]
+    pub trace: bool,
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
 }
@@ -142,8 +149,13 @@ impl Storm {
         let length = run.plan(self);
         fair_work += work_of(report.steady.kinds.iter().copied()) * length.div_duration_f64(STEADY);
         let most_work = work_of(run.cluster.messages_sent().iter()) + self.effort * fair_work;
+        let mut trace = Trace::default();
+        trace.line(&run.cluster);
         for second in 1..=length.as_secs() {
             run.run_for(seconds(1));
+            if self.trace {
+                print(&format!("#{second}{}", trace.line(&run.cluster)));
+            }
             let is_last = second == length.as_secs();
             let is_too_costly = work_of(run.cluster.messages_sent().iter()) > most_work
                 || resident_gib().is_some_and(|gib| gib > self.memory);

@@ -1,7 +1,7 @@
 //! The nodes that one write is stored on, and when it is saved.
 //!
 //! A write is **full** when W voters of one ring have it on disk. Any other is **short**, and needs W copies whose nodes have
-//! told every member that they hold it. A write waits for voters that are only late. It becomes short when they cannot
+//! told its readers that they hold it. A write waits for voters that are only late. It becomes short when they cannot
 //! make it full, or have had [`PATIENCE`] while others are prompt.
 //!
 //! A voter that has [promised](crate::pairs) counts only together with its partner.
@@ -10,13 +10,13 @@
 
 use std::time::Duration;
 
-use cartwheel_ring::{NodeId, Owners};
+use cartwheel_ring::{NodeId, Owners, Partition};
 use smallvec::SmallVec;
 
 use crate::Time;
 use crate::serve::peers::Life;
-use crate::serve::route::Route;
-use crate::serve::{Acknowledgement, Duty, Keeping, Peers, Standing, Turn, Voter};
+use crate::serve::route::{Route, STAND_INS};
+use crate::serve::{Acknowledgement, Audience, Duty, Keeping, Peers, Standing, Turn, Voter};
 use crate::timing::ACKNOWLEDGEMENT_LIFE;
 use crate::timing::serve::{ASK_AGAIN_AFTER, HUNG_PATIENCE, LONG_ROUND_TRIP, PATIENCE};
 
@@ -33,6 +33,8 @@ pub(super) struct Copies {
     is_short: bool,
     /// The home has failed to back it. That is final, since each change has every copy sent again.
     is_unbacked: bool,
+    /// It only widens, for the same reason.
+    audience: Audience,
 }
 
 /// A node that has the write, or is to.
@@ -121,6 +123,7 @@ impl Copies {
             is_kept: false,
             is_short: false,
             is_unbacked: false,
+            audience: Audience::Followers,
         }
     }
 
@@ -272,9 +275,9 @@ impl Copies {
             it.has_stored() && it.is_announced && it.sent.is_some_and(|(sent, _)| sent == keeping)
         };
         let is_backed = match keeping {
-            Keeping::Holding { backer: Some(_) } => {
-                self.is_backed(turn) && self.target(turn.me).is_some_and(|it| it.word.is_some())
-            }
+            Keeping::Holding {
+                backer: Some(_), ..
+            } => self.is_backed(turn) && self.target(turn.me).is_some_and(|it| it.word.is_some()),
             _ => true,
         };
         (self.is_short && is_backed && self.targets.iter().filter(is_held).count() >= self.w)
@@ -291,6 +294,17 @@ impl Copies {
                 node: turn.me,
                 run: turn.run,
             }),
+            audience: self.audience,
+        }
+    }
+
+    /// Followers are enough only if two of the nodes that a new reader calls will know of the write.
+    pub fn choose_audience(&mut self, peers: &Peers, partition: Partition) {
+        let is_unusual = |it: &Target| {
+            it.standing(peers) != Standing::Silent && !peers.has_in_scope(it.node, partition)
+        };
+        if self.is_short && (self.w < 2 || self.targets.iter().any(is_unusual)) {
+            self.audience = Audience::Everybody;
         }
     }
 
@@ -410,7 +424,15 @@ impl Copies {
                 .others()
                 .filter(move |it| peers.standing(*it, Duty::Storing) <= worst)
         };
-        self.add(peers, at_worst(Standing::Late), missing);
+        // In a large cluster a spare copy is not worth a holder that every member must hear of.
+        let reach = if peers.is_large() {
+            STAND_INS
+        } else {
+            usize::MAX
+        };
+        let spares = (route.others().take(reach))
+            .filter(|it| peers.standing(*it, Duty::Storing) <= Standing::Late);
+        self.add(peers, spares, missing);
         let lacking = |copies: &Self| {
             let may_store = |it: &&Target| {
                 it.is_done(copies.is_short) || it.standing(peers) != Standing::Silent
@@ -419,6 +441,7 @@ impl Copies {
                 .w
                 .saturating_sub(copies.targets.iter().filter(may_store).count())
         };
+        self.add(peers, at_worst(Standing::Late), lacking(self));
         self.add(peers, at_worst(Standing::Stuck), lacking(self));
         lacking(self) == 0
     }

@@ -122,6 +122,8 @@ pub(super) fn grant(
     let mut receipts = receipts.into_iter().flat_map(|span| span.dots());
 
     let (mut dots, dead) = (dots.into_iter(), LazyCell::new(|| row.dead()));
+    let writes = group.iter().map(|it| it.number.writes.len()).sum();
+    let is_hot = offers.is_hot(&group[0].number.key, writes, turn.peers);
     let offer = |(applicant, sources, (growth, stamps)): (&Applicant, SmallVec<[Source; 1]>, _)| {
         let Number {
             writes, with_dead, ..
@@ -172,6 +174,7 @@ pub(super) fn grant(
             Offer {
                 grants,
                 stamps,
+                is_hot,
                 dead,
             },
             numbered,

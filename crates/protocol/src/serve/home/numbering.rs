@@ -3,6 +3,8 @@
 //! One step is under way at a time. The requests that come meanwhile are numbered together, each key's in one walk over its row,
 //! and share the next. So a witness that stalls leaves few dots unused, and a busy home does less for each write.
 
+use std::time::Duration;
+
 use cartwheel_causal::Row;
 use cartwheel_channel::Fate;
 use cartwheel_disk::Urgency;
@@ -35,8 +37,8 @@ pub(in crate::serve) struct Numbering {
     is_blocked: bool,
     /// The keys of the offers that have been closed in this turn.
     closed: Vec<Key>,
-    /// When the node last woke from a pause.
-    woke: Option<Time>,
+    /// When the node last woke from a pause, and how long that was.
+    woke: Option<(Time, Duration)>,
     witnesses: Witnesses,
     offers: Offers,
     wake: Wake,
@@ -214,7 +216,11 @@ impl Numbering {
     fn look_up(&mut self, turn: &mut Turn, asker: Asker) -> Option<Known> {
         let Ask { number, hold } = self.asks.get_mut(&asker)?;
         // An entry may have withdrawn it during a pause, and says so again only when it hears from this node.
-        let caught_up = self.woke.map(|at| at + 4 * turn.peers.round_trip(asker.0));
+        // The backlog of a pause lengthens round trips, and a node that limps must not spend all its waking time on this.
+        let round_trips = 4 * turn.peers.round_trip(asker.0);
+        let caught_up = self
+            .woke
+            .map(|(at, paused_for)| at + round_trips.min(paused_for / 16));
         if let Some(at) = caught_up.filter(|at| turn.now < *at) {
             self.wake.by(at);
             self.cold.push(asker);
@@ -271,13 +277,14 @@ impl Numbering {
 
     pub fn resume(&mut self, turn: &Turn) {
         let is_slow = turn.store.is_slow(turn.now);
-        let may_go_on =
-            |asker: &mut Asker| is_slow || self.asks.get(asker).is_none_or(|it| it.hold.is_ready());
+        let may_go_on = |asker: &mut Asker| {
+            is_slow || self.asks.get(asker).is_none_or(|it| !it.hold.is_waiting())
+        };
         self.ready.extend(self.cold.extract_if(.., may_go_on));
     }
 
-    pub fn note_pause(&mut self, now: Time) {
-        self.woke = Some(now);
+    pub fn note_pause(&mut self, now: Time, paused_for: Duration) {
+        self.woke = Some((now, paused_for));
     }
 
     /// Gives up every actor, since a lost past may have used its next dots.

@@ -25,6 +25,11 @@ const MAX_OPEN: usize = 1 << 16;
 /// Unused dots wait for no more steps than this, and further ones stay a gap. A witness that is late is sent no other.
 const MAX_AWAITED_STEPS: usize = 16;
 
+/// A key with more than so many is hot.
+const HOT: usize = 32;
+/// Hundreds of entries must know that before its owners stall. With so many at a time, it will be hot before any write is late.
+const HOT_IN_A_LARGE_CLUSTER: usize = 4;
+
 /// An entry's request.
 pub(super) type Asker = (NodeId, Tag);
 pub(super) type Spans = SmallVec<[Span; 1]>;
@@ -92,6 +97,16 @@ impl Offers {
             .copied()
             .and_then(|(_, asker)| self.remove(asker))
             .is_some()
+    }
+
+    /// Whether the key is hot, with so many further writes.
+    pub fn is_hot(&self, key: &Key, further: usize, peers: &Peers) -> bool {
+        further + self.promised.get(key).map_or(0, |it| it.by_asker.len())
+            > if peers.is_large() {
+                HOT_IN_A_LARGE_CLUSTER
+            } else {
+                HOT
+            }
     }
 
     /// The offer will not be taken, so it adds nothing to its cart.

@@ -351,6 +351,7 @@ impl Write {
     }
 
     fn send(&mut self, turn: &mut Turn, Shared { wake, tardy, .. }: &mut Shared) {
+        self.copies.choose_audience(turn.peers, self.partition);
         let (keeping, is_saved) = (self.copies.keeping(turn), self.entry.is_none());
         for place in 0..self.copies.targets.len() {
             let target = &self.copies.targets[place];

@@ -133,7 +133,9 @@ impl Witnesses {
 
         let is_alone = are_all_late && (waited >= ANY_WITNESS_PATIENCE || others().all(is_silent));
         if are_all_late {
-            turn.peers.probe_members(Concern::Cut);
+            if self.few.iter().all(|it| turn.peers.is_worth_a_sweep(*it)) {
+                turn.peers.probe_members(Concern::Cut);
+            }
             // A large cluster is seldom swept, but the last round has shown who may answer.
             if turn.peers.is_large() && !turn.peers.is_congested() {
                 let open = others().filter(|it| is_open(turn.peers, *it));

@@ -69,6 +69,10 @@ impl Debts {
         !self.owed[duty as usize].is_empty()
     }
 
+    pub fn are_timed(&self) -> bool {
+        TIMED.iter().any(|duty| self.owes(*duty))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.owed.iter().all(VecDeque::is_empty)
     }

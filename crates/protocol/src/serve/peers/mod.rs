@@ -4,6 +4,7 @@
 //! is its own peer too, and what it sends to itself stays in memory.
 
 mod debts;
+pub(super) mod following;
 mod holders;
 mod probes;
 mod roll;
@@ -16,6 +17,7 @@ use cartwheel_ring::NodeId;
 
 use self::debts::Debts;
 pub(crate) use self::debts::{Duty, Standing};
+use self::following::{Following, Follows};
 pub(crate) use self::holders::Holder;
 use self::holders::KnownHolders;
 use self::probes::NextSweep;
@@ -38,6 +40,7 @@ const DISTANCE_STEP_MICROS: u128 = 4000;
 pub(crate) struct Peers {
     pub channel: Channel,
     pub holders: KnownHolders,
+    following: Following,
     me: NodeId,
     /// How many there were at the end of the last turn.
     members: usize,
@@ -45,8 +48,8 @@ pub(crate) struct Peers {
     has_slow_disk: bool,
     /// With any peer. It may all have passed in this node's own queue, where the others' answers then wait too.
     last_round_trip: Duration,
-    records: Map<NodeId, Peer>,
-    /// Those that owe a reply, or are not prompt at some duty.
+    records: Map<NodeId, Box<Peer>>,
+    /// Those that owe a timed reply, are not prompt at some duty, are waited for to give credit, or have just replied.
     debtors: BTreeSet<NodeId>,
     silent: BTreeSet<NodeId>,
     /// Those whose last answer was slow, and when they were last timed again.
@@ -67,9 +70,10 @@ pub(crate) struct Peers {
     has_changed: bool,
     /// How many members were found prompt at storing and how many were sought, if nothing has changed since.
     prompt_members: Option<(usize, usize)>,
-    /// Why every member is to be probed, and when they may next be, and be made to sync.
-    concern: Option<Concern>,
-    next_sweep: NextSweep,
+    /// By audience: why it is to be probed, and when it may next be.
+    concern: [Option<Concern>; 2],
+    next_sweep: [NextSweep; 2],
+    /// When every member may next be made to sync.
     next_search: Time,
     rejoins_until: Time,
     next_recall: Time,
@@ -99,6 +103,11 @@ struct Peer {
     is_full: bool,
     /// The life in which it was last called by the roll, until it answers.
     called: Option<Life>,
+    /// How often it has been. Only the answer to the last call counts.
+    calls: u16,
+    follows: Follows,
+    /// The scope of this node that it has said it does not read.
+    excused_from: Option<Id>,
     /// It has been listed only lately, and has neither answered nor been found silent.
     is_stranger: bool,
     link: Standing,
@@ -122,7 +131,8 @@ struct Peer {
     /// Whether any request waits to see that it answers.
     is_probed: bool,
     next_probe: Time,
-    next_alarm: NextSweep,
+    /// By audience.
+    next_alarm: [NextSweep; 2],
     /// While it is far: when it was last probed or alarmed for a request, and when it was last only timed.
     troubled: Time,
     retimed: Time,
@@ -138,6 +148,7 @@ impl Peers {
         Self {
             channel: Channel::default(),
             holders: KnownHolders::default(),
+            following: Following::default(),
             me,
             members: 0,
             now,
@@ -161,8 +172,8 @@ impl Peers {
             acknowledgers: Vec::new(),
             has_changed: false,
             prompt_members: None,
-            concern: None,
-            next_sweep: NextSweep::default(),
+            concern: [None; 2],
+            next_sweep: Default::default(),
             next_search: now,
             rejoins_until: now,
             recalled: me,
@@ -287,7 +298,8 @@ impl Peers {
         let waited =
             |peer: &Peer| peer.answered - peer.reached > self.round_trip(node) + LATE_ANSWER;
         !self.is_large()
-            || !(self.channel.is_congested(self.now) || self.records.get(&node).is_some_and(waited))
+            || !(self.channel.is_congested(self.now)
+                || self.records.get(&node).is_some_and(|it| waited(it)))
     }
 
     /// Whether it has only just begun to answer again, or to do so promptly.
@@ -341,7 +353,7 @@ impl Peers {
             .get(&node)
             .is_some_and(|it| it.is_full && it.link != Standing::Silent);
         self.may_yet_serve(node) && !is_full
-            || (node != self.me && self.records.get(&node).is_some_and(is_old_news))
+            || (node != self.me && self.records.get(&node).is_some_and(|it| is_old_news(it)))
     }
 
     pub fn found_catching_up(&mut self, node: NodeId) {
@@ -366,10 +378,12 @@ impl Peers {
 
     fn record(&mut self, node: NodeId) -> &mut Peer {
         let (life, known_since) = (self.lives.0, self.now);
-        self.records.entry(node).or_insert_with(|| Peer {
-            life,
-            known_since,
-            ..Peer::default()
+        self.records.entry(node).or_insert_with(|| {
+            Box::new(Peer {
+                life,
+                known_since,
+                ..Peer::default()
+            })
         })
     }
 }
@@ -390,6 +404,7 @@ impl Peers {
         let has_credit = to == self.me || self.channel.credit(to, track) > 0;
         if !has_credit {
             self.record(to).blocked[track as usize].insert(waiter);
+            self.debtors.insert(to);
             return false;
         }
         let request = request();
@@ -481,6 +496,7 @@ impl Peers {
             _ = duties
                 .iter()
                 .any(|duty| peer.debts.settle(*duty, tag, self.now));
+            self.debtors.extend(peer.debts.is_empty().then_some(node));
         }
     }
 
@@ -653,6 +669,7 @@ impl Peers {
             is_full,
             version,
             holdings,
+            scope,
         }: State,
     ) {
         let peer = self.record(from);
@@ -667,6 +684,7 @@ impl Peers {
             (peer.run, peer.lacks_disk) = (Some(run), !has_disk);
         }
         self.holders.replace(from, (run, version), holdings);
+        self.take_scope(from, scope);
     }
 
     /// The peer has forgotten all that it was asked.
@@ -676,6 +694,7 @@ impl Peers {
         let peer = self.record(node);
         (peer.recovered, peer.is_full) = (Some(now), false);
         (peer.life, peer.debts, peer.run, peer.lacks_disk) = (life, Debts::default(), None, false);
+        peer.forget_excuses();
         self.has_changed = true;
         self.acknowledgers.push(node);
         self.call_again(node);
@@ -693,6 +712,7 @@ impl Peers {
         self.lives.0 = self.lives.1;
         for peer in self.records.values_mut() {
             (peer.life, peer.debts) = (self.lives.0, Debts::default());
+            peer.forget_excuses();
             if peer.link != Standing::Silent {
                 peer.link = Standing::Prompt;
             }
@@ -720,6 +740,7 @@ impl Peers {
             self.hang_up(node);
             self.channel.forget(node);
             self.holders.forget(node);
+            self.take_scope(node, None);
             // A request that began under the ring before may still turn to it.
             self.record(node).lacks_disk = true;
         }
@@ -729,18 +750,16 @@ impl Peers {
     pub fn tick(&mut self) {
         self.prompt_members = None;
         self.time_laggards_again();
+        self.review_interests();
         self.debtors.retain(|node| {
-            let debts = &mut self
-                .records
-                .get_mut(node)
-                .expect("a debtor has a record")
-                .debts;
+            let Peer { debts, blocked, .. } =
+                &mut **self.records.get_mut(node).expect("a debtor has a record");
             let round_trip = self.channel.round_trip(*node).unwrap_or_default();
             self.has_changed |= debts.judge(round_trip, self.now);
             if debts.is_empty() {
                 self.channel.watch(*node, false);
             }
-            !(debts.is_empty() && debts.is_prompt())
+            debts.are_timed() || !debts.is_prompt() || !blocked.iter().all(BTreeSet::is_empty)
         });
     }
 }

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use cartwheel_channel::HANDFUL;
+use cartwheel_channel::{HANDFUL, PROBE_IN_A_CROWD};
 use cartwheel_ring::NodeId;
 
 use super::{Duty, Peer, Peers, Standing};
 use crate::Time;
-use crate::serve::{Concern, Item, Request, ToReplica};
+use crate::serve::{Audience, Concern, Item, Request, ToReplica};
 use crate::timing::serve::{PROBE_PAUSE, RECALL_PAUSE, REJOIN};
+
+const SWEPT_AT_ONCE: usize = 100;
+const EVIDENCE_PER_MEMBER: Duration = Duration::from_millis(2);
 
 /// Between two rounds of so many members. A full link makes every node want one, so the members beyond a handful get only
 /// 25 probes a second for a delay and 50 for a cut, however many writes wait. The first round of a fault waits for nothing.
@@ -68,14 +71,31 @@ impl Peers {
             || (self.is_large() && self.now < self.list_grows_until + REJOIN)
     }
 
+    /// Whether a peer that is not prompt has been so for long enough to have every member probed. A full link makes all peers late,
+    /// and a sweep then fills others. So the more members there are, the longer it must have answered nothing at all.
+    pub fn is_worth_a_sweep(&self, node: NodeId) -> bool {
+        let needed = EVIDENCE_PER_MEMBER * self.members.saturating_sub(SWEPT_AT_ONCE) as u32;
+        self.link(node) == Standing::Silent || self.channel.unanswered_for(node, self.now) >= needed
+    }
+
+    /// Whether the channel is probing the peer, as slowly as hundreds of others may be. Pings would undo that.
+    pub fn is_awaited_by_a_crowd(&self, node: NodeId) -> bool {
+        self.channel.is_in_crowd(node) && self.link(node) != Standing::Prompt
+    }
+
     /// Makes the peer show whether it answers. The channel goes on probing one that does not.
     pub fn probe(&mut self, node: NodeId) {
         let (now, me) = (self.now, self.me);
+        let pause = if self.channel.is_in_crowd(node) {
+            PROBE_IN_A_CROWD
+        } else {
+            PROBE_PAUSE
+        };
         let peer = self.record(node);
         if node == me || now < peer.next_probe || !peer.take_trouble(now) {
             return;
         }
-        (peer.next_probe, peer.is_probed) = (now + PROBE_PAUSE, true);
+        (peer.next_probe, peer.is_probed) = (now + pause, true);
         match peer.link {
             Standing::Prompt => _ = self.channel.step(node),
             _ => self.channel.call(node),
@@ -84,7 +104,12 @@ impl Peers {
 
     /// Has every member probed, as the turn ends or soon after, unless it is too soon for that.
     pub fn probe_members(&mut self, concern: Concern) {
-        self.concern = self.concern.max(Some(concern));
+        self.probe_audience(concern, Audience::Everybody);
+    }
+
+    pub(in crate::serve) fn probe_audience(&mut self, concern: Concern, audience: Audience) {
+        let due = &mut self.concern[audience as usize];
+        *due = Some(concern).max(*due);
     }
 
     /// Gossip has timed a round trip. If the channel would have taken that for silence, links have slowed since it last used
@@ -97,7 +122,14 @@ impl Peers {
 
     pub fn sweep(&mut self, members: &[NodeId]) {
         self.members = members.len();
-        let Some(concern) = self.concern.take().filter(|_| !self.is_congested()) else {
+        for audience in [Audience::Followers, Audience::Everybody] {
+            self.sweep_audience(members, audience);
+        }
+    }
+
+    fn sweep_audience(&mut self, members: &[NodeId], audience: Audience) {
+        let concern = self.concern[audience as usize].take();
+        let Some(concern) = concern.filter(|_| !self.is_congested()) else {
             return;
         };
         // A write that is short for a delay goes to prompt disks. So when all are slow, a large cluster is spared every round.
@@ -105,29 +137,41 @@ impl Peers {
         if concern == Concern::Delay && is_slow && self.is_large() {
             return;
         }
-        let due = self.next_sweep.0[concern as usize];
+        let due = self.next_sweep[audience as usize].0[concern as usize];
         if self.now < due {
-            return self.concern = (due - self.now <= PROBE_PAUSE).then_some(concern);
+            return self.concern[audience as usize] =
+                (due - self.now <= PROBE_PAUSE).then_some(concern);
         }
-        self.next_sweep.put_off(concern, members.len(), self.now);
+        let members = Vec::from_iter(
+            members
+                .iter()
+                .copied()
+                .filter(|it| self.is_in(audience, *it)),
+        );
+        self.next_sweep[audience as usize].put_off(concern, members.len(), self.now);
         let now = self.now;
-        for &node in members {
-            let is_due = |peer: &mut Peer| peer.link == Standing::Prompt && peer.take_trouble(now);
-            if node != self.me && self.records.get_mut(&node).is_none_or(is_due) {
+        for node in members {
+            let is_due =
+                |peer: &mut Box<Peer>| peer.link == Standing::Prompt && peer.take_trouble(now);
+            if self.records.get_mut(&node).is_none_or(is_due) {
                 self.channel.step_in_bulk(node);
             }
         }
     }
 
-    /// Has a peer probe every member, unless it is too soon for that.
-    pub(in crate::serve) fn alarm(&mut self, node: NodeId, concern: Concern) {
-        let (now, me, members) = (self.now, self.me, self.members);
+    /// Has a peer probe an audience, unless it is too soon for that.  One of a crowd may do so only seldom.
+    pub(in crate::serve) fn alarm(&mut self, node: NodeId, concern: Concern, audience: Audience) {
+        let (now, me) = (self.now, self.me);
+        let is_dear = self.channel.is_in_crowd(node) || audience == Audience::Everybody;
+        let members = if is_dear { self.members } else { 0 };
         let peer = self.record(node);
         if node == me {
-            self.probe_members(concern);
-        } else if now >= peer.next_alarm.0[concern as usize] && peer.take_trouble(now) {
-            peer.next_alarm.put_off(concern, members, now);
-            self.send(node, Item::Alarm(concern));
+            self.probe_audience(concern, audience);
+        } else if now >= peer.next_alarm[audience as usize].0[concern as usize]
+            && peer.take_trouble(now)
+        {
+            peer.next_alarm[audience as usize].put_off(concern, members, now);
+            self.send(node, Item::Alarm(concern, audience));
         }
     }
 

@@ -5,7 +5,7 @@
 
 use cartwheel_ring::NodeId;
 
-use super::{Peers, Standing};
+use super::{Follows, Peers, Standing};
 use crate::message::Id;
 use crate::serve::{Request, Tag};
 use crate::timing::serve::LIST_SETTLES;
@@ -50,10 +50,18 @@ impl Peers {
     }
 
     pub(super) fn hear_present(&mut self, from: NodeId, tag: Tag, has_moved_in: bool) {
-        self.has_changed |=
-            tag == self.roll && self.unheard.remove(&from) && self.unheard.is_empty();
-        if !self.unheard.contains(&from) {
-            self.record(from).called = None;
+        if tag.round == self.record(from).calls {
+            self.has_changed |=
+                tag.id == self.roll.id && self.unheard.remove(&from) && self.unheard.is_empty();
+            if !self.unheard.contains(&from) {
+                self.has_changed |= self.following.awaited.remove(&from);
+                let peer = self.record(from);
+                peer.called = None;
+                if peer.follows == Follows::Soon {
+                    peer.follows = Follows::Yes;
+                }
+                self.reconsider(from);
+            }
         }
         self.get_to_know(from, has_moved_in);
     }
@@ -61,6 +69,7 @@ impl Peers {
     /// It is silent. It still owes its answer.
     pub(super) fn excuse_from_roll(&mut self, node: NodeId) {
         self.unheard.remove(&node);
+        self.following.awaited.remove(&node);
         self.get_to_know(node, true);
     }
 
@@ -73,6 +82,7 @@ impl Peers {
 
     pub(super) fn strike_off_roll(&mut self, node: NodeId) {
         self.unheard.remove(&node);
+        self.following.awaited.remove(&node);
         self.record(node).called = None;
     }
 
@@ -92,9 +102,16 @@ impl Peers {
         }
     }
 
-    fn call(&mut self, node: NodeId) {
+    pub(super) fn call(&mut self, node: NodeId) {
         let peer = self.record(node);
-        peer.called = Some(peer.life);
-        self.follow_up(node, self.roll, Request::Roll);
+        (peer.called, peer.calls) = (Some(peer.life), peer.calls.wrapping_add(1));
+        let round = peer.calls;
+        if peer.follows != Follows::Yes {
+            peer.follows = Follows::Soon;
+            if peer.link != Standing::Silent {
+                self.following.awaited.insert(node);
+            }
+        }
+        self.follow_up(node, Tag { round, ..self.roll }, Request::Roll);
     }
 }

@@ -66,7 +66,9 @@ impl Replica {
         turn.note_write_for_leases(partition, parcel);
         turn.counters.hints_stored += u64::from(is_hint);
         let holding = match *keeping {
-            Keeping::Holding { backer } => Some(holdings.hold(turn, partition, backer)),
+            Keeping::Holding { backer, audience } => {
+                Some(holdings.hold(turn, partition, backer, audience))
+            }
             Keeping::Plain => None,
         };
         if (merged.run_count() > MAX_GAPS && merged.gaps() > MAX_GAPS)

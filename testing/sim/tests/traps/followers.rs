@@ -1,0 +1,204 @@
+//! In a large cluster a holder tells only the members that read its partitions, and no other read misses its writes either.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use cartwheel_checker::Write;
+use cartwheel_protocol::Reads;
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, Kind, Shape, SlowLink, add, cart, millis, seconds};
+
+use crate::holders::plainly;
+
+/// Thirty nodes whose scopes are known, and in one data center the key's owner, its two stand-ins and the other members.
+struct Scene {
+    cluster: Cluster,
+    key: Key,
+    usual: Vec<Host>,
+    others: Vec<Host>,
+    /// A member of another data center that has never read the key.
+    reader: Host,
+}
+
+fn scene() -> Scene {
+    let shape = Shape {
+        nodes_per_dc: 10,
+        partitions: 256,
+        reads: Reads::Quorum,
+        ..Shape::default()
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    cluster.run_for(seconds(10));
+    let owners = cluster.owners(&key);
+    let in_turn = |owner: Host| {
+        let (node, dc) = (cluster.node(owner).unwrap(), cluster.dc(owner));
+        let host_of = |id| {
+            cluster
+                .hosts()
+                .find(|it| cluster.node(*it).unwrap().id() == id)
+                .unwrap()
+        };
+        let anchor = [node.id()];
+        Vec::from_iter(
+            anchor
+                .into_iter()
+                .chain(node.ring().neighbours(dc, node.id(), &anchor))
+                .take(10)
+                .map(host_of),
+        )
+    };
+    let (mut usual, reader) = (in_turn(owners[2]), in_turn(owners[0])[6]);
+    let others = usual.split_off(3);
+    Scene {
+        cluster,
+        key,
+        usual,
+        others,
+        reader,
+    }
+}
+
+impl Scene {
+    /// Saves a mug on these nodes alone, and leaves them cut off from all but the reader.
+    fn save_on(&mut self, side: &[Host], w: u8) {
+        let cluster = &mut self.cluster;
+        let rest = Vec::from_iter(
+            cluster
+                .hosts()
+                .filter(|it| !side.contains(it) && *it != self.reader),
+        );
+        cluster.cut(side, &rest);
+        cluster.cut(&rest, side);
+        cluster.fill_disk(self.reader);
+        let write = cluster.save(side[0], &self.key, Write { w, ..add("mug", 1) });
+        assert!(cluster.says(write).starts_with("saved"));
+        assert!(
+            cluster
+                .holders(&self.key)
+                .iter()
+                .all(|it| side.contains(it))
+        );
+    }
+
+    fn slow_down(&mut self, host: Host) {
+        let link = SlowLink {
+            delay: millis(500),
+            ..SlowLink::default()
+        };
+        self.cluster.slow_link(&[host], &[self.reader], link);
+    }
+
+    fn read(&mut self, r: u8) -> (String, Duration) {
+        let began = self.cluster.now();
+        let read = self.cluster.read_with(self.reader, &self.key, plainly(r));
+        (self.cluster.says(read), self.cluster.now() - began)
+    }
+
+    /// To whom the owner sends anything on its channel, as its data center is cut off and takes a write.
+    fn told_in_a_cut(&mut self) -> BTreeSet<Host> {
+        let (told, owner) = (Rc::new(RefCell::new(BTreeSet::new())), self.usual[0]);
+        let seen = told.clone();
+        self.cluster.watch(move |item| {
+            seen.borrow_mut()
+                .extend((item.from == owner && item.is(Kind::Channel)).then_some(item.to))
+        });
+        self.cluster
+            .isolate(&[&self.usual[..], &self.others].concat());
+        let write = self.cluster.save(owner, &self.key, add("mug", 1));
+        assert_eq!(self.cluster.says(write), "saved (degraded)");
+        told.take()
+    }
+}
+
+#[test]
+fn a_holder_tells_only_its_followers_and_a_new_reader_still_finds_the_write() {
+    let mut scene = scene();
+    let told = scene.told_in_a_cut();
+    assert!(
+        told.len() <= 12 && !told.contains(&scene.reader),
+        "{told:?}"
+    );
+    let rest = Vec::from_iter(
+        scene
+            .cluster
+            .hosts()
+            .filter(|it| !scene.usual.contains(it) && *it != scene.reader),
+    );
+    scene.cluster.mend_all();
+    scene.cluster.cut(&scene.usual, &rest);
+    assert_eq!(scene.read(2).0, "1 mug");
+    scene.cluster.finish();
+}
+
+#[test]
+fn a_member_is_told_for_as_long_as_it_reads_the_partition() {
+    for (idle, is_told) in [(240, true), (620, false)] {
+        let mut scene = scene();
+        scene.read(2);
+        scene.cluster.run_for(seconds(idle));
+        assert_eq!(scene.told_in_a_cut().contains(&scene.reader), is_told);
+    }
+}
+
+#[test]
+fn a_slow_stranger_delays_no_degraded_write() {
+    let mut scene = scene();
+    let link = SlowLink {
+        delay: millis(700),
+        ..SlowLink::default()
+    };
+    scene.cluster.slow_links_of(&scene.others[2..3], link);
+    let began = scene.cluster.now();
+    scene.told_in_a_cut();
+    assert!(scene.cluster.now() - began < millis(1900));
+    scene.cluster.finish();
+}
+
+#[test]
+fn a_first_read_does_not_wait_for_one_dead_node() {
+    for dead in 0..3 {
+        let mut scene = scene();
+        scene
+            .cluster
+            .save(scene.usual[0], &scene.key, add("mug", 1));
+        scene.cluster.crash(scene.usual[dead]);
+        let (shown, took) = scene.read(2);
+        assert!(
+            shown == "1 mug" && took < millis(150),
+            "{shown} after {took:?}"
+        );
+    }
+}
+
+#[test]
+fn a_first_read_waits_for_the_one_holder_in_its_reach() {
+    for second in [
+        |scene: &Scene| scene.usual[2],
+        |scene: &Scene| scene.others[3],
+    ] {
+        let mut scene = scene();
+        let side = [scene.usual[1], second(&scene)];
+        // The reader follows the second for another key's sake.
+        let cluster = &mut scene.cluster;
+        let other = (0..)
+            .map(|n| cart(&format!("k{n}")))
+            .find(|it| cluster.owners(it).contains(&side[1]));
+        cluster.shows(scene.reader, &other.unwrap());
+        cluster.run_for(seconds(1));
+        cluster.cut(&side[1..], &[scene.reader]);
+        scene.slow_down(side[0]);
+        scene.save_on(&side, 2);
+        assert_eq!(scene.read(2).0, "1 mug");
+    }
+}
+
+#[test]
+fn a_first_read_finds_a_write_to_one_stand_in() {
+    let mut scene = scene();
+    let stand_in = scene.usual[1];
+    scene.slow_down(stand_in);
+    scene.save_on(&[stand_in], 1);
+    assert_eq!(scene.read(3).0, "1 mug");
+}
