@@ -102,6 +102,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Transactions](transactions.md): `MULTI` works on one key, after refusing it let discarded writes through.
 - [Strings and details](reserved-fields.md): they are fields that no client can name, and a key that got both a `SET` and an `HSET` shows both.
 - [Sets, lists and counters](sets-lists-and-counters.md): they are ordinary fields, and an amount adds up because each of its digits is added as units.
+- [Checkouts and moves](checkouts-and-moves.md): `take` leaves a record in its cart, and a merge's terms only leave a part of its graft unsent.
 - [Merging a guest's cart](merging-carts.md) (superseded): the merge first stored what it would move, so that a retry repeated exactly the same add.
 - [Grafts](grafts.md): a merged unit's dot is worked out from the guest's, so merges count once with no plan and no idempotency key.
 - [Correcting merges](correcting-merges.md): a merge is saved on both sides of a split and only hides the guest's lines, so that the sweep can take back what it should not have moved.

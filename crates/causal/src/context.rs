@@ -22,7 +22,7 @@ use crate::emptied::is_line;
 use crate::labels::{Label, Labels};
 use crate::moves::among;
 use crate::row::{DEAD, Run, State};
-use crate::{Malformed, Row, Timestamp};
+use crate::{Malformed, Row, TAKINGS_FIELD, Timestamp};
 
 /// A field of this length or more is known by a hash of this length, so that a cart's context does not
 /// repeat its long names, and no shorter name can pass for a hash.
@@ -47,7 +47,11 @@ impl Context {
         let unmoved = row.hidden_by_moves().map(|moved| row.without(&moved));
         let mut context = Self::of_all(unmoved.as_ref().unwrap_or(row));
         context.row = context.row.with_burials(row.burials.clone());
-        context
+        // A checkout's retry needs its record, whatever is cleared meanwhile.
+        match row.last_field() >= Some(TAKINGS_FIELD) {
+            true => context.without_fields([TAKINGS_FIELD]),
+            false => context,
+        }
     }
 
     fn of_all(row: &Row) -> Self {

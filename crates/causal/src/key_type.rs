@@ -36,6 +36,8 @@ pub const STRING_FIELD: &[u8] = &[0xFF];
 pub const DEADLINE_FIELD: &[u8] = b"\xffd";
 /// The reserved field in which a cart's deadlines are superseded when it is destroyed.
 pub const DESTROYED_FIELD: &[u8] = b"\xffe";
+/// The reserved field that holds what checkouts have lately taken.
+pub const TAKINGS_FIELD: &[u8] = b"\xffk";
 
 /// What Redis's `TYPE` calls a key that exists. An object with a live version counts as a hash.
 ///

@@ -160,6 +160,13 @@ impl Row {
         Self { stamps, ..self }
     }
 
+    /// This part of a row, with the stamps that it had in the `whole`.
+    #[must_use]
+    pub fn stamped_as_in(mut self, whole: &Self) -> Self {
+        self.stamps = whole.stamps.merge(&Stamps::default(), &self);
+        self
+    }
+
     /// The stamps of the dots `from`, for the dots with the same counters in another lane.
     pub(crate) fn stamps_moved(&self, mut from: Span, Span { lane, .. }: Span) -> Stamps {
         let (mut cursor, mut moved) = (Cursor(&self.stamps.0), Stamps::default());

@@ -5,6 +5,7 @@
 //! - `stamping`: when a line was made, and which cart it joined. `amending`: what a write's replicas correct of that.
 //! - `timeline`, `spell`: which lines the records hide at a given time, and how a read then shows the cart.
 //! - `readings`: what several machines' clocks say together.
+//! - `takings`: what a checkout took, which its cart keeps until the sweep ends that.
 //! - `old_rows`: the stamps of carts that were stored without any.
 
 mod amending;
@@ -15,6 +16,7 @@ mod readings;
 pub mod records;
 mod spell;
 mod stamping;
+mod takings;
 #[cfg(test)]
 mod tests;
 pub mod timeline;
@@ -25,5 +27,6 @@ pub use old_rows::conversion;
 pub use readings::{Clocks, Evidence};
 pub use records::{DEADLINE, Deadline, is_expiry_field, may_have_expired};
 pub use stamping::{Renewal, stamp_at_home, stamp_of_attempt, stamped};
+pub use takings::Taking;
 pub use timeline::{falls_due, unexpired};
 pub use writing::{Moment, complete, delta, ends_first, prepare};

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use cartwheel_causal::{Change, MOVES_FIELD, Row, STRING_FIELD, Span, Timestamp};
+use cartwheel_causal::{Change, MOVES_FIELD, Row, STRING_FIELD, Span, TAKINGS_FIELD, Timestamp};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -26,8 +26,16 @@ pub(super) const IDLE: &[u8] = b"\xffi";
 /// The same for the records of expiries that have happened. No client's write ends those.
 pub(super) const PAST: &[u8] = b"\xffj";
 
-pub const FIELDS: [&[u8]; 8] = [
-    DATING, DEADLINE, DESTROYED, SIGHTING, PIN, LAPSE, IDLE, PAST,
+pub const FIELDS: [&[u8]; 9] = [
+    DATING,
+    DEADLINE,
+    DESTROYED,
+    SIGHTING,
+    PIN,
+    LAPSE,
+    IDLE,
+    PAST,
+    TAKINGS_FIELD,
 ];
 /// The fields that [`may_have_expired`] looks at, and the one that hides moved lines.
 pub const REPORTED_FIELDS: [&[u8]; 4] = [DATING, DEADLINE, LAPSE, MOVES_FIELD];

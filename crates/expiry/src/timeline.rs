@@ -25,7 +25,7 @@ use super::records::{
 };
 use super::spell::{Spell, State, spells_of};
 use super::stamping::{latest_birth, lines};
-use super::{Clocks, Deadline, Moment};
+use super::{Clocks, Deadline, Moment, Taking};
 
 /// While nothing can be destroyed, a cart may expire again and again. It keeps the records of this many spells, and the
 /// later ones hide what the earlier ones did.
@@ -61,6 +61,7 @@ pub fn falls_due(copy: &Row) -> Vec<Timestamp> {
         true => moves.last_made(),
         false => Some(Timestamp(0)),
     });
+    times.extend(Taking::first_due(copy));
     times.sort_unstable();
     times.dedup();
     times
@@ -370,6 +371,7 @@ impl<'a> Timeline<'a> {
         }
         let dead = dead.without(&self.row.hidden_by_moves().unwrap_or_default());
         let dead = dead.merge(&common(&self.row, &dead).emptying());
+        let dead = dead.merge(&Taking::spent(&self.row, horizon));
         let dead = dead.merge(&self.row.dead()).without(&over);
         let delta = dead.merge(&over.superseded_in(DESTROYED));
         (!self.row.covers(&delta)).then_some(delta)

@@ -19,6 +19,19 @@ use crate::listener::Shared;
 /// The last segment of the path. The framework's own extractor would refuse a key that is not UTF-8.
 pub struct CartKey(pub Key);
 pub struct ObjectKey(pub Key);
+/// The cart in the segment before the last.
+pub struct ParentKey(pub Key);
+
+impl<S: Sync> FromRequestParts<S> for ParentKey {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        Ok(Self(key_in(
+            Space::Cart,
+            parts.uri.path().rsplit('/').nth(1).unwrap_or_default(),
+        )?))
+    }
+}
 
 impl<S: Sync> FromRequestParts<S> for CartKey {
     type Rejection = Problem;
@@ -150,6 +163,14 @@ pub fn json<T: DeserializeOwned>(body: &[u8], example: &str) -> Result<T, Wrong>
             error.to_string()
         ))
     })
+}
+
+/// `None` for no body, or `null`.
+pub fn optional_json<T: DeserializeOwned>(body: &[u8], example: &str) -> Result<Option<T>, Wrong> {
+    match body.trim_ascii() {
+        [] => Ok(None),
+        body => json(body, example),
+    }
 }
 
 /// The body, whatever its Content-Type. By now it is in memory, and no larger than it may be.

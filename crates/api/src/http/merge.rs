@@ -41,15 +41,12 @@ enum Quantities {
 }
 
 fn terms_in(body: &[u8]) -> Result<Terms, Wrong> {
-    if body.trim_ascii().is_empty() {
-        return Ok(Terms::default());
-    }
     let example = r#"{"items": ["hat"], "plain": ["zip"], "quantities": "max"}"#;
     let Some(MergeTerms {
         items,
         plain,
         quantities,
-    }) = extract::json(body, example)?
+    }) = extract::optional_json(body, example)?
     else {
         return Ok(Terms::default());
     };

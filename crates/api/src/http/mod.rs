@@ -10,6 +10,7 @@ mod details;
 mod extract;
 mod fast_path;
 mod guard;
+mod lines;
 mod listing;
 mod merge;
 mod modifiers;
@@ -18,6 +19,7 @@ mod parameters;
 mod plain;
 mod problem;
 mod reservation;
+mod take;
 
 use std::sync::Arc;
 
@@ -64,6 +66,8 @@ pub(crate) fn router(shared: &Arc<Shared>, admin: OpenApiRouter) -> Router {
         .routes(routes!(carts::read_cart, carts::write_cart))
         .routes(routes!(deadline::put_deadline, deadline::delete_deadline))
         .routes(routes!(merge::merge_carts))
+        .routes(routes!(lines::read_lines))
+        .routes(routes!(take::take_cart))
         .routes(routes!(batch::read_carts))
         .routes(routes!(listing::list_carts))
         .routes(routes!(listing::list_objects))

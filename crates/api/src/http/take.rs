@@ -1,0 +1,188 @@
+//! `/v1/carts/KEY/take`: a checkout. It reads the cart, and in [its turn](InTurn) removes what it read and records that as a [`Taking`].
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Request, State};
+use axum::response::{IntoResponse, Response};
+use cartwheel_causal::{Change, Context, Dot, Row};
+use cartwheel_expiry::{DEADLINE, Taking, is_expiry_field};
+use cartwheel_protocol::{
+    self as node, Edit, Evidence, Found, InTurn, Read, Refusal, Reply, Write,
+};
+use cartwheel_ring::Key;
+use cartwheel_runtime::clock;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::extract::{self, IDEMPOTENCY_KEY, ParentKey, Query};
+use super::lines::oldest_writes;
+use super::parameters::{KeyPath, ReadQuery, WriteQuery};
+use super::{Cart, Problem, Reservation};
+use crate::check::{self, Wrong};
+use crate::listener::Shared;
+use crate::store::{self, Failure, Store};
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields, expecting = "an object")]
+struct Take {}
+
+/// What was taken out, as a read showed it.
+#[derive(Serialize, ToSchema)]
+struct Taken<'a> {
+    #[serde(flatten)]
+    cart: Cart<'a>,
+    /// An id for each line. Two checkouts that did not take turns may both get a line, and then get the same id.
+    #[schema(value_type = BTreeMap<String, String>)]
+    ids: BTreeMap<&'a str, String>,
+    /// For `after`, on a read of the cart.
+    token: String,
+}
+
+/// Check a cart out
+///
+/// It removes exactly what it returns. Of two requests in one data center, only one gets a line. After a 503 or no answer, send it again.
+#[utoipa::path(
+    post, path = "/v1/carts/{key}/take", tag = "carts",
+    params(
+        KeyPath, ReadQuery, WriteQuery,
+        ("Idempotency-Key" = String, Header, min_length = 1, max_length = 255,
+            description = "A retry that repeats this within two minutes gets the same lines, and takes no others"),
+    ),
+    request_body = Option<Take>,
+    responses((status = 200, body = Taken, description = "What the cart held, which may be nothing"), Problem),
+)]
+pub async fn take_cart(
+    State(shared): State<Arc<Shared>>,
+    ParentKey(key): ParentKey,
+    query: Query,
+    reservation: Reservation,
+    request: Request,
+) -> Result<Response, Problem> {
+    let (store, (head, body)) = (&shared.store, request.into_parts());
+    extract::optional_json::<Take>(&extract::body(body).await, "{}")?;
+    let Some(id) = extract::header(&head.headers, IDEMPOTENCY_KEY)? else {
+        let advice = "a take needs an Idempotency-Key, such as the order's number, or its lines would be lost with its answer";
+        return Err(Wrong::Syntax(advice.into()).into());
+    };
+    let request = short_hash([key.as_bytes(), check::idempotency_key(id)?]);
+    let (w, read) = (query.w, query.read(&store.checker, key.clone())?);
+    let read = Read {
+        evidence: Evidence::Clocks,
+        is_for_edit: true,
+        ..read
+    };
+    let (found, token) = take(store, &reservation, read, w, &request)
+        .await
+        .map_err(Problem::of_repeatable)?;
+    let ids = oldest_writes(&found.decoded)
+        .into_iter()
+        .filter_map(|(field, (_, dot))| Some((str::from_utf8(field).ok()?, line_id(&key, dot))));
+    Ok(Json(Taken {
+        cart: Cart::new(store, &key, &found),
+        ids: ids.collect(),
+        token,
+    })
+    .into_response())
+}
+
+/// Gives a read that has only what was taken, and the removal's token.
+async fn take(
+    store: &Store,
+    reservation: &Reservation,
+    read: Read,
+    w: Option<usize>,
+    request: &[u8; 16],
+) -> Result<(Found, String), Failure> {
+    let (client, job, mut times_overtaken) = (reservation.client(), rand::random(), 0);
+    let mut found = reservation.read(store, read.clone()).await?;
+    loop {
+        client.ensure_present(&found.decoded)?;
+        let (lines, write) = removal(read.key.clone(), &found, request);
+        let turn = (found.basis.clone()).map(|basis| InTurn {
+            job,
+            times_overtaken,
+            basis,
+        });
+        let write = Write {
+            w,
+            turn,
+            takes_turn: true,
+            ..write
+        };
+        match client
+            .call(&store.handle, node::Request::Write(write))
+            .await
+        {
+            Ok(Reply::Found(newer)) => found = newer,
+            Ok(
+                Reply::TooLarge { .. }
+                | Reply::Refused(Refusal::OnlyDegraded | Refusal::Unavailable),
+            ) => {
+                drop((found, lines));
+                found = reservation.read(store, read.clone()).await?;
+            }
+            outcome => {
+                let saved = store::saved(outcome)?;
+                found.degraded |= saved.degraded;
+                found.decoded = lines.into();
+                return Ok((found, store.receipt(&read.key, &saved).0));
+            }
+        }
+        times_overtaken = times_overtaken.saturating_add(1);
+    }
+}
+
+/// The lines that are the request's, and the write that takes them. A retry writes again, since the first attempt may not have been saved.
+///
+/// It is no clear. That would repeat another checkout's removal, without the record by which that one's retry gets its lines.
+fn removal(key: Key, found: &Found, request: &[u8; 16]) -> (Row, Write) {
+    let (cart, clocks) = (&*found.decoded, found.moment.clocks);
+    let (lines, context, records) = match Taking::recall(cart, request) {
+        Some((lines, records)) => {
+            let context = Context::of(&lines);
+            (lines, context, vec![records])
+        }
+        None => {
+            let lines = cart.only_fields(
+                cart.fields_under(&[])
+                    .filter(|field| !is_expiry_field(field)),
+            );
+            let lines = lines.stamped_as_in(cart);
+            let now = clocks.map_or_else(clock::timestamp, |it| it.latest);
+            let mut records = vec![Taking::recording(request, &lines, now)];
+            records.extend(cart.has_line(DEADLINE).then(|| Change::Remove {
+                field: DEADLINE.into(),
+            }));
+            let spent = clocks
+                .map(|it| Taking::spent(cart, it.earliest))
+                .filter(|it| !it.is_empty());
+            records.extend(spent.map(|it| Change::Graft(it.into())));
+            (lines, found.context(), records)
+        }
+    };
+    let removals = lines.fields_under(&[]).map(|field| Change::Remove {
+        field: field.into(),
+    });
+    let write = Write {
+        context: Some(context),
+        ..Write::of(key, Edit::Cart(removals.chain(records).collect()))
+    };
+    (lines, write)
+}
+
+/// A line is known by its oldest write, which later adds do not change.
+fn line_id(key: &Key, oldest: Dot) -> String {
+    format!(
+        "{:032x}",
+        u128::from_be_bytes(short_hash([key.as_bytes(), &oldest.to_bytes()]))
+    )
+}
+
+fn short_hash(parts: [&[u8]; 2]) -> [u8; 16] {
+    *blake3::hash(&parts.concat())
+        .as_bytes()
+        .first_chunk()
+        .expect("a hash is longer")
+}

@@ -1,0 +1,165 @@
+//! `take`.
+
+use std::thread;
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::{Client, Cluster, Spec};
+use serde_json::{Value, json};
+
+use crate::{BINARY, NODE, assert_has, one_node, redis, three_nodes};
+
+fn take(http: &mut Client, key: &str, order: &str) -> Result<Value> {
+    http.send_json(
+        "POST",
+        &format!("/v1/carts/{key}/take"),
+        &[("Idempotency-Key", order)],
+        &json!({}),
+    )?
+    .json()
+}
+
+#[test]
+fn a_retry_gets_the_same_lines_whatever_has_happened_since() -> Result<()> {
+    let cluster = three_nodes()?;
+    let (mut redis, [east, west]) = (
+        redis(&cluster)?,
+        &mut [NODE, "west-1"].map(|it| cluster.client(it)),
+    );
+    assert_eq!(take(east, "ada", "early")?["items"], json!({}));
+    east.change(
+        "ada",
+        &Value::Null,
+        json!({"op": "add", "item": "mug", "quantity": 3, "details": {"cents": 899}}),
+    )?
+    .json()?;
+    redis.pipeline(&[
+        "HINCRBY ada mug -1",
+        "HSET ada note gift",
+        "EXPIRE ada 10000",
+    ])?;
+    let first = take(east, "ada", "order")?;
+    assert_eq!(first["items"], json!({"mug": 2}));
+    assert_eq!(first["details"], json!({"mug": {"cents": 899}}));
+    assert_eq!(first["values"], json!({"note": {"text": "gift"}}));
+    assert_eq!(
+        [redis.say("EXISTS ada")?, redis.say("DBSIZE")?],
+        [":0", ":0"]
+    );
+
+    redis.pipeline(&["HINCRBY ada hat 1", "DEL ada", "HINCRBY ada mug 5"])?;
+    let retry = take(west, "ada", "order")?;
+    for member in ["items", "details", "values", "ids"] {
+        assert_eq!(retry[member], first[member]);
+    }
+    assert_eq!(take(west, "ada", "early")?["items"], json!({}));
+    assert_eq!(
+        [redis.say("HGETALL ada")?, redis.say("TTL ada")?],
+        ["[mug 5]", ":-1"]
+    );
+    assert_ne!(
+        take(west, "ada", "next")?["ids"]["mug"],
+        first["ids"]["mug"]
+    );
+    Ok(())
+}
+
+#[test]
+fn racing_checkouts_and_their_retries_share_out_every_unit_once() -> Result<()> {
+    const ROUNDS: u64 = 30;
+    let cluster = &one_node(&[])?;
+    let shopper = |name: u64| {
+        let http = &mut cluster.client(NODE);
+        let round = |round| {
+            http.add("ada", "mug", 1)?.json()?;
+            let taken = take(http, "ada", &format!("{} {round}", name / 2))?;
+            Ok(taken["items"]["mug"].as_u64().unwrap_or(0))
+        };
+        (0..ROUNDS).map(round).collect::<Result<Vec<_>>>().unwrap()
+    };
+    let [a, retries_of_a, b, retries_of_b] = thread::scope(|scope| {
+        [0, 1, 2, 3]
+            .map(|name| scope.spawn(move || shopper(name)))
+            .map(|it| it.join().unwrap())
+    });
+    assert_eq!([&a, &b], [&retries_of_a, &retries_of_b]);
+    let left = cluster.client(NODE).cart("ada")?.json()?["items"]["mug"].as_u64();
+    assert_eq!(a.into_iter().chain(b).chain(left).sum::<u64>(), 4 * ROUNDS);
+    Ok(())
+}
+
+#[test]
+fn both_sides_of_a_split_get_a_line_under_one_id_and_both_removals_stand() -> Result<()> {
+    let mut cluster = Cluster::start(Spec {
+        nodes_per_dc: 2,
+        ..Spec::new(BINARY)
+    })?;
+    let [east, west] = &mut [NODE, "west-1"].map(|it| cluster.client(it));
+    east.add("ada", "mug", 2)?.json()?;
+    cluster.wait_for("every owner to have the mugs", |_| {
+        ensure!(
+            east.replicas("carts/ada")?
+                .iter()
+                .all(|it| it.1 == json!({"mug": 2}))
+        );
+        Ok(())
+    })?;
+    cluster.cut_off(&cluster.names_in("west"))?;
+    let strict = west.send_json(
+        "POST",
+        "/v1/carts/ada/take?strict=true",
+        &[("Idempotency-Key", "s")],
+        &json!({}),
+    )?;
+    assert_eq!(strict.status, 503);
+    west.add("ada", "mug", 1)?.json()?;
+    let (large, small) = (take(east, "ada", "e")?, take(west, "ada", "w")?);
+    assert_eq!([&large["items"]["mug"], &small["items"]["mug"]], [2, 3]);
+    assert_eq!(
+        (&small["ids"], &small["degraded"]),
+        (&large["ids"], &json!(true))
+    );
+    west.add("ada", "pen", 1)?.json()?;
+    cluster.heal()?;
+    cluster.wait_for("only the pen to be left", |_| {
+        ensure!(
+            east.replicas("carts/ada")?
+                .iter()
+                .all(|it| it.1 == json!({"pen": 1}))
+        );
+        Ok(())
+    })
+}
+
+#[test]
+fn a_full_cart_can_be_taken_but_not_without_an_idempotency_key_or_in_part() -> Result<()> {
+    let cluster = three_nodes()?;
+    let (mut redis, http) = (redis(&cluster)?, &mut cluster.client(NODE));
+    let fill = |part| {
+        format!(
+            "HSET full{}",
+            String::from_iter((0..500).map(|n| format!(" item-{part:05}-{n:05} 1")))
+        )
+    };
+    assert_has(
+        &redis.pipeline(&Vec::from_iter((0..52).map(fill)))?[51],
+        "beyond its limit",
+    );
+    for (headers, body) in [
+        (&[][..], json!({})),
+        (&[("Idempotency-Key", "k")], json!({"items": ["mug"]})),
+    ] {
+        assert_eq!(
+            http.send_json("POST", "/v1/carts/full/take", headers, &body)?
+                .status,
+            400
+        );
+    }
+    for _retry in 0..2 {
+        assert_eq!(
+            take(http, "full", "k")?["items"].as_object().unwrap().len(),
+            25_500
+        );
+    }
+    assert_eq!(redis.say("HINCRBY full mug 1")?, ":1");
+    Ok(())
+}
