@@ -34,6 +34,10 @@ ioredis had little to gain, because it sends a command that it does not recognis
 The price is that each `CLUSTER` command costs a ping to every node in the data center. A live node that stalls for 250
 ms is left out of that map, and its keys then take an extra hop until the client asks again.
 
+*2027-01-08.* PHP asks for the map on every page, so after a burst of eight a node now calls the roll only every 250 ms. A plain cache of that age would
+send the first client after a crash back to the dead node. A node that reaches fewer than W nodes used to
+give itself every slot, and so kept its clients. It now gives the ring's map.
+
 ## No redirects
 
 A `MOVED` reply would tell clients about a node that has joined or come back. But it would break every client that is

@@ -7,6 +7,7 @@ use cartwheel_runtime::{Handle, Stopped};
 use crate::check::{Checker, Wrong};
 use crate::limits::Client;
 use crate::merge::Inexact;
+use crate::redis::SharedMap;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -58,6 +59,7 @@ pub enum Failure {
 pub struct Store {
     pub handle: Handle,
     pub checker: Checker,
+    pub(crate) slot_map: SharedMap,
 }
 
 impl Store {
@@ -67,7 +69,11 @@ impl Store {
             keys: handle.context_keys().clone(),
             replicas: cluster.replicas(),
         };
-        Self { handle, checker }
+        Self {
+            handle,
+            checker,
+            slot_map: SharedMap::default(),
+        }
     }
 
     pub async fn write(&self, client: &Client, write: Write) -> Result<Saved, Failure> {

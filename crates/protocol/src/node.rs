@@ -495,8 +495,31 @@ impl Node {
     }
 
     /// Those who gave one, this node first. `None` while some may still be about to.
+    /// A node that can save nothing names every member of its data center, since the fault is most likely its own.
     pub fn present_at(&self, call: RollCall) -> Option<Vec<NodeId>> {
-        call.present(&self.local)
+        let everyone = || {
+            [self.id()]
+                .into_iter()
+                .chain(self.local.dc_peers())
+                .collect()
+        };
+        let present = call.present(&self.local)?;
+        Some(if self.can_save_writes() {
+            present
+        } else {
+            everyone()
+        })
+    }
+
+    /// Whether W members are in reach and have disks, as far as this node has noticed.
+    pub fn can_save_writes(&self) -> bool {
+        let local = &self.local;
+        let stores = |node: &&NodeId| match **node == local.me {
+            true => local.store.is_open(),
+            false => local.is_reachable(**node) && local.peers.may_yet_serve(**node),
+        };
+        let mut storing = local.view.present().iter().filter(stores);
+        storing.nth(local.settings.w - 1).is_some()
     }
 
     /// Takes time in proportion to the number of partitions and members.

@@ -77,6 +77,7 @@ pub(crate) fn router(shared: &Arc<Shared>, admin: OpenApiRouter) -> Router {
             objects::delete_object
         ))
         .routes(routes!(ready))
+        .routes(routes!(quorum))
         .with_state(shared.clone())
         .merge(admin)
         .split_for_parts();
@@ -104,6 +105,7 @@ pub(crate) fn router(shared: &Arc<Shared>, admin: OpenApiRouter) -> Router {
 }
 
 const READY_PATH: &str = "/health/ready";
+const QUORUM_PATH: &str = "/health/quorum";
 
 #[derive(Serialize, ToSchema)]
 struct Ready {
@@ -142,6 +144,29 @@ impl Ready {
 ))]
 async fn ready(State(shared): State<Arc<Shared>>) -> Result<Json<Ready>, Problem> {
     Ready::of(&shared).map(Json)
+}
+
+/// Whether this node can save a write
+///
+/// Point a load balancer's health check here.
+#[utoipa::path(get, path = QUORUM_PATH, tag = "health", responses(
+    (status = 200, body = Ready, description = "It serves, and reaches W nodes"),
+    (status = 503, body = Problem, content_type = "application/problem+json", description = "It does not"),
+))]
+async fn quorum(State(shared): State<Arc<Shared>>) -> Result<Json<Ready>, Problem> {
+    let ready = Ready::of(&shared)?;
+    match (shared
+        .store
+        .handle
+        .with_node(|node, _| node.can_save_writes()))
+    .await?
+    {
+        true => Ok(Json(ready)),
+        false => Err(Problem::new(
+            StatusCode::SERVICE_UNAVAILABLE,
+            "this node reaches too few others to save a write; use another",
+        )),
+    }
 }
 
 /// The write is on disk at W nodes.

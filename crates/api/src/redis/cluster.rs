@@ -51,13 +51,13 @@ impl Question {
     }
 
     pub async fn run(self, store: &Store, reply: &mut Reply) -> Result<(), Failure> {
-        let masters = async || masters(&store.handle).await.or(Err(Failure::ReadStopped));
+        let map = async || (store.slot_map.get(&store.handle).await).or(Err(Failure::ReadStopped));
         match self {
-            Self::Slots => slots(&masters().await?, reply),
-            Self::Shards => shards(&masters().await?, reply),
-            Self::Nodes => _ = reply.text(&nodes(&masters().await?)),
-            Self::Info => _ = reply.text(&info(masters().await?.len())),
-            Self::MyId => _ = reply.optional(masters().await?.first().map(|me| &me.id)),
+            Self::Slots => slots(&map().await?.masters, reply),
+            Self::Shards => shards(&map().await?.masters, reply),
+            Self::Nodes => _ = reply.text(&nodes(&map().await?.masters)),
+            Self::Info => _ = reply.text(&info(&*map().await?)),
+            Self::MyId => _ = reply.optional(map().await?.masters.first().map(|me| &me.id)),
             Self::KeySlot(slot) => _ = reply.integer(slot),
         }
         Ok(())
@@ -85,15 +85,26 @@ impl Master {
     }
 }
 
-/// The live members of this data center that speak the Redis protocol, this node first.
-async fn masters(handle: &Handle) -> Result<Vec<Master>, Stopped> {
-    let call = handle.with_node(Node::call_roll).await?;
-    loop {
-        let look =
-            move |node: &mut Node, _| node.present_at(call).map(|live| deal_slots(node, live));
-        match handle.with_node(look).await? {
-            Some(masters) => return Ok(masters),
-            None => tokio::time::sleep(ROLL_CALL_LOOK).await,
+pub struct SlotMap {
+    /// The live members of this data center that speak the Redis protocol, this node first.
+    masters: Vec<Master>,
+    can_save_writes: bool,
+}
+
+impl SlotMap {
+    pub async fn draw(handle: &Handle) -> Result<Self, Stopped> {
+        let call = handle.with_node(Node::call_roll).await?;
+        let look = move |node: &mut Node, _| {
+            Some(Self {
+                masters: deal_slots(node, node.present_at(call)?),
+                can_save_writes: node.can_save_writes(),
+            })
+        };
+        loop {
+            match handle.with_node(look).await? {
+                Some(map) => return Ok(map),
+                None => tokio::time::sleep(ROLL_CALL_LOOK).await,
+            }
         }
     }
 }
@@ -210,9 +221,16 @@ fn nodes(masters: &[Master]) -> String {
     text
 }
 
-fn info(size: usize) -> String {
+fn info(map: &SlotMap) -> String {
+    let size = map.masters.len();
+    // Clients turn away from a node that has failed. With no other to go to, they would lose its stale reads too.
+    let state = if map.can_save_writes || size <= 1 {
+        "ok"
+    } else {
+        "fail"
+    };
     format!(
-        "cluster_state:ok\r\ncluster_slots_assigned:{SLOTS}\r\ncluster_slots_ok:{SLOTS}\r\n\
+        "cluster_state:{state}\r\ncluster_slots_assigned:{SLOTS}\r\ncluster_slots_ok:{SLOTS}\r\n\
          cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{size}\r\n\
          cluster_size:{size}\r\ncluster_current_epoch:1\r\ncluster_my_epoch:1\r\n"
     )

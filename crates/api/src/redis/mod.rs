@@ -38,6 +38,7 @@ mod scan;
 mod scripts;
 mod session;
 mod sets;
+mod shared_map;
 mod sorted_sets;
 mod strings;
 mod transaction;
@@ -49,6 +50,7 @@ pub use connection::serve_connection;
 pub use farewell::LONGEST_FAREWELL;
 pub use frame::{Frame, Limits};
 pub use pauses::{Backlog, PauseWatch};
+pub use shared_map::SharedMap;
 
 use crate::check::Wrong;
 

@@ -15,6 +15,7 @@ mod jobs;
 mod known_issues;
 mod libraries;
 mod listing;
+mod lone_node;
 mod lowering;
 mod merging;
 mod merging_in_splits;
