@@ -447,6 +447,11 @@ fn adding_member(name: &[u8], score: Option<&str>) -> Result<Change, Wrong> {
     Ok(Change::Set { field, value })
 }
 
+/// Any object. Some generators of clients drop a change that has one with no name.
+#[derive(Serialize, ToSchema)]
+#[schema(value_type = Object)]
+struct Details(Box<RawValue>);
+
 /// An item is any text of at most 1,024 bytes.
 #[derive(Serialize, ToSchema)]
 #[schema(as = Change)]
@@ -454,57 +459,65 @@ fn adding_member(name: &[u8], score: Option<&str>) -> Result<Change, Wrong> {
 #[expect(dead_code, reason = "it describes what `Fields` reads")]
 enum Shape {
     /// Concurrent adds sum.
+    #[schema(title = "Add")]
     Add {
         #[schema(max_length = 1024, example = "mug")]
         item: String,
         #[schema(minimum = 1, maximum = 1_000_000)]
         quantity: u32,
         /// Any object of at most 16 KiB, such as a price and options. It goes when the line goes.
-        #[schema(value_type = Option<Object>)]
-        details: Option<()>,
+        details: Option<Details>,
     },
     /// Replaces what the context saw of this item. Of concurrent sets the largest is shown. 0 removes.
+    #[schema(title = "Set")]
     Set {
         #[schema(max_length = 1024)]
         item: String,
         #[schema(minimum = 0, maximum = 1_000_000)]
         quantity: u32,
         /// Replaces the details that the context saw. Without it, the line keeps them.
-        #[schema(value_type = Option<Object>)]
-        details: Option<()>,
+        details: Option<Details>,
     },
     /// Takes out all the units of this item that the context saw. To take out some, use `set`.
+    #[schema(title = "Remove")]
     Remove {
         #[schema(max_length = 1024)]
         item: String,
     },
     /// Takes out every unit that the context saw.
+    #[schema(title = "Clear")]
     Clear,
     /// Like `set`, but with any bytes, as Redis's `HSET`. A 0 is stored, and removes nothing.
+    #[schema(title = "SetValue")]
     SetValue {
         #[schema(max_length = 1024)]
         item: String,
         value: FieldValue,
-        #[schema(value_type = Option<Object>)]
-        details: Option<()>,
+        details: Option<Details>,
     },
     /// Replaces what the context saw of the string that Redis's `GET` shows.
+    #[schema(title = "SetString")]
     SetString { value: FieldValue },
     /// Like `set_value`, for a field whose name need not be UTF-8.
+    #[schema(title = "SetBinaryField")]
     SetBinaryField {
         item_base64: String,
         value: FieldValue,
     },
     /// Like `remove`, for such a field.
+    #[schema(title = "RemoveBinaryField")]
     RemoveBinaryField { item_base64: String },
     /// As Redis's `SADD`, or with a score `ZADD`.
+    #[schema(title = "AddMember")]
     AddMember {
         value: FieldValue,
         #[schema(example = "1.5")]
         score: Option<String>,
     },
     /// Takes out what the context saw of a member of the set or the sorted set.
+    #[schema(title = "RemoveMember")]
     RemoveMember { value: FieldValue },
     /// For filling a list after a `clear`. Such elements are in the order of their positions, and later pushes go around them.
+    #[schema(title = "SetElement")]
     SetElement { position: u32, value: FieldValue },
 }

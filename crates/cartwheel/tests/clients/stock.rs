@@ -247,6 +247,23 @@ fn redis_cli() -> Result<()> {
 }
 
 #[test]
+fn a_client_that_is_generated_from_the_openapi_document_can_shop() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let url = format!("http://{}", cluster.node(NODE).http_addr);
+    let program = "crates/cartwheel/tests/clients/generated_client.py";
+    let output = with_client("openapi")
+        .args([program, &url])
+        .arg(cluster.dir())
+        .output()?;
+    ensure!(
+        output.status.success(),
+        "{}",
+        String::from_utf8([output.stdout, output.stderr].concat())?
+    );
+    Ok(())
+}
+
+#[test]
 fn schemathesis_finds_the_openapi_document_true() -> Result<()> {
     // It removes every member that it hears of, and the last cannot be removed.
     let mut cluster = one_node(&[])?;
