@@ -515,8 +515,10 @@ impl Node {
     pub fn can_save_writes(&self) -> bool {
         let local = &self.local;
         let stores = |node: &&NodeId| match **node == local.me {
-            true => local.store.is_open(),
-            false => local.is_reachable(**node) && local.peers.may_yet_serve(**node),
+            true => local.store.is_open() && !local.store.is_full(),
+            false => {
+                local.is_reachable(**node) && local.peers.may_yet_store(**node, Time::default())
+            }
         };
         let mut storing = local.view.present().iter().filter(stores);
         storing.nth(local.settings.w - 1).is_some()
