@@ -53,6 +53,7 @@ impl ByLog {
                 Order {
                     id,
                     run: waiting.run,
+                    commit: None,
                     partitions,
                 },
             )

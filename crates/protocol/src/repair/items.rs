@@ -1,7 +1,7 @@
 //! What a source and a puller say to each other.
 
 use cartwheel_causal::{Dot, Dots};
-use cartwheel_ring::{KeyHash, Partition};
+use cartwheel_ring::{KeyHash, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 
 use super::walk_items::{Answer, Query};
@@ -21,6 +21,8 @@ pub(crate) enum RepairItem {
     Rows(Id, Rows),
     Walk(Id, Query),
     Walked(Id, Answer),
+    /// "Pull no further for this notice, but answer it. A better one will follow."
+    Withdrawn(Id),
     /// Answers a notice.
     Release(Id, Release),
     /// "I no longer trust the disk that I spoke of." It does to pulls what the end of the session would.
@@ -51,6 +53,18 @@ pub(crate) struct Notice {
     pub members: Digest,
     /// The sum of the digests of their owners. If that is the same at both ends, the member lists need not be.
     pub owners: u32,
+    pub forerunner: Option<Box<Forerunner>>,
+}
+
+/// Another owner, which has confirmed more of the sender's hints than the receiver has.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Forerunner {
+    pub node: NodeId,
+    /// As [`Release::disk`].
+    pub disk: (Id, Commit),
+    /// It had all that the sender had of these partitions at this commit of the sender's.
+    pub partitions: Steps,
+    pub through: Commit,
 }
 
 /// "What has changed since these cursors?"
@@ -120,6 +134,8 @@ pub(crate) struct Release {
     pub standings: Vec<(Standing, u16)>,
     /// Rows that the sender lacks all the same.
     pub except: Vec<RowId>,
+    /// The life of the sender's disk, and a commit at which that had it all.
+    pub disk: Option<(Id, Commit)>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

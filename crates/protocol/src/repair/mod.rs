@@ -21,6 +21,7 @@
 
 mod answers;
 mod fetches;
+mod forerunners;
 mod items;
 mod keepers;
 mod line;
@@ -52,7 +53,7 @@ use crate::pacing::links::on_channel;
 use crate::pacing::pacer::cost;
 use crate::pacing::{Links, Pacer};
 use crate::readiness::PartitionStates;
-use crate::store::{Digest, Hold, RowId, Store, StoreUnavailable};
+use crate::store::{Commit, Digest, Hold, RowId, Store, StoreUnavailable};
 use crate::timing::background::PULL_INTERVAL;
 use crate::{Counters, Time};
 
@@ -156,6 +157,8 @@ pub(crate) struct Order {
     pub id: Id,
     /// The life of the source's disk. A pull from another does not count.
     pub run: Id,
+    /// Nor does one from a log that lacks this.
+    pub commit: Option<Commit>,
     pub partitions: Vec<Partition>,
 }
 
@@ -205,7 +208,13 @@ impl Repair {
             turn.links.pay(turn.view.dc_of(from), on_channel(bytes));
         }
         let (line, hold) = (&mut peer.line, Hold::new(Urgency::Background));
+        if matches!(item, RepairItem::Pull(..) | RepairItem::List(..))
+            && let Some(id) = self.source.withdraw(turn.now, from)
+        {
+            line.reply(turn.channel, RepairItem::Withdrawn(id));
+        }
         match item {
+            RepairItem::Withdrawn(id) => peer.puller.withdraw(id),
             RepairItem::Notice(id, notice) => peer.puller.noticed(id, notice),
             RepairItem::Pull(id, pull) => peer.unanswered.push((id, Question::Pull(pull), hold)),
             RepairItem::List(id, list) => peer.unanswered.push((id, Question::List(list), hold)),
@@ -322,6 +331,7 @@ impl Repair {
             }
         }
         self.walks.advance(turn, &mut self.peers);
+        self.follow_forerunners(turn);
         self.source.release(turn);
         self.is_busy |= self.source.is_releasing() || !self.walks.is_idle();
     }

@@ -8,7 +8,8 @@ use std::collections::VecDeque;
 use cartwheel_ring::{NodeId, Partition};
 
 use super::fetches::{Claims, Fetches, Load, Wanted};
-use super::items::{News, Notice, Release, RepairItem, Rows};
+use super::forerunners::Detour;
+use super::items::{Forerunner, News, Notice, Release, RepairItem, Rows};
 use super::line::Line;
 use super::round::Round;
 use super::{Order, Turn};
@@ -24,6 +25,9 @@ const MAX_ORDERS: usize = 8;
 pub(super) struct Puller {
     /// One that came after the round began.
     notice: Option<(Id, Notice)>,
+    /// The notice waits while there is one.
+    pub forerunner: Option<(Box<Forerunner>, Option<Detour>)>,
+    pub last_reply: Time,
     orders: VecDeque<Order>,
     /// The last order to end, and the partitions that it brought.
     pub fulfilled: Option<(Id, Vec<Partition>)>,
@@ -95,16 +99,16 @@ impl Puller {
             || self.round.as_ref().is_some_and(|it| it.id == order)
     }
 
-    pub fn noticed(&mut self, id: Id, notice: Notice) {
+    pub fn noticed(&mut self, id: Id, mut notice: Notice) {
+        self.forerunner = notice.forerunner.take().map(|it| (it, None));
         self.notice = Some((id, notice));
     }
 
     pub fn advance(&mut self, turn: &mut Turn, line: &mut Line, claims: &mut Claims) {
         if self.round.is_none() {
-            self.round = match self
-                .notice
-                .take_if(|_| self.was_ordered || self.orders.is_empty())
-            {
+            self.round = match self.notice.take_if(|_| {
+                self.forerunner.is_none() && (self.was_ordered || self.orders.is_empty())
+            }) {
                 Some((id, notice)) => Some(Round::noticed(turn, id, &notice)),
                 None => self.orders.pop_front().map(|it| Round::ordered(turn, it)),
             };
@@ -124,7 +128,11 @@ impl Puller {
         }
         let is_durable = |batch: Option<u64>| batch.is_none_or(|it| turn.store.is_durable(it));
         if let Some((_, id, release)) = self.release.take_if(|(batch, ..)| is_durable(*batch)) {
-            line.reply(turn.channel, RepairItem::Release(id, release));
+            let disk = turn.store.head().map(|head| (turn.run, head));
+            line.reply(
+                turn.channel,
+                RepairItem::Release(id, Release { disk, ..release }),
+            );
         }
         self.fetch_stragglers(turn, line, claims);
     }
@@ -151,7 +159,14 @@ impl Puller {
         }
     }
 
+    pub fn withdraw(&mut self, notice: Id) {
+        if let Some(round) = self.round.as_mut().filter(|it| it.id == notice) {
+            round.give_up();
+        }
+    }
+
     pub fn take_news(&mut self, turn: &mut Turn, line: &Line, id: Id, news: News) {
+        self.last_reply = turn.now;
         if let Some(round) = &mut self.round {
             round.take_news(turn, line, id, news);
         }
@@ -165,6 +180,7 @@ impl Puller {
         id: Id,
         rows: Rows,
     ) {
+        self.last_reply = turn.now;
         if let Some(straggler) = self.straggler.as_mut().filter(|it| it.fetches.awaits(id)) {
             let put_off = straggler.fetches.receive(turn, line, claims, id, rows);
             straggler.is_outdated |= !put_off.is_ok_and(|it| it.is_empty());

@@ -28,8 +28,9 @@ const MAX_PUT_OFF: usize = 1024;
 pub(super) struct Round {
     /// Of its notice or its order.
     pub id: Id,
-    /// For an order, the life of the source's disk.
+    /// For an order, the life of the source's disk, and a commit that its log must have.
     run: Option<Id>,
+    commit: Option<Commit>,
     named: Vec<Partition>,
     hinted: Vec<Partition>,
     /// Each that this node keeps is in one of these four.
@@ -93,6 +94,7 @@ impl Round {
             .retain(|it| turn.partitions.of(*it).is_owner);
         Self {
             run: Some(order.run),
+            commit: order.commit,
             ..Self::new(turn, order.id, order.partitions)
         }
     }
@@ -105,6 +107,7 @@ impl Round {
         Self {
             id,
             run: None,
+            commit: None,
             named: Vec::new(),
             hinted: Vec::new(),
             by_log,
@@ -186,7 +189,8 @@ impl Round {
             line.ask(turn, set_aside, |id| RepairItem::List(id, list))
         } else {
             let cursor = |it: &Partition| Some((*it, turn.store.cursor(line.peer, *it)?));
-            let cursors = by_commit(self.by_log.iter().filter_map(cursor));
+            let mut cursors = Vec::from_iter(self.commit.map(|it| (it, Steps::default())));
+            cursors.extend(by_commit(self.by_log.iter().filter_map(cursor)));
             let pull = Pull {
                 cursors,
                 is_ditto: false,
@@ -235,7 +239,8 @@ impl Round {
             Stage::Asked { id, set_aside } if id == answered => line.refund(turn, set_aside),
             _ => return,
         }
-        if self.run.is_some_and(|run| run != news.run) {
+        let lacks_commit = (news.unknown.iter()).any(|(it, _)| Some(*it) == self.commit);
+        if lacks_commit || self.run.is_some_and(|run| run != news.run) {
             self.give_up();
         }
         self.is_behind = !news.is_last;
@@ -292,6 +297,7 @@ impl Round {
         Release {
             standings: runs.map(|run| (run[0], run.len() as u16)).collect(),
             except: turn.store.put_off(line.peer).collect(),
+            disk: None,
         }
     }
 }

@@ -10,7 +10,7 @@ use cartwheel_channel::HANDFUL;
 use cartwheel_ring::{NodeId, Partition};
 
 use super::Turn;
-use super::items::{Notice, Release, RepairItem, Standing};
+use super::items::{Forerunner, Notice, Release, RepairItem, Standing};
 use super::keepers::{Keepers, Synced};
 use super::line::Line;
 use super::release::Releases;
@@ -25,6 +25,8 @@ use crate::{Map, Time};
 const NOTICES_PER_BEAT: usize = 4;
 /// The notice that was under way, one for what changed meanwhile, and one for what the end of a cut set off.
 const ROUNDS_TO_RETURN: u8 = 3;
+/// A keeper that has confirmed no hints for this long is told of a [forerunner](super::forerunners).
+const LEAD: Duration = PULL_INTERVAL.saturating_mul(3);
 /// The pause after a survey of the strays, for each of them. In an outage, a node of a small cluster has thousands.
 const REST_PER_STRAY: Duration = Duration::from_micros(150);
 
@@ -48,6 +50,7 @@ pub(super) struct Source {
 /// One keeper, with all that it shares with this node.
 #[derive(Default)]
 struct Audience {
+    began: Time,
     partitions: BTreeSet<Partition>,
     has_news: bool,
     /// It has been down while there was news, and is returning until it has answered so many more notices, or lacks nothing.
@@ -56,6 +59,15 @@ struct Audience {
     notice: Option<Sent>,
     /// None of its cursors is before this.
     pulled: Option<Commit>,
+    /// The last hints that it has confirmed in full, and its disk then.
+    confirmed: Option<(Hints, (Id, Commit))>,
+}
+
+/// The hints that a notice was for.
+struct Hints {
+    partitions: Vec<Partition>,
+    head: Commit,
+    at: Time,
 }
 
 struct Sent {
@@ -64,6 +76,9 @@ struct Sent {
     partitions: Vec<Partition>,
     synced: Synced,
     head: Option<Commit>,
+    hints: Option<Hints>,
+    /// It names no forerunner, and its keeper has yet to ask anything.
+    may_be_withdrawn: bool,
 }
 
 impl Source {
@@ -87,7 +102,10 @@ impl Source {
         // A notice from before it was last drained may yet be answered.
         keepers.note_change(None, self.synced.map_or(0, |it| it.batch));
         for node in keepers.nodes() {
-            let audience = self.audiences.entry(node).or_default();
+            let audience = self.audiences.entry(node).or_insert_with(|| Audience {
+                began: turn.now,
+                ..Audience::default()
+            });
             audience.partitions.insert(partition);
             audience.note_news(turn.now);
         }
@@ -250,8 +268,48 @@ impl Source {
         (self.audiences.get(&peer)).is_some_and(|it| it.notice.is_some())
     }
 
+    /// The keeper that has confirmed the most of the hints on which this one is far behind.
+    fn forerunner(&self, now: Time, peer: NodeId) -> Option<Box<Forerunner>> {
+        let behind = self.audiences.get(&peer)?;
+        let since = behind
+            .confirmed
+            .as_ref()
+            .map_or(behind.began, |(hints, _)| hints.at);
+        if now - since < LEAD {
+            return None;
+        }
+        let ahead = self.audiences.iter().filter_map(|(&node, it)| {
+            let (hints, disk) = it.confirmed.as_ref()?;
+            let shared = hints
+                .partitions
+                .iter()
+                .filter(|it| behind.partitions.contains(it));
+            (Some(hints.head) > behind.pulled)
+                .then(|| (Vec::from_iter(shared.copied()), node, *disk, hints.head))
+        });
+        let (shared, node, disk, through) =
+            ahead.max_by_key(|(shared, .., through)| (shared.len(), *through))?;
+        (!shared.is_empty()).then(|| {
+            Box::new(Forerunner {
+                node,
+                disk,
+                partitions: Steps::to(&shared),
+                through,
+            })
+        })
+    }
+
+    /// A keeper has begun to pull. Gives its notice if that has sat out a cut, so that a new one would name a forerunner.
+    pub fn withdraw(&mut self, now: Time, peer: NodeId) -> Option<Id> {
+        let sent = self.audiences.get_mut(&peer)?.notice.as_mut()?;
+        let id = std::mem::take(&mut sent.may_be_withdrawn).then_some(sent.id)?;
+        self.forerunner(now, peer).map(|_| id)
+    }
+
     /// It names the partitions with no news too, so that their cursors keep up with the log.
     pub fn notify(&mut self, turn: &mut Turn, line: &mut Line) {
+        let forerunner = self.forerunner(turn.now, line.peer);
+        let may_be_withdrawn = forerunner.is_none();
         let Some((audience, synced)) = self.audiences.get_mut(&line.peer).zip(self.synced) else {
             return;
         };
@@ -281,6 +339,7 @@ impl Source {
             is_ditto: false,
             members: turn.view.digest(),
             owners,
+            forerunner,
         };
         if let Some(id) = line.ask(turn, 0, |id| RepairItem::Notice(id, notice)) {
             self.notices_left -= 1;
@@ -288,10 +347,16 @@ impl Source {
             audience.rests_until = turn.now + PULL_INTERVAL;
             audience.notice = Some(Sent {
                 id,
+                may_be_withdrawn,
 
                 partitions,
                 synced,
                 head: turn.store.head(),
+                hints: (turn.store.head().filter(|_| !hinted.is_empty())).map(|head| Hints {
+                    partitions: hinted,
+                    head,
+                    at: turn.now,
+                }),
             });
         }
     }
@@ -310,6 +375,10 @@ impl Source {
         let mut named = standings.clone().take(sent.partitions.len());
         if named.all(|it| it != Standing::Behind) {
             audience.pulled = sent.head;
+            audience.confirmed = sent
+                .hints
+                .zip(release.disk)
+                .filter(|_| release.except.is_empty());
         }
         let mut except = BTreeMap::<_, Vec<_>>::new();
         (release.except.iter())
@@ -342,6 +411,7 @@ impl Source {
             return;
         };
         (audience.has_news, audience.notice) = (true, None);
+        audience.confirmed = None;
         for &partition in &audience.partitions {
             let keepers = self.shared.get_mut(&partition).expect("it has an audience");
             keepers.distrust(peer);

@@ -1,7 +1,7 @@
 //! An owner fetches a hint only if it may lack something of it.
 
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Host, Revert, Shape, add, cart, millis, seconds};
 
 /// One owner of a cart with a line is cut off, and known to be. It is the last.
 fn outage() -> (Cluster, Key, [Host; 3]) {
@@ -51,4 +51,40 @@ fn an_owner_that_has_only_the_last_delta_of_a_hint_fetches_it() {
     cluster.run_for(seconds(5));
     let row = cluster.stored(other, &key);
     assert!(row.has_line(b"cap") && row.has_line(b"ink"), "{row:?}");
+}
+
+#[test]
+fn an_owner_that_returns_fetches_a_row_and_none_of_its_hints() {
+    let (mut cluster, key, [home, other, away]) = outage();
+    for via in [home, other] {
+        cluster.save(via, &key, add("ink", 1));
+        cluster.run_for(seconds(5));
+    }
+    let before = cluster.counters();
+    cluster.mend_all();
+    cluster.run_for(seconds(20));
+    assert_eq!(cluster.stored(away, &key), cluster.stored(home, &key));
+    let grown = |name| cluster.counters().get(name) - before.get(name);
+    assert_eq!((grown("rows_fetched"), grown("rows_released")), (1, 2));
+    cluster.finish();
+}
+
+#[test]
+fn an_owner_that_returns_fetches_the_hints_that_the_others_have_lost_unawares() {
+    let (mut cluster, key, [home, other, away]) = outage();
+    let pasts = [home, other].map(|host| (host, outage().0));
+    cluster.save(home, &key, add("ink", 1));
+    cluster.run_for(seconds(5));
+
+    cluster.mend_all();
+    // They meet nobody who could tell them of the revert.
+    for (host, past) in pasts {
+        let rest = Vec::from_iter(cluster.hosts().filter(|it| ![host, away].contains(it)));
+        cluster.cut(&[host], &rest);
+        cluster.cut(&rest, &[host]);
+        cluster.revert(host, past, Revert::ClockGoesBack);
+    }
+
+    cluster.run_for(seconds(30));
+    assert!(cluster.stored(away, &key).has_line(b"ink"));
 }
