@@ -332,17 +332,14 @@ impl Poll {
         let missing = votes.saturating_sub(self.voters().count());
         let mut left = route.owners.clone();
         left.retain(|it| !self.has_replied(*it));
-        let is_short = left
-            .iter()
-            .filter(|it| standing(it) == Standing::Prompt)
-            .count()
-            < missing;
+        let is_short = left.iter().filter(|it| peers.will_answer(**it)).count() < missing;
         if !is_short {
             // Those that are asked anyway come first, so that a read in a rejoin still asks only one node far away.
             left.sort_by_key(|it| {
                 (
-                    standing(it),
+                    !peers.will_answer(*it),
                     !self.has_turned_to(*it) && !wanted.contains(it),
+                    standing(it),
                     peers.is_catching_up(*it),
                 )
             });
@@ -367,7 +364,7 @@ impl Poll {
         let may_back = |Voter { node, run }| {
             self.owners.contains(&node)
                 && !self.has_replied(node)
-                && peers.standing(node, Duty::Reading) == Standing::Prompt
+                && peers.will_answer(node)
                 && peers.run(node).is_none_or(|it| it == run)
         };
         let mut wanted = Few::new();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::serve::Tag;
-use crate::timing::serve::{LATE_ANSWER, LATE_WORK, PATIENCE, SLOWNESS_MEMORY};
+use crate::timing::serve::{LATE_ANSWER, LATE_WORK, LONG_ROUND_TRIP, PATIENCE, SLOWNESS_MEMORY};
 
 /// How a peer is doing, best first.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,6 +41,9 @@ pub(super) struct Debts {
     standings: [Standing; 4],
     /// How long the last write took, and when it was confirmed. A slow disk would otherwise look well whenever it was idle.
     last_store: (Duration, Time),
+    last_answer: Time,
+    /// It is late with reads, but [answering](Self::is_answering), as last judged.
+    pub is_only_busy: bool,
 }
 
 impl Debts {
@@ -57,12 +60,21 @@ impl Debts {
         };
         if duty == Duty::Storing {
             self.last_store = (now - asked, now);
+        } else if duty == Duty::Reading {
+            self.last_answer = now;
         }
         true
     }
 
     pub fn has_stored_since(&self, since: Time) -> bool {
         self.last_store.1 >= since
+    }
+
+    /// Whether its answers to reads keep coming, and none has been left behind for long.
+    fn is_answering(&self, now: Time) -> bool {
+        let oldest = self.owed[Duty::Reading as usize].front();
+        now - self.last_answer < LATE_ANSWER
+            && oldest.is_none_or(|(_, asked)| now - *asked < LONG_ROUND_TRIP)
     }
 
     pub fn owes(&self, duty: Duty) -> bool {
@@ -111,6 +123,8 @@ impl Debts {
                 _ => Standing::Prompt,
             };
         }
-        self.standings != before
+        let is_only_busy = self.standing(Duty::Reading) == Standing::Late && self.is_answering(now);
+        std::mem::replace(&mut self.is_only_busy, is_only_busy) != is_only_busy
+            || self.standings != before
     }
 }

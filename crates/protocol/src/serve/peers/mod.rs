@@ -260,6 +260,17 @@ impl Peers {
         (self.channel.stalled_since(node, track)).is_some_and(|since| self.now - since >= patience)
     }
 
+    /// Whether a read can count on it, and need ask no other in its place. Those that are late only by a queue are all late together,
+    /// and asking more of them would lengthen it.
+    pub fn will_answer(&self, node: NodeId) -> bool {
+        let is_only_busy =
+            |it: &Peer| it.debts.is_only_busy && it.link == Standing::Prompt && !it.is_far;
+        match self.standing(node, Duty::Reading) {
+            Standing::Late => node != self.me && self.records.get(&node).is_some_and(is_only_busy),
+            standing => standing == Standing::Prompt,
+        }
+    }
+
     pub fn owes(&self, node: NodeId, duty: Duty) -> bool {
         self.records
             .get(&node)
