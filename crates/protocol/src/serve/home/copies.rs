@@ -52,6 +52,8 @@ pub(super) struct Target {
     stored: Option<bool>,
     is_announced: bool,
     has_rejected: bool,
+    /// It was out of reach at some time since the write became short.
+    was_away: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -72,6 +74,7 @@ impl Target {
             stored: None,
             is_announced: false,
             has_rejected: false,
+            was_away: false,
         }
     }
 
@@ -386,11 +389,15 @@ impl Copies {
     }
 
     /// Whether a short write can do without a node that may be beyond a cut. It would become a holder, and tell every member, as that heals.
-    pub fn can_spare(&self, peers: &Peers, node: NodeId) -> bool {
-        let is_prompt = |it: &&Target| it.standing(peers) == Standing::Prompt;
-        self.is_short
-            && peers.link(node) != Standing::Prompt
-            && self.targets.iter().filter(is_prompt).count() >= self.w
+    pub fn can_spare(&mut self, peers: &Peers, place: usize) -> bool {
+        if !self.is_short {
+            return false;
+        }
+        for target in &mut self.targets {
+            target.was_away |= peers.may_be_beyond_a_cut(target.node);
+        }
+        let is_prompt = |it: &&Target| !it.was_away && it.standing(peers) == Standing::Prompt;
+        self.targets[place].was_away && self.targets.iter().filter(is_prompt).count() >= self.w
     }
 
     pub fn needs_the_stuck(&self, turn: &Turn) -> bool {

@@ -361,11 +361,14 @@ impl Write {
             {
                 continue;
             }
+            let is_spared = self.copies.can_spare(turn.peers, place);
+            let target = &self.copies.targets[place];
             let is_worth_it = match target.standing(turn.peers) {
                 Standing::Silent => false,
-                _ if turn.peers.is_large() && self.copies.can_spare(turn.peers, target.node) => {
-                    false
-                }
+                _ if is_spared => self
+                    .lessees
+                    .awaited(turn.steady_now)
+                    .any(|it| it == target.node),
                 // One at a time shows when it has recovered.
                 Standing::Stuck => {
                     !is_saved

@@ -115,6 +115,7 @@ struct Peer {
     is_far: bool,
     late_since: Time,
     silent_since: Time,
+    silence_ended: Option<Time>,
     known_since: Time,
     /// When it was last heard after a long time. It may be back behind a slow link.
     returned: Time,
@@ -311,6 +312,14 @@ impl Peers {
         !self.is_large()
             || !(self.channel.is_congested(self.now)
                 || self.records.get(&node).is_some_and(|it| waited(it)))
+    }
+
+    /// Whether it may be beyond a cut, or one of whose links only some have come back.
+    pub fn may_be_beyond_a_cut(&self, node: NodeId) -> bool {
+        self.records.get(&node).is_some_and(|peer| {
+            peer.link != Standing::Prompt
+                || peer.silence_ended.is_some_and(|at| self.now - at < REJOIN)
+        })
     }
 
     /// Whether it has only just begun to answer again, or to do so promptly.
@@ -660,6 +669,7 @@ impl Peers {
             self.excuse_from_roll(node);
         } else if before == Standing::Silent && link != Standing::Silent {
             peer.debts.excuse(now);
+            peer.silence_ended = Some(now);
             self.silent.remove(&node);
             // All that waits for the others would cross a healed cut at once.
             if !self.is_large() {
