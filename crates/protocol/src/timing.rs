@@ -96,6 +96,8 @@ pub(crate) mod serve {
     pub const HUNG_PATIENCE: Duration = millis(6000);
     /// How long a node that was slow to store a write is held to be so, if it is sent no other.
     pub const SLOWNESS_MEMORY: Duration = millis(5000);
+    /// The same for one that was slow to answer a read.
+    pub const QUEUE_MEMORY: Duration = millis(2000);
     /// How long other owners are preferred to one that has answered a read without a vote.
     pub const CATCHING_UP_MEMORY: Duration = millis(200);
     /// A silent peer may be only slow, so no request is refused for want of it until it has been silent for this long. The

@@ -339,8 +339,8 @@ impl Poll {
                 (
                     !peers.will_answer(*it),
                     !self.has_turned_to(*it) && !wanted.contains(it),
-                    standing(it),
                     peers.is_catching_up(*it),
+                    !peers.answers_promptly(*it),
                 )
             });
             left.truncate(missing);

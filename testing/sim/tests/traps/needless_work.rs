@@ -31,8 +31,9 @@ fn reads_ask_no_second_voter_while_both_are_late_and_keep_answering() {
             }
         }
     }
+    // The one that is left alone is tried again once, and those reads ask both.
     assert!(
-        (190..=210).contains(&(asked.get() - before)),
+        (200..=225).contains(&(asked.get() - before)),
         "{}",
         asked.get() - before
     );

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::serve::Tag;
-use crate::timing::serve::{LATE_ANSWER, LATE_WORK, LONG_ROUND_TRIP, PATIENCE, SLOWNESS_MEMORY};
+use crate::timing::serve::{
+    LATE_ANSWER, LATE_WORK, LONG_ROUND_TRIP, PATIENCE, QUEUE_MEMORY, SLOWNESS_MEMORY,
+};
 
 /// How a peer is doing, best first.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,7 +43,8 @@ pub(super) struct Debts {
     standings: [Standing; 4],
     /// How long the last write took, and when it was confirmed. A slow disk would otherwise look well whenever it was idle.
     last_store: (Duration, Time),
-    last_answer: Time,
+    /// The same for a read.
+    last_answer: (Duration, Time),
     /// It is late with reads, but [answering](Self::is_answering), as last judged.
     pub is_only_busy: bool,
 }
@@ -61,7 +64,7 @@ impl Debts {
         if duty == Duty::Storing {
             self.last_store = (now - asked, now);
         } else if duty == Duty::Reading {
-            self.last_answer = now;
+            self.last_answer = (now - asked, now);
         }
         true
     }
@@ -70,11 +73,18 @@ impl Debts {
         self.last_store.1 >= since
     }
 
-    /// Whether its answers to reads keep coming, and none has been left behind for long.
+    /// How long its last answer to a read took, unless that was long ago.
+    pub fn answers_in(&self, now: Time) -> Duration {
+        let (took, at) = self.last_answer;
+        took * u32::from(now - at < QUEUE_MEMORY)
+    }
+
+    /// Whether its answers to reads keep coming, or are not due yet at its present pace, and none has been left behind for long.
     fn is_answering(&self, now: Time) -> bool {
         let oldest = self.owed[Duty::Reading as usize].front();
-        now - self.last_answer < LATE_ANSWER
-            && oldest.is_none_or(|(_, asked)| now - *asked < LONG_ROUND_TRIP)
+        let delay = oldest.map_or(Duration::ZERO, |(_, asked)| now - *asked);
+        (now - self.last_answer.1 < LATE_ANSWER || delay < self.answers_in(now) + LATE_ANSWER / 2)
+            && delay < LONG_ROUND_TRIP
     }
 
     pub fn owes(&self, duty: Duty) -> bool {

@@ -267,9 +267,21 @@ impl Peers {
         let is_only_busy =
             |it: &Peer| it.debts.is_only_busy && it.link == Standing::Prompt && !it.is_far;
         match self.standing(node, Duty::Reading) {
-            Standing::Late => node != self.me && self.records.get(&node).is_some_and(is_only_busy),
+            Standing::Late => {
+                node != self.me && self.records.get(&node).is_some_and(|it| is_only_busy(it))
+            }
             standing => standing == Standing::Prompt,
         }
+    }
+
+    /// A peer with a long queue would otherwise look prompt whenever it had been left alone for a moment.
+    pub fn answers_promptly(&self, node: NodeId) -> bool {
+        let was_slow = |it: &Peer| {
+            let took = it.debts.answers_in(self.now);
+            took >= LATE_ANSWER && took >= self.round_trip(node) + LATE_ANSWER
+        };
+        self.standing(node, Duty::Reading) == Standing::Prompt
+            && !self.records.get(&node).is_some_and(|it| was_slow(it))
     }
 
     pub fn owes(&self, node: NodeId, duty: Duty) -> bool {
