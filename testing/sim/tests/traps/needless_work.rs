@@ -68,3 +68,26 @@ fn the_short_writes_that_are_under_way_as_a_cut_heals_make_no_holders_beyond_it(
     assert_eq!(episodes(&cluster), before);
     cluster.finish();
 }
+
+/// The door closes by this count.
+#[test]
+fn requests_that_wait_for_one_peer_are_not_taken_for_an_overload() {
+    let waiting = |r| {
+        let (mut cluster, [a, ..]) = three();
+        let read = || {
+            Request::Read(Read {
+                r,
+                ..Read::default()
+            })
+        };
+        let first = cluster.submit(a, &cart("k"), read());
+        cluster.wait(first);
+        for number in 0..2500 {
+            cluster.submit(a, &cart(&format!("k{number}")), read());
+        }
+        cluster.run_for(millis(1));
+        cluster.node(a).unwrap().awaiting_credit()
+    };
+    assert_eq!(waiting(2), 0);
+    assert!(waiting(3) > 512);
+}

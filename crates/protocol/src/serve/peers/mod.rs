@@ -544,14 +544,15 @@ impl Peers {
         }
     }
 
-    /// How many requests wait for peers that are answering. A peer whose credit is used up owes replies.
+    /// How many requests wait for peers that are answering. A peer whose credit is used up owes replies. Many of those that wait for the
+    /// worst are left out, or one slow peer would close the door on the clients who need nothing of it.
     pub fn awaiting_credit(&self) -> usize {
+        const LEFT_OUT: usize = 2048;
         let debtors = self.debtors.iter().map(|it| &self.records[it]);
         let answering = debtors.filter(|it| self.now - it.answered < 2 * PROBE_PAUSE);
-        answering
-            .flat_map(|it| &it.blocked)
-            .map(BTreeSet::len)
-            .sum()
+        let waiting = answering.map(|it| it.blocked.iter().map(BTreeSet::len).sum::<usize>());
+        let (all, worst) = waiting.fold((0, 0), |(all, worst), it| (all + it, it.max(worst)));
+        all - worst.min(LEFT_OUT)
     }
 
     pub fn next_unblocked(&mut self) -> Option<Waiter> {
