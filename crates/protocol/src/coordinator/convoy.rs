@@ -9,7 +9,7 @@
 //! Nobody joins a convoy that has left, so whatever it finds was found after each of its riders asked.
 
 use std::collections::VecDeque;
-use std::hash::Hash;
+use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
 
 use smallvec::{SmallVec, smallvec};
@@ -37,6 +37,8 @@ pub(super) struct Convoy<Route, Rider> {
     pub left: Time,
     /// How many riders it left with, beside the first.
     passengers: usize,
+    /// Of its route, once it has been sent.
+    hash: u64,
 }
 
 impl<Route, Rider> Convoy<Route, Rider> {
@@ -47,6 +49,7 @@ impl<Route, Rider> Convoy<Route, Rider> {
             since: left,
             left,
             passengers: 0,
+            hash: 0,
         }
     }
 
@@ -56,8 +59,8 @@ impl<Route, Rider> Convoy<Route, Rider> {
 }
 
 pub(super) struct Convoys<Route, Rider> {
-    /// Only the routes that have convoys under way.
-    traffic: Map<Route, Traffic>,
+    /// Only for the routes that have convoys under way, by their hashes. Two routes with one hash would only gather for longer.
+    traffic: Map<u64, Traffic>,
     gathering: Map<Route, Gathering<Rider>>,
     leaving: VecDeque<Convoy<Route, Rider>>,
     passengers: usize,
@@ -121,13 +124,18 @@ impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
         {
             self.release(now, &route);
         }
+        let hash = self.gathering.hasher().hash_one(&route);
         let is_clear = self
             .traffic
-            .get(&route)
+            .get(&hash)
             .is_none_or(|traffic| traffic.is_clear(now));
         if is_clear && !self.gathering.contains_key(&route) {
             let convoy = Convoy::of_one(route, rider, now);
-            return self.send(Convoy { since, ..convoy });
+            return self.send_hashed(Convoy {
+                since,
+                hash,
+                ..convoy
+            });
         }
         let blank = || Gathering {
             riders: SmallVec::new(),
@@ -172,6 +180,7 @@ impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
             since,
             left: now,
             passengers,
+            hash: 0,
         });
     }
 
@@ -180,20 +189,24 @@ impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
         self.passengers -= convoy.passengers;
         let traffic = self
             .traffic
-            .get_mut(&convoy.route)
+            .get_mut(&convoy.hash)
             .expect("it was counted when it left");
         (traffic.under_way, traffic.last_took) = (traffic.under_way - 1, now - convoy.left);
         let is_clear = traffic.is_clear(now);
         if traffic.under_way == 0 {
-            self.traffic.remove(&convoy.route);
+            self.traffic.remove(&convoy.hash);
         }
-        if is_clear {
+        if is_clear && !self.gathering.is_empty() {
             self.release(now, &convoy.route);
         }
     }
 
     pub fn tick(&mut self, now: Time) {
-        let is_clear = |route: &&Route| self.traffic[*route].is_clear(now);
+        let is_clear = |route: &&Route| {
+            self.traffic
+                .get(&self.gathering.hasher().hash_one(route))
+                .is_none_or(|it| it.is_clear(now))
+        };
         for route in self
             .gathering
             .keys()
@@ -223,12 +236,18 @@ impl<Route: Clone + Eq + Hash, Rider> Convoys<Route, Rider> {
                 riders,
                 since,
                 left: now,
+                hash: 0,
             });
         }
     }
 
     fn send(&mut self, convoy: Convoy<Route, Rider>) {
-        let traffic = self.traffic.entry(convoy.route.clone()).or_default();
+        let hash = self.gathering.hasher().hash_one(&convoy.route);
+        self.send_hashed(Convoy { hash, ..convoy });
+    }
+
+    fn send_hashed(&mut self, convoy: Convoy<Route, Rider>) {
+        let traffic = self.traffic.entry(convoy.hash).or_default();
         (traffic.under_way, traffic.last_left) = (traffic.under_way + 1, convoy.left);
         self.leaving.push_back(convoy);
     }

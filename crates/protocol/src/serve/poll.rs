@@ -28,6 +28,8 @@ pub(crate) struct Poll {
     partitions: SmallVec<[Partition; 1]>,
     pub owners: Owners,
     holders: Vec<Holder>,
+    /// The count of news of holders that it has followed.
+    followed: u64,
     voices: SmallVec<[Voice; 3]>,
     round: u16,
     /// A voter must answer this round or a later one.
@@ -77,6 +79,7 @@ impl Poll {
             partitions: partitions.into(),
             owners,
             holders: Vec::new(),
+            followed: 0,
             voices: SmallVec::new(),
             round: 0,
             needed_round: 0,
@@ -101,16 +104,20 @@ impl Poll {
         if self.awaits_word {
             return;
         }
+        let news = turn.peers.holders.news;
+        if std::mem::replace(&mut self.followed, news) == news {
+            return;
+        }
         for holder in self
             .partitions
             .iter()
             .flat_map(|it| turn.peers.holders.of(*it))
         {
             let is_same = |it: &Holder| (it.node, it.backer) == (holder.node, holder.backer);
-            if !self.holders.iter().any(is_same)
-                && !self.has_turned_to(holder.node)
-                && turn.view.is_present(holder.node)
-            {
+            if !turn.view.is_present(holder.node) {
+                // Its word has come before its record.
+                self.followed = 0;
+            } else if !self.holders.iter().any(is_same) && !self.has_turned_to(holder.node) {
                 self.holders.push(holder);
             }
         }

@@ -28,6 +28,8 @@ pub(crate) struct KnownHolders {
     by_partition: Map<Partition, SmallVec<[Serial; 3]>>,
     holders: Map<Serial, Holder>,
     last_serial: Serial,
+    /// Counts the states that have named any holding.
+    pub news: u64,
 }
 
 impl Holder {
@@ -55,6 +57,7 @@ impl KnownHolders {
     }
 
     pub(super) fn replace(&mut self, node: NodeId, said_in: (Id, Version), holdings: Vec<Holding>) {
+        self.news += u64::from(!holdings.is_empty());
         let mut earlier = self.by_member.remove(&node).unwrap_or_default();
         for Holding { partitions, backer } in holdings {
             let serial = match earlier.iter().position(|(it, _)| *it == partitions) {
