@@ -148,6 +148,13 @@ impl Channel {
         }
     }
 
+    /// Whether the quick track to a peer is flowing, so that a few datagrams more would delay nothing.
+    pub fn has_quick_room(&self, to: NodeId) -> bool {
+        self.peers.get(&to).is_some_and(|it| {
+            it.verdict == Verdict::Prompt && it.tracks[Track::Quick as usize].is_flowing()
+        })
+    }
+
     pub fn fate(&self, position: Position) -> Fate {
         let peer = self.peers.get(&position.peer);
         match peer.filter(|peer| peer.serial == position.session) {

@@ -21,6 +21,8 @@ use crate::timing::{JITTER, KNOCK, REPEAT, SILENT};
 
 /// No further frame leaves while those that are out weigh this much. A stream holds four times as much.
 const MAX_WEIGHT_OUT: usize = 8 << 20;
+/// A busy node has less than this out to a peer that keeps up.
+const FLOWING_WEIGHT: usize = 256 << 10;
 /// A frame that has been lost so often is sent again only once it is the first that is missing.
 const RESENDS_OUT_OF_TURN: u32 = 3;
 const DATAGRAM_TRIES: u32 = 4;
@@ -146,6 +148,10 @@ impl Outbound {
 
     pub fn weight(&self) -> usize {
         self.sent_weight + self.unsent_weight
+    }
+
+    pub fn is_flowing(&self) -> bool {
+        self.weight() < FLOWING_WEIGHT && !self.loss.is_full()
     }
 
     pub fn credit(&self) -> usize {

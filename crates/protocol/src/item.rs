@@ -7,6 +7,7 @@ use cartwheel_channel::{SMALL_ITEM_BYTES, Track};
 use serde::{Deserialize, Serialize};
 
 use crate::message::RepairMessage;
+use crate::pieces::Piece;
 use crate::repair::RepairItem;
 use crate::serve;
 
@@ -17,6 +18,7 @@ pub(crate) enum Item {
     State(serve::State),
     Serve(serve::Item),
     Repair(RepairItem),
+    Piece(Piece),
     Sync(RepairMessage),
 }
 

@@ -48,6 +48,7 @@ mod output;
 mod pacing;
 mod pairs;
 mod parked;
+mod pieces;
 mod readiness;
 mod repair;
 mod report;

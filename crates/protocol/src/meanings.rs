@@ -198,7 +198,7 @@ fn packet_means(packet: &Packet, meaning: Meaning) -> bool {
             &[Meaning::AnswersPull, Meaning::CarriesRows]
         }
         Item::State(state) if !state.holdings.is_empty() => &[Meaning::AnnouncesHolder],
-        Item::Repair(_) | Item::State(_) | Item::Serve(_) | Item::Sync(_) => &[],
+        Item::Repair(_) | Item::State(_) | Item::Serve(_) | Item::Sync(_) | Item::Piece(_) => &[],
     };
     match meaning {
         Meaning::AsksWitness => packet.has_step(),

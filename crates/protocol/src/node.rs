@@ -26,6 +26,7 @@ use crate::serve::{self, Serve, ToReplica};
 
 use crate::message::Body;
 use crate::parked::{Parked, Waiting};
+use crate::pieces::Unfinished;
 use crate::readiness::Readiness;
 use crate::repair::Repair;
 use crate::store::{Hold, StoreUnavailable};
@@ -49,6 +50,7 @@ pub struct Node {
     backfills: Backfills,
     /// What is left of the last frame that was taken from the channel.
     work: VecDeque<Work>,
+    unfinished: Unfinished,
     gossip: Gossip,
     background: Background,
     repair: Repair,
@@ -81,6 +83,7 @@ impl Node {
             serve: Serve::default(),
             backfills: Backfills::default(),
             work: VecDeque::new(),
+            unfinished: Unfinished::default(),
             gossip: Gossip::new(&local),
             background: Background::default(),
             repair: Repair::default(),

@@ -72,9 +72,11 @@ pub(crate) mod pairs {
 pub(crate) mod serve {
     use super::{Duration, is_rising, millis, write};
 
-    /// A peer is late with a read after the first of these beyond a round trip, and with dots or a write after the second.
+    /// A peer is late with an answer after the first of these beyond a round trip, and with dots or a write after the second.
     pub const LATE_ANSWER: Duration = millis(50);
     pub const LATE_WORK: Duration = millis(150);
+    /// A read turns to another voter sooner. Those under way as a data center dies must be well under 1% of ten seconds' reads.
+    pub const LATE_READ: Duration = millis(30);
     /// A peer whose round trip is longer is late with all its work, however steady that is.
     pub const LONG_ROUND_TRIP: Duration = millis(400);
     /// A write that takes turns keeps to its owner until that has been late for this long. A busy one is often late for less.

@@ -112,7 +112,19 @@ impl Node {
         };
         let decode = |bytes: &[u8]| Some((Item::decode(bytes)?, bytes.len()));
         for (item, bytes) in delivery.items().filter_map(decode) {
+            let item = match item {
+                Item::Piece(piece) => match self
+                    .unfinished
+                    .add(from, &piece)
+                    .and_then(|it| Item::decode(&it))
+                {
+                    Some(whole) => whole,
+                    None => continue,
+                },
+                item => item,
+            };
             match item {
+                Item::Piece(_) => {}
                 Item::Repair(item) => self.receive_repair(from, item, bytes),
                 Item::Started => self.background.hear_of_start(&mut self.local),
                 Item::State(state) => {

@@ -91,3 +91,21 @@ fn requests_that_wait_for_one_peer_are_not_taken_for_an_overload() {
     assert_eq!(waiting(2), 0);
     assert!(waiting(3) > 512);
 }
+
+#[test]
+fn a_read_gets_a_cart_of_a_few_kilobytes_without_a_stream() {
+    let (key, (mut cluster, [a, b, _])) = (cart("k"), three());
+    let cuts = cluster.isolate(&[a]);
+    cluster.save(b, &cart("first"), add("mug", 1));
+    cluster.run_for(seconds(5));
+    for number in 0..30 {
+        cluster.save(b, &key, add(&format!("{number:0100}"), 1));
+    }
+    cluster.hold(|item| item.is_background());
+    cuts.into_iter().for_each(|it| cluster.mend(it));
+    cluster.run_for(seconds(5));
+    let large =
+        cluster.count_if_any(move |item| item.to == a && !item.is_work() && item.bytes() > 1500);
+    assert_eq!(cluster.shows(a, &key).matches(", ").count(), 29);
+    assert_eq!(large.get(), 0);
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::Time;
 use crate::serve::Tag;
 use crate::timing::serve::{
-    LATE_ANSWER, LATE_WORK, LONG_ROUND_TRIP, PATIENCE, QUEUE_MEMORY, SLOWNESS_MEMORY,
+    LATE_READ, LATE_WORK, LONG_ROUND_TRIP, PATIENCE, QUEUE_MEMORY, SLOWNESS_MEMORY,
 };
 
 /// How a peer is doing, best first.
@@ -83,7 +83,7 @@ impl Debts {
     fn is_answering(&self, now: Time) -> bool {
         let oldest = self.owed[Duty::Reading as usize].front();
         let delay = oldest.map_or(Duration::ZERO, |(_, asked)| now - *asked);
-        (now - self.last_answer.1 < LATE_ANSWER || delay < self.answers_in(now) + LATE_ANSWER / 2)
+        (now - self.last_answer.1 < LATE_READ || delay < self.answers_in(now) + LATE_READ / 2)
             && delay < LONG_ROUND_TRIP
     }
 
@@ -128,7 +128,7 @@ impl Debts {
             let delay = delay.saturating_sub(round_trip);
             self.standings[duty as usize] = match duty {
                 Duty::Storing if delay >= PATIENCE => Standing::Stuck,
-                Duty::Reading if delay >= LATE_ANSWER => Standing::Late,
+                Duty::Reading if delay >= LATE_READ => Standing::Late,
                 _ if delay >= LATE_WORK => Standing::Late,
                 _ => Standing::Prompt,
             };

@@ -28,7 +28,7 @@ use crate::timing::serve::{
     LATE_WORK, LONG_ROUND_TRIP, PROBE_PAUSE, REJOIN, SLOWNESS_MEMORY,
 };
 use crate::timing::write::MICROS_PER_BYTE;
-use crate::{Map, Time, item};
+use crate::{Map, Time, item, pieces};
 
 /// No time is promised for a value of over 64 KiB. This has room for the rest of its delta.
 pub(super) const ORDINARY_BYTES: usize = 68 << 10;
@@ -489,7 +489,18 @@ impl Peers {
         if to == self.me {
             return self.loopback.push_back(item);
         }
+        let is_answer = matches!(item, Item::Reply(_, Reply::Answer { .. }));
         let bytes = encode(item);
+        if is_answer
+            && (SMALL_ITEM_BYTES + 1..=pieces::MAX_BYTES).contains(&bytes.len())
+            && self.channel.has_quick_room(to)
+        {
+            for piece in pieces::of(&bytes.into()) {
+                self.channel
+                    .send(to, Track::Quick, &item::Item::Piece(piece).encode());
+            }
+            return;
+        }
         self.channel.send(to, track_for(bytes.len()), &bytes);
     }
 

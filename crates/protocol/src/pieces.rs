@@ -1,0 +1,78 @@
+//! An answer that is a little too large for a datagram goes as several.
+//!
+//! A stream repairs a lost packet only after a round trip, where the quick track hides it. A connection's replies wait for each
+//! other, so the few reads of long carts would decide how long all of them take.
+
+use bytes::Bytes;
+use cartwheel_channel::SMALL_ITEM_BYTES;
+use cartwheel_ring::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::Map;
+
+/// It leaves room for the piece's own fields.
+const PIECE_BYTES: usize = SMALL_ITEM_BYTES - 8;
+pub(crate) const MAX_BYTES: usize = 8 * PIECE_BYTES;
+
+/// A part of an encoded item. Those of one item follow each other in one session.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    /// How many bytes came before it.
+    start: usize,
+    is_last: bool,
+    bytes: Bytes,
+}
+
+pub(crate) fn of(item: &Bytes) -> impl Iterator<Item = Piece> {
+    (0..item.len()).step_by(PIECE_BYTES).map(|start| {
+        let end = item.len().min(start + PIECE_BYTES);
+        Piece {
+            start,
+            is_last: end == item.len(),
+            bytes: item.slice(start..end),
+        }
+    })
+}
+
+/// The item that each peer is halfway through.
+#[derive(Default)]
+pub(crate) struct Unfinished(Map<NodeId, Vec<u8>>);
+
+impl Unfinished {
+    /// Gives the item, once it is whole.
+    pub fn add(&mut self, from: NodeId, piece: &Piece) -> Option<Vec<u8>> {
+        let earlier = self.0.remove(&from).filter(|_| piece.start > 0);
+        let mut item = earlier.unwrap_or_default();
+        if item.len() != piece.start || item.len() + piece.bytes.len() > MAX_BYTES {
+            return None;
+        }
+        item.extend_from_slice(&piece.bytes);
+        if piece.is_last {
+            return Some(item);
+        }
+        self.0.insert(from, item);
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_item_is_whole_or_lost_whatever_came_before_it() {
+        let item = |length: usize| Bytes::from_iter((0..length).map(|it| (it * length / 7) as u8));
+        let mut unfinished = Unfinished::default();
+        let mut send = |pieces: &mut dyn Iterator<Item = Piece>| {
+            Vec::from_iter(pieces.filter_map(|it| unfinished.add(NodeId(1), &it)))
+        };
+        for length in [PIECE_BYTES + 1, 2 * PIECE_BYTES, MAX_BYTES] {
+            assert!(send(&mut of(&item(5000)).take(2)).is_empty());
+            assert_eq!(send(&mut of(&item(length))), [item(length)]);
+            assert!(send(&mut of(&item(length)).skip(1)).is_empty());
+        }
+        assert!(send(&mut of(&item(MAX_BYTES + 1))).is_empty());
+        let fits = |it| crate::item::Item::Piece(it).encode().len() <= SMALL_ITEM_BYTES;
+        assert!(of(&item(MAX_BYTES)).all(fits));
+    }
+}
