@@ -61,6 +61,14 @@ pub(crate) struct Client {
     pub is_write: bool,
 }
 
+impl Client {
+    /// Whether it has gone while its request had to wait at the door. One that sends and closes at once is still served.
+    pub fn has_given_up(&self, now: Time) -> bool {
+        const WAIT: Duration = Duration::from_millis(100);
+        now - self.since >= WAIT && self.reply.is_closed()
+    }
+}
+
 type Work = dyn FnOnce(&mut Node, Time) + Send;
 
 pub(crate) enum Errand {
@@ -303,5 +311,26 @@ impl Handle {
 
     pub fn peers(&self) -> &Control {
         &self.0.peers
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_is_dropped_at_the_door_only_if_it_has_waited_and_its_client_has_gone() {
+        let ((reply, pending), since) = (oneshot::channel(), Time::default());
+        let (client, later) = (
+            Client {
+                reply,
+                since,
+                is_write: true,
+            },
+            since + Duration::from_secs(1),
+        );
+        assert!(!client.has_given_up(later));
+        drop(pending);
+        assert!(client.has_given_up(later) && !client.has_given_up(since));
     }
 }
