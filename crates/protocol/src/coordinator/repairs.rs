@@ -2,7 +2,7 @@
 //!
 //! Most are behind only by a write that is on its way, and on a hot key nearly every read finds that. So
 //! a repair waits a moment, by when the receiver usually has nothing to write, and a key has at most one
-//! waiting.
+//! waiting. This node's own copy is mended at once: as a cut heals, each read of a hot key brings a whole row until it is.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -52,6 +52,9 @@ impl ReadRepairs {
             local.counters.read_repairs_skipped += 1;
             return;
         }
+        let (own, behind): (SmallVec<[_; 2]>, _) =
+            behind.into_iter().partition(|it| *it == local.me);
+        send(local, &merged, own);
         self.bytes += merged.bytes();
         self.behind.insert(merged.key.clone(), behind);
         let delay = DELAY.max(DELAY_PER_MEMBER * local.view.present().len() as u32);
@@ -66,10 +69,18 @@ impl ReadRepairs {
             self.due.pop_front_if(|repair| repair.due <= local.now)
         {
             self.bytes -= parcel.bytes();
-            for node in self.behind.remove(&parcel.key).unwrap_or_default() {
-                local.counters.read_repairs += 1;
-                local.send(node, Traffic::Request, ReplicaRequest::Mend(parcel.clone()));
-            }
+            send(
+                local,
+                &parcel,
+                self.behind.remove(&parcel.key).unwrap_or_default(),
+            );
         }
+    }
+}
+
+fn send(local: &mut Local, parcel: &Parcel, behind: SmallVec<[NodeId; 2]>) {
+    for node in behind {
+        local.counters.read_repairs += 1;
+        local.send(node, Traffic::Request, ReplicaRequest::Mend(parcel.clone()));
     }
 }
