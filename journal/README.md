@@ -80,6 +80,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Path MTU](path-mtu.md): datagrams start large, and shrink only when they seem to vanish. The link has a simpler rule now.
 - [Send windows](send-windows.md): large writes wait for room in each stream, where they used to be resent until they were refused.
 - [Pulls](pulls.md): a log of changed keys replaced handoff, and the walks of trees after a restart.
+- [Faults that made work](faults-that-made-work.md): why a heal stalled, and what each cure gained.
 - [Growing trees](growing-trees.md): leaves divide, walks are on the channel, and an idle share of the link's cap is lent.
 - [Full disks](full-disks.md): a reserve of room keeps a full disk readable, and indexes have a limit.
 - [Markers](markers.md): a background request is resent only when it is proved lost, so a slow link no longer stops catching up.

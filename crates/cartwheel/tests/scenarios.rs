@@ -89,7 +89,7 @@ mod known_issues {
     #[should_panic = "the rejoin sent too much"]
     fn a_data_center_rejoins_for_three_times_the_size_of_what_changed() {
         if let Err(error) = super::try_to_run(
-            "rejoin --partitions 32 --carts 1500 --rate 2000 --before 1 --outage 9 --after 1 --leeway 1.25",
+            "rejoin --partitions 32 --carts 1500 --rate 2000 --before 1 --outage 9 --after 1",
         ) {
             let misses = error.to_string();
             let is_only_bytes = misses.starts_with("Background bytes") && !misses.contains("; ");
