@@ -73,6 +73,8 @@ enum Read {
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 struct World {
+    /// Else it has the pen.
+    has_refresh: bool,
     has_passed: bool,
     owners: [Owner; OWNERS],
     /// The pen was added after the deadline.
@@ -101,10 +103,12 @@ impl Model {
 
     /// The first promise that can be broken, if any can.
     fn search(&self) -> Option<Broken> {
-        let (mut seen, mut queue) = (
-            HashSet::from([World::default()]),
-            VecDeque::from([World::default()]),
-        );
+        // A refresh can only keep an expiry from being saved, and the pen has no say in that. So no run needs both.
+        let starts = [false, true].map(|has_refresh| World {
+            has_refresh,
+            ..World::default()
+        });
+        let (mut seen, mut queue) = (HashSet::from(starts), VecDeque::from(starts));
         while let Some(world) = queue.pop_front() {
             for next in self.steps(world) {
                 let mut next = match next {
@@ -132,11 +136,12 @@ impl Model {
         if !world.has_passed {
             steps.push(Ok(World {
                 has_passed: true,
-                was_refresh_saved_in_time: holders(REFRESH) >= 2,
+                was_refresh_saved_in_time: world.has_refresh && holders(REFRESH) >= 2,
                 ..world
             }));
         }
-        if world.first_pen == 0 {
+        let refresh = if world.has_refresh { REFRESH } else { 0 };
+        if world.first_pen == 0 && !world.has_refresh {
             // Whichever owner is its home, no stamp can be worse than the first one's.
             for &says_passed in readings(&world, 0) {
                 let pen = if says_passed { PEN | LATE } else { PEN };
@@ -147,7 +152,7 @@ impl Model {
                     ..world
                 }));
             }
-        } else if holders(world.last_pen) >= 2 {
+        } else if world.first_pen != 0 && holders(world.last_pen) >= 2 {
             steps.push(Ok(World {
                 is_pen_answered: true,
                 ..world
@@ -156,7 +161,7 @@ impl Model {
         let sent = (0..8)
             .filter(|bit| world.sent & 1 << bit != 0)
             .map(|bit| bit << 3);
-        for delta in [FIRST_WRITE, world.first_pen, world.last_pen, REFRESH]
+        for delta in [FIRST_WRITE, world.first_pen, world.last_pen, refresh]
             .into_iter()
             .chain(sent)
         {

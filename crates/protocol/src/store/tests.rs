@@ -6,22 +6,29 @@ use cartwheel_ring::ClusterHasher;
 use super::*;
 use crate::{DEADLINE, Deadline};
 
-struct Empty;
+#[derive(Default)]
+struct Entries(std::collections::BTreeMap<Bytes, Bytes>);
 
-impl Disk for Empty {
-    fn try_get(&self, _: &[u8]) -> Result<Option<Bytes>, TryError> {
-        Ok(None)
+impl Disk for Entries {
+    fn try_get(&self, key: &[u8]) -> Result<Option<Bytes>, TryError> {
+        Ok(self.0.get(key).cloned())
     }
 
-    fn try_scan(&self, _: &[u8], _: &[u8], _: &mut Visitor<'_>) -> Result<(), TryError> {
+    fn try_scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), TryError> {
+        self.scan(from, until, visit).unwrap();
         Ok(())
     }
 
-    fn get(&self, _: &[u8]) -> Result<Option<Bytes>, DiskError> {
-        Ok(None)
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
+        Ok(self.0.get(key).cloned())
     }
 
-    fn scan(&self, _: &[u8], _: &[u8], _: &mut Visitor<'_>) -> Result<(), DiskError> {
+    fn scan(&self, from: &[u8], until: &[u8], visit: &mut Visitor<'_>) -> Result<(), DiskError> {
+        let mut entries = self
+            .0
+            .iter()
+            .filter(|(key, _)| (from..until).contains(&&key[..]));
+        let _ = entries.try_for_each(|(key, value)| visit(key, value));
         Ok(())
     }
 
@@ -31,6 +38,10 @@ impl Disk for Empty {
 }
 
 fn empty_store() -> Store {
+    store_on(Entries::default())
+}
+
+fn store_on(disk: Entries) -> Store {
     let layout = Layout {
         datacenters: vec!["east".into()],
         replicas_per_dc: 1,
@@ -41,7 +52,7 @@ fn empty_store() -> Store {
     store.adopt(
         store
             .recovery(1 << 20, crate::message::Id(1))
-            .run(Box::new(Empty)),
+            .run(Box::new(disk)),
     );
     store
 }
@@ -73,15 +84,19 @@ fn a_cart_of_format_5_expires_as_its_owners_note_says() {
         dot(1),
     ));
     let row = noted.merge(&hat);
-    store.replace(&key, &[], &row, row.encode().into());
     let note = [&[1][..], &noted.seen().encode()].concat();
-    (store.staging).set(
-        layout::deadline(&store.layout, due, &key),
-        Some(note.into()),
-    );
-    store.staging.set(layout::STAMPED.into(), None);
+    let nameless = store.nameless(&key);
+    store = store_on(Entries(
+        [
+            (
+                layout::row(&store.layout, &nameless),
+                layout::stored_row(Some(&key), &row.encode()),
+            ),
+            (layout::deadline(&store.layout, due, &nameless), note.into()),
+        ]
+        .into(),
+    ));
 
-    store.restore_deadlines().unwrap();
     let row = store.row(&key).unwrap();
     let shown = Timeline::at(&row, Timestamp(11)).shown();
     assert_eq!(Vec::from_iter(shown.items()), [(&b"hat"[..], 1)]);

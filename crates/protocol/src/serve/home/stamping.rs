@@ -35,7 +35,7 @@ impl<'a> Stamper<'a> {
             may_lack_the_cart: !(is_in_touch && turn.votes_in(partition) && turn.has_disk())
                 || turn.store.is_slow(turn.now),
             may_miss_a_write: turn.settings.w <= owners.len() / 2
-                || !turn.peers.has_heard_all()
+                || !turn.peers.knows_holders(partition)
                 || (holders.iter()).any(|it| turn.peers.link(it.node) != Standing::Silent),
             usual: OnceCell::new(),
         }
