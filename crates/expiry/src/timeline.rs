@@ -1,6 +1,6 @@
 //! Which of a cart's lines have expired. It depends only on the row and the time.
 //!
-//! A deadline takes a line if its writer saw that line, or if it was given to the line's [cart](super::stamping) and the line was
+//! A deadline takes a line if its writer saw that line, or if it was given to the line's cart and the line was
 //! made before it passed.
 //!
 //! Each deadline is a stretch of time, and stretches that touch form one **spell**. The cart expires at the end of each

@@ -1,4 +1,4 @@
-//! One write's part in [expiry](crate::expiry): its stamp, its deadline, and what its replicas correct of them.
+//! One write's part in [expiry]: its stamp, its deadline, and what its replicas correct of them.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! What a home adds to an offer of dots for [expiry](crate::expiry)'s sake.
+//! What a home adds to an offer of dots for [expiry]'s sake.
 
 use std::cell::OnceCell;
 use std::time::Duration;
