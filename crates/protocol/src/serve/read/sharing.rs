@@ -465,7 +465,8 @@ impl Round {
         is_able
     }
 
-    /// While enough of those that need only a part are prompt, the others are not sent the whole.
+    /// While enough of those that need only a part are prompt, the others are not sent the whole. A small one goes to a nearer
+    /// owner even so, or a read in a rejoin would cross the longest link twice.
     fn send_due(&mut self, peers: &mut Peers, waiter: Waiter, now: Time) {
         let tag = Tag {
             id: waiter.id,
@@ -485,11 +486,15 @@ impl Round {
             .awaited
             .iter()
             .filter(|it| it.shorter.is_some() && it.is_prompt(peers));
-        let do_parts_suffice = parts.count() >= self.needed;
+        let do_parts_suffice = parts.clone().count() >= self.needed;
+        let farthest =
+            (parts.map(|it| peers.distance(it.node)).max()).filter(|_| Peers::is_small(self.bytes));
         for it in &mut self.awaited {
             let is_due = it.asked.is_none()
                 && it.rests_until.is_none_or(|until| now >= until)
-                && (it.shorter.is_some() || !do_parts_suffice)
+                && (it.shorter.is_some()
+                    || !do_parts_suffice
+                    || Some(peers.distance(it.node)) < farthest)
                 && peers.link(it.node) != Standing::Silent;
             let (request, bytes) = match &it.shorter {
                 Some((request, bytes)) => (request, *bytes),
