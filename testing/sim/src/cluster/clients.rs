@@ -44,7 +44,7 @@ pub(super) struct Clients {
 #[derive(Default)]
 struct Call {
     /// Until the node replies or stops, even if the client has given up.
-    under_way: Option<(Host, Asked)>,
+    under_way: Option<(Host, Box<Asked>)>,
     obligation: Option<Obligation>,
     /// It was under way in a snapshot that the node has gone back to, so it will be answered once more.
     is_replayed: bool,
@@ -89,7 +89,7 @@ impl Cluster {
             None => self.conclude(id, Outcome::NotSent),
             Some(request) => {
                 self.clients.calls[id as usize].under_way =
-                    Some((host, self.ledger.asked(&request)));
+                    Some((host, Box::new(self.ledger.asked(&request))));
                 if let Some(deadline) = deadline {
                     self.ledger
                         .deadline_sent(key, super::expiry::may_pass_at(deadline, start));
@@ -165,6 +165,7 @@ impl Cluster {
     pub(crate) fn forget_context(&mut self, id: OperationId) {
         let call = &mut self.clients.calls[id as usize];
         (call.context, call.token, call.row) = (None, None, None);
+        call.moment = Moment::default();
     }
 
     pub(super) fn moment_of(&self, read: OperationId) -> &Moment {
@@ -340,7 +341,8 @@ impl Cluster {
         }
         self.discharge(id, Some(&reply));
         let call = &mut self.clients.calls[id as usize];
-        let (_, mut asked) = call.under_way.take().expect("a request was answered twice");
+        let (_, asked) = call.under_way.take().expect("a request was answered twice");
+        let mut asked = *asked;
         let (signer, key) = (Signer::new(SIGNING_SECRET), asked.key().as_bytes());
         let outcome = match &reply {
             Reply::Found(found) => {
