@@ -48,7 +48,10 @@ The roll is called only after a pause long enough to make the node silent.
 ## The defence that went
 
 A home merges a write before any other node has answered it, as turns need. So [storing the own copy last](own-copy-last.md) is gone. It mattered only when a home was reverted together with its
-witness, while the other owners remembered. They still refuse the write, but it is on the home's disk, and is sorted out as a collision if it can be. The known issues have the case in which it cannot.
+witness, while the other owners remembered. They still refuse the write, but it is on the home's disk, and is sorted out as a collision if it can be. A set whose new dot was dead elsewhere could not be, and only removed its line.
+
+So a home that finds itself reverted now puts each cart back as it was before the writes that no other node has confirmed, if nothing else has changed it. That is no worse than an old disk, and it catches up as one does.
+Moving the set to new dots was rejected: one that was under way in the snapshot, saved and then removed, would come back.
 
 ## The issuer's model
 

@@ -51,6 +51,8 @@ pub(crate) mod write {
     pub const MICROS_PER_BYTE: usize = 2;
     /// An add that has to read its line for its answer waits for that until this age.
     pub const RECOUNT_UNTIL_AGE: Duration = millis(1900);
+    /// One that was saved too late for that waits for this long.
+    pub const LATE_RECOUNT: Duration = millis(800);
 
     const _: () = assert!(!is_rising(&[ACKNOWLEDGEMENT_LIFE, ANSWER_WITHIN]));
 }

@@ -20,7 +20,7 @@ use crate::message::Id;
 use crate::report::reported_part;
 use crate::serve::{Request, Standing, Tag};
 use crate::timing::serve::TURNS_PATIENCE;
-use crate::timing::write::RECOUNT_UNTIL_AGE;
+use crate::timing::write::{ANSWER_WITHIN, LATE_RECOUNT, RECOUNT_UNTIL_AGE};
 use crate::{Map, Read, Reply, Saved, Ticket, Time};
 
 /// The adds of one convoy.
@@ -33,12 +33,21 @@ pub(super) struct Recount {
     pub known: Arc<Row>,
     /// A degraded read must account for these dots, which owners that are catching up have shown.
     pub objections: Row,
-    /// When the first of their clients asked.
-    pub since: Time,
+    /// See [`deadline`].
+    pub until: Time,
     /// Their home, and its name for their turn, if it remembers that.
     pub turn: Option<(NodeId, Id)>,
     /// How many of them have kept a turn so far.
     pub in_turn: u64,
+}
+
+/// For adds that have just been saved, and whose first client has waited `since` then. If they are late already, it would gain
+/// little to leave their quantities unknown.
+pub(super) fn deadline(since: Time, now: Time) -> Time {
+    match now - since > ANSWER_WITHIN {
+        true => now + LATE_RECOUNT,
+        false => since + RECOUNT_UNTIL_AGE,
+    }
 }
 
 #[derive(Default)]
@@ -115,7 +124,7 @@ impl Recounts {
 
     pub fn tick(&mut self, local: &mut Local) {
         let now = local.now;
-        let is_late = |it: &Recount| it.since + RECOUNT_UNTIL_AGE <= now;
+        let is_late = |it: &Recount| it.until <= now;
         for (_, recount) in Vec::from_iter(self.reading.extract_if(|_, it| is_late(it))) {
             local.counters.recounts_given_up += 1;
             self.answer(local, recount, None);

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use super::convoy::Convoy;
 use super::readers::Readers;
-use super::recount::Recount;
+use super::recount::{self, Recount};
 use super::size_check::{self, Doubted, SizeCheck};
 use super::writers::{self, Destination, Writer};
 use super::{Desk, Progress, Unwanted};
@@ -388,7 +388,7 @@ impl Writing {
                 fields: (self.save.take()).map_or_else(SmallVec::new, |(it, _)| it.reported),
                 turn: turn.map(|add| (home, add)),
                 in_turn,
-                since: convoy.since,
+                until: recount::deadline(convoy.since, local.now),
             });
         }
         (desk.write_convoys).send_again(local.now, &convoy.route, convoy.since, again);

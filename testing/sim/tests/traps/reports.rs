@@ -206,3 +206,17 @@ fn an_add_is_not_told_a_short_quantity_by_its_only_fit_owner() {
     let reported = cluster.operation(added).reported;
     assert!(reported.is_none_or(|it| it == 41), "the quantity is short");
 }
+
+#[test]
+fn an_add_that_is_saved_late_still_reads_its_line() {
+    let key = cart("k");
+    let (mut cluster, owner) = a_mug_on_slow_fallbacks(&key, 100);
+    let hosts = Vec::from_iter(cluster.hosts());
+    hosts.iter().for_each(|it| cluster.hang_disk(*it));
+    let added = cluster.begin(owner, &key, add("mug", 1));
+    cluster.run_for(millis(2500));
+    hosts.iter().for_each(|it| cluster.mend_disk(*it));
+    cluster.wait(added);
+    assert_eq!(cluster.operation(added).reported, Some(2));
+    cluster.finish();
+}

@@ -1,7 +1,7 @@
 //! A node is put back to a memory snapshot, and so is the witness that would have told it. It then gives a write the
 //! dots of one that it has forgotten.
 
-use cartwheel_sim::{Revert, add, cart, remove, seconds, set};
+use cartwheel_sim::{Revert, add, cart, seconds};
 
 use super::{A, add_alone, answer_to, at_snapshot, in_the_end, on_every_owner, only_member};
 use crate::cart_bound_for;
@@ -56,38 +56,4 @@ fn a_renewal_holds_although_its_dot_has_been_replaced_in_the_name_of_another() {
 fn a_removal_whose_read_is_from_before_a_revert_takes_the_item_that_it_saw() {
     let cart = after_a_removal_with_a_read_from_before_a_revert();
     assert_eq!(cart, "1 pen, 1 tv", "a removal leaves the item that it saw");
-}
-
-/// The other owners refuse the set, but its home has merged it by then. Its dot is that of a mug which has been removed.
-#[test]
-#[should_panic = "a saved write is lost"]
-fn a_set_that_is_refused_after_its_data_center_is_reverted_takes_nothing_away() {
-    // News from another data center may come first, and tell the home.
-    ["k", "l", "m", "n"]
-        .map(cart)
-        .into_iter()
-        .for_each(set_after_a_revert);
-}
-
-fn set_after_a_revert(key: cartwheel_ring::Key) {
-    let mut cluster =
-        crate::unseen_reverts::revert_a_data_center(&key, Revert::ClockGoesBack, |cluster| {
-            let far = cluster.owners(&key)[1];
-            let seen = cluster.read(far, &key);
-            cluster.save(far, &key, remove(seen, "mug"));
-            cluster.read(far, &key);
-            cluster.run_for(seconds(1));
-            // A message that was still on its way would give the revert away.
-            let near = Vec::from_iter(cluster.hosts().filter(|it| cluster.dc(*it) == 0));
-            near.into_iter().for_each(|host| cluster.crash(host));
-            cluster.run_for(cartwheel_sim::millis(50));
-        });
-    let (home, last_read) = (cluster.owners(&key)[0], 4);
-    assert_eq!(cluster.says(last_read), "1 pen");
-    assert_eq!(
-        answer_to(&mut cluster, home, &key, set(last_read, "pen", 5)),
-        "refused"
-    );
-    let cart = in_the_end(&mut cluster, &key);
-    assert!(cart.contains("pen"), "a saved write is lost: {cart}");
 }
