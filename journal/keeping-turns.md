@@ -49,3 +49,5 @@ Only the last was built.
 ## Wrong guesses
 
 That a lapsed hold let the late delta be merged, since each lost race had taken over 0.15 s. That delta did get `Again`. But its entry had already sent it elsewhere, and so could not start over.
+
+That the sift could drop the add's own dots in any state. When a set through another home had replaced the add, the answer had both. The random search found that.

@@ -280,8 +280,11 @@ impl Writing {
     pub fn abandon(&mut self, local: &mut Local, desk: &mut Desk, unwanted: Unwanted) -> Progress {
         let is_wanted = |it: &Writer| !unwanted.includes(Some(it.ticket));
         // Dots that it has asked for would be a gap for good. This node numbers no more writes while its own have stalled.
-        let may_leave_a_gap =
-            self.save.is_none() && !unwanted.is_full && !self.errand.has_been_only_to(local.me);
+        // A busy key's home may also have numbered it twice, for a late witness.
+        let has_loose_dots =
+            self.errand.has_loose_dots() && !self.errand.has_been_only_to(local.me);
+        let may_leave_a_gap = !unwanted.is_full
+            && (has_loose_dots || desk.busy_keys.contains(&self.convoy.route.key));
         let must_go_on =
             self.errand.has_left() && (may_leave_a_gap || !self.convoy.is_stalled(local.now));
         if must_go_on || self.convoy.riders.iter().any(is_wanted) {

@@ -137,6 +137,12 @@ impl Errand {
         }
     }
 
+    /// Whether a home may have numbered dots for it that are in no delta which has been sent.
+    pub fn has_loose_dots(&self) -> bool {
+        let is_sent = |it: &Visit| self.saves > 0 && self.taken == Some((it.home, it.tag));
+        self.visits.iter().any(|it| !it.is_save && !is_sent(it))
+    }
+
     pub fn has_left(&self) -> bool {
         self.has_left
     }

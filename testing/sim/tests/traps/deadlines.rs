@@ -450,7 +450,10 @@ fn an_owner_back_on_an_old_disk_does_not_vote_while_its_acknowledgement_may_coun
         cluster.hang_disk(coordinator);
         // The coordinator becomes the home, so no voter keeps the write for the owner to get back.
         cluster.hold(move |item| item.asks_for_dots() || (item.may_bring_write() && item.to != a));
-        let write = cluster.begin(coordinator, &key, add("mug", 1));
+        // An add to one line would also wait to be told its quantity.
+        let mut two_lines = add("mug", 1);
+        two_lines.changes.extend(add("pen", 1).changes);
+        let write = cluster.begin(coordinator, &key, two_lines);
         assert!(cluster.run_until(seconds(2), |it| !it.holders(&key).is_empty()));
         cluster.run_for(millis(30));
         assert_eq!(cluster.holders(&key), [a]);

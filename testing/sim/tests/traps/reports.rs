@@ -220,3 +220,28 @@ fn an_add_that_is_saved_late_still_reads_its_line() {
     assert_eq!(cluster.operation(added).reported, Some(2));
     cluster.finish();
 }
+
+#[test]
+fn an_add_that_is_replaced_through_another_home_while_it_reads_its_line_is_not_counted_twice() {
+    let key = cart("k");
+    let (mut cluster, owner) = a_mug_on_slow_fallbacks(&key, 0);
+    let far = cluster.owners(&key)[1];
+    cluster.hold(move |item| item.from == owner && item.asks_for_read());
+    let added = cluster.begin(owner, &key, add("mug", 1));
+    cluster.run_for(millis(100));
+    let seen = cluster.read(far, &key);
+    assert_eq!(cluster.says(seen), "2 mug");
+    cluster.save(
+        far,
+        &key,
+        Write {
+            w: 3,
+            ..cartwheel_sim::set(seen, "mug", 50)
+        },
+    );
+    cluster.release();
+    cluster.wait(added);
+    let reported = cluster.operation(added).reported;
+    assert!(matches!(reported, Some(2 | 50)), "{reported:?}");
+    cluster.finish();
+}

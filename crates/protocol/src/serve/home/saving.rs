@@ -113,7 +113,9 @@ impl Saving {
             findings.outlines.get_or_insert_default().before = expiry::outline(&copy);
         }
         let waited = waited.saturating_add(turn.peers.round_trip(entry) / 2);
-        let can_take_back = key.space() == Space::Cart && self.earlier_bytes < MAX_EARLIER_BYTES;
+        let can_take_back = turn.partitions.of(partition).is_owner
+            && key.space() == Space::Cart
+            && self.earlier_bytes < MAX_EARLIER_BYTES;
         let earlier = can_take_back.then(|| turn.store.encoded_row(key).ok());
         let earlier = earlier.flatten().unwrap_or_default();
         self.earlier_bytes += earlier.len();

@@ -105,8 +105,8 @@ impl Sequels {
         }
     }
 
-    /// `None` if the add has been forgotten, or if a later write has ended something that the add should have counted, and that
-    /// only `copy` tells of.
+    /// `None` if the add has been forgotten, or if later writes have ended dots and other homes' writes have come too. It is
+    /// then unknown who has ended what.
     pub fn sift(&self, key: &Key, add: Id, copy: &Row) -> Option<Sifted> {
         let numbered = |number: usize| self.writes.get(number.checked_sub(self.forgotten)?);
         let last = numbered(self.latest.get(key)?.write);
@@ -120,17 +120,18 @@ impl Sequels {
             })
             .find(|write| write.id == add)?;
 
-        let row = copy.before(&Row::killing(made));
-        let all_ended = row.ended();
+        let (made, all_ended) = (Row::killing(made), copy.ended());
         let undone = all_ended.without(&all_ended.without(&Row::killing(ended)));
+        // What another home's write has ended stays so, even if it is the add itself.
+        let row = copy.before(&made.without(&all_ended).merge(&undone));
         let had_endings = !undone.is_empty();
-        let unseen = undone.without(&Row::killing(add.seen.iter().copied()));
-        // Shadows and the times of deletes are never live.
-        let is_known =
-            (unseen.spans()).all(|it| it.lane.shadowed().is_some() || it.lane == Lane(0));
-        is_known.then(|| Sifted {
-            row: row.before(&undone),
-            had_endings,
-        })
+        let has_met_news = || {
+            let involved = undone.merge(&Row::killing(row.live_spans()));
+            let known = made.merge(&Row::killing(add.seen.iter().copied()));
+            // Shadows and the times of deletes are never live.
+            (involved.without(&known).spans())
+                .any(|it| it.lane.shadowed().is_none() && it.lane != Lane(0))
+        };
+        (!had_endings || !has_met_news()).then_some(Sifted { row, had_endings })
     }
 }
