@@ -37,6 +37,17 @@ The largest context was then 0.9 KB at 5,000, 1.8 KB at 20,000 and 2.5 KB at 50,
 141 series. A wasted offer to a batch splits all twenty lanes, so we reckon about 100 bytes for each, and that the burials are most of it. A write must leave a slow home within 2 s, so patience cannot end this.
 Giving declined dots to the next add of the same units would, but without a step at the entry that gives one dot to two writes after a revert.
 
+Later, the same thirty nodes ran that fault once for each row, on four cores of a busy machine. Each row adds to the one above.
+
+| Change | Context at the end | Actors | Gaps |
+|---|--:|--:|--:|
+| None | 8,187 bytes | 33 | 156 |
+| A hot key's writes do not age while its owners work; no write is abandoned while it has loose dots, or is to a busy key | 4,607 | 17 | 0 |
+| They ask no second home while every owner limps | 2,597 | 9 | 0 |
+
+The last rule alone takes its story from 1,781 bytes to 259. Nine nodes then took 45,000 to 50,000 writes a second with a context of at most 1.4 KB, and three overloads left 2.3 KB.
+What remains comes from leaving a late witness, and from cuts. It still grows with each such fault. 120 nodes could not carry the load on those cores.
+
 Rejected for keyed dots, by reasoning: a step at the entry before it takes an offer, as before (a round trip for every keyed write); and new dots at each failover (an alias costs more than a gap).
 
 ## A pause costs one round trip again

@@ -411,9 +411,18 @@ impl Errand {
                 && turn.now - since < OWNERS_PATIENCE
                 && peers.standing(it.home, Duty::Numbering) != Standing::Silent
         };
+        // A hot key's writes may wait while its owners all limp. Each batch that leaves one splits a run in every line.
+        let owners = turn.view.ring().owners(self.partition);
+        let limps = |&owner: &NodeId| {
+            peers.standing(owner, Duty::Numbering) != Standing::Prompt
+                || !peers.has_been_steady(owner, OWNERS_PATIENCE)
+        };
+        let is_there = |it: &NodeId| peers.standing(*it, Duty::Numbering) != Standing::Silent;
+        if self.is_for_hot_key && owners.iter().all(|it| limps(it) && is_there(it)) {
+            return present.is_none() && owners.contains(&home);
+        }
         !present.is_some_and(|it| peers.is_recovering(it.home) || is_owed_patience(it))
-            && (turn.view.ring().owners(self.partition).contains(&home)
-                || peers.has_steady(self.w, turn.view.present(), self.began))
+            && (owners.contains(&home) || peers.has_steady(self.w, turn.view.present(), self.began))
     }
 
     /// The owner at which the write is to take its turn, while there is hope of that.

@@ -672,3 +672,20 @@ fn the_writes_that_reach_a_home_in_one_turn_are_stored_as_one() {
     }
     assert_eq!(hot.row().quantity(b"mug"), 19);
 }
+
+/// Each has made its offers by the time that a write would leave it, and the stand-ins are prompt.
+#[test]
+fn a_hot_cart_keeps_to_its_owners_while_all_their_offers_are_slow() {
+    let mut hot = HotCart::in_cluster_of(10);
+    (hot.owners.iter()).for_each(|owner| hot.cluster.slow_disk(*owner, millis(200)));
+    for _ in 0..3 {
+        hot.write_for(1500);
+        let owners = hot.owners.clone();
+        (hot.cluster).hold(move |item| owners.contains(&item.from) && item.grants_dots());
+        hot.write_for(1500);
+        hot.cluster.release();
+    }
+    hot.cluster.run_for(seconds(20));
+    let (bytes, actors) = (hot.row().encode().len(), hot.row().actor_count());
+    assert!(bytes < 1024, "{bytes} bytes, from {actors} actors");
+}

@@ -231,7 +231,7 @@ impl Peers {
         self.prompt_members.insert(prompt).0 >= count
     }
 
-    fn has_been_steady(&self, node: NodeId, time: Duration) -> bool {
+    pub fn has_been_steady(&self, node: NodeId, time: Duration) -> bool {
         let recovered = self.records.get(&node).and_then(|peer| peer.recovered);
         recovered.is_none_or(|at| self.now - at >= time)
     }
