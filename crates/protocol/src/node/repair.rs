@@ -61,8 +61,19 @@ fn note_handover(local: &mut Local, repair: &Repair) {
     local.horizon.own_done_before = Some((local.run, least));
 }
 
-fn merge(local: &mut Local, Load { rows, hold }: &mut Load) {
+fn merge(
+    local: &mut Local,
+    Load {
+        rows,
+        vacancy,
+        hold,
+    }: &mut Load,
+) {
     _ = local.attempt(hold, |local| {
+        if let Some((partition, stretch)) = *vacancy {
+            local.store.find_vacancy(partition, stretch)?;
+            *vacancy = None;
+        }
         let mut outcome = Ok(());
         rows.retain(|(parcel, row)| {
             let kept = local.turn().keep(parcel, row).map(|merged| {
@@ -73,6 +84,7 @@ fn merge(local: &mut Local, Load { rows, hold }: &mut Load) {
             outcome = outcome.and(kept);
             kept.is_err()
         });
+        local.store.forget_vacancy();
         outcome
     });
 }

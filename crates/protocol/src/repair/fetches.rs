@@ -4,14 +4,14 @@ use std::collections::VecDeque;
 
 use cartwheel_causal::{Dot, Dots, Row};
 use cartwheel_disk::Urgency;
-use cartwheel_ring::NodeId;
+use cartwheel_ring::{NodeId, Partition};
 
 use super::Turn;
 use super::items::{RepairItem, Rows, Want};
 use super::line::Line;
 use crate::message::Id;
 use crate::pacing::pacer::cost;
-use crate::store::{Digest, Hold, LargeRows, Parcel, RowId, read_all};
+use crate::store::{Digest, HashRange, Hold, LargeRows, Parcel, RowId, read_all};
 use crate::timing::background::STALLED_AFTER;
 use crate::{Map, Time};
 
@@ -52,6 +52,8 @@ struct Request {
 /// Rows that have come, for the node to merge and take out.
 pub(crate) struct Load {
     pub rows: Vec<(Parcel, Row)>,
+    /// Where they lie, if this node has few others there.
+    pub vacancy: Option<(Partition, HashRange)>,
     pub hold: Hold,
 }
 
@@ -59,6 +61,7 @@ impl Default for Load {
     fn default() -> Self {
         Self {
             rows: Vec::new(),
+            vacancy: None,
             hold: Hold::new(Urgency::Background),
         }
     }

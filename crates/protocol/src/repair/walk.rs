@@ -63,6 +63,8 @@ pub(super) struct Walk {
 struct Request {
     id: Id,
     sought: Sought,
+    /// How many rows this node had there.
+    held: usize,
     set_aside: i64,
 }
 
@@ -241,6 +243,10 @@ impl Walk {
         likely: usize,
     ) -> bool {
         let (partition, set_aside) = (self.partition, likely as i64);
+        let held = match &sought {
+            Sought::Fetch(fetch) => fetch.held.len(),
+            Sought::Describe(_) => 0,
+        };
         let query = Query {
             partition,
             sought: sought.for_the_wire(),
@@ -252,6 +258,7 @@ impl Walk {
         self.requests.push(Request {
             id,
             sought,
+            held,
             set_aside,
         });
         true
@@ -280,6 +287,17 @@ impl Walk {
             }
             (Sought::Fetch(fetch), Finding::Fetched(loaded)) => {
                 (turn.pacer).spend_on_load(cost::of_keeping(&loaded.parcels) - request.set_aside);
+                let (first, last) = (loaded.parcels.first(), loaded.parcels.last());
+                let position = |it: &Parcel| turn.layout.position_of(&it.key);
+                let span = first
+                    .zip(last)
+                    .map(|(a, b)| HashRange::between(position(a), position(b)));
+                let is_vacant = |it: &HashRange| {
+                    it.width() <= width_of(&fetch.stretches)
+                        && 2 * request.held < loaded.parcels.len()
+                        && loaded.parcels.len() as u64 > FEW_ROWS
+                };
+                self.load.vacancy = Some(self.partition).zip(span.filter(is_vacant));
                 self.take_load(turn, &fetch, loaded)
             }
             _ => Err(Abandoned),

@@ -240,7 +240,7 @@ impl Part {
         let grown = |metric, labels: &[&str]| at_last.since(when_started, metric, labels);
         let fetched = grown(ROWS_FETCHED, &[r#"from="west""#]);
         let mut at_most = |what: &str, measured: f64, most: f64, unit: &str| {
-            let (shown, target) = (format!("{measured:.1}{unit}"), format!("{most}{unit}"));
+            let (shown, target) = (format!("{measured:.2}{unit}"), format!("{most}{unit}"));
             findings.time(what, shown, &target, measured <= most);
         };
         match self {
@@ -276,7 +276,10 @@ impl Part {
                 let [shown, target] =
                     [rate, REFILL_BYTES_PER_SECOND].map(|it| format!("{}/s", megabytes(it)));
                 findings.time("Its rate", shown, &target, rate >= REFILL_BYTES_PER_SECOND);
-                findings.note("Background bytes a second before it", megabytes(usual));
+                findings.note(
+                    "Its rows a second, and background bytes a second before it",
+                    format!("{:.0}, {}", fetched / outcome.votes, megabytes(usual)),
+                );
             }
         }
         findings.note(
