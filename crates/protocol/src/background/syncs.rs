@@ -345,7 +345,10 @@ impl Syncs {
                 Purpose::Settling if root == sent || root == Print::EMPTY => {
                     self.settled.push(synced)
                 }
-                Purpose::Cursor if has_cursor || theirs.is_owner && !is_fit(theirs) => {}
+                Purpose::Cursor if has_cursor => {}
+                // Its tree differs wherever it is behind, so a walk is left until it has caught up.
+                Purpose::Cursor | Purpose::Settling
+                    if !has_cursor && theirs.is_owner && !is_fit(theirs) => {}
                 Purpose::Repair if root == sent || root == Print::EMPTY => {}
                 Purpose::Repair if !is_fit(theirs) || !is_fit(own) => {}
                 _ => {

@@ -43,6 +43,9 @@ impl Node {
         if is_beat && self.repair.has_surveyed_at(local.now) {
             note_handover(local, &self.repair);
         }
+        if self.repair.is_in_a_hurry() {
+            self.next_tick = self.next_tick.min(local.real_now);
+        }
         for (peer, partitions) in self.repair.take_without_cursor() {
             self.background.sync_for_cursors(local, peer, &partitions);
         }

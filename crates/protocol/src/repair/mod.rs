@@ -390,6 +390,11 @@ impl Repair {
             .count()
     }
 
+    /// Whether it has stopped only to give clients a turn.
+    pub fn is_in_a_hurry(&self) -> bool {
+        self.is_busy && self.walks.has_slice_ready()
+    }
+
     pub fn is_busy(&self) -> bool {
         self.is_busy
     }

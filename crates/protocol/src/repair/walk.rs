@@ -12,7 +12,7 @@
 //! writes that arrive meanwhile do no harm, and every row that is fetched is progress that stays. A node with no rows asks for one
 //! stretch after another, so they come in the disk's order.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use cartwheel_disk::Urgency;
 use cartwheel_ring::{NodeId, Partition};
@@ -39,6 +39,10 @@ const FILL: f64 = 0.8;
 /// How many rows a stretch is taken to have while it is cold.
 const LIKELY_HELD: usize = 48;
 const READ_AHEAD_BYTES: usize = 32 << 10;
+/// Rows are merged so many at a time, since answers come in bursts and clients wait meanwhile.
+const ROWS_PER_SLICE: usize = 128;
+/// With so many slices waiting, the node is the bottleneck.
+const MAX_SLICES: usize = 16;
 
 pub(super) struct Walk {
     pub peer: NodeId,
@@ -55,7 +59,7 @@ pub(super) struct Walk {
     /// How many positions are likely to fill a load, once one has been full.
     reach: Option<f64>,
     requests: Vec<Request>,
-    pub load: Load,
+    slices: VecDeque<Load>,
     hold: Hold,
     pub put_off: Vec<RowId>,
 }
@@ -78,6 +82,7 @@ pub(super) enum Asking {
     NothingToAsk,
     WaitsForDevice,
     WaitsForLink,
+    WaitsForMerging,
 }
 
 impl Walk {
@@ -92,7 +97,7 @@ impl Walk {
             to_fetch: BTreeMap::new(),
             reach: None,
             requests: Vec::new(),
-            load: Load::default(),
+            slices: VecDeque::new(),
             hold: Hold::new(Urgency::Background),
             put_off: Vec::new(),
         }
@@ -127,7 +132,21 @@ impl Walk {
         self.requests.is_empty()
             && self.to_describe.is_empty()
             && self.to_fetch.is_empty()
-            && self.load.rows.is_empty()
+            && self.unmerged().next().is_none()
+    }
+
+    fn unmerged(&self) -> impl Iterator<Item = &Load> {
+        self.slices.iter().filter(|it| !it.rows.is_empty())
+    }
+
+    pub fn next_slice(&mut self) -> Option<&mut Load> {
+        self.slices.pop_front_if(|it| it.rows.is_empty());
+        self.slices.front_mut()
+    }
+
+    /// Whether one has just been merged, and there is another.
+    pub fn has_slice_ready(&self) -> bool {
+        self.slices.len() > 1 && self.slices[0].rows.is_empty()
     }
 
     /// Once it is done, and its rows that are put off have been noted.
@@ -143,11 +162,17 @@ impl Walk {
         if self.to_fetch.is_empty() && self.to_describe.is_empty() {
             return Asking::NothingToAsk;
         }
-        if !self.load.rows.is_empty() {
-            return match self.load.hold.is_waiting() {
-                true => Asking::WaitsForDevice,
-                false => Asking::NothingToAsk,
-            };
+        if self.slices.len() >= MAX_SLICES && self.has_slice_ready() {
+            return Asking::WaitsForMerging;
+        }
+        // The rest of a row is asked for by what this node has of it.
+        let resumes = self.to_fetch.values().next().is_some_and(Option::is_some);
+        match self.unmerged().next() {
+            Some(next) if next.hold.is_waiting() && self.slices.len() >= MAX_SLICES => {
+                return Asking::WaitsForDevice;
+            }
+            Some(_) if resumes || self.slices.len() >= MAX_SLICES => return Asking::NothingToAsk,
+            _ => {}
         }
         // Only one request is made before the first answer, so none can be answered from an earlier state of the disk.
         if self.head.is_none() && !self.requests.is_empty() {
@@ -179,7 +204,10 @@ impl Walk {
             return Asking::WaitsForLink;
         }
         let mut hold = std::mem::replace(&mut self.hold, Hold::new(Urgency::Background));
-        let drafted = turn.attempt(&mut hold, |turn| self.draft_fetch(turn, most_bytes));
+        let has_waited = hold.is_ready();
+        let drafted = turn.attempt(&mut hold, |turn| {
+            self.draft_fetch(turn, most_bytes, has_waited)
+        });
         self.hold = hold;
         let Ok(fetch) = drafted else {
             return Asking::WaitsForDevice;
@@ -202,7 +230,12 @@ impl Walk {
     }
 
     /// For the first stretches. The last of them may be cut short.
-    fn draft_fetch(&self, turn: &mut Turn, most_bytes: usize) -> Result<Fetch, StoreUnavailable> {
+    fn draft_fetch(
+        &self,
+        turn: &mut Turn,
+        most_bytes: usize,
+        has_waited: bool,
+    ) -> Result<Fetch, StoreUnavailable> {
         turn.store.read_ahead(READ_AHEAD_BYTES);
         let mut fetch = Fetch {
             stretches: Vec::new(),
@@ -222,6 +255,10 @@ impl Walk {
             // It goes on past a cold stretch, so that all of those are waited for together.
             let covered =
                 (turn.store).add_digests(self.partition, stretch, most_held, &mut fetch.held);
+            // Waiting once more would mean scanning the others once more.
+            if covered.is_err() && has_waited && cold == 0 && !fetch.stretches.is_empty() {
+                break;
+            }
             cold += usize::from(covered.is_err());
             let covered = covered.unwrap_or(stretch);
             fetch.stretches.push(covered);
@@ -287,18 +324,7 @@ impl Walk {
             }
             (Sought::Fetch(fetch), Finding::Fetched(loaded)) => {
                 (turn.pacer).spend_on_load(cost::of_keeping(&loaded.parcels) - request.set_aside);
-                let (first, last) = (loaded.parcels.first(), loaded.parcels.last());
-                let position = |it: &Parcel| turn.layout.position_of(&it.key);
-                let span = first
-                    .zip(last)
-                    .map(|(a, b)| HashRange::between(position(a), position(b)));
-                let is_vacant = |it: &HashRange| {
-                    it.width() <= width_of(&fetch.stretches)
-                        && 2 * request.held < loaded.parcels.len()
-                        && loaded.parcels.len() as u64 > FEW_ROWS
-                };
-                self.load.vacancy = Some(self.partition).zip(span.filter(is_vacant));
-                self.take_load(turn, &fetch, loaded)
+                self.take_load(turn, &fetch, request.held, loaded)
             }
             _ => Err(Abandoned),
         }
@@ -327,6 +353,7 @@ impl Walk {
         &mut self,
         turn: &mut Turn,
         fetch: &Fetch,
+        held: usize,
         loaded: Loaded,
     ) -> Result<(), Abandoned> {
         let mut covered = width_of(&fetch.stretches);
@@ -355,9 +382,28 @@ impl Walk {
         turn.counters.fetched_bytes += bytes as u64;
         let partition = self.partition;
         (self.put_off).extend(loaded.put_off.iter().map(|&hash| RowId { partition, hash }));
-        for parcel in loaded.parcels {
-            let row = parcel.open().ok_or(Abandoned)?;
-            self.load.rows.push((parcel, row));
+        let is_mostly_new = 2 * held < loaded.parcels.len();
+        let mut rows = loaded
+            .parcels
+            .into_iter()
+            .map(|it| it.open().map(|row| (it, row)));
+        while rows.len() > 0 {
+            let count = rows.len() / rows.len().div_ceil(ROWS_PER_SLICE);
+            let rows: Vec<_> = rows
+                .by_ref()
+                .take(count)
+                .collect::<Option<_>>()
+                .ok_or(Abandoned)?;
+            let [first, last] = [0, count - 1].map(|at| turn.layout.position_of(&rows[at].0.key));
+            let span = HashRange::between(first, last);
+            let is_vacant = is_mostly_new
+                && count as u64 > FEW_ROWS
+                && span.width() <= width_of(&fetch.stretches);
+            self.slices.push_back(Load {
+                rows,
+                vacancy: is_vacant.then_some((partition, span)),
+                ..Load::default()
+            });
         }
         Ok(())
     }

@@ -108,7 +108,11 @@ impl Walks {
     }
 
     pub fn loads(&mut self) -> impl Iterator<Item = &mut Load> {
-        self.begun.values_mut().map(|it| &mut it.load)
+        self.begun.values_mut().filter_map(Walk::next_slice)
+    }
+
+    pub fn has_slice_ready(&self) -> bool {
+        self.begun.values().any(Walk::has_slice_ready)
     }
 
     pub fn take_answer(&mut self, turn: &mut Turn, peer: &Peer, id: Id, answer: Answer) {
@@ -247,6 +251,7 @@ impl Walks {
                         continue;
                     }
                     Asking::NothingToAsk => {}
+                    Asking::WaitsForMerging => return,
                     Asking::WaitsForDevice => waiting_for_device += 1,
                     Asking::WaitsForLink => held_back.push(walk.peer),
                 }
