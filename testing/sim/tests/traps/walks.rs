@@ -149,3 +149,27 @@ fn a_walk_whose_source_loses_its_disk_does_not_count() {
     assert_eq!(cluster.shows(c, &key), "refused");
     cluster.finish();
 }
+
+/// Its planted bug blinds pulls, so that only the trees can tell.
+#[test]
+fn a_replica_that_missed_writes_has_only_those_fetched_within_three_rounds_of_repair() {
+    let (key, (mut cluster, [a, _, c])) = (cart("k"), crate::three());
+    fill(&mut cluster, a, (0..200).map(|it| beside(&key, it)), "mug");
+    cluster.isolate(&[c]);
+    // Until it is found silent, writes wait for it in the channel.
+    cluster.save(a, &cart("first"), add("mug", 1));
+    cluster.run_for(seconds(5));
+    let missed = [0, 1, 2].map(|it| beside(&key, it));
+    (missed.iter()).for_each(|it| _ = cluster.save(a, it, add("pen", 1)));
+    cluster.run_for(seconds(3));
+
+    cluster.heal();
+    cluster.run_for(3 * cluster.shape().repair_interval);
+    assert!(
+        missed
+            .iter()
+            .all(|it| cluster.stored(c, it).has_line(b"pen"))
+    );
+    assert_eq!(cluster.node(c).unwrap().counters().rows_fetched, 3);
+    cluster.finish();
+}
