@@ -22,3 +22,9 @@ Indexes and filters were held whole for every open table, with no limit.
 The reserve is given up only to open the disk, not as soon as the volume is full, or whatever is filling that would take it at once. Half of what is left is then held again.
 
 A full node that restarts cannot fetch what it has missed, so it does not vote in those partitions. Letting it fetch could spend the reserve without bound.
+
+## Cost
+
+Nodes of 30 million keys took 231 to 440 MB in all. What the cache's extra lookups cost a cold read has not been measured by itself.
+
+`a_start_or_a_salvage_waits_for_room` now deletes the reserve first, since the start would otherwise succeed.

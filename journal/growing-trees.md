@@ -24,3 +24,53 @@ An empty disk voted nowhere until it had everything.
 ## What failed
 
 - **Walks on the same track as pulls.** A notice that is held up then holds up catching up, as seven stories showed. They have a track of their own. Small comparisons go as datagrams, so a census opens no streams.
+- **Healthy owners walked a returning node's trees at once**, to see whether it had hints for them. They found every row in which it was behind. They now wait until it has finished a sync.
+- **Guessing that one cause made a refill slow.** The profile is flat. Lookups that could find nothing were about 15%, and the caches 20%.
+
+## Measurements
+
+These are single runs of `bench/scenario at-size --keys 3000000`, in the dev profile, on four cores of a machine with a load average of 35 to 150. Trust counts, and not times.
+
+| Build | Operations a second a node | Old disk: rows read for each fetched | Seconds until it votes |
+|---|---|---|---|
+| 256 leaves | 3,000 | 6,141 | 93 |
+| Dividing leaves | 3,000 | 200 | 27 |
+| The same | 2,000 | 222 | 25 |
+| And peers wait for its first sync | 100 | 135 | 3.1 |
+
+The last row has a lighter load, so it does not show that change alone.
+
+| Build | Empty disk: its CPU-seconds | Seconds until its first and last votes |
+|---|---|---|
+| 256 leaves, with 3,000 operations a second for the first 20 s | 63 | 167, 167 |
+| Dividing leaves and walks in order, all but idle, two runs | 49 and 52 | 36, 82 |
+| And one scan in place of a lookup for each row, with no caching | 29 | 23, 42 |
+| And merging 128 rows at a time | 35 | 32, 60 |
+| The same in the release profile, on a quiet machine | 19 | 21, 30 |
+
+Merging in slices showed no gain in speed. It took read p99 from 189 to 93 ms, but that is of under 1,000 requests.
+
+[The results](../docs/results.md#large-nodes) have the runs at the target's rate. With 4,000 operations a second, neither an old disk of 30 million keys nor an empty one of 3 million had caught up when the run was ended at 110 s.
+The old disk of 30 million first voted after 20 s, and last after 188 s. Its peers fetched 179,000 rows meanwhile, and it fetched 106,000.
+
+Loans are measured only in the simulator. A node whose own share would have taken three minutes refilled within 30 s.
+
+## What is left
+
+- **Rows still move one by one, through the log.** That costs the puller 6 µs a row. 50 MB a second is 400,000 of these rows, and a busy core has a fifth of its time to give, which is 0.5 µs a row. Decoding a row takes longer than that.
+  So only whole table files, sent with their leaves and ingested unread, can meet the target. They need the index of deadlines and the receipts to travel too, a way to merge the rows that were written meanwhile, and a salvage that knows an ingested table's age.
+- **Under load the pace stays near its floor**, which is 4,000 rows fetched or 32,000 scanned a second. It was there on all three nodes when sampled at 2,000 operations a second.
+- **A walk cannot tell which end is ahead**, so an owner with no cursor fetches a lagging peer's older rows.
+- Other threads read and decompress a leaf, but the node's own hashes its rows, up to about 1,000 in a turn.
+- A start reads every leaf, which is two million at 100 million keys. That size, a join and an absence of 20 minutes have not been run.
+
+## Tests that changed
+
+| Test | Change |
+|---|---|
+| `a_reply_that_is_really_lost_*`, `a_reply_that_waits_for_a_slow_disk_is_not_taken_for_lost` | They counted markers and resends. They now count rows, requests and abandoned syncs |
+| `writes_are_saved_after_a_heal_although_a_clock_jumped_many_times_in_the_cut` | The late messages that show its bug were comparisons, which now need a session. It delivers late gossip too |
+| The search's list of rare paths | `syncs_abandoned` replaces `background_requests_lost` |
+
+The planted bugs `no-markers`, `echoes-overtake-fsyncs`, `echoes-overtake-cold-reads` and `a-sync-counts-without-what-it-gave-up` went with their mechanisms.
+`no-merkle-repair` has a new story, which counts only the rows that the lagging replica fetches. With pulls blinded the old one now fails, probably since it counts every node's.

@@ -34,8 +34,8 @@ was on every owner's disk, which is what ends a holder's episode.
 - A listed key takes 20 bytes. At 10,000 changes a second that is up to 200 KB a second to each other owner, of a share of 281 KB under the default cap at 600 nodes. Counted `Store`s, or a cap that is lent, must make room.
 - A hint is fetched by each owner whose digest differs, though the owner may have all of it. With the listing, that takes a rejoin from 4.1 to 6.3 times the size of what differs.
 - A removed node lists all of its rows, since nobody syncs trees with it.
-- Syncs of trees and the delivery of records are not on the channel, and keep their markers.
-- Nothing here has been measured at size.
+
+Syncs have since moved to the channel, and [that entry](growing-trees.md) has measurements at size.
 
 ## Tests that changed
 
