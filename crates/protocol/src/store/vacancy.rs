@@ -60,7 +60,7 @@ impl Store {
 
 #[cfg(test)]
 mod tests {
-    use cartwheel_causal::{Lane, Row, Span, Timestamp};
+    use cartwheel_causal::{Lane, Row, Span};
     use cartwheel_ring::Space;
 
     use super::*;
@@ -74,11 +74,15 @@ mod tests {
             let (lane, end) = (Lane(1), start + 1);
             let row = Row::live(item.as_bytes(), Span { lane, start, end });
             let parcel = Parcel::bare(key(name), row.encode().into());
-            store.merge(&parcel, &row, || Timestamp(1)).unwrap();
+            store.merge(&parcel, &row).unwrap();
         };
         let disk = Memory::default();
         let mut store = disk.open();
-        store.adopt(store.recovery(1 << 20).run(Box::new(disk.clone())));
+        store.adopt(
+            store
+                .recovery(1 << 20, crate::message::Id(0))
+                .run(Box::new(disk.clone())),
+        );
         add(&mut store, "synced", "mug", 0);
         disk.sync(&mut store, 0);
         add(&mut store, "unsynced", "mug", 0);
