@@ -161,3 +161,17 @@ impl std::fmt::Debug for Signer {
         f.write_str("Signer(..)")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_context_with_the_records_of_an_earlier_build_is_taken_without_them() {
+        let signer = Signer::new([7; 32]);
+        let context = Context::of(&Row::live(b"mug", crate::Dot::FIRST.span()));
+        let bytes = [&b"\x03old"[..], &context.encode()].concat();
+        let signed = signer.sign(4, Purpose::Context, b"k", &bytes);
+        assert_eq!(signer.verify_context(b"k", signed.as_bytes()), Ok(context));
+    }
+}

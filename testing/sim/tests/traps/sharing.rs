@@ -582,12 +582,12 @@ fn an_owner_that_restarts_in_the_middle_of_a_read_is_not_left_with_half_of_a_req
     assert_ne!(cart, "1 hat, 1 mug", "half of a request was applied");
 }
 
-/// C has more unsettled records than a page brings, so it is read again. Its streams are very slow.
+/// C has more receipts than an answer brings, so it is asked again. Its streams are very slow.
 #[test]
 fn copies_of_a_page_that_is_read_again_do_not_pile_up_in_a_slow_stream() {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     cluster.isolate(&[C]);
-    for write in adds(100) {
+    for write in adds(260) {
         cluster.save(C, &key, on_one_node(write));
     }
     cluster.hold(|item| item.may_bring_rows());
@@ -605,7 +605,7 @@ fn copies_of_a_page_that_is_read_again_do_not_pile_up_in_a_slow_stream() {
         let took = cluster.now() - began;
         println!("{took:?}");
         assert!(took < seconds(300), "a read took {took:?}");
-        assert_eq!(cluster.says(read), "100 mug");
+        assert_eq!(cluster.says(read), "260 mug");
     }
 }
 
