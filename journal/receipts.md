@@ -25,6 +25,20 @@ A record travelled apart from the dots that it was about. Eight rules and five s
 
 Pages let a copy have a receipt without its write. `store/receipts/tests.rs` checks on real stores that each copy still counts each request once, with pulls that break off and disks that are put back.
 
+## Measurements
+
+One run each, with the development profile, on three cores of a busy machine that the load generator shared. So the times are rough.
+
+| | Figure |
+|---|---|
+| A rejoin after 300,000 keyed writes to 5,000 carts, beyond one after plain writes | 33 bytes a write, and 18 after a rolling restart |
+| A keyed write in the simulator | The same four messages as a plain one, and 46 more bytes to each other owner |
+| A leave after 919,000 keyed writes | 35 bytes a write, rows included. A record alone took 86 |
+| Operations for each second of CPU, keyed against plain, on three nodes | Holiday mix at 6,000 a second: 91%. Adds to many carts at 2,500: 70%. One cart at 5,000 adds a second: 85%, and 89% with 1,000 reads |
+| The same with the cores saturated | 77%, 76%, 91%, and 81% with 5,000 reads |
+
+So writes to many carts still miss the target of 80%. Each costs every owner two more entries and a lookup. Disk use has not fallen.
+
 ## What remains
 
 - A read shows over sixteen attempts, every disk that has them is lost, they are removed, and then retried. Only a bounded context was left of them.

@@ -104,7 +104,7 @@ message_kinds! {
         Body::Serve(Item::Request(_, Request::Replica(ToReplica::Ask(_)))) => Ask: "ask",
         Body::Serve(Item::Request(_, Request::Replica(ToReplica::List(_)))) => List: "list",
         Body::Serve(Item::Request(_, Request::Replica(ToReplica::Receipts(..)))) => AskForReceipts: "ask for receipts",
-        Body::Serve(Item::Request(_, Request::Replica(ToReplica::Share(_)))) => Share: "share",
+        Body::Serve(Item::Request(_, Request::Replica(ToReplica::Share { .. }))) => Share: "share",
         Body::Serve(Item::Request(_, Request::Replica(ToReplica::Sync))) => Sync: "sync",
         Body::Serve(Item::Reply(_, Reply::Offer(_))) => Dots: "dots",
         Body::Serve(Item::Reply(_, Reply::Done(_))) => Done: "done",

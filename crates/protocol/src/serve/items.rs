@@ -124,7 +124,11 @@ pub(crate) enum ToReplica {
     /// Asks for the values of these receipts of a key.
     Receipts(Key, Dots),
     /// Receipts that a read has found on too few nodes, and perhaps the row.
-    Share(Parcel),
+    Share {
+        parcel: Parcel,
+        /// Even those of the receipts that the replica has already.
+        wants_aliases: bool,
+    },
     /// "Reply when you have written something to your disk."
     Sync,
 }

@@ -5,6 +5,7 @@ use cartwheel_ring::Key;
 
 use super::Turn;
 use crate::expiry::{Evidence, Witness};
+use crate::idempotency::Receipts;
 use crate::store::{Merged, Parcel, StoreUnavailable};
 
 impl Turn<'_> {
@@ -23,7 +24,7 @@ impl Turn<'_> {
     /// Merges a parcel into this node's copy. A node keeps whatever it is sent, owner or not, and
     /// hands on later what is not its own.
     pub fn keep(&mut self, parcel: &Parcel, row: &Row) -> Result<Merged, StoreUnavailable> {
-        self.file_receipts(parcel)?;
+        self.file_new_receipts(parcel)?;
         self.merge(parcel, row)
     }
 
@@ -36,14 +37,27 @@ impl Turn<'_> {
         Ok(merged)
     }
 
-    /// The first half of [`Self::keep`]. Gives the aliases between the parcel's receipts and their twins, which the copy then has.
-    pub fn file_receipts(&mut self, parcel: &Parcel) -> Result<Row, StoreUnavailable> {
-        if parcel.receipts.values().is_empty() {
+    /// The first half of [`Self::keep`]. On a hot cart, most of the receipts that a read or a pull brings have come meanwhile.
+    pub fn file_new_receipts(&mut self, parcel: &Parcel) -> Result<Row, StoreUnavailable> {
+        if parcel.receipts.is_empty() {
             return Ok(Row::default());
         }
-        let aliases = self.store.file_receipts(&parcel.key, &parcel.receipts)?;
+        let new = (parcel.receipts.dots()).without(self.store.row(&parcel.key)?.receipts());
+        self.file_receipts(&parcel.key, &parcel.receipts.only(&new))
+    }
+
+    /// Gives the aliases between the receipts and their twins, which the copy then has.
+    pub fn file_receipts(
+        &mut self,
+        key: &Key,
+        receipts: &Receipts,
+    ) -> Result<Row, StoreUnavailable> {
+        if receipts.values().is_empty() {
+            return Ok(Row::default());
+        }
+        let aliases = self.store.file_receipts(key, receipts)?;
         if !aliases.is_empty() {
-            let merged = self.keep_bare(&parcel.key, &aliases)?;
+            let merged = self.keep_bare(key, &aliases)?;
             self.counters.twins_aliased += u64::from(merged.changed);
         }
         Ok(aliases)

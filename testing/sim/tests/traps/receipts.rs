@@ -1,6 +1,7 @@
 //! Receipts go wherever their rows go, so each copy is right by itself.
 
 use std::cell::Cell;
+use std::rc::Rc;
 
 use cartwheel_checker::Write;
 use cartwheel_protocol::Traffic;
@@ -309,4 +310,31 @@ fn a_read_repair_brings_no_row_without_its_receipts() {
     cluster.isolate(&[C]);
     cluster.save(C, &key, on_one_node(add_once("mug")));
     assert!(cluster.stored(C, &key).quantity(b"mug") <= 300);
+}
+
+#[test]
+fn a_keyed_write_takes_no_more_messages_than_a_plain_one_and_few_more_bytes() {
+    let [plain, keyed] = [false, true].map(|is_keyed| {
+        let (key, mut cluster) = (cart("k"), cluster_of(1));
+        cluster.save(A, &key, add("pen", 1));
+        cluster.run_for(seconds(5));
+        let sent = Rc::new(Cell::new((0, 0)));
+        let total = sent.clone();
+        cluster.watch(move |item| {
+            if item.is_work() && item.traffic == Traffic::Request {
+                total.update(|(count, bytes)| (count + 1, bytes + item.bytes()));
+            }
+        });
+        for mut write in adds(100) {
+            write.idempotency_key.take_if(|_| !is_keyed);
+            cluster.save(A, &key, write);
+            cluster.run_for(millis(50));
+        }
+        sent.get()
+    });
+    assert_eq!((plain.0, keyed.0), (400, 400));
+    assert!(
+        keyed.1 < plain.1 + 100 * 2 * 48,
+        "{keyed:?} against {plain:?}"
+    );
 }

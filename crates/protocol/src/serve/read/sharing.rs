@@ -279,7 +279,13 @@ impl Reading {
         }
         let extra = self.sharing.receipts.only(&differences.extra);
         let parcel = Parcel::of_receipts(self.read.key.clone(), extra);
-        let (bytes, request) = (parcel.bytes(), ToReplica::Share(parcel));
+        let (bytes, request) = (
+            parcel.bytes(),
+            ToReplica::Share {
+                parcel,
+                wants_aliases: true,
+            },
+        );
         let fullest = shown[differences.fullest].node;
         let others = self.poll.owners.iter().copied();
         let others = others.filter(|it| *it != fullest && !self.sharing.is_degraded);
@@ -337,7 +343,13 @@ impl Reading {
                 parcel.row = row.with_receipts(merged.receipts().clone()).encode().into();
             }
             let bytes = parcel.bytes();
-            (ToReplica::Share(parcel), bytes)
+            (
+                ToReplica::Share {
+                    parcel,
+                    wants_aliases: false,
+                },
+                bytes,
+            )
         };
         let (request, bytes) = sharing(merged.clone(), merged.receipts());
         let others = self.poll.owners.iter().filter(|it| !holders.contains(it));

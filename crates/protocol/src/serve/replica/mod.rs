@@ -37,7 +37,7 @@ impl Job {
     fn bytes(&self) -> usize {
         match &self.request {
             ToReplica::Store(store) => store.delta.parcel.bytes(),
-            ToReplica::Share(parcel) => parcel.bytes(),
+            ToReplica::Share { parcel, .. } => parcel.bytes(),
             _ => 0,
         }
     }
@@ -111,7 +111,10 @@ impl Replica {
                 }
                 ToReplica::List(request) => list::list(turn, holdings, request)?,
                 ToReplica::Receipts(key, dots) => showing::receipts(turn, key, dots)?,
-                ToReplica::Share(parcel) => showing::share(turn, parcel)?,
+                ToReplica::Share {
+                    parcel,
+                    wants_aliases,
+                } => showing::share(turn, parcel, *wants_aliases)?,
             };
             turn.peers.reply(from, tag, reply);
             Ok(())

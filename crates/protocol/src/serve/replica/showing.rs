@@ -98,14 +98,22 @@ pub(super) fn receipts(turn: &mut Turn, key: &Key, dots: &Dots) -> Result<Reply,
     Ok(Reply::Receipts(receipts))
 }
 
-pub(super) fn share(turn: &mut Turn, parcel: &Parcel) -> Result<Reply, StoreUnavailable> {
+pub(super) fn share(
+    turn: &mut Turn,
+    parcel: &Parcel,
+    wants_aliases: bool,
+) -> Result<Reply, StoreUnavailable> {
     let can_keep = turn.has_disk() && turn.store.has_room();
     let row = match parcel.open() {
         Some(row) if can_keep && turn.has_receipts_for(parcel, &row)? => row,
         _ => return Ok(Reply::Unable),
     };
     let partition = turn.partition_of(&parcel.key);
-    let (aliases, votes) = (turn.file_receipts(parcel)?, turn.votes_in(partition));
+    let aliases = match wants_aliases {
+        true => turn.file_receipts(&parcel.key, &parcel.receipts)?,
+        false => turn.file_new_receipts(parcel)?,
+    };
+    let votes = turn.votes_in(partition);
     // The row leaves out what this node has shown. One that no longer votes may have lost that, and would keep half of a request.
     let row = match votes {
         true => row,

@@ -51,7 +51,7 @@ impl Replica {
             return Ok(());
         };
         // A report must have the aliases.
-        turn.file_receipts(parcel)?;
+        turn.file_receipts(key, &parcel.receipts)?;
         let news = report.as_ref().map(|report| report.news(turn, key, &row));
         let news = news.transpose()?.flatten();
         let (copy, clock) = (turn.store.row(key)?, turn.time().time);
