@@ -494,6 +494,28 @@ fn commands_take_turns_in_a_data_center_with_several_owners() {
 
 #[test]
 fn commands_take_turns_at_rows_that_are_not_in_memory() {
+    let mut shop = Shop::of(Shape {
+        cache_bytes: 0,
+        ..Shape::default()
+    });
+    shop.send(0, &[Add(0)]);
+    shop.run_for(seconds(1));
+    shop.cluster.hold(|item| item.saves_at_home());
+    shop.send(1, &[Get(0), Delete]);
+    shop.send(2, &[Get(0), Delete]);
+    shop.run_for(millis(50));
+    // Other rows take its place in memory.
+    for other in 0..30 {
+        let read = Request::Read(Read::of(cart(&format!("other{other}"))));
+        shop.cluster.begin_unrecorded(shop.entries[0], read);
+    }
+    shop.cluster.run_for(millis(100));
+    while shop.cluster.take_unrecorded().is_some() {}
+    shop.cluster.slow_reads(shop.entries[0], millis(1));
+    shop.cluster.release();
+    shop.assert_one_redis();
+    assert_eq!(shop.cluster.counters().get("turns_lost"), 0);
+
     Shop::of(Shape {
         cache_bytes: 0,
         percent_cold: 100,
