@@ -117,9 +117,9 @@ struct Comparison {
 pub(super) struct Job {
     purpose: Purpose,
     pub synced: Synced,
-    /// The life of the peer's disk, and its root if all of that was compared.
+    /// The life of the peer's disk, and its root.
     run: Id,
-    root: Option<Digest>,
+    root: (Lens, Print),
 }
 
 #[derive(Default)]
@@ -357,7 +357,7 @@ impl Syncs {
                         purpose,
                         synced,
                         run,
-                        root: lens.digest(root),
+                        root: (lens, root),
                     };
                     match has_cursor && purpose != Purpose::Repair {
                         true => self.by_log.add(comparison.pending.id(), run, job),
@@ -387,7 +387,8 @@ impl Syncs {
                 peer,
                 partition,
                 run: job.run,
-                root: job.root.map(|it| (it, cursor.map(|(head, _)| head))),
+                root: job.root,
+                head: cursor.map(|(head, _)| head),
                 is_urgent,
             });
             self.walking.insert((peer, partition), job);

@@ -17,7 +17,7 @@ use super::walk_items::Answer;
 use super::{Peer, Turn};
 use crate::Time;
 use crate::message::Id;
-use crate::store::{Commit, Digest};
+use crate::store::{Commit, Lens, Print};
 use crate::timing::background::{GIVE_UP_SILENCE, OVERDUE, STALLED_AFTER};
 
 /// Not counting those with stalled peers, and counting them.
@@ -37,8 +37,9 @@ pub(crate) struct Errand {
     pub partition: Partition,
     /// The life of the peer's disk. A walk of another does not count.
     pub run: Id,
-    /// Its root, if all of that is known, and the head of its log then.
-    pub root: Option<(Digest, Option<Commit>)>,
+    /// Its root, and the cursor that an equal one earns.
+    pub root: (Lens, Print),
+    pub head: Option<Commit>,
     /// A vote waits for it.
     pub is_urgent: bool,
 }
@@ -201,9 +202,10 @@ impl Walks {
             let (errand, partition) = (&self.waiting[&place], place.partition);
             match errand.root {
                 _ if taken.contains(&partition) => place.serial = u64::MAX,
-                Some((root, head)) if root == turn.store.root(partition) => {
+                (lens, root) if root == lens.print(turn.store.root(partition)) => {
                     let since = turn.store.filling_batch();
-                    head.inspect(|it| turn.store.set_cursor(errand.peer, partition, *it, since));
+                    (errand.head)
+                        .inspect(|it| turn.store.set_cursor(errand.peer, partition, *it, since));
                     self.end(place, true);
                 }
                 _ if self.is_stalled(errand.peer) => self.end(place, false),

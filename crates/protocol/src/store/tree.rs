@@ -88,11 +88,6 @@ impl Lens {
             _ => Print(digest.0),
         }
     }
-
-    /// The digest that a print is of, if it is all there.
-    pub fn digest(self, print: Print) -> Option<Digest> {
-        (self == Self::Whole).then_some(Digest(print.0))
-    }
 }
 
 /// A **stretch**: consecutive [positions](Layout::position_of) within a partition.
