@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cartwheel_causal::Timestamp;
 
-use cartwheel_ring::{Key, Member, Members, NodeId, Owners, Partition, Phase};
+use cartwheel_ring::{Awaits, Key, Member, Members, NodeId, Owners, Partition, Phase};
 use smallvec::SmallVec;
 
 use crate::expiry::{self, Agreement, Asked, Clearance, Handover, Horizon, Machine, WallClock};
@@ -19,7 +19,7 @@ use crate::message::{Body, ForExpiry, Id};
 use crate::pacing::{Links, Pacer};
 use crate::pairs::{Pairs, Voucher};
 use crate::readiness::PartitionStates;
-use crate::serve::{Peers, Turn};
+use crate::serve::{Duty, Peers, Standing, Turn};
 use crate::store::{Hold, Recovered, Store, StoreUnavailable};
 use crate::timing::ACKNOWLEDGEMENT_LIFE;
 use crate::timing::identity::FENCE_DELAY;
@@ -245,7 +245,11 @@ impl Local {
     pub fn reconcile_name(&mut self) -> Option<Arc<Member>> {
         let listed = self.view.members().get(self.me);
         let lists_another = listed.is_some_and(|listed| listed.is_later_than(self.name.record()));
-        let record = self.name.reconcile(listed.map(|listed| &**listed));
+        let listed = listed.map(|listed| &**listed);
+        let mut record = self.name.reconcile(listed);
+        if let Some(record) = &mut record {
+            Arc::make_mut(record).awaits = self.name.awaits(listed, &self.settings.awaits);
+        }
         if lists_another && !self.name.is_unread() {
             // Another process has had the name, and may have confirmed writes.
             self.catch_up_again();
@@ -329,6 +333,13 @@ impl Local {
             let may_move =
                 |listed: &Arc<Member>| self.settings.layout.may_move_partitions(listed, record);
             if listed.is_none_or(may_move) {
+                // Which partitions wait here depends on their owners elsewhere.
+                has_dc_changed |= self
+                    .view
+                    .ring()
+                    .postponed(self.dc, &Awaits::Anybody)
+                    .next()
+                    .is_some();
                 has_dc_changed |= record.dc == self.settings.me.dc;
                 self.ring_changed_at = self.now;
             }
@@ -534,6 +545,19 @@ impl Local {
             || self
                 .detector
                 .is_reachable(node, self.view.dc_of(node), self.now)
+    }
+
+    /// The members that do not answer, or have no disk.
+    pub fn absentees(&self) -> BTreeSet<NodeId> {
+        let is_away = |it: &NodeId| {
+            !self.is_reachable(*it) || self.peers.standing(*it, Duty::Untimed) == Standing::Silent
+        };
+        self.view
+            .present()
+            .iter()
+            .copied()
+            .filter(is_away)
+            .collect()
     }
 
     /// Whether a node may be only slow. No request is refused for want of one that may.

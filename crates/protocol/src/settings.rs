@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use cartwheel_ring::{Layout, Member};
+use cartwheel_ring::{Awaits, Layout, Member};
 use serde::{Deserialize, Serialize};
 
 use crate::{Authority, Voucher};
@@ -32,6 +32,8 @@ pub struct Settings {
     /// Whether the driver is sure that no earlier life of this node knew a founded cluster. Only then may
     /// one be founded with some seeds down, since those may be the ones that remember.
     pub expects_new_cluster: bool,
+    /// Whom the node [first](Awaits::at_first) awaits, if its disk is empty.
+    pub awaits: Awaits,
     /// The last [`Output::Voucher`](crate::Output::Voucher) of any process with this name, since the machine was booted.
     pub voucher: Option<Voucher>,
     /// Set by the driver after [`Output::Replaced`](crate::Output::Replaced). The node then only hands over what its disk holds.
@@ -78,6 +80,7 @@ impl Settings {
             reads: Reads::default(),
             seeds: BTreeMap::new(),
             expects_new_cluster: false,
+            awaits: Awaits::NOBODY,
             voucher: None,
             is_executor: false,
             cache_bytes: 128 << 20,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cartwheel_ring::Member;
+use cartwheel_ring::{Member, Phase};
 
 use crate::Pacing;
 use crate::background::Background;
@@ -37,11 +37,11 @@ pub struct Status {
     pub covered_partitions: usize,
     /// Those in which it does not vote yet.
     pub catching_up: usize,
-    /// Those of them for which it is also new, or has lost its disk.
+    /// Those of them for which it is also new, or has lost its disk. A joiner counts those too that wait for an absent owner.
     pub moving_in: usize,
     /// Those in which it cannot vote, because a saved write may be only in files that some node's salvage could not read.
     pub holed_partitions: usize,
-    /// Partitions that it owned and has yet to hand over.
+    /// Partitions that it owned and has yet to hand over, or that it owns while its leave waits.
     pub moving_out: usize,
     /// Other partitions in which it holds hints.
     pub hinted_partitions: usize,
@@ -204,10 +204,19 @@ pub(crate) fn of(
             status.hints += rows;
         }
     }
+    let awaits = &local.own_record().awaits;
+    let postponed = local.view.ring().postponed(local.dc, awaits).count();
+    match local.phase() {
+        Phase::Active => status.moving_in += postponed,
+        _ => status.moving_out += postponed,
+    }
     // The only member has nobody to fill its holes from, so that is no work to wait for.
     let beyond_help = status.holed_partitions * usize::from(status.members.len() == 1);
-    let unfinished =
-        status.catching_up + status.moving_out + status.hinted_partitions - beyond_help;
+    let unfinished = usize::from(!awaits.is_nobody())
+        + status.catching_up
+        + status.moving_out
+        + status.hinted_partitions
+        - beyond_help;
     let is_behind = background.owes_announcement(local)
         || status.lacks_rows
         || local.partitions.pairs.is_parting()

@@ -4,6 +4,7 @@
 //! and the [`Ring`] is a pure function of that list, so nodes that have heard the same news agree on
 //! every partition's owners with no leader to tell them.
 
+mod awaits;
 mod hashing;
 mod key;
 mod location;
@@ -13,6 +14,7 @@ mod orders;
 mod placement;
 mod ring;
 
+pub use awaits::Awaits;
 pub use hashing::{ClusterHasher, Domain, Map, TableHasher, TablesInUse, set_table_key};
 pub use key::{Key, KeyHash, MAX_KEY_BYTES, Partition, SLOTS, Space, WrongKeyLength, slot_of};
 pub use members::{BUCKETS, Incarnation, Member, Members, NodeId, Phase};

@@ -4,6 +4,7 @@
 //! Whether a member can be reached is deliberately not in here. That differs from one observer to the
 //! next and never changes the ring; joining, leaving and removal do.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::hash::Hasher;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
-use crate::{NumberClaim, Orders};
+use crate::{Awaits, NumberClaim, Orders};
 
 /// The list is hashed in this many buckets, so two nodes can find the records they differ on
 /// without sending all of them.
@@ -43,7 +44,7 @@ impl fmt::Debug for NodeId {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Phase {
     Active,
-    /// The member owns nothing any more, but is still handing over what it holds.
+    /// The member is handing over what it holds. It owns nothing any more, unless it [awaits](Member::awaits) somebody.
     Leaving,
     Left,
     Removed,
@@ -111,6 +112,8 @@ pub struct Member {
     pub http_addr: String,
     pub redis_addr: Option<String>,
     pub orders: Orders,
+    /// Whom its join or its leave waits for. This belongs to the [stage](Self::stage).
+    pub awaits: Awaits,
 }
 
 impl Member {
@@ -129,6 +132,7 @@ impl Member {
             http_addr: String::new(),
             redis_addr: None,
             orders: Orders::default(),
+            awaits: Awaits::NOBODY,
         }
     }
 
@@ -181,6 +185,15 @@ impl Member {
             && self.stage() >= other.stage()
             && !other.has_later_claim_than(self)
             && self.revoked_until >= other.revoked_until
+            && self.awaits_with(other) == self.awaits
+    }
+
+    fn awaits_with(&self, other: &Self) -> Awaits {
+        match self.stage().cmp(&other.stage()) {
+            Ordering::Greater => self.awaits.clone(),
+            Ordering::Equal => self.awaits.common(&other.awaits),
+            Ordering::Less => other.awaits.clone(),
+        }
     }
 
     /// Whether this record's claim to a number is newer than `other`'s.
@@ -239,6 +252,10 @@ impl Member {
         if let Some(until) = self.revoked_until {
             hasher.update(&[0xfe]);
             hasher.update(&until.to_le_bytes());
+        }
+        if self.awaits != Awaits::NOBODY {
+            hasher.update(&[0xfd]);
+            hasher.update(&postcard::to_stdvec(&self.awaits).expect("a vector takes any fields"));
         }
         let redis_addr = self.redis_addr.as_deref().unwrap_or_default();
         let rack = self.rack.as_deref().unwrap_or_default();
@@ -305,6 +322,7 @@ impl Members {
                     },
                     number_claim: claimant.number_claim,
                     revoked_until: record.revoked_until.max(old.revoked_until),
+                    awaits: record.awaits_with(old),
                     ..(**later).clone()
                 };
                 merged.orders =

@@ -24,7 +24,7 @@ const POSITION_SEED: u64 = 3;
 const VACANT: u32 = u32::MAX;
 
 /// Everything that a circle depends on.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct Plan {
     pub partitions: u16,
     pub replicas: usize,
@@ -33,7 +33,7 @@ pub(crate) struct Plan {
 }
 
 /// What a circle knows of a member.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct Claimant {
     /// The member's number, from which the positions of its virtual nodes are hashed.
     pub number: u32,
@@ -77,6 +77,20 @@ impl Circle {
         in_use.retain(|circle| circle.strong_count() > 0);
         in_use.push(Arc::downgrade(&circle));
         circle
+    }
+
+    /// The circle as it was before these members joined or left, unless that has fewer owners for each partition.
+    pub fn before(&self, members: impl Iterator<Item = usize>) -> Option<Arc<Self>> {
+        let mut plan = self.plan.clone();
+        members.for_each(|it| plan.members[it].is_active ^= true);
+        let owners = |plan: &Plan| {
+            plan.members
+                .iter()
+                .filter(|it| it.is_active)
+                .take(plan.replicas)
+                .count()
+        };
+        (owners(&plan) >= owners(&self.plan)).then(|| Self::shared(plan))
     }
 
     fn new(plan: Plan) -> Self {

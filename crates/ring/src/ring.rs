@@ -8,8 +8,12 @@ use crate::location::{Location, Locations};
 use crate::numbering::numbers_of;
 use crate::placement::{Circle, Claimant, Plan};
 use crate::{
-    ClusterHasher, Domain, Key, KeyHash, Member, Members, NodeId, NumberClaim, Partition, SLOTS,
+    Awaits, ClusterHasher, Domain, Key, KeyHash, Member, Members, NodeId, NumberClaim, Partition,
+    SLOTS,
 };
+
+/// Beyond so many in a data center, a partition that waits for any join or leave waits for them all.
+const MAX_EARLIER_CIRCLES: usize = 16;
 
 /// The shape of a cluster, fixed when it is founded.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -76,6 +80,7 @@ impl Layout {
         news.stage() > listed.stage()
             || news.has_later_claim_than(listed)
             || may_have_changed_machine
+            || listed.awaits.common(&news.awaits) != listed.awaits
     }
 
     pub fn dc_index(&self, dc: &str) -> Option<usize> {
@@ -117,7 +122,11 @@ pub struct Ring {
 /// One data center's part of the ring.
 #[derive(Debug, Clone)]
 struct Datacenter {
+    /// As it will be once no member awaits anybody.
     circle: Arc<Circle>,
+    /// The circles that place some partitions until then, and the one for each partition. Both are usually empty.
+    earlier: Vec<Arc<Circle>>,
+    placed_by: Arc<[u8]>,
     /// In the circle's order.
     members: Vec<Placed>,
     /// Indexes into `members`, in the order of their ids.
@@ -182,6 +191,8 @@ impl Datacenter {
         let locations = placed.iter().map(|member| member.location).collect();
         Self {
             circle: Circle::shared(plan),
+            earlier: Vec::new(),
+            placed_by: Arc::default(),
             members: placed,
             by_id,
             locations,
@@ -197,7 +208,8 @@ impl Datacenter {
     }
 
     fn owners(&self, partition: Partition) -> impl Iterator<Item = &Placed> {
-        self.circle
+        (self.placed_by.get(partition.index()))
+            .map_or(&self.circle, |it| &self.earlier[usize::from(*it)])
             .seated(partition)
             .map(|index| &self.members[index])
     }
@@ -205,13 +217,78 @@ impl Datacenter {
 
 impl Ring {
     pub fn new(layout: &Layout, members: &Members) -> Self {
-        Self {
-            datacenters: layout
-                .datacenters
-                .iter()
-                .map(|dc| Datacenter::new(layout, dc, members))
-                .collect(),
+        let datacenters = layout
+            .datacenters
+            .iter()
+            .map(|dc| Datacenter::new(layout, dc, members))
+            .collect();
+        let mut ring = Self { datacenters };
+        (0..layout.datacenters.len()).for_each(|dc| ring.postpone(layout, dc, members));
+        ring
+    }
+
+    /// Places each partition as if the members that [await](Awaits) one of its owners had yet to join or leave.
+    fn postpone(&mut self, layout: &Layout, dc: usize, members: &Members) {
+        let Datacenter {
+            circle,
+            members: placed,
+            ..
+        } = &self.datacenters[dc];
+        let awaits = |index: usize| &members.get(placed[index].id).expect("it is listed").awaits;
+        let waiting = Vec::from_iter((0..placed.len()).filter(|it| !awaits(*it).is_nobody()));
+        if waiting.is_empty() {
+            return;
         }
+        let mut groups = vec![SmallVec::<[usize; 4]>::from_slice(&waiting)];
+        let group_of = |partition| {
+            let owners = self.eventual_owners(partition);
+            let holds_it_up = |it: &usize| owners.iter().any(|owner| awaits(*it).includes(*owner));
+            let group = SmallVec::from_iter(waiting.iter().copied().filter(holds_it_up));
+            if !groups.contains(&group) && (group.is_empty() || groups.len() < MAX_EARLIER_CIRCLES)
+            {
+                groups.push(group.clone());
+            }
+            groups.iter().position(|it| *it == group).unwrap_or(0) as u8
+        };
+        let placed_by = layout.all_partitions().map(group_of).collect();
+        let before = |group: SmallVec<_>| {
+            circle
+                .before(group.into_iter())
+                .unwrap_or_else(|| circle.clone())
+        };
+        self.datacenters[dc].earlier = groups.into_iter().map(before).collect();
+        self.datacenters[dc].placed_by = placed_by;
+    }
+
+    /// Those that it will have once no member awaits anybody. It waits if one of these is awaited.
+    pub fn eventual_owners(&self, partition: Partition) -> SmallVec<[NodeId; 6]> {
+        let each = self.datacenters.iter();
+        each.flat_map(|dc| dc.circle.seated(partition).map(|it| dc.members[it].id))
+            .collect()
+    }
+
+    /// The partitions that have yet to move in a data center, and have an owner that a member there `awaits`.
+    pub fn postponed(&self, dc: usize, awaits: &Awaits) -> impl Iterator<Item = Partition> {
+        let Datacenter {
+            circle,
+            earlier,
+            placed_by,
+            ..
+        } = &self.datacenters[dc];
+        let is_to_move = |(partition, it): &(Partition, &u8)| {
+            !earlier[usize::from(**it)]
+                .seated(*partition)
+                .eq(circle.seated(*partition))
+        };
+        let to_move = (0..)
+            .map(Partition)
+            .zip(placed_by.iter())
+            .filter(is_to_move);
+        to_move.map(|(partition, _)| partition).filter(|it| {
+            self.eventual_owners(*it)
+                .iter()
+                .any(|it| awaits.includes(*it))
+        })
     }
 
     pub fn owners(&self, partition: Partition) -> Owners {
@@ -358,6 +435,11 @@ impl Ring {
             .filter(|number| member.claimed_number() != Some(*number))?;
         Some(Member {
             number_claim: Some(NumberClaim::after(member.number_claim, number)),
+            awaits: if member.awaits.is_nobody() {
+                Awaits::NOBODY
+            } else {
+                member.awaits.clone()
+            },
             ..member.clone()
         })
     }

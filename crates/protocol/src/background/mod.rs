@@ -83,6 +83,7 @@ impl Background {
             }
         }
         if self.is_ready(local) {
+            self.catch_up.go_on_planning(local, &mut self.syncs);
             self.syncs.tick(local);
             self.catch_up.credit(local, self.syncs.take_finished());
         }
@@ -253,7 +254,7 @@ impl Background {
     }
 
     pub fn has_work_under_way(&self) -> bool {
-        self.syncs.len() > 0 || !self.sweeper.is_idle()
+        self.syncs.len() > 0 || self.catch_up.is_planning() || !self.sweeper.is_idle()
     }
 
     fn is_ready(&mut self, local: &mut Local) -> bool {

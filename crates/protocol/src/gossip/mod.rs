@@ -22,13 +22,14 @@ mod seeds;
 #[cfg(test)]
 mod tests;
 mod vetting;
+mod waiting;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cartwheel_causal::Timestamp;
-use cartwheel_ring::{Member, NodeId, Phase, SignedOrder};
+use cartwheel_ring::{Awaits, Member, NodeId, Phase, SignedOrder};
 
 use self::hearing::{Hearing, is_dismissal, is_new_process};
 use self::inquest::{Finding, Inquest, is_made_up, is_revocation_news};
@@ -38,6 +39,7 @@ use self::outvoted::Votes;
 pub use self::roll::RollCall;
 use self::seeds::Rota;
 use self::vetting::{Vetted, Vetting};
+use self::waiting::Waiting;
 use crate::expiry::Asked;
 use crate::local::{Local, ReplyTo};
 use crate::membership::reconciliation::{self, reconcile, redraw_interval};
@@ -83,6 +85,7 @@ pub(crate) struct Gossip {
     /// Present while records are held.
     hearing: Option<Hearing>,
     vetting: Vetting,
+    waiting: Waiting,
     unchecked: UncheckedOrders,
     votes: Votes,
     /// When any peer was last heard from, on the driver's clock.
@@ -111,6 +114,7 @@ impl Gossip {
             inquest: Some(Inquest::new(local)),
             hearing: None,
             vetting: Vetting::default(),
+            waiting: Waiting::default(),
             unchecked: UncheckedOrders::default(),
             votes: Votes::default(),
             last_heard: local.real_now,
@@ -220,7 +224,16 @@ impl Gossip {
         self.check_orders(local);
         self.corrected.clear();
         self.consider_founding(local);
-        self.consider_leaving(local);
+        let me = local.own_record();
+        if me.awaits.is_nobody() {
+            self.consider_leaving(local);
+        } else if local.view.founded
+            && local.name.is_held()
+            && let away = local.absentees()
+            && let Some(record) = self.waiting.advance(&mut local.turn(), &me, away)
+        {
+            self.announce(local, record);
+        }
         local.awaits_seeds &=
             local.view.present() == [local.me] && self.seeds.len() < local.settings.seeds.len();
         if local.view.founded && local.store.is_open() && local.partitions.catching_up().is_empty()
@@ -580,8 +593,15 @@ impl Gossip {
 
     fn learn(&mut self, local: &mut Local, records: impl IntoIterator<Item = Arc<Member>>) {
         let (mut is_about_me, mut joiners) = (false, 0);
-        for record in records {
+        for mut record in records {
             let listed = local.view.members().get(record.id());
+            if record.awaits == Awaits::Undecided
+                && local.name.has_caught_up()
+                && listed.is_none_or(|it| it.phase.is_gone())
+                && !local.absentees().is_empty()
+            {
+                Arc::make_mut(&mut record).awaits = Awaits::Anybody;
+            }
             let is_full = local.view.len() + self.inbox.len() >= MAX_NAMES
                 || (!record.phase.is_gone() && local.view.present().len() + joiners >= MAX_PRESENT);
             if listed.is_some_and(|listed| listed.covers(&record)) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cartwheel_ring::{Member, Members, NodeId, Order, Orders, Phase, SignedOrder};
+use cartwheel_ring::{Awaits, Member, Members, NodeId, Order, Orders, Phase, SignedOrder};
 
 use crate::WrongMember;
 use crate::local::Local;
@@ -49,12 +49,17 @@ pub(super) fn record_after(
             .is_some_and(|it| local.settings.authority.is_genuine(name, it));
         if !record.phase.is_gone() || !has_proof {
             record.phase = Phase::Removed;
+            record.awaits = Awaits::NOBODY;
         }
     } else if record.phase == Phase::Active {
         if staying < local.settings.w {
             return Err(WrongMember::Needed(name.to_owned()));
         }
         record.phase = Phase::Leaving;
+        // It is the leaver that ends the wait. And one that has yet to take its partitions has none to keep.
+        let away = local.absentees();
+        let may_wait = record.awaits.is_nobody() && !away.contains(&id);
+        record.awaits = Awaits::all_of(away.into_iter().filter(|_| may_wait));
     }
     record.orders = Orders::behind(&record, record.orders.iter().chain([&Arc::new(signed)]));
     Ok(record)

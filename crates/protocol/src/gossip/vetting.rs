@@ -92,6 +92,7 @@ impl Vetting {
                     phase: ordered_phase,
                     revoked_until: record.revoked_until,
                     orders: record.orders.clone(),
+                    awaits: record.awaits.clone(),
                     ..Member::clone(member)
                 })
             }),

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use cartwheel_ring::{Incarnation, Member, Phase};
+use cartwheel_ring::{Awaits, Incarnation, Member, Phase};
 use serde::{Deserialize, Serialize};
 
 use super::Contest;
@@ -150,6 +150,15 @@ impl Name {
     /// Whether the process knows that the name is its own.
     pub fn is_held(&self) -> bool {
         !self.is_unread && self.claim == Claim::Held
+    }
+
+    /// Whom an announcement is to await.
+    pub fn awaits(&self, listed: Option<&Member>, as_newcomer: &Awaits) -> Awaits {
+        match listed.filter(|it| !it.phase.is_gone()) {
+            Some(listed) => listed.awaits.clone(),
+            None if self.is_newcomer => as_newcomer.clone(),
+            None => Awaits::NOBODY,
+        }
     }
 
     pub fn is_unread(&self) -> bool {

@@ -1,9 +1,9 @@
 //! A member's record on the disk.
 
-use cartwheel_ring::{Incarnation, Member, NumberClaim, Orders, Phase};
+use cartwheel_ring::{Awaits, Incarnation, Member, NumberClaim, Orders, Phase};
 use serde::{Deserialize, Serialize};
 
-/// A record without its orders.
+/// A record without its orders, or whom it awaits.
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Member")]
 pub(crate) struct BareRecord {
@@ -20,15 +20,20 @@ pub(crate) struct BareRecord {
     redis_addr: Option<String>,
     #[serde(skip)]
     orders: Orders,
+    #[serde(skip)]
+    awaits: Awaits,
 }
 
-/// Reads an entry of the member list. One from format 4 ends before the orders.
+/// Reads an entry of the member list. One from format 4 ends before the orders, and one from format 5 after them.
 pub(crate) fn decode_record(entry: &[u8]) -> Option<Member> {
     let mut reader = postcard::Deserializer::from_bytes(entry);
     let mut record = BareRecord::deserialize(&mut reader).ok()?;
-    let rest = reader.finalize().ok()?;
+    let mut rest = reader.finalize().ok()?;
     if !rest.is_empty() {
-        record.orders = postcard::from_bytes(rest).ok()?;
+        (record.orders, rest) = postcard::take_from_bytes(rest).ok()?;
+    }
+    if !rest.is_empty() {
+        record.awaits = postcard::from_bytes(rest).ok()?;
     }
     Some(record)
 }

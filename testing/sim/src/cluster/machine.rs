@@ -25,6 +25,8 @@ pub struct Machine {
     pub device: Device,
     /// It lies beside the cluster file, so it outlasts the disk.
     pub has_founding_note: bool,
+    /// Its join waits for nobody.
+    pub is_hasty: bool,
     /// It outlasts the process and the disk, but not a power cut.
     pub voucher: Option<Voucher>,
     pub disk_speed: DiskSpeed,

@@ -49,7 +49,7 @@ use cartwheel_checker as history;
 use cartwheel_protocol::{
     Counters, MessagesSent, Node, Pacing, Reads, Request, Settings, Ticket, Time, Traffic,
 };
-use cartwheel_ring::{ClusterHasher, Key, Layout, NodeId};
+use cartwheel_ring::{Awaits, ClusterHasher, Key, Layout, NodeId};
 use fastrand::Rng;
 use foldhash::HashMap;
 
@@ -402,6 +402,10 @@ impl Cluster {
             repair_interval,
             pacing,
             expects_new_cluster,
+            awaits: match self.machines[host].is_hasty {
+                true => Awaits::NOBODY,
+                false => Awaits::at_first(expects_new_cluster),
+            },
             voucher: self.machines[host].voucher,
             authority: self.authority(),
             ..usual

@@ -77,6 +77,7 @@ impl Cluster {
                 .machines
                 .iter()
                 .any(|machine| machine.has_founding_note),
+            is_hasty: false,
             voucher: None,
             disk_speed: DiskSpeed::default(),
             disk_slow_since: self.now,
@@ -107,9 +108,27 @@ impl Cluster {
         self.machines[host].standing
     }
 
+    /// The node takes its partitions at once, whoever is away. A real one does so if they go just after it has heard them.
     pub fn join(&mut self, dc: usize) -> Host {
+        self.start_joiner(dc, true)
+    }
+
+    /// The node first finds out who is away, as a real one does.
+    pub fn join_with_care(&mut self, dc: usize) -> Host {
+        self.start_joiner(dc, false)
+    }
+
+    /// As in a cluster's first hour, if its file is copied alone.
+    pub fn lose_founding_notes(&mut self) {
+        self.machines
+            .iter_mut()
+            .for_each(|it| it.has_founding_note = false);
+    }
+
+    fn start_joiner(&mut self, dc: usize, is_hasty: bool) -> Host {
         self.faults.count("join");
         let host = self.add_machine(dc);
+        self.machines[host].is_hasty = is_hasty;
         self.start(host);
         host
     }

@@ -373,7 +373,11 @@ impl World {
         match self.any_host(has_left) {
             Some(host) if self.rng.bool() => self.cluster.rejoin(host),
             _ if self.cluster.faults().get("join") < MOST_JOINERS => {
-                self.cluster.join(self.cluster.dc(beside));
+                let dc = self.cluster.dc(beside);
+                match self.seed % 3 {
+                    0 => self.cluster.join(dc),
+                    _ => self.cluster.join_with_care(dc),
+                };
             }
             _ => {}
         }

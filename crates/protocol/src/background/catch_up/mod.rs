@@ -40,6 +40,11 @@ const HEAD_START_PER_MEMBER: Duration = millis(25);
 /// How far past the owners, in its own data center's preference list, a node looks for a former voter before it sweeps.
 const LIKELY_PREDECESSORS: usize = 3;
 
+/// A plan is made in slices of so many partitions, one at each tick, so that requests never wait long for it.
+const SLICE: usize = 2048;
+/// A partition costs as much again for every so many members, any of which may be absent or swept.
+const MEMBERS_PER_COST: usize = 64;
+
 /// What must stay the same for syncs to count together.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct Basis {
@@ -82,6 +87,8 @@ pub(super) struct CatchUp {
     progress: Map<Partition, Progress>,
     asked: Map<Ask, Asked>,
     next_plan: Time,
+    /// The plan that is being made, and the first partition that it has yet to look at.
+    draft: Option<(BTreeMap<Ask, Wanted>, Partition)>,
 }
 
 impl CatchUp {
@@ -91,10 +98,10 @@ impl CatchUp {
         if local.partitions.catching_up().is_empty()
             && local.partitions.unsettled().next().is_none()
         {
-            (self.progress, self.asked) = Default::default();
+            (self.progress, self.asked, self.draft) = Default::default();
             return;
         }
-        if !local.view.founded || local.now < self.next_plan {
+        if !local.view.founded || local.now < self.next_plan || self.is_planning() {
             return;
         }
         self.next_plan = local.now + ASK_INTERVAL;
@@ -115,38 +122,56 @@ impl CatchUp {
             }
         }
 
-        let plan = self.plan(local, syncs);
-        self.ask(local, syncs, plan);
+        self.draft = Some((BTreeMap::new(), Partition(0)));
+        self.go_on_planning(local, syncs);
+    }
 
-        // With no other owner there may be no sync to wait for.
-        let is_alone = |partition: &Partition| local.view.ring().owners(*partition).len() == 1;
-        for partition in local
-            .partitions
-            .catching_up()
-            .iter()
-            .copied()
-            .filter(is_alone)
-            .collect::<Vec<_>>()
-        {
-            self.consider_voting(local, partition);
-        }
-        // Nor does any sync tell of the end of this node's own holes.
-        for partition in local.partitions.held_up_by_holes().clone() {
-            self.consider_voting(local, partition);
+    pub fn is_planning(&self) -> bool {
+        self.draft.is_some()
+    }
+
+    /// Takes the next slice. One plan has all the partitions, since a peer is asked one thing at a time.
+    pub fn go_on_planning(&mut self, local: &mut Local, syncs: &mut Syncs) {
+        let is_current = self.basis.members == local.view.digest();
+        let Some((mut plan, first)) = self.draft.take().filter(|_| is_current) else {
+            return;
+        };
+        let mut left = local.partitions.catching_up().range(first..).copied();
+        let size = SLICE.div_ceil(1 + local.view.present().len() / MEMBERS_PER_COST);
+        let slice = Vec::from_iter(left.by_ref().take(size));
+        let next = left.next();
+        self.plan(local, syncs, &slice, next.is_none(), &mut plan);
+        match next {
+            Some(next) => self.draft = Some((plan, next)),
+            None => self.ask(local, syncs, plan),
         }
 
         let absent = self.absent(local, syncs);
-        for (&partition, progress) in &self.progress {
-            if rule::readiness(&self.facts(local, partition, progress, &absent))
-                > Readiness::WriteOnly
+        for partition in slice {
+            // With no other owner there may be no sync to wait for. Nor does any sync tell of the end of this node's own holes.
+            if local.view.ring().owners(partition).len() == 1
+                || local.partitions.held_up_by_holes().contains(&partition)
+            {
+                self.consider_voting(local, partition);
+            }
+            if let Some(progress) = self.progress.get(&partition)
+                && rule::readiness(&self.facts(local, partition, progress, &absent))
+                    > Readiness::WriteOnly
             {
                 local.partitions.start_answering(partition);
             }
         }
     }
 
-    /// Everything that is worth asking now.
-    fn plan(&self, local: &Local, syncs: &Syncs) -> BTreeMap<Ask, Wanted> {
+    /// Adds everything that is worth asking now for a slice, and with the last for the partitions in which the node votes.
+    fn plan(
+        &self,
+        local: &Local,
+        syncs: &Syncs,
+        slice: &[Partition],
+        is_last: bool,
+        plan: &mut BTreeMap<Ask, Wanted>,
+    ) {
         let is_free = |peer: NodeId, purpose: Purpose| {
             // A suspect is asked too, but seldom: a full link may drop every ping, and still carry a stream.
             let rest = if local.is_down(peer) {
@@ -165,14 +190,13 @@ impl CatchUp {
         let absent = self.absent(local, syncs);
         let is_nearby = |node: NodeId| local.view.dc_of(node) == local.dc;
 
-        let mut plan = BTreeMap::<Ask, Wanted>::new();
         let mut want = |peer, purpose, partition, is_urgent| {
             let wanted = plan.entry(Ask { peer, purpose }).or_default();
             wanted.partitions.push(partition);
             wanted.is_urgent |= is_urgent;
         };
         let none = Progress::default();
-        for &partition in local.partitions.catching_up() {
+        for &partition in slice {
             let progress = self.progress.get(&partition).unwrap_or(&none);
             let facts = self.facts(local, partition, progress, &absent);
             let sources = rule::sources(&facts);
@@ -250,7 +274,7 @@ impl CatchUp {
         }
 
         // Nothing waits for a voter to forget, so it asks whether the new owners vote only as often as it repairs.
-        for Seats { partition, dc } in local.partitions.unsettled() {
+        for Seats { partition, dc } in local.partitions.unsettled().take_while(|_| is_last) {
             for peer in local.view.ring().owners_in(dc, partition) {
                 let ask = Ask {
                     peer,
@@ -263,7 +287,6 @@ impl CatchUp {
                 }
             }
         }
-        plan
     }
 
     /// Starts all of a plan that is urgent, and as much of the rest as there are turns for.

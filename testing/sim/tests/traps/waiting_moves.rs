@@ -1,0 +1,117 @@
+//! A join or a leave waits for absent owners, and the previous owner votes meanwhile.
+
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, seconds};
+
+const A: Host = 0;
+const B: Host = 1;
+const THIRD_DATACENTER: [Host; 3] = [2, 5, 8];
+
+/// Nine nodes or more, with carts in most partitions.
+fn stocked(extra_nodes: [usize; 3]) -> (Cluster, Vec<Key>) {
+    let shape = Shape {
+        partitions: 64,
+        extra_nodes,
+        ..Shape::default()
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    let keys = Vec::from_iter((0..100).map(|number| cart(&number.to_string())));
+    keys.iter()
+        .for_each(|key| _ = cluster.save(A, key, add("mug", 1)));
+    (cluster, keys)
+}
+
+#[track_caller]
+fn assert_all_readable(cluster: &mut Cluster, keys: &[Key]) {
+    for key in keys {
+        assert_eq!(cluster.shows(A, key), "1 mug");
+    }
+}
+
+fn owned(cluster: &Cluster, host: Host) -> usize {
+    cluster.node(host).unwrap().status().owned_partitions
+}
+
+/// Nobody has noticed the outage yet.
+#[test]
+fn a_join_waits_out_an_outage_and_stops_no_reads() {
+    for more_in_third in [0, 12] {
+        let (mut cluster, keys) = stocked([0, 0, more_in_third]);
+        let joiner = cluster.join_with_care(0);
+        cluster.isolate(&Vec::from_iter(
+            cluster.hosts().filter(|it| cluster.dc(*it) == 2),
+        ));
+        cluster.run_for(seconds(20));
+        cluster.restart(joiner);
+        cluster.run_for(seconds(20));
+        assert_all_readable(&mut cluster, &keys);
+        assert!(!cluster.node(joiner).unwrap().status().settled);
+        cluster.finish();
+        assert!(owned(&cluster, joiner) > 0);
+    }
+}
+
+#[test]
+fn a_joiner_that_takes_itself_for_a_founder_is_told_to_wait() {
+    let (mut cluster, keys) = stocked([0; 3]);
+    THIRD_DATACENTER
+        .into_iter()
+        .for_each(|host| cluster.crash(host));
+    cluster.run_for(seconds(20));
+    cluster.lose_founding_notes();
+    let joiner = cluster.join_with_care(0);
+    cluster.run_for(seconds(20));
+    assert_all_readable(&mut cluster, &keys);
+    cluster.finish();
+    assert!(owned(&cluster, joiner) > 0);
+}
+
+#[test]
+fn a_leave_waits_out_an_outage_and_its_node_can_restart_meanwhile() {
+    let (mut cluster, keys) = stocked([0; 3]);
+    cluster.isolate(&THIRD_DATACENTER);
+    cluster.run_for(seconds(20));
+    assert!(cluster.leave(B, A));
+    cluster.join_with_care(1);
+    cluster.isolate(&THIRD_DATACENTER);
+    cluster.run_for(seconds(10));
+    assert_all_readable(&mut cluster, &keys);
+    cluster.restart(B);
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.node(B).unwrap().status().catching_up, 0);
+    assert_all_readable(&mut cluster, &keys);
+    cluster.finish();
+    assert!(cluster.node(B).is_none());
+}
+
+#[test]
+fn one_dead_member_holds_up_only_its_own_partitions() {
+    let (mut cluster, keys) = stocked([0; 3]);
+    cluster.crash(THIRD_DATACENTER[2]);
+    let joiner = cluster.join_with_care(0);
+    cluster.run_for(seconds(30));
+    assert_all_readable(&mut cluster, &keys);
+    let at_first = owned(&cluster, joiner);
+    assert_eq!(
+        cluster.node(joiner).unwrap().voting_partitions().count(),
+        at_first
+    );
+    assert!(cluster.remove(THIRD_DATACENTER[2], A));
+    cluster.finish();
+    assert!(0 < at_first && at_first < owned(&cluster, joiner));
+}
+
+/// It cannot tell at first that it is no joiner.
+#[test]
+fn a_member_on_an_empty_disk_keeps_its_partitions_in_an_outage() {
+    let (mut cluster, keys) = stocked([0; 3]);
+    let before = owned(&cluster, B);
+    cluster.isolate(&THIRD_DATACENTER);
+    cluster.run_for(seconds(20));
+    cluster.wipe(B);
+    cluster.start(B);
+    cluster.run_for(seconds(30));
+    assert_eq!(cluster.node(B).unwrap().voting_partitions().count(), before);
+    assert_all_readable(&mut cluster, &keys);
+    cluster.finish();
+}
