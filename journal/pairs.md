@@ -48,9 +48,14 @@ A promise outlasts its partner's death. If the third owner returns and a partner
 
 That a node which waits for a slow witness after a pause could pair meanwhile. It took the witness for away, and made a cover of an owner as stale as itself.
 
+That inquiries are free. Across a full link nodes seem to come and go, and their pairs kept it full. An owner must now have just answered within 0.4 s, or is left alone for a minute. Sparing only those known to be slow was not enough.
+
+That a request ends with its receiver's disk. If the first state of a session already named the next disk, nobody noticed, and a pair never parted.
+
 ## Tests that changed
 
 | Test | Change |
 |---|---|
-| The three that use `revert_behind_an_owner_that_was_down` | Their set-up keeps a pair from forming, so that the removal is still not degraded |
-| `a_reverted_node_that_waits_for_a_slow_witness_gives_no_vote_and_saves_writes` | It lets the witness's last fast messages arrive first. One gave the revert away, so that nobody waited |
+| The three that use `revert_behind_an_owner_that_was_down` | Their set-up keeps a pair from forming, so that the removal is still not degraded. And no message of the witness's is on its way at the revert |
+| `a_reverted_node_that_waits_for_a_slow_witness_gives_no_vote_and_saves_writes`, `a_reverted_node_votes_while_its_only_witness_is_silent_and_stops_at_its_first_word` | They let the witness's last fast messages arrive first. One gave the revert away, so that nobody waited |
+| `writes_are_saved_after_a_heal_although_a_clock_jumped_many_times_in_the_cut` | It tells its story 36 times, since the first twelve no longer met the open bug |

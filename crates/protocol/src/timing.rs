@@ -66,6 +66,12 @@ pub(crate) mod pairs {
     /// Between two inquiries of one owner.
     pub const SHORTEST_REST: Duration = millis(100);
     pub const LONGEST_REST: Duration = millis(2000);
+    /// A prompt reply shows for this long that a link has room.
+    pub const FRESH_REPLY: Duration = millis(1000);
+    /// Owners that come back less often than this are not coming and going.
+    pub const CALM: Duration = Duration::from_mins(5);
+    /// An owner behind a full link is asked nothing for this long.
+    pub const PUT_OFF: Duration = millis(60_000);
     /// A copy of a disk that is older than this is not vouched for.
     pub const RENAME_NOTE: Duration = millis(2000);
 }

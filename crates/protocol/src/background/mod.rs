@@ -112,6 +112,7 @@ impl Background {
         {
             self.note_walk(local.now);
         }
+        local.peers.show_state(from.node);
         if !self.is_ready(local) {
             return Ok(());
         }

@@ -49,7 +49,7 @@ impl From<Approach> for Purpose {
     fn from(approach: Approach) -> Self {
         match approach {
             Approach::Sync => Self::Cover,
-            Approach::Inquiry | Approach::Freedom => Self::Inquiry,
+            Approach::Inquiry | Approach::Freedom | Approach::Ping => Self::Inquiry,
         }
     }
 }

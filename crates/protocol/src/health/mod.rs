@@ -209,6 +209,11 @@ impl FailureDetector {
             .map_or(Duration::ZERO, |peer| peer.silent_for(now))
     }
 
+    /// How long its last reply took, unless that was before `since`.
+    pub fn reply_time(&self, node: NodeId, since: Time) -> Option<Duration> {
+        self.peers.get(&node)?.reply_time(since)
+    }
+
     pub fn is_awaited(&self, node: NodeId) -> bool {
         self.peers
             .get(&node)

@@ -18,6 +18,7 @@ pub(super) struct Peer {
     pub silence: Option<Silence>,
     /// When a round trip to it was last timed.
     pub last_timed: Time,
+    last_took: Option<Duration>,
     /// When its own last request or ping came, or its data center came back.
     last_heard: Time,
     /// Of the last ping that it answered, however long that took.
@@ -60,6 +61,7 @@ impl Peer {
             last_timed: Time::default(),
             last_heard: Time::default(),
             last_round_trip: Duration::ZERO,
+            last_took: None,
             is_lagging: false,
             troubled_since: None,
             pinged: Time::default(),
@@ -97,13 +99,17 @@ impl Peer {
 
     /// `distance` is the shortest round trip to the peer's data center.
     pub fn timed(&mut self, took: Duration, distance: Duration, now: Time) {
-        self.last_timed = now;
+        (self.last_timed, self.last_took) = (now, Some(took));
         self.is_lagging = took > distance + LAG;
         // Its queue has gone, and the times that it caused say nothing of the link.
         if !self.is_lagging && self.estimate.mean() > 2 * (distance + LAG) {
             self.estimate = Estimate::UNKNOWN;
         }
         self.estimate.add(took);
+    }
+
+    pub fn reply_time(&self, since: Time) -> Option<Duration> {
+        self.last_took.filter(|_| self.last_timed >= since)
     }
 
     pub fn silent_for(&self, now: Time) -> Duration {

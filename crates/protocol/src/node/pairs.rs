@@ -3,7 +3,9 @@
 use cartwheel_ring::Partition;
 
 use super::Node;
-use crate::pairs::Turn;
+use crate::membership::check_on;
+use crate::pairs::{Approach, Turn};
+use crate::timing::pairs::FRESH_REPLY;
 
 impl Node {
     /// Whether this node is known to have every write to the partition that was not degraded.
@@ -24,6 +26,7 @@ impl Node {
             is_fencing: local.is_fencing(),
             view,
             is_reachable: &|node| detector.is_reachable(node, view.dc_of(node), now),
+            reply_time: &|node| detector.reply_time(node, now.saturating_sub(FRESH_REPLY)),
             store: &mut local.store,
             peers: &mut local.peers,
             entropy: &mut local.entropy,
@@ -33,7 +36,10 @@ impl Node {
         for (peer, approach, epoch, partitions) in
             local.partitions.pairs.take_approaches(turn, can_begin)
         {
-            (self.background).approach(local, peer, approach, epoch, &partitions);
+            match approach {
+                Approach::Ping => check_on(local, peer),
+                _ => (self.background).approach(local, peer, approach, epoch, &partitions),
+            }
         }
     }
 

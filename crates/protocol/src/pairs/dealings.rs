@@ -9,7 +9,8 @@ use crate::Time;
 use crate::message::Id;
 use crate::serve::{Item, Life};
 use crate::steps::Steps;
-use crate::timing::pairs::{LONGEST_REST, SHORTEST_REST};
+use crate::timing::pairs::{LONGEST_REST, PUT_OFF, SHORTEST_REST};
+use crate::timing::serve::LONG_ROUND_TRIP;
 
 /// What a node may want of another owner.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -20,11 +21,13 @@ pub(crate) enum Approach {
     Sync,
     /// To end a promise.
     Freedom,
+    /// To see that its link has room.
+    Ping,
 }
 
 /// Sorted partitions, by [`Approach`].
 #[derive(Default, PartialEq)]
-pub(super) struct Wanted([Vec<Partition>; 3]);
+pub(super) struct Wanted([Vec<Partition>; Approach::Ping as usize]);
 
 impl Wanted {
     pub fn add(&mut self, approach: Approach, partition: Partition) {
@@ -42,6 +45,8 @@ pub(super) struct Dealings {
     /// When it was last approached, and how long it is left alone. That grows while its answers change nothing.
     approached: Time,
     rest: Duration,
+    /// Since when it has been left alone for want of a prompt reply.
+    queued_since: Option<Time>,
     /// There is one at a time.
     plea: Option<Plea>,
     /// Its own plea, and once this node's cover is on its way off the disk, the batch that takes it off.
@@ -65,6 +70,7 @@ impl Dealings {
     pub fn take_due(
         &mut self,
         now: Time,
+        reply_time: Option<Duration>,
         can_begin: impl Fn(Approach) -> bool,
     ) -> Vec<(Approach, Vec<Partition>)> {
         let is_due = |it: &Approach| {
@@ -75,10 +81,21 @@ impl Dealings {
             .filter(is_due);
         let due = Vec::from_iter(due.map(|it| (it, self.wanted.of(it).to_vec())));
         if !due.is_empty() {
+            // A full link makes nodes seem to come and go, and pairs would only fill it further.
+            let is_prompt = reply_time.is_some_and(|it| it <= LONG_ROUND_TRIP);
+            self.queued_since = (!is_prompt).then(|| self.queued_since.unwrap_or(now));
+            if self.queued_since.is_some_and(|since| now - since < PUT_OFF) {
+                return Vec::from_iter(reply_time.is_none().then(|| (Approach::Ping, Vec::new())));
+            }
             (self.approached, self.rest) =
                 (now, (self.rest * 3 / 2).clamp(SHORTEST_REST, LONGEST_REST));
         }
         due
+    }
+
+    /// Whether it has failed twice to answer promptly.
+    pub fn is_put_off(&self) -> bool {
+        self.queued_since.is_some() && self.rest > SHORTEST_REST
     }
 
     pub fn owe_freedom(&mut self, id: Id) {

@@ -19,6 +19,7 @@ mod note;
 mod tie;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use cartwheel_ring::{NodeId, Partition, Ring};
 use serde::{Deserialize, Serialize};
@@ -37,7 +38,10 @@ use crate::readiness::{PartitionState, Readiness};
 use crate::serve::{Duty, Peers, Standing};
 use crate::steps::Steps;
 use crate::store::Store;
-use crate::timing::pairs::QUICK_MOVE;
+use crate::timing::pairs::{CALM, QUICK_MOVE};
+
+/// After more than so many in a row, pairs may form and part without end, and the node is settled all the same.
+const USUAL_RETURNS: usize = 3;
 
 /// All that pairs may touch of their node at a beat.
 pub(crate) struct Turn<'a> {
@@ -48,6 +52,8 @@ pub(crate) struct Turn<'a> {
     pub is_fencing: bool,
     pub view: &'a View,
     pub is_reachable: &'a dyn Fn(NodeId) -> bool,
+    /// How long a peer's last reply took, if that was lately.
+    pub reply_time: &'a dyn Fn(NodeId) -> Option<Duration>,
     pub store: &'a mut Store,
     pub peers: &'a mut Peers,
     pub entropy: &'a mut fastrand::Rng,
@@ -69,6 +75,8 @@ pub(crate) struct Pairs {
     /// The other owners of this node's partitions, unless the ring has changed since the last beat.
     fellows: Option<BTreeSet<NodeId>>,
     away: BTreeSet<NodeId>,
+    /// How often an owner has come back with no long calm between, and when one last did.
+    returns: (usize, Time),
     needs_review: bool,
     dealings: BTreeMap<NodeId, Dealings>,
     note: NoteKeeper,
@@ -129,9 +137,12 @@ impl Pairs {
         runs
     }
 
-    /// Whether some promise is still in force although all its owners are in reach.
+    /// Whether some promise is still in force although all its owners are prompt. One that is very slow seems to come and go without end.
     pub fn is_parting(&self) -> bool {
-        self.ties.values().any(|it| it.is_parting(&self.away))
+        let is_away = |node: &NodeId| {
+            self.away.contains(node) || self.dealings.get(node).is_some_and(Dealings::is_put_off)
+        };
+        self.returns.0 <= USUAL_RETURNS && self.ties.values().any(|it| it.is_parting(is_away))
     }
 }
 
@@ -335,6 +346,10 @@ impl Pairs {
             || away != self.away
             || self.dealings.keys().any(has_ended)
         {
+            if !self.away.is_subset(&away) {
+                let (count, last) = self.returns;
+                self.returns = (1 + count * usize::from(turn.now - last < CALM), turn.now);
+            }
             self.away = away;
             self.dealings.retain(|node, _| !has_ended(node));
             self.ties
@@ -393,7 +408,9 @@ impl Pairs {
         for (&node, dealings) in
             (self.dealings.iter_mut()).filter(|(it, _)| !self.away.contains(it))
         {
-            for (approach, partitions) in dealings.take_due(turn.now, |it| can_begin(node, it)) {
+            for (approach, partitions) in
+                dealings.take_due(turn.now, (turn.reply_time)(node), |it| can_begin(node, it))
+            {
                 due.push((node, approach, self.epoch, partitions));
             }
         }

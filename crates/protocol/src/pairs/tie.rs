@@ -2,8 +2,6 @@
 //!
 //! Each method that may end a cover says whether it did, so that the disk and the machine can be told.
 
-use std::collections::BTreeSet;
-
 use cartwheel_ring::{NodeId, Partition, Ring};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -159,9 +157,9 @@ impl Tie {
         self.absentee.is_none() && self.ending.is_empty() && self.cover.is_none()
     }
 
-    pub fn is_parting(&self, away: &BTreeSet<NodeId>) -> bool {
+    pub fn is_parting(&self, is_away: impl Fn(&NodeId) -> bool) -> bool {
         let mut involved = self.others.iter().flatten().chain(&self.ending);
-        !self.promised().is_empty() && involved.all(|it| !away.contains(it))
+        !self.promised().is_empty() && involved.all(|it| !is_away(it))
     }
 
     pub fn tell(&self, asker: NodeId, run: Option<Id>) -> Pairing {

@@ -55,6 +55,8 @@ struct Audience {
     has_news: bool,
     /// It has been down while there was news, and is returning until it has answered so many more notices, or lacks nothing.
     rounds_to_return: u8,
+    /// Those whose confirmation counts for nothing until this node is free of its promise. It is asked again then.
+    paired: BTreeSet<Partition>,
     rests_until: Time,
     notice: Option<Sent>,
     /// None of its cursors is before this.
@@ -161,6 +163,9 @@ impl Source {
     pub fn beat(&mut self, turn: &mut Turn) {
         self.notices_left = NOTICES_PER_BEAT;
         for (node, audience) in &mut self.audiences {
+            let freed =
+                (audience.paired).extract_if(.., |it| !turn.partitions.pairs.has_promised(*it));
+            audience.has_news |= freed.count() > 0;
             if (audience.has_news || audience.notice.is_some()) && (turn.is_down)(*node) {
                 audience.rounds_to_return = ROUNDS_TO_RETURN;
                 if turn.view.present().len() > HANDFUL {
@@ -394,8 +399,13 @@ impl Source {
                 standing => standing,
             };
             let (before, except) = (keepers.released(), except.remove(&partition));
+            let is_paired = standing == Standing::Kept
+                && except.is_none()
+                && turn.partitions.pairs.has_promised(partition);
+            audience.paired.extend(is_paired.then_some(partition));
             audience.has_news |=
-                !keepers.confirm(peer, sent.synced, standing, except.unwrap_or_default());
+                !keepers.confirm(peer, sent.synced, standing, except.unwrap_or_default())
+                    && !is_paired;
             publish(turn, partition, keepers);
             if keepers.may_release && keepers.released() > before {
                 self.releases.queue.insert(partition);

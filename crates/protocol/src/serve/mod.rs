@@ -109,7 +109,10 @@ impl Serve {
                     }
                 }
             }
-            Item::Free(id, partitions) => turn.partitions.pairs.free(from, id, &partitions),
+            Item::Free(id, partitions) => {
+                turn.peers.show_state(from);
+                turn.partitions.pairs.free(from, id, &partitions)
+            }
             Item::Freed(id) => turn.partitions.pairs.freed(from, id),
             Item::Decline(tag, outcome) => {
                 self.turns.withdraw((from, tag));

@@ -161,7 +161,15 @@ fn a_witness_that_was_unreachable_at_the_snapshot_is_waited_for() {
 #[test]
 fn a_reverted_node_votes_while_its_only_witness_is_silent_and_stops_at_its_first_word() {
     let key = cart("k");
-    let mut cluster = revert_with_one_witness(|_| {}, |cluster| _ = cluster.isolate(&[B]));
+    let mut cluster = revert_with_one_witness(
+        |_| {},
+        |cluster| {
+            cluster.isolate(&[B]);
+            // A message that was still on its way would give the revert away.
+            cluster.crash(A);
+            cluster.run_for(millis(50));
+        },
+    );
     assert_eq!(cluster.shows(A, &key), "1 pen");
     cluster.save(A, &key, add("tv", 1));
     cluster.mend_all();

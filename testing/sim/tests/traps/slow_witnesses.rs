@@ -86,6 +86,8 @@ pub fn revert_behind_an_owner_that_was_down(back_for: Duration, is_heard_by_c: b
         ..SlowLink::default()
     };
     cluster.slow_links_of(&[B], link);
+    // A message that was still on its way would give the revert away.
+    cluster.cut(&[B], &[A]);
     cluster.run_for(back_for / 3);
     cluster.mend_all();
     cluster.revert(A, at_snapshot(), Revert::ClockRunsOn);

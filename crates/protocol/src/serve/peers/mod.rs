@@ -481,6 +481,13 @@ impl Peers {
         track_for(bytes + REQUEST_OVERHEAD) == Track::Quick
     }
 
+    /// For a peer whose request may end with this life of the disk. It could not tell that from a first state that named the next.
+    pub fn show_state(&mut self, to: NodeId) {
+        if to != self.me && !self.channel.has_sent_state(to) {
+            self.channel.step(to);
+        }
+    }
+
     pub fn reply(&mut self, to: NodeId, tag: Tag, reply: Reply) {
         self.send(to, Item::Reply(tag, reply));
     }

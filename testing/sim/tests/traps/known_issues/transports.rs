@@ -72,7 +72,7 @@ fn refuses_after_a_heal(seed: u64, jumps: usize) -> bool {
 #[test]
 #[should_panic = "a node took late messages for a revert"]
 fn writes_are_saved_after_a_heal_although_a_clock_jumped_many_times_in_the_cut() {
-    for seed in 0..12 {
+    for seed in 0..36 {
         assert!(!refuses_after_a_heal(seed, 1));
         assert!(
             !refuses_after_a_heal(seed, 8),
