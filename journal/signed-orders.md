@@ -57,5 +57,7 @@ The node lists itself as removed at once, so it serves no old copy. It exits whe
 
 ## What is left
 
-Nodes do not sign their own records, so a thief can still make up a member or a successor. Inquests and hearings stay for that. A node that has not heard of the removal lets him at its rows, which no signature can prevent.
+Nodes do not sign their own records, so a thief can still make up a member or a successor. Inquests and hearings stay for that. Two thieves could pass one through a member that was cut off with them, since two peers' word ended a hearing.
+It no longer does for a new process: the member pings that, and takes its own word, which needs its credential. An empty node whose only seed is a thief still believes him, and members then believe it. Only signed records would end that.
+A node that has not heard of the removal lets him at its rows, which no signature can prevent.
 Only a node with the key can give an order again that a slow clock numbered too low. For the others, the command takes the later of its own clock and the node's.

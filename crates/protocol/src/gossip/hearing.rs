@@ -5,10 +5,10 @@
 //! and any other **dismissal** that [vetting](super::vetting) lets through unproven, until one of two things has happened:
 //!
 //! - Half of the seeds, or of the members, have been asked what is revoked, and the peer is not.
-//! - A second peer has said the same. A node repeats only what it has accepted, so one thief is never two.
+//! - A second peer has told of the same dismissal. A node repeats only what it has accepted, so one thief is never two.
 //!
-//! The first takes a round trip, and the second lets a minority take in a node that has met two of its members.
-//! A joiner's own word needs no hearing, since only the holder of a name's credential can speak under it.
+//! The first takes a round trip. A new process's own word needs no hearing, since only the holder of a name's credential can speak
+//! under it. So a minority, which can finish no hearing, pings the processes that it is told of, and takes nobody else's word for them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -90,11 +90,9 @@ impl Hearing {
         let others = self.claims.iter().filter(|(peer, _)| **peer != from);
         let mut said = others.filter_map(|(_, claims)| claims.records.get(&record.id()));
         let says_as_much = |it: &Arc<Member>| {
-            it.stage() >= record.stage()
-                && it.revoked_until >= record.revoked_until
-                && !(is_new_process(members, &record) && record.is_later_than(it))
+            it.stage() >= record.stage() && it.revoked_until >= record.revoked_until
         };
-        if said.any(says_as_much) {
+        if said.any(says_as_much) && !is_new_process(members, &record) {
             return Some(record);
         }
         if self.claims.len() < MAX_PEERS || self.claims.contains_key(&from) {
@@ -107,6 +105,13 @@ impl Hearing {
             }
         }
         None
+    }
+
+    /// The new processes that only others have spoken for.
+    pub fn hearsay(&self, members: &Members) -> Vec<Arc<Member>> {
+        let all = self.claims.values().flat_map(|it| it.records.values());
+        let new = all.filter(|it| is_new_process(members, it));
+        Vec::from_iter(BTreeMap::from_iter(new.map(|it| (it.id(), it.clone()))).into_values())
     }
 
     fn forget_the_revoked(&mut self, members: &Members) {

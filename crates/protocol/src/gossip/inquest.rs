@@ -109,6 +109,11 @@ impl Inquest {
         self.hearsay.extend(doubted.into_iter().take(room));
     }
 
+    /// Whether the witnesses have had their time, and are due another round.
+    pub fn is_due_again(&self, now: Time) -> bool {
+        now >= self.next_round && now - self.began >= NEWCOMER_PATIENCE
+    }
+
     /// Asks the witnesses that are due. Rounds grow rarer, since an outage may last for hours.
     pub fn ask(&mut self, local: &mut Local) {
         for process in std::mem::take(&mut self.hearsay) {

@@ -180,6 +180,10 @@ impl Gossip {
             self.learn_at_once(local, revoked.into_iter().map(|(_, it)| it).collect());
             self.learn(local, hearing.into_records(local.view.members()));
         } else if let Some(hearing) = &mut self.hearing {
+            if hearing.inquest.is_due_again(local.real_now) {
+                let hearsay = hearing.hearsay(local.view.members());
+                hearing.inquest.note_hearsay(local, hearsay);
+            }
             hearing.inquest.ask(local);
         }
     }

@@ -344,6 +344,33 @@ fn a_thief_replaces_nobody_through_a_member_that_was_cut_off_with_it() {
     assert_eq!(listed(&cluster, VICTIM), before, "a member was replaced");
 }
 
+#[test]
+fn two_thieves_replace_and_add_nobody_through_a_member_that_is_cut_off_with_them() {
+    for is_replacement in [true, false] {
+        let (mut cluster, thieves) = (nine(), [6, 8]);
+        let (members, others) = (
+            all_but(&cluster, &[6, VICTIM, 8]),
+            all_but(&cluster, &thieves),
+        );
+        separate(&mut cluster, &[6, VICTIM, 8], &members);
+        assert!(thieves.iter().all(|it| cluster.remove_alive(*it, 0)));
+        let impostor = match is_replacement {
+            true => cluster.replace(5),
+            false => cluster.join(0),
+        };
+        separate(&mut cluster, &[impostor], &others);
+        cluster.point_seed_at(impostor, 8);
+        let id = NodeId::of(cluster.name(if is_replacement { 5 } else { impostor }));
+        let listed =
+            |cluster: &Cluster, at: Host| Some(cluster.node(at)?.members().get(id)?.incarnation);
+        let before = listed(&cluster, VICTIM);
+        let both_list_it = |it: &Cluster| thieves.iter().all(|thief| listed(it, *thief) > before);
+        assert!(cluster.run_until(seconds(60), both_list_it));
+        cluster.run_for(seconds(20));
+        assert_eq!(listed(&cluster, VICTIM), before, "the member believed them");
+    }
+}
+
 /// `cartwheel remove` waits until the lists agree, and two real orders never have the same number.
 #[test]
 fn a_minority_comes_to_agree_although_its_two_orders_have_different_numbers() {
