@@ -119,6 +119,10 @@ fn reads_do_not_wait_for_owners_that_come_back_later_than_their_data_centers() {
         );
         cluster.run_for(millis(20));
         assert_eq!(cluster.says(read), "1 mug (degraded)");
+        // Sweeps, leases and the status go by this.
+        let is_reachable =
+            |it| (cluster.node(c).unwrap()).is_reachable(cluster.node(it).unwrap().id());
+        assert!(!is_reachable(a) && !is_reachable(b));
     }
     cluster.mend_all();
     cluster.run_for(seconds(5));

@@ -245,3 +245,29 @@ fn an_add_that_is_replaced_through_another_home_while_it_reads_its_line_is_not_c
     assert!(matches!(reported, Some(2 | 50)), "{reported:?}");
     cluster.finish();
 }
+
+/// One new owner is in reach, and has missed the second mug. So all that is known of the line is the previous owners' one mug.
+#[test]
+fn an_add_is_not_told_its_quantity_by_previous_owners_that_save_it() {
+    for is_last_owner_in_reach in [false, true] {
+        let (mut cluster, key) = a_mug_and_three_new_owners();
+        let previous = *cluster.holders(&key).first().unwrap();
+        let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+        let cuts = cluster.isolate(&[a]);
+        cluster.save(b, &key, add("mug", 1));
+        [b, c].into_iter().for_each(|owner| cluster.crash(owner));
+        if is_last_owner_in_reach {
+            cuts.into_iter().for_each(|cut| cluster.mend(cut));
+        }
+        for quantity in 3..6 {
+            let added = cluster.save(previous, &key, add("mug", 1));
+            let reported = cluster.operation(added).reported;
+            assert!(
+                reported.is_none_or(|it| it == quantity),
+                "{reported:?} of {quantity}"
+            );
+            cluster.run_for(seconds(3));
+        }
+        cluster.finish();
+    }
+}
