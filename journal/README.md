@@ -219,6 +219,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A read can miss a degraded write](bug-reads-miss-degraded-writes.md) (fixed).
 - [A degraded Redis read answered anyway](bug-redis-reads-were-stale-in-silence.md) (fixed): it now waits, and then fails with `-TRYAGAIN`.
 - [A suspended machine read stale data](bug-suspended-machine-reads-stale.md) (fixed): quorum reads are now the default.
+- [A lessee that was put back by 26 ms read stale](bug-lessee-put-back-reads-stale.md) (fixed): questions to the timekeeper go on the channel.
 - [Local reads can be stale without saying so](bug-leases-read-stale.md) (fixed, but for a data center of one machine and some late writes): a holder asks a second machine the time, and a grantor checks that its holders have each write.
 - [One Redis connection can lose its own order](bug-connection-loses-its-order.md) (fixed): it now remembers its writes, and merges them into its reads.
 - [Two owners on old or empty disks answer before they have caught up](bug-owners-answer-before-catching-up.md) (fixed): only an owner that votes can vouch for another.

@@ -24,9 +24,9 @@ A later run missed a tenth, `a-start-begins-no-round`. Pulls that are owed also 
 For `old-acknowledgements-count` we first hid the holder from the reader, then hung the home's disk in place of pausing it, and then held its gossip.
 None was enough. The trace showed different digests in the two acknowledgements.
 
-## Found on the way, and open
+## Found on the way
 
 - **A stale read under a lease, with no bug planted.** `a_holder_that_is_put_back_across_a_change_of_timekeeper_shows_the_write_that_it_confirmed` failed with
   `CARTWHEEL_SEED_SHIFT=24`, one shift of 41. The holder is put back by 26 ms and asks its timekeeper two questions at once. The answer to the first echoes
-  the number of the second, so they seem to have arrived out of order. The holder finds nothing wrong in that echo, and answers from its past.
+  the number of the second, so they seem to have arrived out of order. The holder finds nothing wrong in that echo, and answers from its past. That is [fixed](bug-lessee-put-back-reads-stale.md).
 - The requests that a replica parks in `serve/replica/` are limited by count and bytes, and no longer by `LONGEST_QUEUE`.

@@ -6,6 +6,7 @@
 use cartwheel_channel::{SMALL_ITEM_BYTES, Track};
 use serde::{Deserialize, Serialize};
 
+use crate::leases::LeaseMessage;
 use crate::message::RepairMessage;
 use crate::pieces::Piece;
 use crate::repair::RepairItem;
@@ -20,6 +21,8 @@ pub(crate) enum Item {
     Repair(RepairItem),
     Piece(Piece),
     Sync(RepairMessage),
+    /// Between a holder of leases and its timekeeper.
+    Lease(LeaseMessage),
 }
 
 impl Item {

@@ -198,7 +198,12 @@ fn packet_means(packet: &Packet, meaning: Meaning) -> bool {
             &[Meaning::AnswersPull, Meaning::CarriesRows]
         }
         Item::State(state) if !state.holdings.is_empty() => &[Meaning::AnnouncesHolder],
-        Item::Repair(_) | Item::State(_) | Item::Serve(_) | Item::Sync(_) | Item::Piece(_) => &[],
+        Item::Repair(_)
+        | Item::State(_)
+        | Item::Serve(_)
+        | Item::Sync(_)
+        | Item::Piece(_)
+        | Item::Lease(_) => &[],
     };
     match meaning {
         Meaning::AsksWitness => packet.has_step(),

@@ -196,9 +196,7 @@ pub(crate) mod leases {
     ]));
     /// A holder remembers each write for at least this long. A coordinator may be that late with the grantor's copy.
     pub const RECEIPT_MEMORY: Duration = write::ANSWER_WITHIN.saturating_mul(2);
-    /// Between the repeats of a question to a timekeeper, and how long a read waits for the answer. A queue that
-    /// delays the answer would delay a quorum read too.
-    pub const ASK_TIME_AGAIN: Duration = millis(20);
+    /// How long a read waits for a timekeeper's answer. A queue that delays it would delay a quorum read too.
     pub const AWAIT_TIME_FOR: Duration = millis(100);
     /// Between a busy holder's questions. One for each read and write would more than double its packets.
     pub const QUESTION_PACE: Duration = millis(10);

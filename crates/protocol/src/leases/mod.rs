@@ -221,9 +221,9 @@ pub(crate) fn receive(local: &mut Local, from: NodeId, message: LeaseMessage) {
                 run: local.run,
                 time: local.real_now,
             };
-            local.send(
+            timekeeper::send(
+                &mut local.peers,
                 from,
-                Traffic::Request,
                 LeaseMessage::Time { nonce, reading },
             );
         }

@@ -7,24 +7,25 @@
 //! 2. A read uses a lease only on the strength of a question that was put after the read came. If the answer is late, the read
 //!    goes by quorum.
 //! 3. The holder says that it has a write only after a question that was put since it stored the write, or once its leases are over.
-//!    If it is then put back to before the write, the next answer's [envelope](crate::identity) shows that.
+//!    If it is then put back to before the write, it gets no further answer. Questions go on the channel, which takes one history only.
 //!
 //! All that wait share one question, and the timekeeper keeps nothing. A data center of one machine has no timekeeper, so its
 //! nodes hold no leases, and read by quorum.
 
 use std::collections::VecDeque;
 
+use cartwheel_channel::Track;
 use cartwheel_ring::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::LeaseMessage;
+use crate::Time;
 use crate::health::Health;
+use crate::item::Item;
 use crate::local::Local;
 use crate::message::Id;
-use crate::timing::leases::{
-    ASK_TIME_AGAIN, GRANTED_TERM, HELD_TERM, PROMPT_TIMEKEEPER, QUESTION_PACE,
-};
-use crate::{Time, Traffic};
+use crate::serve::{Peers, Standing};
+use crate::timing::leases::{GRANTED_TERM, HELD_TERM, PROMPT_TIMEKEEPER, QUESTION_PACE};
 
 /// A holder that has been idle may put so many questions before it is held to their pace.
 const QUESTIONS_AT_ONCE: u32 = 16;
@@ -116,7 +117,7 @@ pub(super) fn begin_renewal(local: &mut Local) {
     keeper.want_answer();
 }
 
-/// Puts a question if one is wanted, or the last is overdue. Call it once the events of a turn are over, so that they share one.
+/// Puts a question if one is wanted. Call it once the events of a turn are over, so that they share one.
 pub(crate) fn ask_time(local: &mut Local) {
     let (now, keeper) = (local.real_now, &mut local.leases.timekeeper);
     let Some(node) = keeper.node else { return };
@@ -128,12 +129,8 @@ pub(crate) fn ask_time(local: &mut Local) {
     {
         keeper.questions.clear();
     }
-    let is_overdue = keeper
-        .questions
-        .back()
-        .is_some_and(|it| now - it.sent >= ASK_TIME_AGAIN);
     let may_ask = keeper.paid_until <= now + QUESTION_PACE * QUESTIONS_AT_ONCE;
-    if may_ask && (keeper.wanted > keeper.put || is_overdue) {
+    if may_ask && keeper.wanted > keeper.put && local.peers.link(node) != Standing::Silent {
         keeper.paid_until = keeper.paid_until.max(now) + QUESTION_PACE;
         keeper.put += 1;
         let nonce = Id(local.entropy.u64(..));
@@ -142,8 +139,12 @@ pub(crate) fn ask_time(local: &mut Local) {
             nonce,
             sent: now,
         });
-        local.send(node, Traffic::Request, LeaseMessage::AskTime { nonce });
+        send(&mut local.peers, node, LeaseMessage::AskTime { nonce });
     }
+}
+
+pub(super) fn send(peers: &mut Peers, to: NodeId, message: LeaseMessage) {
+    (peers.channel).send(to, Track::Quick, &Item::Lease(message).encode());
 }
 
 /// Takes an answer. Gives it back if the leases are now to be renewed by it.

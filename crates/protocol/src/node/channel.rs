@@ -140,6 +140,7 @@ impl Node {
                     self.local.peers.take_state(from, state)
                 }
                 Item::Serve(item) => self.work.push_back(work(traffic, Body::Serve(item))),
+                Item::Lease(message) => self.work.push_back(work(traffic, Body::Lease(message))),
                 Item::Sync(message) => self
                     .work
                     .push_back(work(Traffic::Background, Body::Background(message))),
