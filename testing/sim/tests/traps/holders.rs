@@ -241,12 +241,26 @@ fn read_across_a_handoff(meanwhile: impl Fn(&mut Cluster, Host)) {
     let fallbacks = neighbours(&cluster, a);
     save_in_a_cut(&mut cluster, &fallbacks, &key);
     heal(&mut cluster);
+    let read = Request::Read(strictly(2));
+    hand_off_during(&mut cluster, b, read, millis(100), meanwhile);
+}
+
+/// The owners have been asked after `one_way`.
+fn hand_off_during(
+    cluster: &mut Cluster,
+    reader: Host,
+    read: Request,
+    one_way: std::time::Duration,
+    meanwhile: impl Fn(&mut Cluster, Host),
+) {
+    let key = cart("k");
+    let fallbacks = neighbours(cluster, cluster.owners(&key)[0]);
     cluster.hold(move |item| item.asks_for_read() && fallbacks.contains(&item.to));
-    let read = cluster.submit(b, &key, Request::Read(strictly(2)));
-    cluster.run_for(millis(100));
+    let read = cluster.submit(reader, &key, read);
+    cluster.run_for(one_way);
     let mut held = cluster.take_held();
     cluster.release();
-    cluster.hold_if_any(move |item| item.asks_for_read() && item.from == b);
+    cluster.hold_if_any(move |item| item.asks_for_read() && item.from == reader);
     held.retain(|item| !item.asks_for_read());
     held.into_iter().for_each(|item| cluster.deliver(item));
     let have_let_go = |it: &Cluster| {
@@ -255,7 +269,7 @@ fn read_across_a_handoff(meanwhile: impl Fn(&mut Cluster, Host)) {
             .all(|host| it.stored(*host, &key).is_empty())
     };
     assert!(cluster.run_until(seconds(30), have_let_go));
-    meanwhile(&mut cluster, b);
+    meanwhile(cluster, reader);
     let mut held = cluster.take_held();
     cluster.release();
     held.retain(|item| fallbacks.contains(&item.to));
@@ -288,6 +302,28 @@ fn a_read_asks_the_owners_again_if_the_holders_have_restarted_meanwhile() {
         let fallbacks = neighbours(cluster, cluster.owners(&cart("k"))[0]);
         fallbacks.into_iter().for_each(|it| cluster.restart(it));
     });
+}
+
+/// Unlike the next, it is sure to ask again.
+#[test]
+fn a_strict_read_behind_a_slow_link_waits_for_the_owner_that_it_asks_again() {
+    for delay in [millis(900), millis(1600)] {
+        let key = cart("k");
+        let (mut cluster, [a, b, _]) = nine(&key);
+        let ([reader, _], fallbacks) = (neighbours(&cluster, b), neighbours(&cluster, a));
+        save_in_a_cut(&mut cluster, &fallbacks, &key);
+        heal(&mut cluster);
+        cluster.slow_links_of(&[reader], SlowLink { delay, ..slow() });
+        cluster.run_for(seconds(20));
+        let read = strictly(2);
+        hand_off_during(
+            &mut cluster,
+            reader,
+            Request::Read(read),
+            delay + millis(100),
+            |_, _| {},
+        );
+    }
 }
 
 /// The read takes three round trips, and each has its own time.
