@@ -54,3 +54,21 @@ Where the 2 s and a right answer collide, the design prefers the answer.
 - A read across a heal failed under a few of 200 seeds, and its test now runs ten. We ran all 200 once, and they passed.
 - `copies.rs` and `lessees.rs` have no unit tests, where their predecessors had `the_verdict_on_a_write`, `acknowledgements_that_count_together` and `the_leases_of_a_grantor_that_has_restarted_are_waited_out`.
 - The search had to reach `homes_left` twice, and no longer any unused dots. It must now reach `allocations_voided`.
+
+## The changes from there to `2250c305`
+
+A second model, which wrote none of them, read every change to a test or a planted bug. Most add a story or a case. These do not:
+
+| Change | Verdict |
+|---|---|
+| `late-seeds.txt` went from 2 seeds to 7. One large seed, and the storm of a rejoin with local reads, became expected failures | Looser. Each is a regression in the known issues |
+| Three stories of retries first let the home notice the cut | Stricter, since queued copies had brought the records. The first moments of a cut are no longer told there |
+| Six planted bugs gained an `also`, and nine another story | No assertion changed. Such a rule is now shown to be needed only without the other |
+| `an_owner_back_on_an_old_disk_…` and `a_removal_ends_the_older_versions_…` cut one more link | Stricter |
+
+## What has been restored since
+
+- `a-previous-owner-reports-a-quantity`, `a-recount-needs-no-vote` and `one-message-brings-back-every-owner` name stories again, which have yet to be tried against them. `a-small-side-settles-its-records` went with its rule.
+- A strict read behind a slow link is made to ask its owners again.
+
+`repairs-do-not-take-turns` is still uncaught. The tests of merges, the limits after a pause, the collision in `owners_refuse_the_dots_…`, the count of `cartwheel repair` and the missing unit tests are as above.
