@@ -24,3 +24,4 @@ A lost question now waits for the channel's probe, where it waited 20 ms. Neithe
 ## Tests
 
 `a_holder_that_is_put_back_to_before_a_lost_question_shows_the_write_that_it_confirmed` read stale before the fix.
+With quorum reads the same story has read stale on some builds, which is untraced. It is an unseen revert, [a known issue](../docs/known-issues.md#a-machine-that-is-put-back-to-a-memory-snapshot-is-stale-until-it-finds-out).
