@@ -633,3 +633,31 @@ fn carts_of_earlier_versions_show_what_they_showed_and_expire_as_they_would_have
         assert_eq!(shown, [shown_now, shown_later], "{case}");
     }
 }
+
+#[test]
+fn an_edit_of_a_cart_that_began_in_a_cut_comes_under_the_deadline_that_it_read() {
+    let line = |item: &[u8], now, stamp| {
+        let (lane, start, end) = (Lane(now), 0, 1);
+        stamped(Row::live(item, Span { lane, start, end }), stamp, |_| true)
+    };
+    let nothing = Row::default();
+    let mug = line(
+        b"mug",
+        1,
+        stamp_at_home(&nothing, &nothing, Timestamp(1), true),
+    );
+    let (cart, now) = (expire(&mug, 2, 10), Timestamp(3));
+    let timeline = Timeline::at(&cart, now);
+    let mut moment = timeline.moment(Some(Clocks {
+        earliest: now,
+        latest: now,
+        agree: true,
+    }));
+    moment.may_lack_the_cart = true;
+    let Some(Change::Stamp(stamp)) = moment.stamping(Some(&timeline.shown()), None) else {
+        panic!("the edit has no stamp");
+    };
+    let row = cart.merge(&line(b"pen", 3, stamp)).merge(&mug.seen());
+    assert_eq!(items(&row, 10), ["pen"]);
+    assert!(items(&row, 11).is_empty(), "the pen has outlived its cart");
+}

@@ -6,6 +6,7 @@ use cartwheel_causal::{
 
 use super::records::{
     DATING, DEADLINE, DESTROYED, FIELDS, IDLE, LAPSE, Lifetime, PAST, Record, is_expiry_field,
+    is_involved,
 };
 use super::stamping::{latest_birth, lines};
 use super::timeline::just_after;
@@ -98,8 +99,9 @@ impl Moment {
     pub fn stamping(&self, shown: Option<&Row>, deadline: Option<Deadline>) -> Option<Change> {
         let latest = self.clocks?.latest;
         let made = latest.max(self.lapsed.map_or(latest, just_after));
-        let is_blank =
-            |row: &Row| lines(row).all(|it| it.1.born.is_none()) && row.ended().is_empty();
+        let is_blank = |row: &Row| {
+            lines(row).all(|it| it.1.born.is_none()) && row.ended().is_empty() && !is_involved(row)
+        };
         let joined = shown.and_then(|row| latest_birth(lines(row)));
         Some(Change::Stamp(Stamp {
             made: made.min(deadline.and_then(Deadline::time).unwrap_or(made)),
