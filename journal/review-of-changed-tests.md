@@ -68,7 +68,7 @@ A second model, which wrote none of them, read every change to a test or a plant
 
 ## What has been restored since
 
-- `a-previous-owner-reports-a-quantity`, `a-recount-needs-no-vote` and `one-message-brings-back-every-owner` name stories again, which have yet to be tried against them. `a-small-side-settles-its-records` went with its rule.
+- `one-message-brings-back-every-owner` is caught again. `a-previous-owner-reports-a-quantity` and `a-recount-needs-no-vote` are planted again, but a new story missed both, so they are marked uncaught. `a-small-side-settles-its-records` went with its rule.
 - A strict read behind a slow link is made to ask its owners again.
 
 `repairs-do-not-take-turns` is still uncaught. The tests of merges, the limits after a pause, the collision in `owners_refuse_the_dots_…`, the count of `cartwheel repair` and the missing unit tests are as above.
