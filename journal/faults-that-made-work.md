@@ -3,7 +3,7 @@
 *2027-01-08. Status: current.*
 
 **Decision.** A late peer gets little credit, a busy voter is waited for, and a short write makes no holder beyond a healing cut. An owner fetches no hint that it has. Background work follows idle time.
-A read in a rejoin now asks one remote node. **The target's latency is still missed,** because a node has too little processor time to spare at the target's rate.
+A read in a rejoin now asks one remote node. **The target is still missed.** A node has no processor time to spare at the target's rate, and the heal of a long cut still stalls at lower rates.
 
 ## The problem
 
@@ -35,6 +35,18 @@ Three saturated nodes, in alternate runs, did 31,200 operations per CPU-second (
 So an operation takes 32 µs, ten times the roofline of 3.3 µs.
 
 With nine nodes, the same commit was 60 to 96% busy at the target's rate with no fault, depending on the host's other tenants. It had the first, fourth and last two changes of the table. Through an outage of 30 s its worst read p99 was 24 s for a cut, and 1.1 s for a kill.
+
+`fc80d465` has all these changes, and also stamps, receipts, pairs and the new types. Saturated, it did 24,300 operations per CPU-second (23,100–25,000), and `2250c305` 25,900 (21,500–26,500). So the earlier gain is gone,
+and we have not found which change took it. An operation takes 41 µs, twelve times the roofline. These are its runs through an outage from 21 s to 81 s, one of each. Nothing was wrong, refused or unanswered.
+
+| Rate for each core | Fault | Read p99 in each 10 s, ms | Worst write p99 |
+|--:|---|---|--:|
+| 11,667 | Cut | 367, 700, 3,572, 328, 91, 340, 174, 198, 11,928, 12,911, 13,304, 10,813. The load fell behind | 6,193 |
+| 11,667 | Kill | 610, 737, 696, 696, 975, 1,028, 1,794, 16,908, 17,039, 6,750, 3,899, 6,029 | 7,176 |
+| 5,000 | Cut | 36, 39, 1,712, 44, 43, 43, 44, 43, **30,278, 25,297, 18,874, 10,158** | 9,568 |
+| 5,000 | Kill | 41, 45, 72, 71, 61, 66, 62, 55, 103, 108, 80, 61 | 125 |
+
+**So a minute's cut still stalls at the heal, at under half the rate, and that cause is not found.** Our own runs cut for 12 to 30 s, to save time, and at such rates never showed it.
 
 ## Where it departs from the design
 
