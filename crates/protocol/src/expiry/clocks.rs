@@ -54,6 +54,8 @@ pub(crate) fn clocks_needed(view: &View, replicas: usize) -> usize {
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Agreement {
     pub time: Timestamp,
+    /// The same as pongs last showed it, and when.
+    last_agreed: Option<(Timestamp, Time)>,
     /// The last clock that a pong told of, and when.
     last_heard: Option<(Machine, Timestamp, Time)>,
     pub offsets: Offsets,
@@ -63,11 +65,18 @@ pub(crate) struct Agreement {
 const READING_LIFE: Duration = millis(1000);
 
 impl Agreement {
-    /// The time, if this node's own clock says `own`.
+    /// The time, if this node's own clock says `own`. One that is alone, and whose clock is set back, counts on from the last agreement.
     pub fn estimate(&self, own: Timestamp, now: Time) -> Estimate {
         let estimate = self.offsets.estimate(own, now);
+        let count_on =
+            |(time, at): (Timestamp, Time)| Timestamp(time.0 + (now - at).as_millis() as u64);
+        let is_old = |(_, at): &(Timestamp, Time)| now - *at >= READING_LIFE;
+        let counted = self.last_agreed.filter(is_old).map(count_on);
         Estimate {
-            time: estimate.time.max(self.time),
+            time: estimate
+                .time
+                .max(self.time)
+                .max(counted.unwrap_or_default()),
             ..estimate
         }
     }
@@ -99,8 +108,9 @@ impl Agreement {
             }
         }
         let readings = readings.iter().map(|(_, clock)| *clock);
-        Clocks::of(readings, needed, READING_LIFE)
-            .into_iter()
-            .for_each(|clocks| self.update(clocks));
+        if let Some(clocks) = Clocks::of(readings, needed, READING_LIFE) {
+            self.update(clocks);
+            self.last_agreed = Some((self.time, now));
+        }
     }
 }

@@ -162,6 +162,7 @@ impl Storm {
             report.has_run_away = is_too_costly && !is_last;
             if second.is_multiple_of(WINDOW.as_secs()) || is_last || report.has_run_away {
                 print(&report.add(run.close_window()));
+                report.has_run_away |= report.is_far_beyond_its_limit() && !is_last;
             }
             if report.has_run_away {
                 break;

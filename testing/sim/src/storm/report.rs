@@ -126,6 +126,12 @@ impl Report {
         line
     }
 
+    /// Such a storm has failed, and is too dear to follow further.
+    pub(super) fn is_far_beyond_its_limit(&self) -> bool {
+        let last = self.judged_windows().last();
+        last.is_some_and(|it| self.times_steady(it, Window::packets) > 1.25 * MOST_PACKETS)
+    }
+
     pub fn passed(&self) -> bool {
         self.limits().iter().all(|limit| limit.is_kept)
     }

@@ -185,6 +185,28 @@ fn an_add_on_the_small_side_after_the_deadline_stays_though_one_clock_is_slow() 
     }
 }
 
+#[test]
+fn an_add_to_one_lone_node_after_the_deadline_stays_though_its_clock_is_set_back() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    mug_for(seconds(10), &mut cluster, a, &key);
+    cluster.run_for(seconds(1));
+    cluster.isolate(&[c]);
+    cluster.run_for(seconds(12));
+    cluster.set_wall_clock(c, -DAY);
+    cluster.save(
+        c,
+        &key,
+        Write {
+            w: 1,
+            ..add("pen", 1)
+        },
+    );
+    heal(&mut cluster);
+    assert_eq!(cluster.shows(a, &key), "1 pen");
+    cluster.finish();
+}
+
 /// The pen joins the mug's cart, so the clear must end the deadline, although its context does not have that.
 #[test]
 fn an_add_brings_no_deadline_back_to_a_cart_that_was_emptied_out_of_sight() {
