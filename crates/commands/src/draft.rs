@@ -46,7 +46,7 @@ pub struct Draft<'a> {
     only_adds: bool,
     /// How many changes the commands before it have made.
     earlier_changes: usize,
-    /// A command went ahead only because the key had not expired.
+    /// A command went ahead only because the key had not expired, or has counted on from its total.
     needs_the_key: bool,
     footing: Footing,
     seed: u64,
@@ -189,6 +189,10 @@ impl<'a> Draft<'a> {
                 self.set_quietly(stored.clone(), false, NewDeadline::None);
             }
             Step::Edit(edit) => {
+                // An increment that outlived its total would begin a counter whose client is never told 1, and so sets no deadline.
+                self.needs_the_key |= edit.counts()
+                    && self.footing == Footing::Quorum
+                    && self.moment.clocks.is_some_and(|it| it.agree);
                 edit.apply(self, reply);
                 if edit.shows_contents() {
                     reply.fits(self.max_reply_bytes)?;
@@ -483,7 +487,7 @@ mod tests {
     use cartwheel_expiry::Clocks;
 
     use super::*;
-    use crate::Job;
+    use crate::{Edit, Job, StringEdit};
 
     struct Found {
         decoded: Row,
@@ -503,7 +507,7 @@ mod tests {
     fn found_string(moment: Moment, deadline: Option<u64>) -> Found {
         let string = Change::Set {
             field: fields::STRING.into(),
-            value: fields::stored_string(b"ada"),
+            value: fields::stored_string(b"7"),
         };
         let dot = |start| Span {
             lane: Lane(1),
@@ -532,7 +536,11 @@ mod tests {
                 deadline,
             })
         };
-        let job = Job::of(Command::transaction(deadlines.iter().map(set).collect()));
+        changes_of(found, deadlines.iter().map(set).collect())
+    }
+
+    fn changes_of(found: &Found, steps: Vec<Step>) -> Vec<Change> {
+        let job = Job::of(Command::transaction(steps));
         let basis = Basis {
             row: &found.decoded,
             moment: &found.moment,
@@ -581,5 +589,13 @@ mod tests {
     fn a_set_that_went_ahead_only_because_its_key_lived_counts_as_made_in_time() {
         assert_eq!(time_of_a_set_at_the_deadline(Some(true)), Timestamp(1000));
         assert_eq!(time_of_a_set_at_the_deadline(None), Timestamp(1010));
+    }
+
+    #[test]
+    fn an_increment_expires_with_the_total_that_it_was_answered_from() {
+        let found = found_string(moment_between(990, 1010), Some(1000));
+        let incr = Step::Edit(Edit::String(StringEdit::Count(1)));
+        let stamp = stamp_of(changes_of(&found, vec![incr]));
+        assert_eq!(stamp.made, Timestamp(1000));
     }
 }

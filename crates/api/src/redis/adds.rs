@@ -4,8 +4,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cartwheel_causal::{Change, Context, Field};
+use cartwheel_causal::{Change, Context, Field, Row};
 use cartwheel_commands::{Answer, Command, Job, Reply};
+use cartwheel_expiry::timeline::Timeline;
 use cartwheel_protocol::{Edit, Read, Refusal, Renewed, Request, Saved, Write};
 use cartwheel_ring::Key;
 use foldhash::HashMap;
@@ -113,11 +114,21 @@ fn answers(job: &Job, saved: &Saved) -> Vec<Answer> {
 /// An add that has expired with them is answered as it would have been just before.
 pub async fn learn_what_is_left(execution: Execution<'_>, key: Key, add: &mut Saved) {
     if let Ok(Snapshot { found, .. }) = Box::pin(execution.read(Read::of(key), None)).await
-        && add.token.live_beyond(&found.decoded).is_empty()
         && let Some(known) = &add.known
     {
-        add.known = Some(Arc::new(known.merge(&found.decoded.ended())));
+        let expired = match add.token.live_beyond(&found.decoded).is_empty() {
+            true => found.decoded.ended(),
+            false => expired_before(&add.delta, known),
+        };
+        add.known = Some(Arc::new(known.merge(&expired)));
     }
+}
+
+/// The dots of the key's earlier carts, which its replicas report until they are destroyed.
+fn expired_before(add: &Row, known: &Row) -> Row {
+    let stamp = add.live_stamps().find_map(|(.., stamp)| stamp);
+    let timeline = Timeline::as_of(known, stamp.unwrap_or_default().made);
+    timeline.moment(None).hidden().clone()
 }
 
 /// Removes the units that an add has just saved, and nothing else.
@@ -127,4 +138,43 @@ pub async fn take_back(execution: Execution<'_>, key: &Key, add: &Saved) -> Resu
         ..Write::of(key.clone(), Edit::Cart(vec![Change::Clear]))
     };
     store::saved(execution.save(key, Request::Write(write)).await).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use cartwheel_causal::{Allocation, Lane, Plan, Span, Stamp, Timestamp};
+    use cartwheel_expiry::Deadline;
+
+    use super::*;
+
+    #[test]
+    fn an_add_that_has_expired_is_told_of_no_units_of_an_earlier_cart() {
+        let dot = |start| Span {
+            lane: Lane(1),
+            start,
+            end: start + 1,
+        };
+        let add_at = |time| {
+            let stamp = Stamp {
+                made: Timestamp(time),
+                ..Stamp::default()
+            };
+            Row::live(b"mug", dot(time)).stamping(|_, _, _| Some(stamp))
+        };
+        let (old, allocation) = (
+            add_at(1),
+            Allocation {
+                spans: [dot(2)].into(),
+                ..Allocation::default()
+            },
+        );
+        let moment = Timeline::at(&old, Timestamp(2)).moment(None);
+        let deadline = Plan::of([moment.assigning(Deadline::At(Timestamp(100)))]);
+        let cart = old.merge(&deadline.delta(None, &allocation));
+        for (time, sum) in [(50, 2), (150, 1)] {
+            let known = cart.merge(&add_at(time));
+            let expired = expired_before(&add_at(time), &known);
+            assert_eq!(known.merge(&expired).quantity(b"mug"), sum);
+        }
+    }
 }

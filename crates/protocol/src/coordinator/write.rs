@@ -357,6 +357,10 @@ impl Writing {
             writer.doubt_dead(&findings.not_dead);
             if writer.amend(&findings, now, degraded) {
                 local.counters.writes_amended += 1;
+                writer.first_report = told.clone().filter(|_| !is_in_doubt);
+                if writer.report && writer.has_own_dots() {
+                    told = told.map(|it| it.before(&writer.delta).into());
+                }
                 again.push(writer);
                 continue;
             }

@@ -56,12 +56,14 @@ pub(super) struct Writer {
     needs: SmallVec<[Need; 1]>,
     allocation: Allocation,
     /// Empty until it has its dots.
-    delta: Row,
+    pub delta: Row,
     /// Added to the updated context, so that a client who only ever writes gathers no gaps. Only those are added that are dead
     /// on the replicas that save the write too. Any other may be half of a request, which the client's next write would spread.
     issuers_dead: Option<Arc<Row>>,
     /// Whether an earlier round of storing it was degraded.
     was_degraded: bool,
+    /// What was reported in that round. A later report would have the adds that have had their turns since.
+    pub first_report: Option<Arc<Row>>,
     stamping: Stamping,
     /// The home that has saved it once already, and so knows which nodes are prompt.
     pub saved_by: Option<cartwheel_ring::NodeId>,
@@ -191,6 +193,7 @@ impl Writer {
             delta: Row::default(),
             issuers_dead: None,
             was_degraded: false,
+            first_report: None,
             receipt: None,
             stamping,
             saved_by: None,
@@ -355,7 +358,9 @@ impl Writer {
         Saved {
             token: self.stamping.token(&self.delta),
             context: self.updated_context(),
-            known: known.filter(|_| self.report).cloned(),
+            known: (self.first_report.as_ref().or(known))
+                .filter(|_| self.report)
+                .cloned(),
             degraded,
             is_on_quorum: has_usual_w && !degraded,
             laggards,

@@ -6,12 +6,12 @@ use std::collections::{BTreeMap, HashSet};
 use std::ops::ControlFlow::Break;
 
 use cartwheel_causal::Field;
-use cartwheel_commands::{Basis, Command, Footing, Job, Kind, Run, Step, View};
+use cartwheel_commands::{Basis, Command, Footing, Job, Kind, Run, Step, View, When};
 use cartwheel_protocol::{Edit, Found, InTurn, Read, Reply, Request, Time, Timestamp, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Shape, SlowLink, cart, millis, seconds};
 
-use self::Order::{Add, Delete, Get, Length, Remove, Set, SetIfAbsent};
+use self::Order::{Add, Delete, Expire, Get, Length, Remove, Set, SetIfAbsent};
 
 /// Each names the field with that number.
 #[derive(Debug, Clone, Copy)]
@@ -21,6 +21,8 @@ enum Order {
     SetIfAbsent(u8, u32),
     Remove(u8),
     Delete,
+    /// In so many milliseconds.
+    Expire(i64),
     Get(u8),
     Length,
 }
@@ -45,6 +47,10 @@ impl Order {
             },
             Remove(it) => Step::Remove(vec![field(it)]),
             Delete => Step::Delete,
+            Expire(lifetime) => Step::Expire {
+                when: When::In(lifetime),
+                conditions: Default::default(),
+            },
             Get(it) => Step::Show(View::One(field(it))),
             Length => Step::Show(View::Length),
         }
@@ -57,6 +63,7 @@ impl Order {
             Set(it, value) | SetIfAbsent(it, value) => hash.insert(it, value).is_none().into(),
             Remove(it) => hash.remove(&it).is_some().into(),
             Delete => (!std::mem::take(hash).is_empty()).into(),
+            Expire(_) => (!hash.is_empty()).into(),
             Length => hash.len() as u32,
             Get(it) => {
                 let value = hash.get(&it).map(u32::to_string);
@@ -361,6 +368,38 @@ fn of_two_checkouts_at_once_only_one_gets_the_cart() {
     shop.send(1, &[Get(0), Delete]);
     shop.send(2, &[Get(0), Delete]);
     shop.assert_one_redis();
+}
+
+/// Each read saves the expiry before it shows it, also while its edit holds the key.
+#[test]
+fn edits_of_a_key_that_has_just_expired_keep_their_turns() {
+    let mut shop = Shop::new();
+    shop.send(0, &[Add(0), Expire(100)]);
+    shop.run_for(millis(300));
+    shop.calls.clear();
+    (0..6).for_each(|call| shop.send(call % 3, &[Set(1, 1), Add(0)]));
+    shop.assert_one_redis();
+    assert_eq!(shop.cluster.counters().get("holds_lapsed"), 0);
+}
+
+/// The first is stored again, since its replicas had it after the deadline. By then they have the second too.
+#[test]
+fn an_add_that_is_amended_is_told_the_sum_at_its_turn() {
+    let mut shop = Shop::new();
+    for wait in (180..230).step_by(2) {
+        shop.turn_to(&format!("k{wait}"));
+        shop.send(0, &[Add(1), Expire(200)]);
+        shop.run_for(millis(wait));
+        for call in 0..6 {
+            shop.send(call % 3, &[Add(0)]);
+            shop.run_for(millis(2));
+        }
+        shop.wait();
+        for sum in 1..=6 {
+            assert_eq!(shop.answered(&format!(":{sum}\r\n")), 1, "{:?}", shop.calls);
+        }
+    }
+    assert!(shop.cluster.counters().get("writes_amended") > 0);
 }
 
 #[test]

@@ -17,6 +17,7 @@ use cartwheel_ring::{Key, NodeId};
 
 use super::Numbering;
 use super::offers::Asker;
+use crate::expiry::shown_expiries;
 use crate::message::Id;
 use crate::serve::{Claim, Number, Reply, Save, Standing, Turn, Wake};
 use crate::store::{self, Page, PageStart, StoreUnavailable};
@@ -81,6 +82,12 @@ impl Step {
         }
     }
 
+    /// A read does that before it is answered, so the edit that holds the key may be waiting for it.
+    fn only_saves_an_expiry(&self) -> bool {
+        let is_expiry = |delta: &Row| delta.key_type().is_none() && shown_expiries(delta).is_some();
+        matches!(self, Self::Save(save) if save.delta.parcel.open().is_some_and(|it| is_expiry(&it)))
+    }
+
     /// It goes on whatever it has missed, which is counted.
     fn out_of_turn(self, turn: &mut Turn) -> Self {
         turn.counters.turns_lost += u64::from(matches!(self, Self::Save(_)));
@@ -99,6 +106,7 @@ impl Turns {
         let has_room = self.waiting < MAX_WAITING;
         let Some(&Claim { job, .. }) = step.claim() else {
             return match self.lines.get_mut(step.key()) {
+                Some(_) if step.only_saves_an_expiry() => Some(step),
                 Some(_) if !has_room => Some(step.out_of_turn(turn)),
                 Some(line) if matches!(step, Step::Save(_)) => {
                     self.waiting += 1;
