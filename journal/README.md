@@ -144,6 +144,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [One of each tool](one-of-each-tool.md): one cluster launcher, admin client and plotter replaced three or four copies of each.
 - [Checking what the tests excuse](checking-the-excuses.md): a review found one excuse with no end, and a limit that random search never reached.
 - [The tests that changed with the data path](review-of-changed-tests.md): a review of which are less strict, and whether the design allows it.
+- [The tests that changed for format 6](review-of-tests-for-format-6.md): which are less strict, and why nine planted bugs were no longer caught.
 - [Bugs](bugs.md): every bug found, and the method that found it.
 
 ## Speed and scale

@@ -242,11 +242,14 @@ fn a_previous_owner_on_an_old_disk_does_not_confirm_a_write_as_an_owner() {
 /// With only two owners left, one of a write's two copies may be on the node that is leaving.
 #[test]
 fn a_wiped_owner_does_not_vote_without_a_leaver_that_nobody_replaces() {
-    wipe_an_owner_while_another_leaves(Guide::Votes);
-    wipe_an_owner_while_another_leaves(Guide::HasRestarted);
+    // At first the leave waits for the owner that was cut off. A little later the leaver takes nobody for absent.
+    for leave_after_ms in [0, 500] {
+        wipe_an_owner_while_another_leaves(Guide::Votes, leave_after_ms);
+        wipe_an_owner_while_another_leaves(Guide::HasRestarted, leave_after_ms);
+    }
 }
 
-fn wipe_an_owner_while_another_leaves(guide: Guide) {
+fn wipe_an_owner_while_another_leaves(guide: Guide, leave_after_ms: u64) {
     let (key, (mut cluster, [a, b, c])) = (cart("k"), three());
     cluster.isolate(&[a]);
     cluster.save(b, &key, add("mug", 1));
@@ -254,6 +257,7 @@ fn wipe_an_owner_while_another_leaves(guide: Guide) {
     cluster.wipe(b);
     cluster.mend_all();
     cluster.hold(move |item| item.from == c && item.hands_off());
+    cluster.run_for(millis(leave_after_ms));
     cluster.leave(c, c);
     if guide == Guide::HasRestarted {
         cluster.run_for(millis(500));

@@ -723,3 +723,38 @@ fn a_write_does_not_wait_for_a_node_that_has_started_meanwhile_to_find_the_dead(
     assert_eq!(cluster.says(write), "saved (degraded)");
     cluster.finish();
 }
+
+#[test]
+fn an_add_that_is_amended_among_hung_disks_does_not_search_for_fallbacks_twice() {
+    let shape = Shape {
+        nodes_per_dc: 20,
+        ..Shape::default()
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    let (owners, strangers) = (cluster.owners(&key), cluster.strangers(&key));
+    let (entry, other) = (strangers[0], strangers[strangers.len() - 1]);
+    (cluster.hosts().filter(|it| ![entry, other].contains(it)))
+        .for_each(|host| cluster.hang_disk(host));
+    cluster.hold(|item| item.asks_for_dots() || item.carries_write());
+    let (began, write) = (cluster.now(), cluster.begin(entry, &key, add("pen", 1)));
+    let is_stamped = |cluster: &Cluster| {
+        (cluster.held().iter()).any(|it| it.from == entry && it.carries_write())
+    };
+    assert!(cluster.run_until(seconds(2), is_stamped));
+    cluster.set_wall_clock(other, 86_400_000);
+    cluster.release();
+    cluster.hold_if_any(move |item| item.carries_write() && owners.contains(&item.to));
+    assert!(cluster.run_until(
+        seconds(2),
+        |it| it.node(entry).unwrap().counters().writes_amended == 1
+    ));
+    assert!(cluster.outcome(write).is_none());
+    let astray = cluster.count_if_any(move |item| {
+        item.perhaps().saves_at_home() && item.from == entry && item.to != other
+    });
+    cluster.wait(write);
+    assert_eq!(astray.get(), 0, "the second round has tried a hung node");
+    assert!(cluster.now() - began <= seconds(2), "it took over 2 s");
+    assert_eq!(cluster.says(write), "saved (degraded)");
+    cluster.finish();
+}

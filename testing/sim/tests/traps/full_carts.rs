@@ -562,3 +562,46 @@ fn many_small_writes_that_are_made_at_once_are_counted_together() {
     assert_eq!(cluster.held().len(), 3, "the cart has room for three lines");
     cluster.finish();
 }
+
+/// No earlier read or write has brought the receipt to the retry's issuer.
+#[test]
+fn over_the_ceiling_an_absent_owner_hides_no_receipt_of_the_next() {
+    for (holder, away) in [(1, 2), (2, 1)] {
+        let (key, mut cluster) = (cart("k"), cluster_with_real_limit(1));
+        let first = Write {
+            w: 1,
+            context: Some(cluster.read(holder, &key)),
+            ..keyed(large_add(0))
+        };
+        cluster.isolate(&[holder]);
+        cluster.run_for(seconds(20));
+        let seen = cluster.save(holder, &key, first.clone());
+        cluster.save(
+            holder,
+            &key,
+            Write {
+                w: 1,
+                ..clear(seen)
+            },
+        );
+        cluster.crash(away);
+        cluster.run_for(seconds(20));
+        for number in 1..=6 {
+            let write = Write {
+                w: 1,
+                idempotency_key: Some(100 + number),
+                ..large_add(number)
+            };
+            cluster.save(0, &key, write);
+        }
+        cluster.run_for(seconds(5));
+        cluster.hold_if_any(|item| may_spread_a_record(item) && !item.perhaps().shares_records());
+        cluster.mend_all();
+        cluster.run_for(seconds(5));
+        let checks = cluster.counters().get("size_checks");
+        cluster.save(0, &key, Write { w: 2, ..first });
+        assert!(cluster.counters().get("size_checks") > checks);
+        assert_eq!(cluster.counters().get("retries_recognised"), 1);
+        cluster.finish();
+    }
+}

@@ -3,7 +3,7 @@
 use cartwheel_checker::Write;
 use cartwheel_protocol::Reads;
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Kind, Revert, add, cart, millis, seconds};
+use cartwheel_sim::{Cluster, Revert, add, cart, millis, seconds};
 
 use crate::leases::{
     A, B, BESIDE_C, C, leave_no_fallback, reads_locally, reads_under_a_lease, three_leased,
@@ -95,7 +95,7 @@ fn a_write_waits_out_the_lease_of_a_holder_that_has_been_removed_and_has_not_hea
     let key = cart("k");
     let mut cluster = leased_only_from_b(&key);
     cluster.hold(|item| match item.to {
-        C => !item.perhaps().grants_lease() && !item.perhaps().is(Kind::Time),
+        C => !item.perhaps().grants_lease() && item.from != BESIDE_C,
         BESIDE_C => item.from != C,
         _ => false,
     });

@@ -648,6 +648,22 @@ fn an_edit_with_an_updated_context_brings_no_deadline_back_to_an_emptied_cart() 
     assert_eq!(cluster.shows(a, &key), "1 pen");
 }
 
+/// The clear comes first, so it has no deadline to end.
+#[test]
+fn a_deadline_that_is_given_after_its_cart_was_emptied_is_swept() {
+    let (key, (mut cluster, hosts @ [a, ..])) = (cart("an unused cart"), three());
+    cluster.save(a, &key, add("mug", 1));
+    let read = cluster.read_time(a, &key);
+    cluster.save(a, &key, clear(read));
+    cluster.save(a, &key, expire(read, Some(seconds(3600))));
+    assert!(cluster.bytes_in_entries_with(a, key.name()) > 0);
+    cluster.run_for(seconds(20));
+    for host in hosts {
+        assert_eq!(cluster.bytes_in_entries_with(host, key.name()), 0);
+    }
+    cluster.finish();
+}
+
 mod known_issues {
     use super::*;
 

@@ -172,4 +172,13 @@ fn a_replica_that_missed_writes_has_only_those_fetched_within_three_rounds_of_re
     );
     assert_eq!(cluster.node(c).unwrap().counters().rows_fetched, 3);
     cluster.finish();
+    // Each side walks for itself, so the others may have fetched the same three.
+    for host in cluster.hosts() {
+        let counters = cluster.node(host).unwrap().counters();
+        assert!(
+            counters.rows_fetched <= 3,
+            "only the rows that differ are sent"
+        );
+        assert_eq!(counters.rows_mended, if host == c { 3 } else { 0 });
+    }
 }
