@@ -78,6 +78,11 @@ the fixture. After a release, that failure calls for a new format version and a 
   overview made before the cut, while the owners still differed. In a rolling restart, that would have let the next node
   stop too soon. Now a request is answered only by a gathering that began after it arrived. Viewers still share
   gatherings, of which there are at most two a second.
+- **That the owners agree once every node calls itself settled** (2027-01-08). A node knows nothing of what its peers took
+  since its last pull. At a heal, a home hears from the witness that it had left, and only then buries the dots of that
+  step. If its peers had just pulled, the owners differed after `status --wait`: in 3 of 50 heals. Counting routine pulls
+  as work would keep a busy node from ever settling. So the command now ends with the round of syncs that an export
+  uses, and the owners differed in 0 of 50. That round's cost has not been measured at 600 nodes.
 - **That the failure detector knows who is down.** `cartwheel remove` used it to judge the risk of a removal. Three
   seconds after we killed two nodes of an idle cluster, it reported one of them as running, and did not warn that a
   third of that node's partitions were down to one owner. The preview now asks every member.

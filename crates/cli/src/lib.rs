@@ -19,6 +19,7 @@ mod members;
 mod progress;
 mod repair;
 mod replicas;
+mod settling;
 mod status;
 mod text;
 mod transfer;

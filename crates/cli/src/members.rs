@@ -75,7 +75,7 @@ impl Join {
                 seed.map_or("HOST:PORT", |seed| &seed.peer_addr),
             );
         }
-        progress::watch(&client, &MOVES, |overview| {
+        progress::watch(&client, &MOVES, |overview, _| {
             match overview.nodes().find(|node| node.name == name) {
                 Some(node) if node.vitals.is_some() => moves(overview),
                 _ => Progress::Waiting(format!("waiting for {name} to start")),
@@ -181,7 +181,7 @@ impl Dismiss {
         self.order_removal(client)?;
         let mut outcome = "are being revoked; `cartwheel status` shows whether the news has spread";
         if !self.no_wait {
-            progress::watch(client, &[], |overview| match overview.rings_agree {
+            progress::watch(client, &[], |overview, _| match overview.rings_agree {
                 true => Progress::Done,
                 false => spreading(),
             })?;
@@ -291,7 +291,7 @@ fn is_up(overview: &Overview, name: &str) -> bool {
 }
 
 fn wait_until_gone(client: &Client, name: &str) -> Result<Overview> {
-    progress::watch(client, &MOVES, |overview| {
+    progress::watch(client, &MOVES, |overview, _| {
         match overview.nodes().find(|node| node.name == name) {
             None => moves(overview),
             Some(node) if node.leaving => Progress::Working,

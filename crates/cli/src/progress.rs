@@ -21,10 +21,11 @@ pub enum Progress {
 }
 
 /// Draws a bar for these kinds of work, or prints a line for each change if there is no terminal.
+/// `judge` is given each overview, and the node that it came from.
 pub fn watch(
     client: &Client,
     kinds: &[WorkKind],
-    mut judge: impl FnMut(&Overview) -> Progress,
+    mut judge: impl FnMut(&Overview, &Client) -> Progress,
 ) -> Result<Overview> {
     let look = ProgressStyle::with_template("{bar:30.green/dim} {percent:>3}%  {wide_msg}")?;
     let bar = ProgressBar::new(1).with_style(look.progress_chars("━━─"));
@@ -37,7 +38,7 @@ pub fn watch(
                 .iter()
                 .filter(|work| kinds.contains(&work.kind) && work.left > 0)
         };
-        let message = match judge(&overview) {
+        let message = match judge(&overview, &client) {
             Progress::Done => break,
             Progress::Waiting(reason) => reason,
             Progress::Working => {

@@ -56,7 +56,7 @@ impl Repair {
         // Under load some node is always comparing again, so each need be seen at rest only once.
         let mut unfinished: HashSet<_> = started.nodes.iter().map(|said| &said.node).collect();
         let mut looks = 0;
-        let after = progress::watch(&client, &[WorkKind::Repair], |overview| {
+        let after = progress::watch(&client, &[WorkKind::Repair], |overview, _| {
             looks += 1;
             if looks > EARLY_LOOKS {
                 let is_syncing = |node: &&Node| {

@@ -8,8 +8,9 @@ use cartwheel_admin::api::{Datacenter, Flow, Level, Node, Overview, State, WorkK
 use console::style;
 use serde_json::json;
 
-use crate::client::{Connection, fetch_overview};
+use crate::client::{Client, Connection, fetch_overview};
 use crate::progress::{self, Progress};
+use crate::settling;
 use crate::text::{bytes, count, harmless, or_dash, table};
 
 /// A data center with more nodes than this is summed up, by machine if its nodes share any.
@@ -37,15 +38,27 @@ pub struct Status {
     connection: Connection,
 }
 
+/// A node that calls itself settled does not know what the other owners have taken since its last pull from them.
+fn compare_owners(client: &Client, as_of: Instant) -> Progress {
+    match settling::ask(client, as_of) {
+        Ok(members) => {
+            (settling::obstacles(&members, 0).pop()).map_or(Progress::Done, Progress::Waiting)
+        }
+        // The watch then turns to another node, or fails.
+        Err(error) => Progress::Waiting(format!("{error:#}")),
+    }
+}
+
 impl Status {
     pub fn run(self) -> Result<()> {
         use WorkKind::{CatchingUp, Hints, MovingIn, MovingOut};
         let client = self.connection.open()?;
         let (began, mut have_settled) = (Instant::now(), HashSet::new());
+        let mut settled_at = None;
         let overview = progress::watch(
             &client,
             &[Hints, CatchingUp, MovingIn, MovingOut],
-            |overview| {
+            |overview, client| {
                 let settled = overview.nodes().filter(|node| node.state == State::Settled);
                 have_settled.extend(settled.map(|node| node.name.clone()));
                 let will_do = |node: &Node| match node.state {
@@ -55,8 +68,10 @@ impl Status {
                     state => state == State::Settled,
                 };
                 let is_settled = overview.rings_agree && overview.nodes().all(will_do);
-                if is_settled || !self.wait {
+                if !self.wait {
                     Progress::Done
+                } else if is_settled {
+                    compare_owners(client, *settled_at.get_or_insert_with(Instant::now))
                 } else {
                     Progress::Working
                 }

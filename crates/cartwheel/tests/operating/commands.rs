@@ -276,6 +276,22 @@ fn a_change_to_the_ring_is_previewed_exactly_and_watched_until_the_data_has_move
     expect_carts_on_all_owners(&cluster)
 }
 
+/// Every node calls itself settled while the write is still on its way to the west.
+#[test]
+fn the_owners_agree_as_soon_as_a_wait_returns() -> Result<()> {
+    let cluster = Cluster::start(spec(1))?;
+    let mut central = cluster.client("central-1");
+    let slow = json!({"links": [{"to": "west-1", "delay_ms": 700}]});
+    (central.send_json("PUT", "/v1/admin/links", &[], &slow)?).json()?;
+    central.add("ada", "mug", 1)?.json()?;
+    cartwheel(&cluster, "status --wait").text()?;
+    expect_in(
+        &cartwheel(&cluster, "replicas cart ada").text()?,
+        "The 3 reachable owners agree.",
+    );
+    Ok(())
+}
+
 #[test]
 fn status_and_pacing_reach_every_node_through_any_one() -> Result<()> {
     let mut cluster = Cluster::start(spec(2))?;

@@ -17,9 +17,10 @@ use serde_json::json;
 use serde_json::value::RawValue;
 
 use super::clock::Clock;
+use super::in_parallel;
 use super::record::{Blob, Contents, Name, Record, Score};
-use super::{in_parallel, settling};
 use crate::client::{Client, Connection, JSON, fetch_overview};
+use crate::settling;
 use crate::text::warn;
 
 /// For how long a request is repeated while the cluster cannot serve it.
@@ -166,10 +167,7 @@ impl Cluster {
             return Ok(());
         }
         settling::wait_until_settled(&self.insist(fetch_overview)?, |began| {
-            self.insist(|node| {
-                let within = began.elapsed().as_millis();
-                node.get(&format!("/v1/admin/settling?within_ms={within}"))
-            })
+            self.insist(|node| settling::ask(node, began))
         })
     }
 

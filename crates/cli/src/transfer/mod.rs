@@ -13,7 +13,6 @@ mod record;
 mod record_file;
 mod redis_connection;
 mod redis_source;
-mod settling;
 
 use std::sync::Mutex;
 use std::time::{Duration, Instant};

@@ -10,10 +10,18 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use cartwheel_admin::api::{Node, Outcome, Outcomes, Overview, Settling};
 
+use crate::client::Client;
+
 /// The wait fails when it has made no progress for this long.
 const PATIENCE: Duration = Duration::from_secs(20);
 const PAUSE: Duration = Duration::from_millis(100);
 const REASONS_SHOWN: usize = 10;
+
+/// Has the members bring all that they had at that moment to its owners, and says how far they have got.
+pub fn ask(node: &Client, moment: Instant) -> Result<Outcomes<Settling>> {
+    let within = moment.elapsed().as_millis();
+    node.get(&format!("/v1/admin/settling?within_ms={within}"))
+}
 
 /// `settle` is given the moment at which the wait began.
 pub fn wait_until_settled(
@@ -65,7 +73,7 @@ fn hides_nothing(node: &Node, overview: &Overview) -> bool {
 }
 
 /// Why some saved write may still be out of sight.
-fn obstacles(members: &Outcomes<Settling>, most_away: usize) -> Vec<String> {
+pub fn obstacles(members: &Outcomes<Settling>, most_away: usize) -> Vec<String> {
     let unreachable = members
         .unreachable
         .iter()
