@@ -64,6 +64,8 @@ witness, while the other owners remembered. They still refuse the write, but it 
 So a home that finds itself reverted now puts each cart back as it was before the writes that no other node has confirmed, if nothing else has changed it. That is no worse than an old disk, and it catches up as one does.
 Moving the set to new dots was rejected: one that was under way in the snapshot, saved and then removed, would come back.
 
+**Taking writes back was removed again** (`7ec4646b` has it). A write that is unconfirmed in the snapshot may have been saved in the lost past, and two of 400 seeds with reverts deleted a copy of one.
+
 ## The issuer's model
 
 It tries every order of four requests and two mishaps on the real issuer. With three mishaps it passed once, in 3,034,470 states, which took two minutes.

@@ -416,7 +416,8 @@ impl Local {
     }
 
     pub fn time(&self) -> expiry::Estimate {
-        self.agreement.estimate(self.own_clock(), self.now)
+        self.agreement
+            .estimate(self.own_clock(), self.now, self.real_now)
     }
 
     pub fn machine_of(&self, node: NodeId) -> Option<Machine> {
@@ -454,7 +455,8 @@ impl Local {
         };
         let (own, theirs) = ((own, self.own_clock()), (theirs, news.clock));
         let (needed, now) = (self.clocks_needed(), self.now);
-        self.agreement.heard(own, theirs, needed, now);
+        self.agreement
+            .heard(own, theirs, needed, now, self.real_now);
         (self.agreement.offsets).heard(own, theirs, sent, needed, now);
         if let Some(handover) = news.handover.filter(|_| self.view.is_present(from)) {
             self.horizon.heard(from, asked, handover, self.now);

@@ -54,8 +54,8 @@ pub(crate) fn clocks_needed(view: &View, replicas: usize) -> usize {
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Agreement {
     pub time: Timestamp,
-    /// The same as pongs last showed it, and when.
-    last_agreed: Option<(Timestamp, Time)>,
+    /// The same as pongs last showed it, and when, without and with the node's pauses.
+    last_agreed: Option<(Timestamp, Time, Time)>,
     /// The last clock that a pong told of, and when.
     last_heard: Option<(Machine, Timestamp, Time)>,
     pub offsets: Offsets,
@@ -66,12 +66,13 @@ const READING_LIFE: Duration = millis(1000);
 
 impl Agreement {
     /// The time, if this node's own clock says `own`. One that is alone, and whose clock is set back, counts on from the last agreement.
-    pub fn estimate(&self, own: Timestamp, now: Time) -> Estimate {
+    pub fn estimate(&self, own: Timestamp, now: Time, real_now: Time) -> Estimate {
         let estimate = self.offsets.estimate(own, now);
-        let count_on =
-            |(time, at): (Timestamp, Time)| Timestamp(time.0 + (now - at).as_millis() as u64);
-        let is_old = |(_, at): &(Timestamp, Time)| now - *at >= READING_LIFE;
-        let counted = self.last_agreed.filter(is_old).map(count_on);
+        let counted = self.last_agreed.and_then(|(time, at, really_at)| {
+            let after = |passed: Duration| Timestamp(time.0 + passed.as_millis() as u64);
+            (now - at >= READING_LIFE && estimate.time < after(now - at))
+                .then(|| after(real_now - really_at))
+        });
         Estimate {
             time: estimate
                 .time
@@ -93,6 +94,7 @@ impl Agreement {
         theirs: (Machine, Timestamp),
         needed: usize,
         now: Time,
+        real_now: Time,
     ) {
         let earlier = self
             .last_heard
@@ -110,7 +112,7 @@ impl Agreement {
         let readings = readings.iter().map(|(_, clock)| *clock);
         if let Some(clocks) = Clocks::of(readings, needed, READING_LIFE) {
             self.update(clocks);
-            self.last_agreed = Some((self.time, now));
+            self.last_agreed = Some((self.time, now, real_now));
         }
     }
 }

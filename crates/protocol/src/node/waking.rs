@@ -52,7 +52,6 @@ impl Node {
                 .pairs
                 .note_revert(finding == Finding::Reverted);
             if finding == Finding::Reverted {
-                self.serve.take_back_writes(&mut self.local.turn());
                 self.refuse_requests_under_way();
             }
             self.ask_who_holds();

@@ -196,11 +196,6 @@ impl Serve {
         self.numbering = Numbering::default();
     }
 
-    /// For a node that finds itself reverted.
-    pub fn take_back_writes(&self, turn: &mut Turn) {
-        self.saving.take_back(turn);
-    }
-
     /// Stops saving. The entries must be able to tell, by the end of their sessions.
     pub fn forget_writes(&mut self) {
         (self.turns, self.batches, self.saving) = Default::default();

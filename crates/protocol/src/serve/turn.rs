@@ -54,7 +54,8 @@ impl Turn<'_> {
     }
 
     pub fn time(&self) -> Estimate {
-        self.agreement.estimate(self.own_clock(), self.now)
+        self.agreement
+            .estimate(self.own_clock(), self.now, self.real_now)
     }
 
     /// Whether another of these owners has lately taken this process for a member.

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use cartwheel_causal::Row;
-use cartwheel_ring::{Key, NodeId, Partition, Space};
+use cartwheel_ring::{Key, NodeId, Partition};
 
 use super::copies::{Copies, Saved};
 use super::lessees::{Lessees, Tardy};
@@ -24,14 +23,11 @@ use crate::{DEADLINE, Map, Reads, Time, expiry};
 /// Further entries are told to go elsewhere.
 const MAX_WRITES: usize = 1 << 17;
 const MAX_BYTES: usize = 256 << 20;
-/// With this much kept of earlier rows, further writes cannot be [taken back](Saving::take_back).
-const MAX_EARLIER_BYTES: usize = 32 << 20;
 
 #[derive(Default)]
 pub(in crate::serve) struct Saving {
     writes: Map<Id, Box<Write>>,
     bytes: usize,
-    earlier_bytes: usize,
     shared: Shared,
 }
 
@@ -52,8 +48,6 @@ struct Write {
     partition: Partition,
     delta: Delta,
     bytes: usize,
-    /// The home's copy of its cart, as it came. Empty unless it can be taken back.
-    earlier: Bytes,
     /// When it came, and how old it was then.
     came: Time,
     waited: Duration,
@@ -113,14 +107,7 @@ impl Saving {
             findings.outlines.get_or_insert_default().before = expiry::outline(&copy);
         }
         let waited = waited.saturating_add(turn.peers.round_trip(entry) / 2);
-        let can_take_back = turn.partitions.of(partition).is_owner
-            && key.space() == Space::Cart
-            && self.earlier_bytes < MAX_EARLIER_BYTES;
-        let earlier = can_take_back.then(|| turn.store.encoded_row(key).ok());
-        let earlier = earlier.flatten().unwrap_or_default();
-        self.earlier_bytes += earlier.len();
         let write = Write {
-            earlier,
             entry: Some((entry, tag)),
             waiter: Waiter {
                 since: turn.now.saturating_sub(waited),
@@ -207,28 +194,8 @@ impl Saving {
     fn end(&mut self, turn: &mut Turn, id: Id) {
         let write = self.writes.remove(&id).expect("the caller has found it");
         self.bytes -= write.bytes;
-        self.earlier_bytes -= write.earlier.len();
         for target in &write.copies.targets {
             turn.peers.stop_waiting(target.node, write.waiter);
-        }
-    }
-
-    /// Takes out of this node's copies the writes that no other node has confirmed. For a node that finds itself reverted: their new
-    /// dots may be dead elsewhere, and a set would then only remove what it replaces.
-    pub fn take_back(&self, turn: &mut Turn) {
-        let is_only_here = |write: &&Write| {
-            let mut others = write.copies.targets.iter().filter(|it| it.node != turn.me);
-            write.entry.is_some() && !write.earlier.is_empty() && !others.any(|it| it.has_stored())
-        };
-        let mut left = Vec::from_iter(self.writes.values().map(|it| &**it).filter(is_only_here));
-        left.sort_by_key(|it| std::cmp::Reverse(it.came));
-        // Only a key's last write can be taken back, and those of one moment may be in any order.
-        let mut tried = 0;
-        while std::mem::replace(&mut tried, left.len()) != left.len() {
-            left.retain(|Write { delta, earlier, .. }| {
-                let (key, row) = (&delta.parcel.key, delta.parcel.open().unwrap_or_default());
-                !(turn.store.take_back(key, earlier, &row)).unwrap_or(false)
-            });
         }
     }
 

@@ -7,6 +7,7 @@ mod bounds;
 mod changes;
 mod leases;
 mod refusals;
+mod refused_sets;
 mod reverts;
 mod stale_reads;
 mod transports;

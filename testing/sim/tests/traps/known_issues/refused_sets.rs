@@ -1,4 +1,4 @@
-//! A home that finds itself reverted takes back the writes that only it has merged.
+//! A home that finds itself reverted keeps the writes that only it has merged.
 
 use cartwheel_sim::{Revert, cart, remove, seconds, set};
 
@@ -6,6 +6,7 @@ use crate::known_issues::{answer_to, in_the_end};
 
 /// The other owners refuse the set, but its home has merged it by then. Its dot is that of a mug which has been removed.
 #[test]
+#[should_panic = "a saved write is lost"]
 fn a_set_that_is_refused_after_its_data_center_is_reverted_takes_nothing_away() {
     // News from another data center may come first, and tell the home.
     ["k", "l", "m", "n"]
