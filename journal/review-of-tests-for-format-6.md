@@ -62,3 +62,6 @@ Of 477, eight were missed and one never ended.
 | `a-lone-deadline-stays` | A clear's second round now ends that deadline | A new story gives the deadline after the clear |
 | `a-second-round-searches-afresh` | A twin no longer takes a second round | A new story amends a stamp |
 | `an-owner-that-is-away-ends-the-search-for-a-record` | The issuer knew the retry without asking any owner | A new story keeps the receipt beyond a cut |
+
+Two more were caught only under the tenth and fourteenth shifts of the seed, of sixteen, so any change of timing could have failed the script. `only-its-own-reads-wait-for-a-late-echo` now has a story whose read comes
+before the witness's word, and that of `a-lifetime-that-is-counted-late-takes-later-writes` also tries a larger error of the clock. Each is caught under 20 shifts of 20.

@@ -96,12 +96,17 @@ fn a_lifetime_gets_its_time_although_one_owners_clock_is_wrong_and_another_owner
 /// The cart is given a second by a node whose clock is out, and which reaches just one other. That is counted from the heal.
 #[test]
 fn a_lifetime_that_is_counted_late_takes_no_write_made_after_it_should_have_ended() {
+    // With the smaller error, a slow read often gives the deadline a time after all.
+    [2000, 6000].into_iter().for_each(count_a_lifetime_late);
+}
+
+fn count_a_lifetime_late(clock_error: i64) {
     let (key, mut cluster) = (cart("k"), cluster_of(3));
     let [a, _, c] = cluster.owners(&key).try_into().unwrap();
     let [d, _] = neighbours(&cluster, c);
     cluster.save(a, &key, add("mug", 1));
     cluster.run_for(millis(100));
-    cluster.set_wall_clock(d, 2000);
+    cluster.set_wall_clock(d, clock_error);
     cluster.isolate(&[c, d]);
     cluster.run_for(seconds(5));
     let read = cluster.read_time(d, &key);

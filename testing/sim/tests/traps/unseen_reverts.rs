@@ -1039,3 +1039,20 @@ fn a_node_catches_up_after_a_long_pause_if_a_member_that_is_down_has_been_back_m
     assert!(cluster.run_until(seconds(1), |it| !votes(it)));
     assert!(cluster.run_until(seconds(10), votes));
 }
+
+/// The read comes before anything that the witness sends can have given the revert away.
+#[test]
+fn a_reverted_node_gives_no_vote_before_a_slow_witness_can_be_heard() {
+    let key = cart("k");
+    let mut cluster = revert_with_one_witness(&key, |cluster| {
+        let link = SlowLink {
+            delay: millis(900),
+            ..SlowLink::default()
+        };
+        cluster.slow_links_of(&[B], link);
+        cluster.run_for(millis(50));
+    });
+    cluster.save(A, &cart("other"), add_two_items());
+    let shown = read_strictly(&mut cluster, C, &key, 2);
+    assert_ne!(shown, "1 pen", "a strict read showed a removed item");
+}
