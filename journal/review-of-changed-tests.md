@@ -72,3 +72,19 @@ A second model, which wrote none of them, read every change to a test or a plant
 - A strict read behind a slow link is made to ask its owners again.
 
 `repairs-do-not-take-turns` is still uncaught. The tests of merges, the limits after a pause, the collision in `owners_refuse_the_dots_…`, the count of `cartwheel repair` and the missing unit tests are as above.
+
+## Receipts and followers
+
+A model that wrote neither read what `c7276b6e` and `bd0c3a26` did to the stories and the simulator. It ran no planted bug. `bd0c3a26` loosens nothing, and the storm of a rejoin with local reads must now pass. These are of `c7276b6e`:
+
+| Change | Verdict |
+|---|---|
+| Six expected failures must now pass | Stricter. One now waits for the whole repair before its retry, and one loses its datagrams from the first round on |
+| `a_rejoin_after_a_rolling_restart_…` asked for under 30 records, and its successor for exactly 300 | Looser, by design: a rejoin carries each keyed write that it missed. The story counts receipts, and not their bytes |
+| `no_reader_sees_an_attempt_whose_only_record_a_crash_can_erase` is reversed, and then removes and retries | As strict for one attempt. Beyond sixteen, the promise is [weaker](receipts.md#what-remains) |
+| `a_retry_that_meets_its_twin_among_hung_disks_…` limits the whole write to 2 s, and not a second round to 100 ms | As strict: there is no second round |
+| Holds on the delivery of records became holds on pulls, or went. Three stories of reads have 300 receipts or more | The same answers are asked for. The two of `two_replaced_owners_hand_…` now delay nothing once the retry is in |
+| `a_row_with_very_many_receipts_waits_for_them` also looks while the pull runs | Stricter |
+| Eight stories of delivery, settling and storing again are deleted | They went with their mechanism. `an_owner_that_alone_has_a_record_is_not_settled` and `records_for_an_owner_that_stays_away_…` have no direct successor |
+| The two models of records, each with `each_rule_is_needed`, gave way to `each_copy_counts_each_request_once_…` | It runs real stores, but is weaker for reads: only stories and the search now check a read of differing copies |
+| `pages-that-are-read-again-pile-up` has been uncaught since | Weaker |
