@@ -52,7 +52,7 @@ Single simulated runs with seed 0 and quorum reads. Packets are a multiple of th
 | No pings while the link seems full | 1.76 | 1.67 | 156 ms |
 | Pulls spread, and fewer pings to peers that lag | 1.77 | 1.54 | 59 ms |
 
-At 600 nodes the cut began with 4.4x and a read p99 of 4.5 s, and was stopped before its heal. It now begins with 1.72x and 43 ms, heals with 1.52x and 58 ms, and comes to rest.
+At 600 nodes the cut began with 4.4x and a read p99 of 4.5 s, and was stopped before its heal. It now begins with 1.72x and 43 ms, heals with 1.52x and 58 ms, and comes to rest. A sixth of the reads in the heal's first second need a second round, and sending that to the nearer owner too made it 50 ms.
 The cut of 210 nodes with local reads went from 2.27x and 761 ms to 1.30x and 51 ms.
 
 | A hot cart's owners limp, 120 nodes | Packets | Unanswered |
@@ -79,6 +79,6 @@ At 600 nodes its second second had 651,000 packets after those changes, 725,000 
 
 ## What is left
 
-- At 600 nodes a limping hot cart still reaches 2.2x in its first 5 s, and was rising when we stopped it. An owner is awake for 200 ms of each second, and by our estimate needs 150 of them for the packets that 600 entries have sent.
+- At 600 nodes a limping hot cart still reaches 2.2x to 2.8x in its first 5 s, and 7.3x in the next. An owner is awake for 200 ms of each second, and by our estimate needs 150 of them for the packets that 600 entries have sent.
 - Reads that waited through the last stall are answered up to a second later, which also fails the storm of 120.
 - A large founding under load.

@@ -53,6 +53,11 @@ A cart's first stamp takes about 11 bytes, and each further one 2 to 6. Three fo
 
 One answer is worse. An add beside a line that its side still shows, under a deadline that its side shows, expires with that deadline, even if the other side emptied the cart without seeing it. It used to stay. On Redis it would expire too, had it come first.
 
+## One clock
+
+A write to one node has no second clock to amend its stamp. Seed 4000000000252 lost such an add: its node's clock was 42 s behind, so it was stamped with the last agreed time, which was before the deadline.
+A node now counts on from that time, which saves the add on a node that is cut off. The seed still fails. Its node takes 16 ms an event, and we suppose that the pongs it agrees by are seconds old. The owners' notes had kept such an add.
+
 ## Wrong guesses
 
 - That a replica can tell an emptied cart after it has merged the write. A set of the only line looks the same then. It must look before.
