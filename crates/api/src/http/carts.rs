@@ -233,11 +233,12 @@ fn serialize_items<S: Serializer>(
     serializer.collect_map(items.iter().map(|(item, quantity)| (item, quantity)))
 }
 
+/// As in a read, names that are not UTF-8 are left to `binary_fields`.
 pub fn items(found: &Found) -> BTreeMap<String, u64> {
     found
         .decoded
         .items()
-        .map(|(item, quantity)| (String::from_utf8_lossy(item).into_owned(), quantity))
+        .filter_map(|(item, quantity)| Some((str::from_utf8(item).ok()?.into(), quantity)))
         .collect()
 }
 
