@@ -110,8 +110,8 @@ fn clusters_of_over_a_hundred_nodes_keep_the_promises() {
 }
 
 #[test]
-#[should_panic(expected = "is not degraded, yet lacks write")]
-fn a_read_finds_a_degraded_write_beyond_a_full_link() {
+#[should_panic(expected = "the cluster never settles")]
+fn a_large_cluster_settles_across_a_link_that_stays_full() {
     check(FULL_LINK_SEED..FULL_LINK_SEED + 1);
 }
 
