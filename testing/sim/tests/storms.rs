@@ -109,46 +109,46 @@ fn links_that_are_too_thin_for_the_load_break_the_limits_but_cause_no_wrong_answ
     assert!(is_kept("right answers"), "{limits:?}");
 }
 
+const PROMISED_READ_P99_MS: u64 = 50;
+
+/// In a process of its own, for the limit on memory.
+fn run_with_right_answers(storm: &[&str]) -> String {
+    let mut simulator = Command::new(env!("CARGO_BIN_EXE_cartwheel-sim"));
+    simulator.arg("storm").args(storm);
+    let said = String::from_utf8(simulator.output().unwrap().stdout).unwrap();
+    println!("{said}");
+    // This line counts the answers if none is wrong. A storm that is stopped early may have too few.
+    let answers = said.lines().find(|line| line.contains("right answers: "));
+    let answers = answers.expect("the simulator gave no verdict");
+    assert!(answers.ends_with(" final copies"), "{answers}");
+    said
+}
+
+fn assert_keeps_the_promise(storm: &[&str]) {
+    let said = run_with_right_answers(&[&["--nodes", "600", "--quorum-reads"], storm].concat());
+    let p99 = (said.lines())
+        .find_map(|line| line.split_once("read p99 under 100 ms: "))
+        .map(|(_, figure)| figure.split(' ').next().unwrap().parse::<u64>().unwrap());
+    let mut broken = Vec::from_iter(said.lines().filter_map(|it| it.strip_prefix("FAIL ")));
+    if p99.is_none_or(|p99| p99 > PROMISED_READ_P99_MS) {
+        broken.push("read p99 has passed 50 ms");
+    }
+    assert!(
+        broken.is_empty(),
+        "the storm has passed its limits: {broken:#?}"
+    );
+}
+
+/// The history of a whole run takes the simulator to about the 4 GiB at which it would stop one.
+#[test]
+fn six_hundred_nodes_keep_the_promise_through_a_data_centers_outage() {
+    assert_keeps_the_promise(&["datacenter-cut", "--memory", "5"]);
+}
+
 /// Storms at the full size, with the default reads, against the promised read p99. Each is an open bug of
 /// `docs/known-issues.md`, and is expected to fail.
 mod known_issues {
-    use std::process::Command;
-
-    const PROMISED_READ_P99_MS: u64 = 50;
-
-    /// In a process of its own, for the limit on memory.
-    fn run_with_right_answers(storm: &[&str]) -> String {
-        let mut simulator = Command::new(env!("CARGO_BIN_EXE_cartwheel-sim"));
-        simulator.arg("storm").args(storm);
-        let said = String::from_utf8(simulator.output().unwrap().stdout).unwrap();
-        println!("{said}");
-        // This line counts the answers if none is wrong. A storm that is stopped early may have too few.
-        let answers = said.lines().find(|line| line.contains("right answers: "));
-        let answers = answers.expect("the simulator gave no verdict");
-        assert!(answers.ends_with(" final copies"), "{answers}");
-        said
-    }
-
-    fn assert_keeps_the_promise(storm: &[&str]) {
-        let said = run_with_right_answers(&[&["--nodes", "600", "--quorum-reads"], storm].concat());
-        let p99 = (said.lines())
-            .find_map(|line| line.split_once("read p99 under 100 ms: "))
-            .map(|(_, figure)| figure.split(' ').next().unwrap().parse::<u64>().unwrap());
-        let mut broken = Vec::from_iter(said.lines().filter_map(|it| it.strip_prefix("FAIL ")));
-        if p99.is_none_or(|p99| p99 > PROMISED_READ_P99_MS) {
-            broken.push("read p99 has passed 50 ms");
-        }
-        assert!(
-            broken.is_empty(),
-            "the storm has passed its limits: {broken:#?}"
-        );
-    }
-
-    #[test]
-    #[should_panic = "the storm has passed its limits"]
-    fn six_hundred_nodes_keep_the_promise_through_a_data_centers_outage() {
-        assert_keeps_the_promise(&["datacenter-cut"]);
-    }
+    use super::assert_keeps_the_promise;
 
     #[test]
     #[should_panic = "the storm has passed its limits"]
