@@ -999,3 +999,58 @@ Beside 1,000 other operations a second, the other data centers were killed, paus
 - In the second run, races at the last heal took up to 17 s.
 
 Not run: the other two sabotages, `unreadable`, and the other stories.
+
+## `44caabeb`
+
+Pairs, stamps, receipts, turns, walks and full disks are new. The dev build ran four checks at once on eight cores, which other work shared.
+**Failed: 55 avoidable findings in 6 of 11 records, 19 late writes, and one story.** No run lost a saved write. The 11 have 119,385 saved attempts and 152,988 answered reads, and every forgery was caught.
+† marks this repository's recorder, which also counts nils and late writes as avoidable. The others are the recorder as it was first written.
+
+| Mode | Seed | Load average | Saved attempts | Answered reads | Broken, by the documents | Late writes | Avoidable findings |
+|---|--:|---|--:|--:|---|--:|--:|
+| `links,long` | 842001 | 47 to 63 | 9,433 | 12,938 | D6 | 3 | 5 |
+| `all` | 842003 | 47 to 63 | 12,515 | 16,849 | D6 | 3 | 0 |
+| `disks` | 842005 | 69 to 65 | 11,685 | 14,619 | D6 | 9 | 31 |
+| `slow` † | 842008 | 63 to 70 | 6,486 | 9,209 | none | 0 | 11 |
+| `retries` | 842009 | 63 to 70 | 13,401 | 16,830 | none | 0 | 0 |
+| `crashes` | 842011 | 63 to 70 | 4,977 | 5,520 | none | 0 | 0 |
+| `churn` | 842013 | 70 to 156 | 14,366 | 18,393 | none | 0 | 0 |
+| `links` † | 842014 | 70 to 138 | 7,334 | 10,144 | none | 0 | 5 |
+| `undead` | 842016 | 82 to 204 | 20,037 | 24,174 | D6 D8 | 2 | 1 |
+| `leases` | 842018 | 138 to 205 | 11,325 | 14,862 | none | 0 | 0 |
+| `all,hot` † | 842019 | 156 to 203 | 7,826 | 9,450 | D6 | 2 | 2 |
+
+- In `links,long`, five findings are reads that missed degraded writes 1.1 s after a heal, as links began to flap. The checker allows 1 s if an owner has the write, and the guarantee 2 s.
+- The 31 in `disks` missed degraded writes through a node whose UDP was dropped. The first checker takes that node for their only holder. The mended one finds none of them in the same record.
+- Sixteen `HINCRBY`s got nil, in `slow` and `links`. These and the late writes, of up to 3 s, resemble known issues, but were not traced.
+- In `undead` a full cart refused a retry whose first attempt was saved on the other side of a cut.
+
+| Run | Seed | Load average | Checked | Wrong |
+|---|--:|---|---|--:|
+| `outages-pairs` | 842002 | 47 to 68 | 4,692 degraded or failed reads, 8,094 judged reads, 10,086 saved attempts, 1,430 unanswered writes | 0 |
+| `sequences` | 842004 | 47 to 69 | 17,005 answers, 421 histories that ended in doubt, 1,343 histories, 735 late retries, 882 expiries | 0 |
+| `types` | 842006 | 68 to 63 | 21895 requests on 195 keys (20663 of them succeeded), under 10 faults | 0 |
+| `outages-turns` | 842007 | 63 to 63 | 521 judged checkouts, 5,072 judged races | 0 |
+| `features` | 842010 | 65 to 70 | 12949 requests on 411 keys (7709 of them clean), 212 logins and 8 whole scans | 0 |
+| `outages-full` | 842012 | 70 to 110 | 1,937 degraded or failed reads, 13,109 judged reads, 14,002 saved attempts, 276 unanswered writes | 0 |
+| `story-races` | 842015 | 70 to 82 | 889 adds with racing attempts | 1 |
+| `story-renewals` | 842017 | 110 to 200 | 160 carts left to expire, 451 saved renewals | 0 |
+
+In `races`, a degraded read [counted a retry twice](../../docs/known-issues.md#a-degraded-read-between-two-splits-can-count-a-retry-twice). Its attempts were on two sides of a split, and the read spanned a heal of 0.2 s. The cart ended right.
+`outages` is new, and is on the branch `recorder-outages`. It puts restarts, lost disks and joins on top of an outage, fills disks, and races commands.
+
+**Before the last fixes**, 34 runs at `eaf52d9b` (seeds from 841001, load 21 to 138) lost nothing, sabotage apart, which was caught. Eight others failed. The causes go by sampled histories.
+
+| Run | Seed | Finding | Cause |
+|---|--:|---|---|
+| `sequences` | 841003 | A merged line gained a unit | [New, and reproduced with no fault](../../docs/known-issues.md#a-removal-from-a-merged-guest-can-raise-the-shoppers-quantity), also at `2250c305` |
+| | | `PEXPIRE` answered 0 for a cart that was 0.8 s old when its side was cut off | Not traced |
+| `features` | 841007 | Two merges in a split kept a removed line | Fits a known issue |
+| `all` | 841010 | Four reads showed an edit before the request that it built on | Known: its context was from a degraded read |
+| `leases` | 841016 | Two reads were degraded 2 s after a heal and a step of the clock | Fits a known issue |
+| `story-replies` | 841018 | 81 adds to text or strings were not refused | Known. But with an owner in reach, one to a string gets a number and not nil: 87 of 87, also at `2250c305` |
+| `links,long` † | 841030 | Twelve nils | Not traced |
+| `all,hot` † | 841032 | A full cart refused one retry twice | The first attempt was saved on the other side of a cut |
+| `slow` † | 841036 | 40 reads, one of them `strict`, missed degraded writes. Four nils and a late write | The 40 fit a known issue: links of 0.1 Mbit/s were full |
+
+Not run at `44caabeb`: `moves`, `overload`, `calm`, `unreadable`, the sabotages, and the other stories. No run was large enough to divide a Merkle tree's leaves.
