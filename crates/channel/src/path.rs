@@ -58,6 +58,8 @@ pub(crate) struct Paths {
     paths: Sparse<Path>,
     /// The latest first.
     round_trips: Option<[Duration; 4]>,
+    /// When the peer last ceased to be silent.
+    pub returned: Time,
 }
 
 impl Paths {
@@ -198,6 +200,8 @@ impl Paths {
             true => path.asked - path.echoed,
             false => waited,
         };
+        // A silence says nothing of how much a stream has queued. It has more likely broken, and only a probe shows what it lost.
+        let backlog = backlog * u32::from(path.asked > self.returned);
         let round_trip = self.round_trip();
         let slowest = self.round_trips.and_then(|it| it.into_iter().max());
         let overdue = slowest.unwrap_or(round_trip).min(round_trip + LATE / 2)

@@ -32,6 +32,7 @@ pub(crate) struct Flush<'a> {
 impl Peer {
     pub fn flush(&mut self, flush: &mut Flush) {
         let has_come = |deadline: Option<Time>| deadline.is_some_and(|at| at <= flush.now);
+        let was_silent = self.verdict == Verdict::Silent;
         self.verdict = if has_come(self.silent_at(flush.pace)) {
             Verdict::Silent
         } else if has_come(self.late_at()) {
@@ -39,6 +40,9 @@ impl Peer {
         } else {
             Verdict::Prompt
         };
+        if was_silent && self.verdict != Verdict::Silent {
+            self.paths.returned = flush.now;
+        }
         if self.can_send_frames() {
             for track in Track::ALL.into_iter().take(self.tracks.used().count()) {
                 self.send_frames(track, flush);

@@ -49,3 +49,19 @@ fn a_peer_that_was_paused_when_first_called_is_silent_within_two_seconds_of_its_
     net.run(millis(2000));
     assert_eq!(net[A].channel.verdict(B), Verdict::Silent);
 }
+
+#[test]
+fn what_a_stream_lost_as_a_cut_began_goes_soon_after_the_heal_however_long_the_cut() {
+    let wait_after = |seconds: u64| {
+        let mut net = Net::open(2, Links::of(28));
+        (net.links.drops_datagrams, net.links.drops_streams) = (true, true);
+        net[A].channel.set_state(vec![0; 16 << 10]);
+        let step = net[A].channel.step(B);
+        net.run(millis(1000 * seconds));
+        net.links = Links::of(28);
+        (seconds, net.wait_for(A, step))
+    };
+    let waits = [5, 12, 20, 30, 45, 60, 120, 300, 1200].map(wait_after);
+    println!("{waits:?}");
+    assert!(waits.iter().all(|(_, wait)| *wait < millis(2000)));
+}
