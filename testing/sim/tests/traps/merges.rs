@@ -362,6 +362,31 @@ mod known_issues {
         empty_line_by_line(seconds(40));
     }
 
+    #[test]
+    #[should_panic = "a removal gave the shopper a unit"]
+    fn removing_a_merged_line_that_was_below_zero_gives_the_shopper_nothing() {
+        let (mut cluster, [a, ..]) = nine(&cart(GUEST));
+        let add = |item: &[u8], quantity| Change::Add {
+            field: item.into(),
+            quantity,
+        };
+        let owe_a_hat = Change::Lower {
+            field: b"hat"[..].into(),
+            quantity: 1,
+            owed: 1,
+            folding: None,
+        };
+        save(&mut cluster, a, cart(GUEST), None, add(b"mug", 2));
+        edit_guest(&mut cluster, a, owe_a_hat);
+        let seen = read(&mut cluster, a, GUEST);
+        save(&mut cluster, a, cart(GUEST), None, add(b"hat", 4));
+        merge(&mut cluster, a);
+        assert_eq!(shown(&mut cluster, a, ADA), "3 hat, 2 mug");
+        save(&mut cluster, a, cart(GUEST), Some(&seen), remove_hat());
+        let left = in_the_end(&mut cluster);
+        assert_eq!(left, "3 hat, 2 mug", "a removal gave the shopper a unit");
+    }
+
     /// The hat is removed before the login, and the shop tidies up after it.
     #[test]
     #[should_panic = "a removed line came back"]
