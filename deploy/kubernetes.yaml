@@ -80,7 +80,7 @@ spec:
                 matchLabels: { app: cartwheel }
       containers:
         - name: cartwheel
-          image: cartwheel:0.1.0
+          image: cartwheel:0.2.0
           args:
             - node
             - --name=$(POD_NAME)
