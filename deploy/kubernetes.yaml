@@ -60,14 +60,17 @@ spec:
   serviceName: cartwheel-DATACENTER
   replicas: 3
   podManagementPolicy: Parallel
-  # A node is ready as soon as it takes writes. This gives it time to vote before the next restarts.
-  minReadySeconds: 30
+  # Otherwise all three data centers would roll at once, and stop a key's owners together. After a change, run:
+  #   for pod in $(kubectl get pods -l app=cartwheel -o name); do kubectl delete $pod; done
+  updateStrategy: { type: OnDelete }
   selector:
     matchLabels: { app: cartwheel, dc: DATACENTER }
   template:
     metadata:
       labels: { app: cartwheel, dc: DATACENTER }
     spec:
+      # The longest that a pod waits, in its preStop hook, for the others to catch up. It is then stopped all the same.
+      terminationGracePeriodSeconds: 3600
       enableServiceLinks: false
       automountServiceAccountToken: false
       securityContext: { runAsNonRoot: true, fsGroup: 10001, fsGroupChangePolicy: OnRootMismatch }
@@ -110,6 +113,11 @@ spec:
           readinessProbe:
             httpGet: { path: /health/ready, port: http, scheme: HTTPS }
             periodSeconds: 2
+          # A node is ready as soon as it takes writes, which is before it votes. So the next one goes on serving until
+          # the cluster can do without it.
+          lifecycle:
+            preStop:
+              httpGet: { path: "/health/stoppable?wait=true", port: http, scheme: HTTPS }
           resources:
             requests: { cpu: "1", memory: 2Gi }
             limits: { memory: 2Gi }

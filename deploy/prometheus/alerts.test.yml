@@ -72,3 +72,15 @@ tests:
     promql_expr_test:
       - { eval_time: 2m, expr: *firing, exp_samples: [] }
       - { eval_time: 7m, expr: *firing, exp_samples: [{ labels: '{alertname="CartwheelTokensFileWrong"}', value: 1 }] }
+
+  - name: a long move is no fault until it stops
+    interval: 1m
+    input_series:
+      - { series: 'cartwheel_settled{instance="a"}', values: "0x200" }
+      - { series: 'cartwheel_unreachable_members{instance="a",dc="east"}', values: "0x120 1x80" }
+      - { series: 'cartwheel_moving_in_partitions{instance="a"}', values: "200-1x120 80x80" }
+      - { series: 'cartwheel_moving_out_partitions{instance="a"}', values: "0x200" }
+      - { series: 'cartwheel_paired_partitions{instance="a"}', values: "0x200" }
+    promql_expr_test:
+      - { eval_time: 110m, expr: *firing, exp_samples: [] }
+      - { eval_time: 190m, expr: *firing, exp_samples: [{ labels: '{alertname="CartwheelStuck"}', value: 1 }] }

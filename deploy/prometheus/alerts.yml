@@ -60,9 +60,22 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "the disk of {{ $labels.instance }} is more than 80% full" }
 
-      # Replicas are promised to agree within two hours of healing. This leaves one in which to act.
+      # Replicas are promised to agree within two hours of healing. This leaves one in which to act. A node whose
+      # partitions are moving is never settled, and in a large cluster some always are.
       - alert: CartwheelNotSettling
-        expr: cartwheel_settled == 0 and on (instance) sum by (instance) (cartwheel_unreachable_members) == 0
+        expr: >
+          cartwheel_settled == 0 and on (instance) sum by (instance) (cartwheel_unreachable_members) == 0
+          unless on (instance) cartwheel_moving_in_partitions + cartwheel_moving_out_partitions + cartwheel_paired_partitions > 0
         for: 1h
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} reaches every member, but has not settled for an hour" }
+
+      # Whoever else is down or moving, some partition should be done with every hour.
+      - alert: CartwheelStuck
+        expr: >
+          (min_over_time(cartwheel_catching_up_partitions[30m]) > 0 and resets(cartwheel_catching_up_partitions[30m]) == 0)
+          or (min_over_time(cartwheel_moving_in_partitions[30m]) > 0 and resets(cartwheel_moving_in_partitions[30m]) == 0)
+          or (min_over_time(cartwheel_moving_out_partitions[30m]) > 0 and resets(cartwheel_moving_out_partitions[30m]) == 0)
+        for: 30m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} has partitions to catch up on or move, and they are getting no fewer" }

@@ -126,7 +126,7 @@ fn ensure_no_machine(members: &Members, name: &str) -> Result<(), Problem> {
     nodes.sort_unstable();
     let nodes = nodes.join(", ");
     let detail = format!(
-        "{name} is a machine, not a node, so nothing was changed; remove each of its nodes: {nodes}"
+        "{name} is a machine, not a node, so nothing was changed; give the command --machine, or remove each of its nodes: {nodes}"
     );
     Err(Problem::new(StatusCode::CONFLICT, detail))
 }

@@ -237,7 +237,7 @@ fn share(partitions: usize, overview: &Overview) -> String {
     )
 }
 
-fn some_of(names: &[&str]) -> String {
+pub(crate) fn some_of(names: &[&str]) -> String {
     let shown = &names[..names.len().min(NAMES_SHOWN)];
     match names.len() - shown.len() {
         0 => shown.join(", "),

@@ -19,6 +19,7 @@ mod overview;
 mod replicas;
 mod report;
 mod roll_call;
+mod stopping;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -62,6 +63,7 @@ struct Admin {
     started_at: SystemTime,
     calls: roll_call::Calls,
     gathered: Arc<tokio::sync::Mutex<overview::Gathered>>,
+    stoppable: stopping::LatestAnswer,
     metrics: metrics::LatestPage,
     samples: Mutex<history::Samples>,
     history_last_asked: tokio::sync::Mutex<tokio::time::Instant>,
@@ -92,6 +94,7 @@ pub fn start(
         started_at: SystemTime::now(),
         calls: roll_call::Calls::new(),
         gathered: Arc::default(),
+        stoppable: Arc::default(),
         metrics: metrics::LatestPage::default(),
         samples: Mutex::default(),
         history_last_asked: tokio::time::Instant::now().into(),
@@ -108,6 +111,9 @@ pub fn start(
         .routes(routes!(overview::overview))
         .routes(routes!(history::history))
         .routes(routes!(members::preview))
+        .routes(routes!(members::preview_machine))
+        .routes(routes!(stopping::can_stop))
+        .routes(routes!(stopping::stoppable))
         .routes(routes!(dismissals::draft))
         .routes(routes!(dismissals::leave))
         .routes(routes!(dismissals::remove))

@@ -13,7 +13,7 @@ use cartwheel_runtime::check_name;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use crate::api::{self, Preview, Share};
+use crate::api::{self, MachinePreview, Preview, Share};
 use crate::dismissals::wrong_member;
 use crate::report::Report;
 use crate::roll_call::Order;
@@ -90,10 +90,7 @@ pub(crate) async fn preview(
         .iter()
         .find(|known| known.member.name == name);
     let changed = match (known, join) {
-        (Some(known), None) => Member {
-            phase: Phase::Left,
-            ..Member::clone(&known.member)
-        },
+        (Some(known), None) => having_left(&known.member),
         (None, Some(dc)) if layout.dc_index(&dc).is_some() => Member::new(&name, &dc),
         (None, Some(dc)) => {
             let detail = format!(
@@ -110,42 +107,98 @@ pub(crate) async fn preview(
             ));
         }
     };
-    // Who answers now, not whom gossip has given up on: that takes seconds, and a removal is for good.
-    let reports = admin.call_roll::<Report>(Order::Report).await?.replies;
-    let up = reports
-        .into_iter()
-        .filter(|(_, report)| report.vitals.disk_works)
-        .map(|(id, _)| id)
-        .collect();
-    let disk_bytes = admin.disk_bytes();
-    off_thread(move || {
-        let preview = compare(&layout, &status.members, &up, changed);
-        let scale = |own: u64| {
-            own.saturating_mul(preview.moving as u64) / status.owned_partitions.max(1) as u64
-        };
-        Json(Preview {
-            rows: scale(status.owned_rows),
-            bytes: scale(disk_bytes),
-            ..preview
-        })
-    })
-    .await
+    admin.preview(vec![changed]).await.map(Json)
 }
 
-/// Draws the ring before and after one record changes. The sizes are left at zero.
+/// What would move if all of this machine's nodes left or were removed
+#[utoipa::path(get, path = "/v1/admin/machines/{name}/preview", tag = "admin", params(("name" = String, Path)), responses(
+    (status = 200, description = "Nothing was changed", body = MachinePreview),
+    (status = 404, description = "There is no such machine", body = Problem, content_type = "application/problem+json"),
+    (status = 409, description = "Several data centers have a machine of that name", body = Problem, content_type = "application/problem+json"),
+    Problem,
+))]
+pub(crate) async fn preview_machine(
+    State(admin): State<Arc<Admin>>,
+    Path(name): Path<String>,
+) -> Result<Json<MachinePreview>, Problem> {
+    let members = (admin.handle.with_node(|node, _| node.members().clone())).await?;
+    let on_it = (members.all().map(|(_, it)| it))
+        .filter(|it| it.machine == name && it.phase != Phase::Removed);
+    let mut on_it = Vec::from_iter(on_it);
+    on_it.sort_by_key(|it| (it.name.len(), &it.name));
+    let Some(first) = on_it.first() else {
+        let detail =
+            format!("no machine is called {name:?}; `cartwheel status --machines` lists them");
+        return Err(Problem::new(StatusCode::NOT_FOUND, detail));
+    };
+    if on_it.iter().any(|it| it.dc != first.dc) {
+        let detail =
+            format!("several data centers have a machine called {name}; name its nodes one by one");
+        return Err(Problem::new(StatusCode::CONFLICT, detail));
+    }
+    let names = |are_gone: bool| {
+        let chosen = on_it.iter().filter(|it| it.phase.is_gone() == are_gone);
+        chosen.map(|it| it.name.clone()).collect()
+    };
+    let changed = Vec::from_iter(on_it.iter().map(|it| having_left(it)));
+    Ok(Json(MachinePreview {
+        nodes: names(false),
+        former_nodes: names(true),
+        preview: admin.preview(changed).await?,
+    }))
+}
+
+fn having_left(member: &Member) -> Member {
+    Member {
+        phase: Phase::Left,
+        ..member.clone()
+    }
+}
+
+impl Admin {
+    /// There is at least one record, and all are of one data center.
+    async fn preview(self: &Arc<Self>, changed: Vec<Member>) -> Result<Preview, Problem> {
+        // Who answers now, not whom gossip has given up on: that takes seconds, and a removal is for good.
+        let roll = self.call_roll::<Report>(Order::Report).await?;
+        let up = (roll.replies.into_iter())
+            .filter(|(_, report)| report.vitals.disk_works)
+            .map(|(id, _)| id)
+            .collect();
+        let (layout, status) = self
+            .handle
+            .with_node(|node, _| (node.layout().clone(), node.status()))
+            .await?;
+        let disk_bytes = self.disk_bytes();
+        off_thread(move || {
+            let preview = compare(&layout, roll.members, &up, changed);
+            let scale = |own: u64| {
+                own.saturating_mul(preview.moving as u64) / status.owned_partitions.max(1) as u64
+            };
+            Preview {
+                rows: scale(status.owned_rows),
+                bytes: scale(disk_bytes),
+                ..preview
+            }
+        })
+        .await
+    }
+}
+
+/// Draws the ring before and after some records change. The sizes are left at zero.
 fn compare(
     layout: &Layout,
-    known: &[MemberStatus],
+    mut members: Members,
     up: &HashSet<NodeId>,
-    changed: Member,
+    changed: Vec<Member>,
 ) -> Preview {
-    let (id, dc) = (changed.id(), changed.dc.clone());
-    let mut members: Members = known
-        .iter()
-        .map(|known| Member::clone(&known.member))
-        .collect();
+    let (ids, dc) = (
+        Vec::from_iter(changed.iter().map(Member::id)),
+        changed[0].dc.clone(),
+    );
     let before = Ring::new(layout, &members);
-    members.merge(Arc::new(changed));
+    for record in changed {
+        members.merge(Arc::new(record));
+    }
     let after = Ring::new(layout, &members);
 
     let blank = |member: &Member| Share {
@@ -171,10 +224,10 @@ fn compare(
             moving += 1;
         }
         short_of_owners += usize::from(new.len() < layout.replicas());
-        if old.contains(&id) {
+        if old.iter().any(|owner| ids.contains(owner)) {
             by_other_owners[old
                 .iter()
-                .filter(|owner| **owner != id && up.contains(owner))
+                .filter(|owner| !ids.contains(owner) && up.contains(owner))
                 .count()] += 1;
         }
     }

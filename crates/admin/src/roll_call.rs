@@ -22,6 +22,7 @@ use crate::Admin;
 use crate::api::{Accepted, Outcome, Outcomes, Retune};
 use crate::bad_sectors::Votes;
 use crate::orders::Recency;
+use crate::stopping::Duties;
 
 /// Together about as long as the failure detector waits: an overloaded node is slow, not gone.
 const ROUNDS: u32 = 6;
@@ -36,6 +37,7 @@ pub(crate) enum Order {
     Settle(Recency),
     Retune(Retune),
     Votes,
+    Duties,
     PrepareBackup,
     RaiseBarrier { cut: i64, life: Duration },
     LiftBarrier { cut: i64, late: Vec<NodeId> },
@@ -249,6 +251,9 @@ impl Admin {
                 to_raw_value(&crate::api::Pacing::from(pacing))
             }
             Order::Votes => to_raw_value(&self.handle.with_node(|node, _| Votes::of(node)).await?),
+            Order::Duties => {
+                to_raw_value(&self.handle.with_node(|node, _| Duties::of(node)).await?)
+            }
             Order::PrepareBackup => to_raw_value(&self.prepare_backup().await?),
             Order::RaiseBarrier { cut, life } => {
                 to_raw_value(&self.raise_barrier(cut, life).await?)

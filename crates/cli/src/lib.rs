@@ -12,6 +12,7 @@ macro_rules! say {
 }
 
 mod backup;
+mod can_stop;
 mod client;
 mod coverage;
 mod data;
@@ -20,6 +21,7 @@ mod progress;
 mod repair;
 mod replicas;
 mod settling;
+mod signer;
 mod status;
 mod text;
 mod transfer;
@@ -30,6 +32,8 @@ pub enum Command {
     Status(status::Status),
     /// Show each node's share of the partitions
     Ring(status::Ring),
+    /// Say whether nodes or machines can stop now, with every request still served
+    CanStop(can_stop::CanStop),
     /// Read or change a cart
     Cart(data::Cart),
     /// Read, put or delete an object
@@ -38,9 +42,9 @@ pub enum Command {
     Replicas(replicas::Replicas),
     /// Show what a new node would take over, then watch it join
     Join(members::Join),
-    /// Have a node hand everything over and exit
+    /// Have a node or a machine hand everything over and exit
     Leave(members::Dismiss),
-    /// Take a dead node off the ring
+    /// Take a dead node or machine off the ring
     Remove(members::Dismiss),
     /// Have all replicas compare their Merkle trees now, and watch them mend
     Repair(repair::Repair),
@@ -60,6 +64,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Status(args) => args.run(),
         Command::Ring(args) => args.run(),
+        Command::CanStop(args) => args.run(),
         Command::Cart(args) => args.run(),
         Command::Object(args) => args.run(),
         Command::Replicas(args) => args.run(),

@@ -1,21 +1,16 @@
 //! `cartwheel join`, `leave` and `remove`: a preview, a question, the change, and its progress.
 
+use std::collections::HashSet;
 use std::io::{IsTerminal, stdin};
-use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use base64::Engine;
-use base64::prelude::BASE64_STANDARD as BASE64;
-use cartwheel_admin::api::{
-    Accepted, Dismissal, Draft, Overview, Preview, Removed, SignedOrder, Status, WorkKind,
-};
-use cartwheel_ring::Order;
-use cartwheel_runtime::{clock, load_admission_key, removal_number};
-use serde::de::DeserializeOwned;
+use cartwheel_admin::api::{MachinePreview, Overview, Preview, Removed, Status, WorkKind};
+use cartwheel_runtime::{clock, removal_number};
 use serde_json::json;
 
-use crate::client::{Client, Connection, JSON, encode, fetch_overview};
+use crate::client::{Client, Connection, encode, fetch_overview};
 use crate::progress::{self, Progress};
+use crate::signer::{Signer, draft};
 use crate::text::{bytes, count, table, warn};
 
 const MOVES: [WorkKind; 2] = [WorkKind::MovingIn, WorkKind::MovingOut];
@@ -58,6 +53,11 @@ impl Join {
             Some(Err(_)) if !dry_run && has_started(&client.get("/v1/admin/status")?) => None,
             preview => preview.transpose()?,
         };
+        let nearby = status.members.iter().filter(|it| it.dc == dc);
+        let nearby = nearby.map(|it| it.name.clone()).chain([name.clone()]);
+        let mut movers = preview
+            .as_ref()
+            .map_or_else(|| Movers(nearby.collect()), Movers::of);
         if let Some(preview) = preview {
             if dry_run {
                 connection.show(&preview, |preview| say!("{}", describe(preview)));
@@ -77,7 +77,7 @@ impl Join {
         }
         progress::watch(&client, &MOVES, |overview, _| {
             match overview.nodes().find(|node| node.name == name) {
-                Some(node) if node.vitals.is_some() => moves(overview),
+                Some(node) if node.vitals.is_some() => movers.progress(overview),
                 _ => Progress::Waiting(format!("waiting for {name} to start")),
             }
         })?;
@@ -92,9 +92,13 @@ impl Join {
 pub struct Dismiss {
     /// The node's name
     name: String,
-    /// The admission key, which signs the order [default: the node that is asked signs it, if it has the key, as in a trial]
-    #[arg(long, env = "CARTWHEEL_ADMISSION_KEY", value_name = "FILE")]
-    admission_key: Option<PathBuf>,
+    // Gains one command for all of a machine's nodes; there is nothing to measure. Off so that a name which lacks its
+    // last number takes out no whole machine. Turn it on for one that `cartwheel machine` runs. See journal/routine-work.md.
+    /// The name is a machine's, and stands for all its nodes
+    #[arg(long)]
+    machine: bool,
+    #[command(flatten)]
+    signer: Signer,
     // Gains a preview that changes nothing; there is nothing to measure. Off because the command is for making the
     // change. Turn it on to plan one. See journal/operating.md.
     /// Only show what would move
@@ -115,12 +119,23 @@ pub struct Dismiss {
     connection: Connection,
 }
 
+/// The nodes that a command is about.
+struct Targets {
+    /// Those on the ring. The node that is asked comes last, since it has to take the other orders.
+    nodes: Vec<String>,
+    /// Those of a machine that have left already.
+    former_nodes: Vec<String>,
+    preview: Preview,
+}
+
 impl Dismiss {
     pub fn leave(self) -> Result<()> {
-        self.run(Self::order_leave, "has left", |name, overview, _| {
-            if !is_up(overview, name) {
+        self.run(Self::order_leave, "has left", |overview, Targets { nodes, .. }| {
+            let down = Vec::from_iter(nodes.iter().filter(|it| !is_up(overview, it)));
+            for name in &down {
                 warn(format!("{name} is unreachable, so it can hand nothing over. If it is dead, remove it."));
-            } else if overview.nodes().any(|node| node.vitals.is_none()) {
+            }
+            if down.is_empty() && overview.nodes().any(|node| node.vitals.is_none()) {
                 warn("Some members are unreachable, and this may wait for them: a row must reach all its owners.");
             }
         })
@@ -129,12 +144,19 @@ impl Dismiss {
     pub fn remove(self) -> Result<()> {
         let client = self.connection.open()?;
         let status: Status = client.get("/v1/admin/status")?;
-        if !status.members.iter().any(|member| member.name == self.name) {
+        if !self.machine && !status.members.iter().any(|member| member.name == self.name) {
             return self.only_revoke(&client, &status);
         }
-        self.run(Self::order_removal, "has been removed, and its credentials are revoked", |name, overview, preview| {
-            warn(match is_up(overview, name) {
-                true => format!("{name} is running. `cartwheel leave {name}` would hand its data over first."),
+        let (name, flag) = (
+            self.name.clone(),
+            if self.machine { " --machine" } else { "" },
+        );
+        self.run(Self::order_removal, "has been removed, and its credentials are revoked", |overview, Targets { nodes, preview, .. }| {
+            if nodes.is_empty() {
+                return;
+            }
+            warn(match nodes.iter().any(|it| is_up(overview, it)) {
+                true => format!("{name} is running. `cartwheel leave {name}{flag}` would hand its data over first."),
                 false => format!("Make sure that {name} is stopped. Cut off, it would go on giving degraded answers."),
             });
             let (r, w) = (overview.shape.r, overview.shape.w);
@@ -158,7 +180,7 @@ impl Dismiss {
     fn only_revoke(self, client: &Client, status: &Status) -> Result<()> {
         let name = &self.name;
         // The node refuses this for a machine's name.
-        self.draft(client)?;
+        draft(client, name)?;
         let is_named_after = |member: &&str| {
             member
                 .strip_prefix(name)
@@ -178,7 +200,7 @@ impl Dismiss {
             return Ok(());
         }
         ensure!(self.yes || confirms()?, "nothing was changed");
-        self.order_removal(client)?;
+        self.revoke(client, [name])?;
         let mut outcome = "are being revoked; `cartwheel status` shows whether the news has spread";
         if !self.no_wait {
             progress::watch(client, &[], |overview, _| match overview.rings_agree {
@@ -194,20 +216,51 @@ impl Dismiss {
         Ok(())
     }
 
+    fn targets(&self, client: &Client, asked: &str) -> Result<Targets> {
+        let name = encode(&self.name);
+        if !self.machine {
+            return Ok(Targets {
+                nodes: vec![self.name.clone()],
+                former_nodes: Vec::new(),
+                preview: client.get(&format!("/v1/admin/members/{name}/preview"))?,
+            });
+        }
+        let MachinePreview {
+            mut nodes,
+            former_nodes,
+            preview,
+        } = client.get(&format!("/v1/admin/machines/{name}/preview"))?;
+        for (names, what) in [
+            (&nodes, "Its nodes"),
+            (&former_nodes, "Those that have left"),
+        ] {
+            if !names.is_empty() {
+                eprintln!("{what}: {}.", names.join(", "));
+            }
+        }
+        nodes.sort_by_key(|it| it == asked);
+        Ok(Targets {
+            nodes,
+            former_nodes,
+            preview,
+        })
+    }
+
     fn run(
         self,
-        order: fn(&Self, &Client) -> Result<()>,
+        order: fn(&Self, &Client, &Targets) -> Result<()>,
         outcome: &str,
-        warn_of_risks: impl Fn(&str, &Overview, &Preview),
+        warn_of_risks: impl Fn(&Overview, &Targets),
     ) -> Result<()> {
         let (client, name) = (self.connection.open()?, &self.name);
-        let member = format!("/v1/admin/members/{}", encode(name));
-        let preview: Preview = client.get(&format!("{member}/preview"))?;
+        let overview = fetch_overview(&client)?;
+        let targets = self.targets(&client, &overview.node)?;
+        let preview = &targets.preview;
         if self.dry_run {
             self.connection
-                .show(&preview, |preview| say!("{}", describe(preview)));
+                .show(preview, |preview| say!("{}", describe(preview)));
         } else {
-            eprintln!("{}\n", describe(&preview));
+            eprintln!("{}\n", describe(preview));
         }
         if preview.short_of_owners > 0 {
             let (dc, short) = (&preview.dc, count(preview.short_of_owners));
@@ -215,14 +268,14 @@ impl Dismiss {
                 "{short} partitions will have fewer than N owners. Start another node in {dc} first."
             ));
         }
-        warn_of_risks(name, &fetch_overview(&client)?, &preview);
+        warn_of_risks(&overview, &targets);
         if self.dry_run {
             return Ok(());
         }
         ensure!(self.yes || confirms()?, "nothing was changed");
-        order(&self, &client)?;
+        order(&self, &client, &targets)?;
         if !self.no_wait {
-            wait_until_gone(&client, name)?;
+            wait_until_gone(&client, &targets.nodes, Movers::of(preview))?;
         }
         let outcome = if self.no_wait {
             "is on its way out; `cartwheel status` shows the move"
@@ -236,51 +289,39 @@ impl Dismiss {
         Ok(())
     }
 
-    fn order_leave(&self, client: &Client) -> Result<()> {
-        let Accepted { .. } = self.order(client, "leave", |_| None)?;
-        Ok(())
+    fn order_leave(&self, client: &Client, Targets { nodes, .. }: &Targets) -> Result<()> {
+        // The node would refuse only the last orders, with the others already on their way.
+        let status: Status = client.get("/v1/admin/status")?;
+        let staying = (status.members.iter()).filter(|it| !it.leaving && !nodes.contains(&it.name));
+        ensure!(
+            nodes.len() < 2 || staying.count() >= status.shape.w,
+            "without {} there would be fewer than W active members, so nothing was changed; start another node first",
+            self.name
+        );
+        (nodes.iter()).try_for_each(|name| self.signer.order_leave(client, name))
     }
 
-    fn order_removal(&self, client: &Client) -> Result<()> {
+    fn order_removal(&self, client: &Client, targets: &Targets) -> Result<()> {
+        self.revoke(client, targets.former_nodes.iter().chain(&targets.nodes))
+    }
+
+    fn revoke<'a>(
+        &self,
+        client: &Client,
+        names: impl IntoIterator<Item = &'a String>,
+    ) -> Result<()> {
         // This clock keeps two removals of a name in order, if the node has missed the first and its own is slow.
         let number = |lowest| Some(removal_number(clock::timestamp().0).max(lowest));
-        let Removed { removal, .. } = self.order(client, "remove", number)?;
+        let mut last = 0;
+        for name in names {
+            let Removed { removal, .. } = self.signer.order(client, name, "remove", number)?;
+            last = last.max(removal);
+        }
         eprintln!(
-            "Only a credential from `cartwheel admit --after-removal {removal}` will readmit {}.",
+            "Only a credential from `cartwheel admit --after-removal {last}` will readmit {}.",
             self.name
         );
         Ok(())
-    }
-
-    /// `number` is given the lowest number that a removal may have.
-    fn order<T: DeserializeOwned>(
-        &self,
-        client: &Client,
-        verb: &str,
-        number: fn(u64) -> Option<u64>,
-    ) -> Result<T> {
-        let mut body = Dismissal::default();
-        if let Some(path) = &self.admission_key {
-            let (key, draft) = (load_admission_key(path)?, self.draft(client)?);
-            let (generation, removal) = (draft.generation, number(draft.removal));
-            let statement = Order {
-                generation,
-                removal,
-            }
-            .statement(&self.name);
-            let signature = BASE64.encode(key.sign(&statement));
-            body.order = Some(SignedOrder {
-                generation,
-                removal,
-                signature,
-            });
-        }
-        let path = format!("/v1/admin/members/{}/{verb}", encode(&self.name));
-        client.send("POST", &path, &[JSON], &serde_json::to_vec(&body)?)
-    }
-
-    fn draft(&self, client: &Client) -> Result<Draft> {
-        client.get(&format!("/v1/admin/members/{}/order", encode(&self.name)))
     }
 }
 
@@ -290,10 +331,14 @@ fn is_up(overview: &Overview, name: &str) -> bool {
         .any(|node| node.name == name && node.vitals.is_some())
 }
 
-fn wait_until_gone(client: &Client, name: &str) -> Result<Overview> {
+pub(crate) fn wait_until_gone(
+    client: &Client,
+    names: &[String],
+    mut movers: Movers,
+) -> Result<Overview> {
     progress::watch(client, &MOVES, |overview, _| {
-        match overview.nodes().find(|node| node.name == name) {
-            None => moves(overview),
+        match overview.nodes().find(|node| names.contains(&node.name)) {
+            None => movers.progress(overview),
             Some(node) if node.leaving => Progress::Working,
             Some(_) => spreading(),
         }
@@ -304,15 +349,39 @@ fn spreading() -> Progress {
     Progress::Waiting("spreading the news".into())
 }
 
-fn moves(overview: &Overview) -> Progress {
-    if overview.rings_agree && progress::left(overview, &MOVES) == 0 {
-        Progress::Done
-    } else {
-        Progress::Working
+/// The nodes that a change gives or takes partitions, and that have yet to be seen with none on the move. In a large
+/// cluster some other move is always under way.
+pub(crate) struct Movers(pub HashSet<String>);
+
+impl Movers {
+    fn of(preview: &Preview) -> Self {
+        Self(preview.shares.iter().map(|it| it.node.clone()).collect())
+    }
+
+    fn progress(&mut self, overview: &Overview) -> Progress {
+        if !overview.rings_agree {
+            return Progress::Working;
+        }
+        let mut is_moving = false;
+        for node in overview.nodes() {
+            match node
+                .vitals
+                .as_ref()
+                .map(|it| it.backlog.moving_in + it.backlog.moving_out)
+            {
+                Some(0) => _ = self.0.remove(&node.name),
+                Some(_) => is_moving |= self.0.contains(&node.name),
+                None => {}
+            }
+        }
+        match is_moving {
+            true => Progress::Working,
+            false => Progress::Done,
+        }
     }
 }
 
-fn confirms() -> Result<bool> {
+pub(crate) fn confirms() -> Result<bool> {
     ensure!(
         stdin().is_terminal(),
         "nothing was changed; to go ahead without a terminal, add --yes"

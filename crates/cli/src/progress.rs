@@ -59,9 +59,9 @@ pub fn watch(
         bar.set_message(message);
         std::thread::sleep(PAUSE);
         overview = fetch_overview(&client).or_else(|error| {
-            let others = overview
-                .nodes()
-                .filter(|node| node.vitals.is_some() && node.name != overview.node);
+            let others = overview.nodes().filter(|node| {
+                node.vitals.is_some() && !node.leaving && node.name != overview.node
+            });
             let mut others = others
                 .take(FALLBACKS)
                 .map(|node| client.at(&node.http_addr));

@@ -178,6 +178,30 @@ pub struct Preview {
     pub by_other_owners: Vec<usize>,
 }
 
+/// What it would do to the ring if all of a machine's nodes went.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct MachinePreview {
+    /// Those on the ring.
+    pub nodes: Vec<String>,
+    /// Those that have left it, which revoked no credential.
+    pub former_nodes: Vec<String>,
+    #[serde(flatten)]
+    pub preview: Preview,
+}
+
+/// Whether some nodes can stop together, with every request still served.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct CanStop {
+    pub can_stop: bool,
+    /// Nobody is missing, so waiting would not change the answer.
+    pub is_final: bool,
+    pub nodes: Vec<String>,
+    /// Why not, in sentences.
+    pub reasons: Vec<String>,
+    /// Those of their partitions whose writes would be degraded.
+    pub degraded_partitions: usize,
+}
+
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Share {
     pub node: String,

@@ -106,6 +106,8 @@ pub(crate) fn router(shared: &Arc<Shared>, admin: OpenApiRouter) -> Router {
 
 const READY_PATH: &str = "/health/ready";
 const QUORUM_PATH: &str = "/health/quorum";
+/// The admin API serves this one.
+pub const STOPPABLE_PATH: &str = "/health/stoppable";
 
 #[derive(Serialize, ToSchema)]
 struct Ready {

@@ -13,6 +13,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use self::keeper::Keeper;
+pub use self::plan::{credential_file, node_name};
 use crate::node::{self, NoMember};
 
 #[derive(clap::Args)]

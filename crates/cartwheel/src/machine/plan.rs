@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::fs;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Error, Result, ensure};
 use cartwheel_runtime::check_name;
@@ -46,9 +47,17 @@ pub fn nodes(machine: &node::Args, wanted: u16) -> Result<Vec<Plan>> {
         .collect()
 }
 
+pub fn node_name(machine: &str, number: u16) -> Result<String, String> {
+    let name = format!("{machine}-{number}");
+    check_name("a node's name", &name).map(|()| name)
+}
+
+pub fn credential_file(folder: &Path, node: &str) -> PathBuf {
+    folder.join(format!("{node}.toml"))
+}
+
 fn plan(machine: &node::Args, number: u16) -> Result<Plan> {
-    let name = format!("{}-{number}", machine.name);
-    check_name("a node's name", &name).map_err(Error::msg)?;
+    let name = node_name(&machine.name, number).map_err(Error::msg)?;
     let mut flags: Vec<OsString> = vec!["--stop-with-stdin".into()];
     let mut set = |flag: &str, value: OsString| flags.extend([flag.into(), value]);
     set("--name", name.clone().into());
@@ -58,7 +67,7 @@ fn plan(machine: &node::Args, number: u16) -> Result<Plan> {
     );
     set("--data-dir", machine.data_dir.join(&name).into());
     if let Some(folder) = &machine.credential {
-        set("--credential", folder.join(format!("{name}.toml")).into());
+        set("--credential", credential_file(folder, &name).into());
     }
     let clients = &machine.clients;
     for (flag, address) in [

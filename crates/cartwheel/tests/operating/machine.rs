@@ -48,7 +48,7 @@ impl Machine {
 }
 
 /// Each of the plan's nodes stands for a machine, and lends it its name, IP address and folder.
-fn start(plan: &Cluster, name: &str, nodes: u16) -> Result<Machine> {
+pub fn start(plan: &Cluster, name: &str, nodes: u16) -> Result<Machine> {
     let (machine, mut command) = (plan.node(name), Command::new(BINARY));
     let ip = machine.http_addr.ip();
     command.args([

@@ -13,6 +13,7 @@ mod machine;
 mod metrics;
 mod release;
 mod restart;
+mod routine;
 
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};

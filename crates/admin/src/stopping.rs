@@ -1,0 +1,333 @@
+//! Whether some nodes can be stopped now, with every read and write still served.
+//!
+//! Only their own partitions matter, so the answer is often yes in a cluster that is never settled. It reserves nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use cartwheel_api::http::{Problem, STOPPABLE_PATH};
+use cartwheel_protocol::{Node, WrongMember};
+use cartwheel_ring::{Layout, Members, NodeId, Partition, Ring};
+use serde::{Deserialize, Serialize};
+use utoipa::IntoParams;
+
+use crate::api::CanStop;
+use crate::dismissals::wrong_member;
+use crate::health::some_of;
+use crate::roll_call::{Order, Roll};
+use crate::{Admin, off_thread};
+
+/// However many are asking, the members are called no more often than this. The health route needs no token.
+const REST: Duration = Duration::from_secs(1);
+
+/// What one member contributes. The partitions are in order.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Duties {
+    members_digest: u64,
+    stores: bool,
+    votes: Vec<u16>,
+    covers: Vec<u16>,
+}
+
+impl Duties {
+    pub fn of(node: &Node) -> Self {
+        let status = node.status();
+        let covers = node.voting_partitions().filter(|it| node.is_cover(*it));
+        Self {
+            members_digest: node.members().digest(),
+            stores: status.disk_works && !status.disk_is_full,
+            votes: node.voting_partitions().map(|it| it.0).collect(),
+            covers: covers.map(|it| it.0).collect(),
+        }
+    }
+}
+
+/// Whether this node could stop, and when the members were called to find that out.
+pub(crate) type LatestAnswer = Arc<tokio::sync::Mutex<Option<(Instant, CanStop)>>>;
+
+/// Whether these nodes or machines can stop together, with every request still served
+#[utoipa::path(get, path = "/v1/admin/members/{name}/can-stop", tag = "admin",
+    params(("name" = String, Path, description = "Names of nodes or machines, with commas between them")), responses(
+    (status = 200, description = "As the members have said since the request came", body = CanStop),
+    (status = 404, description = "There is no such member or machine", body = Problem, content_type = "application/problem+json"),
+    Problem,
+))]
+pub(crate) async fn can_stop(
+    State(admin): State<Arc<Admin>>,
+    Path(names): Path<String>,
+) -> Result<Json<CanStop>, Problem> {
+    admin.can_stop(names).await.map(Json)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Patience {
+    /// Answer only once it can.
+    #[serde(default)]
+    wait: bool,
+}
+
+/// Whether this node can stop, with every request still served
+///
+/// Ask before you stop it. This is no check for a load balancer: a node that cannot stop is needed.
+#[utoipa::path(get, path = STOPPABLE_PATH, tag = "admin", params(Patience), responses(
+    (status = 200, description = "It can"),
+    (status = 409, description = "It never can, since the cluster is too small", body = Problem, content_type = "application/problem+json"),
+    (status = 503, description = "Not now. `cartwheel can-stop` says why", body = Problem, content_type = "application/problem+json"),
+    Problem,
+))]
+pub(crate) async fn stoppable(
+    State(admin): State<Arc<Admin>>,
+    query: Result<Query<Patience>, QueryRejection>,
+) -> Result<(), Problem> {
+    let Query(Patience { wait }) =
+        query.map_err(|it| Problem::new(StatusCode::BAD_REQUEST, it.body_text()))?;
+    loop {
+        let answer = admin.can_stop_itself().await?;
+        if answer.can_stop {
+            return Ok(());
+        } else if answer.is_final {
+            let detail = "this cluster is too small to do without this node";
+            return Err(Problem::new(StatusCode::CONFLICT, detail));
+        } else if !wait {
+            let detail = "this node is needed just now; `cartwheel can-stop` says why";
+            return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail));
+        }
+    }
+}
+
+impl Admin {
+    async fn can_stop(self: &Arc<Self>, names: String) -> Result<CanStop, Problem> {
+        let roll = self.call_roll::<Duties>(Order::Duties).await?;
+        let file = self.handle.cluster();
+        let (layout, quorums) = (file.layout(), (file.r, file.w));
+        off_thread(move || {
+            let stopping = nodes_called(&roll.members, &names).map_err(wrong_member)?;
+            Ok(judge(&layout, quorums, &roll, &stopping))
+        })
+        .await?
+    }
+
+    /// Never an answer from before the question.
+    async fn can_stop_itself(self: &Arc<Self>) -> Result<CanStop, Problem> {
+        let (asked, admin) = (Instant::now(), self.clone());
+        let mut latest = self.stoppable.clone().lock_owned().await;
+        match &*latest {
+            Some((began, answer)) if *began > asked => return Ok(answer.clone()),
+            Some((began, _)) => tokio::time::sleep(REST.saturating_sub(began.elapsed())).await,
+            None => {}
+        }
+        // It goes on if the client hangs up, or the next one would call the members again at once.
+        let finding_out = tokio::spawn(async move {
+            let began = Instant::now();
+            let answer = admin.can_stop(admin.name.clone()).await?;
+            *latest = Some((began, answer.clone()));
+            Ok(answer)
+        });
+        (finding_out.await).map_err(|_| cartwheel_runtime::Stopped)?
+    }
+}
+
+/// A machine's name stands for all its nodes. A former member's stands for none that matters.
+fn nodes_called(members: &Members, names: &str) -> Result<BTreeSet<NodeId>, WrongMember> {
+    let mut nodes = BTreeSet::new();
+    for name in names.split(',') {
+        let called = (members.all()).filter(|(_, it)| it.name == name || it.machine == name);
+        let mut called = called.peekable();
+        if called.peek().is_none() {
+            return Err(WrongMember::Unknown(name.into()));
+        }
+        nodes.extend(called.filter_map(|(id, it)| (!it.phase.is_gone()).then_some(id)));
+    }
+    Ok(nodes)
+}
+
+fn judge(
+    layout: &Layout,
+    (r, w): (usize, usize),
+    Roll { members, replies }: &Roll<Duties>,
+    stopping: &BTreeSet<NodeId>,
+) -> CanStop {
+    let ring = Ring::new(layout, members);
+    let staying = |id: &NodeId| replies.get(id).filter(|_| !stopping.contains(id));
+    let does = |id: &NodeId, duty: fn(&Duties) -> &[u16], partition: Partition| {
+        staying(id).is_some_and(|it| {
+            it.members_digest == members.digest() && duty(it).binary_search(&partition.0).is_ok()
+        })
+    };
+    let (mut unreadable, mut degraded, mut missed) = (0, 0, BTreeSet::new());
+    for partition in layout.all_partitions() {
+        let owners = ring.owners(partition);
+        if !owners.iter().any(|it| stopping.contains(it)) {
+            continue;
+        }
+        let others = owners.iter().filter(|it| !stopping.contains(it));
+        let (voters, idle): (Vec<_>, Vec<_>) =
+            others.partition(|it| does(it, |it| &it.votes, partition));
+        // An owner that is up will soon vote, which is better than to rely on one cover.
+        let is_covered = r == 2
+            && voters.iter().any(|it| does(it, |it| &it.covers, partition))
+            && idle
+                .iter()
+                .all(|it| staying(it).is_none_or(|it| !it.stores));
+        let storing = (voters.iter()).filter(|it| staying(it).is_some_and(|it| it.stores));
+        degraded += usize::from(storing.count() < w);
+        if voters.len() < r && !is_covered {
+            unreadable += 1;
+            missed.extend(idle);
+        }
+    }
+
+    let names = |nodes: &BTreeSet<NodeId>| {
+        let records = nodes.iter().filter_map(|it| members.get(*it));
+        Vec::from_iter(BTreeSet::from_iter(records.map(|it| it.name.as_str())))
+    };
+    let mut reasons = Vec::new();
+    if unreadable > 0 {
+        let cause = match missed.is_empty() {
+            true => "They have too few other owners".into(),
+            false => format!("Down or catching up: {}", some_of(&names(&missed))),
+        };
+        reasons.push(format!(
+            "Reads would fail or be degraded in {unreadable} of {} partitions. {cause}.",
+            layout.partitions
+        ));
+    }
+    let storing = (replies.keys()).filter(|it| staying(it).is_some_and(|it| it.stores));
+    if let left = storing.count()
+        && left < w
+    {
+        reasons.push(format!(
+            "Writes need {w} nodes, and {left} would be left to take them."
+        ));
+    }
+    if !is_most_of(members, |it| staying(it).is_some()) {
+        reasons.push("Reads need more than half of the cluster to be up.".into());
+    }
+    reasons.retain(|_| !stopping.is_empty());
+    let is_sound = |(id, _)| replies.get(&id).is_some_and(|it| it.stores);
+    CanStop {
+        can_stop: reasons.is_empty(),
+        is_final: missed.is_empty() && members.present().all(is_sound),
+        nodes: names(stopping).into_iter().map(String::from).collect(),
+        reasons,
+        degraded_partitions: degraded,
+    }
+}
+
+/// Each data center has the same weight, as when a node asks whether it is cut off.
+fn is_most_of(members: &Members, includes: impl Fn(&NodeId) -> bool) -> bool {
+    let mut by_dc = BTreeMap::<&str, (f64, f64)>::new();
+    for (id, member) in members.present() {
+        let (included, all) = by_dc.entry(&member.dc).or_default();
+        *included += f64::from(includes(&id));
+        *all += 1.0;
+    }
+    let weight: f64 = by_dc.values().map(|(included, all)| included / all).sum();
+    // Thirds that add up to exactly half are not more than that.
+    2.0 * weight > by_dc.len() as f64 + 1e-9
+}
+
+#[cfg(test)]
+mod tests {
+    use cartwheel_ring::{ClusterHasher, Member};
+
+    use super::*;
+
+    /// Four nodes on two machines in each of three data centers. Nodes with one number own the same partitions.
+    struct Cluster(Layout, Roll<Duties>);
+
+    impl Cluster {
+        fn new() -> Self {
+            let layout = Layout {
+                datacenters: ["a", "b", "c"].map(String::from).into(),
+                replicas_per_dc: 1,
+                partitions: 64,
+                hasher: ClusterHasher::new([0; 16]),
+            };
+            let nodes_in = |dc: String| {
+                (0..4).map(move |n| Member {
+                    machine: format!("{dc}-machine{}", n / 2),
+                    ..Member::new(&format!("{dc}{n}"), &dc)
+                })
+            };
+            let members: Members = (layout.datacenters.iter().cloned())
+                .flat_map(nodes_in)
+                .collect();
+            let ring = Ring::new(&layout, &members);
+            let duties = |id| Duties {
+                members_digest: members.digest(),
+                stores: true,
+                votes: (0..64)
+                    .filter(|it| ring.owners(Partition(*it)).contains(&id))
+                    .collect(),
+                covers: Vec::new(),
+            };
+            let replies = members.all().map(|(id, _)| (id, duties(id))).collect();
+            Self(layout, Roll { members, replies })
+        }
+
+        fn duties(&mut self, name: &str) -> &mut Duties {
+            self.1.replies.get_mut(&NodeId::of(name)).unwrap()
+        }
+
+        fn ask(&self, names: &str) -> CanStop {
+            let stopping = nodes_called(&self.1.members, names).unwrap();
+            judge(&self.0, (2, 2), &self.1, &stopping)
+        }
+    }
+
+    #[test]
+    fn nodes_can_stop_together_unless_they_share_partitions() {
+        let cluster = Cluster::new();
+        assert!(cluster.ask("a0,b1,c2").can_stop);
+        assert!(cluster.ask("a-machine0,a-machine1").can_stop);
+        let answer = cluster.ask("a-machine0,b1");
+        assert!(!answer.can_stop && answer.is_final);
+        assert_eq!(answer.nodes, ["a0", "a1", "b1"]);
+        assert!(nodes_called(&cluster.1.members, "a0,nobody").is_err());
+    }
+
+    #[test]
+    fn a_node_with_no_vote_holds_up_only_those_that_share_the_partition() {
+        let changes: [fn(&mut Duties); 2] = [|it| _ = it.votes.pop(), |it| it.members_digest ^= 1];
+        for change in changes {
+            let mut cluster = Cluster::new();
+            change(cluster.duties("b0"));
+            assert!(cluster.ask("a1").can_stop && cluster.ask("b0").can_stop);
+            assert!(!cluster.ask("a0").is_final);
+            assert!(cluster.ask("a0").reasons[0].ends_with("Down or catching up: b0."));
+        }
+    }
+
+    #[test]
+    fn a_cover_lets_its_partner_stop_only_while_the_third_owner_is_down() {
+        let mut cluster = Cluster::new();
+        cluster.duties("b0").covers = cluster.duties("b0").votes.clone();
+        cluster.duties("c0").votes.clear();
+        assert!(!cluster.ask("a0").can_stop);
+        cluster.1.replies.remove(&NodeId::of("c0"));
+        let answer = cluster.ask("a0");
+        assert!(answer.can_stop && answer.degraded_partitions > 0);
+        assert!(!cluster.ask("b0").can_stop);
+    }
+
+    #[test]
+    fn most_of_the_cluster_and_w_disks_must_stay() {
+        let mut cluster = Cluster::new();
+        for n in 0..4 {
+            cluster.1.replies.remove(&NodeId::of(&format!("c{n}")));
+            let duties = cluster.duties(&format!("b{n}"));
+            duties.covers = duties.votes.clone();
+        }
+        assert!(cluster.ask("a0").can_stop);
+        assert!(cluster.ask("a-machine0").reasons[0].contains("more than half"));
+        (cluster.1.replies.values_mut()).for_each(|it| it.stores = false);
+        assert!(cluster.ask("a0").reasons[0].starts_with("Writes need 2 nodes"));
+    }
+}
