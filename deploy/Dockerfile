@@ -12,6 +12,6 @@ COPY --from=build /src/out/release/image/ /
 USER 10001:10001
 VOLUME /var/lib/cartwheel
 ENV CARTWHEEL_DATA_DIR=/var/lib/cartwheel/data
-EXPOSE 9080/tcp 9080/udp 8080 6379
+EXPOSE 9080/tcp 9080/udp 8080 6379 16379
 ENTRYPOINT ["cartwheel"]
 CMD ["node"]

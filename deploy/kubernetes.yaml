@@ -21,6 +21,7 @@ spec:
   ports:
     - { name: http, port: 8080 }
     - { name: redis, port: 6379 }
+    - { name: redis-cluster, port: 16379 }
 ---
 # Only nodes reach the peer port, and only pods that are labelled as clients reach the others. Label Prometheus so too.
 # For clients in another namespace, add a namespaceSelector. This needs a network plugin that enforces policies.
@@ -36,7 +37,7 @@ spec:
     - from: [{ podSelector: { matchLabels: { app: cartwheel } } }]
       ports: [{ port: 9080, protocol: TCP }, { port: 9080, protocol: UDP }]
     - from: [{ podSelector: { matchLabels: { cartwheel-client: "true" } } }]
-      ports: [{ port: 8080, protocol: TCP }, { port: 6379, protocol: TCP }]
+      ports: [{ port: 8080, protocol: TCP }, { port: 6379, protocol: TCP }, { port: 16379, protocol: TCP }]
   egress:
     - to: [{ podSelector: { matchLabels: { app: cartwheel } } }]
       ports: [{ port: 9080, protocol: TCP }, { port: 9080, protocol: UDP }]
@@ -108,6 +109,7 @@ spec:
           ports:
             - { name: http, containerPort: 8080 }
             - { name: redis, containerPort: 6379 }
+            - { name: redis-cluster, containerPort: 16379 }
             - { name: peer-tcp, containerPort: 9080 }
             - { name: peer-udp, containerPort: 9080, protocol: UDP }
           readinessProbe:

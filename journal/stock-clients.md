@@ -1,6 +1,6 @@
 # Working with stock Redis Cluster clients
 
-*2027-01-04. Status: current.*
+*2027-01-04. Status: current, but [a second port](cluster-port.md) now has redirects.*
 
 **Decision.** When a client asks for the cluster's map, the node first pings its own data center, and leaves out any
 member that stays silent for 250 ms. Any node serves any key, so there are no redirects. After a node is killed, stock

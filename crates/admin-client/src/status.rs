@@ -32,6 +32,7 @@ pub struct Member {
     pub dc: String,
     pub http_addr: String,
     pub redis_addr: Option<String>,
+    pub redis_cluster_addr: Option<String>,
     #[serde(flatten)]
     other: Map<String, Value>,
 }

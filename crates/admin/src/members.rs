@@ -45,6 +45,8 @@ fn member(
         round_trip,
     }: &MemberStatus,
 ) -> api::Member {
+    let redis = cartwheel_api::RedisAddress::of(member);
+    let (redis_addr, redis_cluster_addr) = redis.map(|it| (it.plain, it.cluster)).unzip();
     api::Member {
         name: member.name.clone(),
         dc: member.dc.clone(),
@@ -55,7 +57,8 @@ fn member(
         leaving: member.phase == Phase::Leaving,
         peer_addr: member.peer_addr.clone(),
         http_addr: member.http_addr.clone(),
-        redis_addr: member.redis_addr.clone(),
+        redis_addr,
+        redis_cluster_addr,
         round_trip_ms: round_trip.map(|time| time.as_micros() as f64 / 1000.0),
     }
 }

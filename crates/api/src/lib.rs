@@ -27,3 +27,4 @@ pub use auth::{Role, add_token};
 pub use limits::{Meters, PoolReading, Reading};
 pub use listener::Listeners;
 pub use options::Options;
+pub use redis::RedisAddress;

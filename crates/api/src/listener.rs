@@ -66,6 +66,7 @@ pub struct Listeners {
     limits: Arc<Limits>,
     http: Listener,
     redis: Option<Listener>,
+    redis_cluster: Option<Listener>,
 }
 
 /// What every connection has in common.
@@ -113,6 +114,14 @@ impl Listeners {
             .redis_addr
             .map(|address| bind("--redis-addr", address))
             .transpose()?;
+        let redis_cluster = match (&redis, options.redis_cluster_port) {
+            (Some(Listener { address, .. }), Some(port)) if port != address.port() => Some(bind(
+                "--redis-cluster-port",
+                SocketAddr::new(address.ip(), port),
+            )?),
+            (Some(redis), None) => bind_usual_cluster_port(&options, redis.address.ip()),
+            _ => None,
+        };
         let limits = Arc::new(limits_for(&options));
         Ok(Self {
             options,
@@ -120,6 +129,7 @@ impl Listeners {
             limits,
             http,
             redis,
+            redis_cluster,
         })
     }
 
@@ -132,10 +142,10 @@ impl Listeners {
             }
             (None, address) => address.to_string(),
         };
-        let redis = self
-            .redis
-            .as_ref()
-            .map(|redis| name(redis, &self.options.advertise_redis));
+        let cluster_port = self.redis_cluster.as_ref().map(|it| it.address.port());
+        let redis = (self.redis.as_ref())
+            .map(|redis| name(redis, &self.options.advertise_redis))
+            .map(|plain| redis::RedisAddress::record(plain, cluster_port));
         (name(&self.http, &self.options.advertise_http), redis)
     }
 
@@ -154,6 +164,7 @@ impl Listeners {
             limits,
             http,
             redis,
+            redis_cluster,
         } = self;
         let store = Store::new(handle);
         let tls_thread = credentials.tls().map(|_| TlsThread::start()).transpose()?;
@@ -176,12 +187,13 @@ impl Listeners {
             })
         };
         let http = start(http, Service::Http(http::router(&shared, admin)));
-        let listeners = try_join_all(
-            redis
-                .map(|redis| start(redis, Service::Redis))
-                .into_iter()
-                .chain([http]),
-        );
+        let redis = redis.map(|redis| start(redis, Service::Redis(None)));
+        let redis_cluster = redis_cluster.map(|listener| {
+            let (handle, news) = (shared.store.handle.clone(), Arc::<redis::News>::default());
+            tokio::spawn(redis::keep_lookout(handle, news.clone()));
+            start(listener, Service::Redis(Some(news)))
+        });
+        let listeners = try_join_all(redis_cluster.into_iter().chain(redis).chain([http]));
         let outcome = tokio::select! {
             outcome = listeners => outcome.map(drop),
             () = shared.limits.enforce_deadlines(&shared.credentials) => unreachable!("it never ends"),
@@ -190,6 +202,18 @@ impl Listeners {
         shared.limits.close_all();
         outcome
     }
+}
+
+/// Nobody has asked for it, and the node serves every client without it.
+fn bind_usual_cluster_port(options: &Options, ip: IpAddr) -> Option<Listener> {
+    let port = options.usual_cluster_port();
+    let listener = port.and_then(|port| Listener::bind(SocketAddr::new(ip, port)).ok());
+    if listener.is_none() {
+        tracing::warn!(
+            "this node cannot tell Redis Cluster clients when their map changes: pass a free --redis-cluster-port that they can reach"
+        );
+    }
+    listener
 }
 
 fn limits_for(options: &Options) -> Limits {
@@ -216,7 +240,8 @@ fn limits_for(options: &Options) -> Limits {
 #[derive(Clone)]
 enum Service {
     Http(axum::Router),
-    Redis,
+    /// With the news for the cluster port.
+    Redis(Option<Arc<redis::News>>),
 }
 
 struct Listener {
@@ -249,7 +274,7 @@ impl Listener {
         let listener = TcpListener::from_std(self.socket)?;
         let (protocol, full) = match service {
             Service::Http(_) => (Protocol::Http, http::too_many_connections_response()),
-            Service::Redis => (
+            Service::Redis(_) => (
                 Protocol::Redis,
                 format!("-ERR {}\r\n", redis::TOO_MANY_CONNECTIONS),
             ),
@@ -337,11 +362,12 @@ async fn serve_connection(
         Service::Http(router) => {
             http::serve_connection(&mut *stream, router, &shared, client, &stop).await
         }
-        Service::Redis => {
+        Service::Redis(news) => {
             let pauses = redis::PauseWatch::new(&shared.store.handle, arrived);
             Box::pin(redis::serve_connection(
                 &mut *stream,
                 pauses,
+                news.as_deref().map(redis::Redirects::new),
                 &shared,
                 client,
                 stop.comes(),

@@ -17,6 +17,11 @@ pub struct Options {
     #[arg(long, value_name = "IP:PORT")]
     pub redis_addr: Option<SocketAddr>,
 
+    /// The second Redis port, to which the slot map sends cluster clients, and where they hear of its changes. With the port of
+    /// --redis-addr there is none [default: that port plus 10,000, unless --advertise-redis has another]
+    #[arg(long, value_name = "PORT", requires = "redis_addr")]
+    pub redis_cluster_port: Option<u16>,
+
     // Gains Redis reads in an outage. Without it they all fail in a data center that is cut off, and 106 of 300 failed
     // with one of nine nodes down and another restarted. Off because a Redis reply cannot say that it is stale. Turn it
     // on if every client would rather show an old cart than none. See journal/bug-redis-reads-were-stale-in-silence.md.
@@ -72,6 +77,16 @@ pub struct Options {
     /// How long a client may take to show a token, finish a request that it has begun, or leave a reply unread
     #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
     pub client_timeout: u32,
+}
+
+impl Options {
+    /// The cluster port, if none is given. Where ports are translated, nothing says that clients could reach it.
+    pub(crate) fn usual_cluster_port(&self) -> Option<u16> {
+        let port = self.redis_addr?.port();
+        let advertised = self.advertise_redis.as_deref().and_then(split);
+        let is_direct = port != 0 && advertised.is_none_or(|(_, told)| told == port);
+        (port.checked_add(10_000)).filter(|it| is_direct && *it != self.http_addr.port())
+    }
 }
 
 fn host_and_port(address: &str) -> Result<String, &'static str> {

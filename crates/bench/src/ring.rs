@@ -10,8 +10,8 @@ pub struct Node {
     pub dc: usize,
     pub http: SocketAddr,
     pub redis: SocketAddr,
-    /// Its HTTP and Redis addresses as it gives them, perhaps with host names.
-    pub advertised: [String; 2],
+    /// Its HTTP, Redis and Redis Cluster addresses as it gives them, perhaps with host names.
+    pub advertised: [String; 3],
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

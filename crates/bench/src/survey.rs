@@ -109,7 +109,7 @@ impl Survey {
         let by_address: BTreeMap<_, _> = ring
             .nodes
             .iter()
-            .map(|node| &node.advertised[1])
+            .map(|node| &node.advertised[2])
             .zip(0..)
             .collect();
         let mut owners = vec![asked as u16; PARTITIONS];
@@ -223,7 +223,9 @@ fn note_members(ring: &mut Ring, status: &Status) {
 }
 
 fn find_or_add(ring: &mut Ring, member: &Member) -> Option<usize> {
-    let advertised = [member.http_addr.clone(), member.redis_addr.clone()?];
+    let redis = member.redis_addr.as_ref()?;
+    let in_map = member.redis_cluster_addr.as_ref().unwrap_or(redis);
+    let advertised = [&member.http_addr, redis, in_map].map(String::clone);
     let known = ring
         .nodes
         .iter()

@@ -1,6 +1,7 @@
 //! The node: a thin router from events to the roles that handle them.
 
 mod channel;
+mod doors;
 mod local_reads;
 mod pairs;
 mod repair;

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"net"
 	"os"
 	"sort"
 	"strings"
@@ -41,7 +42,16 @@ func add(ctx context.Context, store *redis.ClusterClient, cart, item string, qua
 func main() {
 	ctx := context.Background()
 	options := redis.ClusterOptions{Addrs: os.Args[1:], Password: os.Getenv("CARTWHEEL_TOKEN")}
-	store := redis.NewClusterClient(&options)
+	var store *redis.ClusterClient
+	// By itself it would go on trying a machine that has lost power, until other traffic brings a new map.
+	options.Dialer = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := (&net.Dialer{Timeout: time.Second}).DialContext(ctx, network, address)
+		if err != nil {
+			store.ReloadState(ctx)
+		}
+		return connection, err
+	}
+	store = redis.NewClusterClient(&options)
 	for input := bufio.NewScanner(os.Stdin); input.Scan(); {
 		words := strings.Fields(input.Text())
 		cart, err := words[1], fmt.Errorf("not an order: %s", words[0])

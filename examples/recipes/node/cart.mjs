@@ -21,7 +21,9 @@ async function add(store, cart, item, quantity) {
   }
 }
 
-const store = new Cluster([process.argv[2]], { redisOptions: { password: process.env.CARTWHEEL_TOKEN } });
+// With no timeout, a command to a machine that has lost power waits until other traffic brings a new map.
+const redisOptions = { password: process.env.CARTWHEEL_TOKEN, socketTimeout: 4000 };
+const store = new Cluster([process.argv[2]], { redisOptions });
 const orders = {
   add: (...words) => add(store, ...words),
   set: (cart, item, quantity) => store.hset(cart, item, quantity),

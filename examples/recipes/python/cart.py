@@ -25,7 +25,9 @@ def add(store, cart, item, quantity):
 
 if __name__ == "__main__":
     host, port = sys.argv[1].rsplit(":", 1)
-    store = RedisCluster(host, int(port), password=os.environ.get("CARTWHEEL_TOKEN"), decode_responses=True)
+    token = os.environ.get("CARTWHEEL_TOKEN")
+    # By default it fetches the map only at every fifth MOVED, and so is slow to find a new node.
+    store = RedisCluster(host, int(port), password=token, decode_responses=True, reinitialize_steps=1)
     for line in sys.stdin:
         match line.split():
             case ["add", cart, item, quantity]:

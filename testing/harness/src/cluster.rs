@@ -122,10 +122,10 @@ impl Cluster {
     pub fn plan(spec: Spec) -> Result<Self> {
         let subnet = wait_for("a free loopback subnet", Duration::from_secs(5), || {
             let ip = Ipv4Addr::new(127, rand::random_range(64..=250), rand::random(), 1);
-            // Below the ports that the kernel hands out.
+            // Below the ports that the kernel hands out, as are the cluster ports, which lie 10,000 higher.
             Ok(TcpListener::bind((
                 ip,
-                21_000 + 10 * u16::from(ip.octets()[2]),
+                12_000 + 10 * u16::from(ip.octets()[2]),
             ))?)
         })?;
         let dir = tempfile::Builder::new().prefix("cartwheel-").tempdir()?;

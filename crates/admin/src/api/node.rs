@@ -46,6 +46,8 @@ pub struct Member {
     pub peer_addr: String,
     pub http_addr: String,
     pub redis_addr: Option<String>,
+    /// Where the slot map sends Redis Cluster clients.
+    pub redis_cluster_addr: Option<String>,
     pub round_trip_ms: Option<f64>,
 }
 

@@ -11,6 +11,7 @@ use cartwheel_protocol::Node;
 use cartwheel_ring::{Member, NodeId, SLOTS, slot_of};
 use cartwheel_runtime::{Handle, Stopped};
 
+use super::RedisAddress;
 use super::commands::{Args, Parsed, Work, is, unknown_subcommand};
 use crate::check::Checker;
 use crate::options::split;
@@ -74,7 +75,8 @@ struct Master {
 
 impl Master {
     fn of(member: &Member) -> Option<Self> {
-        let (host, port) = split(member.redis_addr.as_deref()?)?;
+        let address = RedisAddress::of(member)?.cluster;
+        let (host, port) = split(&address)?;
         let id = blake3::hash(member.name.as_bytes()).to_hex()[..40].to_owned();
         Some(Self {
             id,

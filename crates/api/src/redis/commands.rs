@@ -51,6 +51,16 @@ pub enum Work {
 }
 
 impl Work {
+    /// The key by which a cluster client chose this node.
+    pub fn first_key(&self) -> Option<&Key> {
+        match self {
+            Self::Own(ask) => ask.request.key(),
+            Self::Show(key, ..) | Self::Keyed(key, _) => Some(key),
+            Self::Count { keys, .. } | Self::Strings(keys, _) => keys.first(),
+            Self::Merge(_) | Self::Survey(_) | Self::Cluster(_) => None,
+        }
+    }
+
     pub fn may_write(&self) -> bool {
         match self {
             Self::Own(ask) => matches!(ask.request, Request::Write(_)),

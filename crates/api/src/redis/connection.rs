@@ -23,6 +23,7 @@ use super::look_ahead::{LookAhead, Rest};
 use super::output::Output;
 use super::pauses::PauseWatch;
 use super::pipeline::{Envelope, MAX_START_BYTES, Pipeline};
+use super::redirects::{Arrival, Redirects};
 use super::request_memory::RequestMemory;
 use super::session::Session;
 use crate::limits::{ALLOWANCE_BYTES, Client, MemoryPermit, Rejection, WaitingOn};
@@ -38,6 +39,7 @@ const DRAW_BYTES: usize = 256 << 10;
 pub async fn serve_connection(
     stream: &mut dyn Stream,
     pauses: PauseWatch<'_>,
+    redirects: Option<Redirects<'_>>,
     shared: &Shared,
     client: &Arc<Client>,
     stopping: impl Future<Output = ()>,
@@ -49,7 +51,7 @@ pub async fn serve_connection(
         was_paused: false,
         look_ahead: LookAhead::new(client),
         environment: &environment,
-        session: Session::new(shared, client),
+        session: Session::new(shared, client, redirects),
         permit: MemoryPermit::empty(client),
         input: BytesMut::new(),
         needed: 1,
@@ -128,7 +130,7 @@ impl Connection<'_> {
         ready!(look)?;
         self.was_paused = false;
         let has_started = match self.stage() {
-            Stage::Serving | Stage::Over => self.start_commands(cx),
+            Stage::Serving | Stage::Over => self.start_commands(cx, had_bytes == 0),
             Stage::Skipping => self.skip_commands(),
             Stage::Refusing => self.refuse_skipped(cx),
         };
@@ -244,7 +246,8 @@ impl Connection<'_> {
         Poll::Ready(Ok(()))
     }
 
-    fn start_commands(&mut self, cx: &mut Context) -> bool {
+    /// `is_fresh` says that all of the input has come in this round.
+    fn start_commands(&mut self, cx: &mut Context, is_fresh: bool) -> bool {
         let mut has_started = false;
         while self.input.len() >= self.needed && !self.session.is_over && self.has_room() {
             if self.pipeline.poll_room(cx).is_pending() {
@@ -274,9 +277,15 @@ impl Connection<'_> {
                     bytes,
                     permit: None,
                 };
+                let arrival = match is_fresh && !has_started {
+                    true if length == self.input.len() => Arrival::Alone,
+                    true => Arrival::First,
+                    false => Arrival::Later,
+                };
                 self.session.start(
                     name,
                     args,
+                    arrival,
                     envelope,
                     &mut self.request_memory,
                     &mut self.pipeline,

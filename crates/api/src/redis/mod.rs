@@ -8,6 +8,7 @@
 //! one key are gathered by `key_order`, and run by `jobs`. [`cartwheel_commands`] has what they do. A command is dropped only if its client
 //! has closed the connection: see `presence`, `pauses` and `look_ahead`. When the node stops, see `farewell`.
 
+mod address;
 mod adds;
 mod ask;
 mod attempt;
@@ -28,11 +29,13 @@ mod key_order;
 mod keys;
 mod lists;
 mod look_ahead;
+mod lookout;
 mod output;
 mod own;
 mod pauses;
 mod piecewise;
 mod pipeline;
+mod redirects;
 mod request_memory;
 mod scan;
 mod scripts;
@@ -45,11 +48,14 @@ mod transaction;
 mod unsupported;
 mod waiters;
 
+pub use address::RedisAddress;
 pub use commands::Spec;
 pub use connection::serve_connection;
 pub use farewell::LONGEST_FAREWELL;
 pub use frame::{Frame, Limits};
+pub use lookout::keep_lookout;
 pub use pauses::{Backlog, PauseWatch};
+pub use redirects::{News, Redirects};
 pub use shared_map::SharedMap;
 
 use crate::check::Wrong;

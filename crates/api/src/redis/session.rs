@@ -1,5 +1,7 @@
 //! What a connection remembers from one command to the next, and the commands that concern only that.
 
+use std::time::Instant;
+
 use cartwheel_commands::{Protocol, Reply, Step};
 
 use super::commands::{
@@ -10,6 +12,7 @@ use super::frame::{Limits, NoFrame};
 use super::freshness::Freshness;
 use super::info::{self, REDIS_VERSION};
 use super::pipeline::{Envelope, Pipeline};
+use super::redirects::{Arrival, Redirects};
 use super::request_memory::RequestMemory;
 use super::transaction::Transaction;
 use super::{TOO_MANY_CONNECTIONS, syntax, unsupported};
@@ -36,12 +39,14 @@ pub struct Session<'a> {
     wants_another_database: bool,
     /// From `MULTI` until `EXEC` or `DISCARD`.
     transaction: Option<Transaction>,
+    /// Present on the cluster port.
+    redirects: Option<Redirects<'a>>,
     /// No more commands are to be taken.
     pub is_over: bool,
 }
 
 impl<'a> Session<'a> {
-    pub fn new(shared: &'a Shared, client: &'a Client) -> Self {
+    pub fn new(shared: &'a Shared, client: &'a Client, redirects: Option<Redirects<'a>>) -> Self {
         Self {
             shared,
             client,
@@ -52,6 +57,7 @@ impl<'a> Session<'a> {
             takes_stale_reads: false,
             wants_another_database: false,
             transaction: None,
+            redirects,
             is_over: false,
         }
     }
@@ -77,18 +83,31 @@ impl<'a> Session<'a> {
         &mut self,
         name: &[u8],
         args: Args,
+        arrival: Arrival,
         mut envelope: Envelope,
         memory: &mut RequestMemory,
         pipeline: &mut Pipeline,
     ) {
         let mut reply = Reply::new(self.protocol);
         let queued_bytes = self.queued_bytes();
-        let work = self
+        let mut work = self
             .admit(name, args, envelope.bytes, &mut reply)
             .unwrap_or_else(|wrong| {
                 reply.error("ERR", wrong);
                 None
             });
+        if let Some(redirects) = self.redirects.as_mut().filter(|it| it.has_news()) {
+            let slot = work.as_ref().and_then(Work::first_key).map(|it| it.slot());
+            // Few clients send a transaction again.
+            let arrival = match arrival {
+                Arrival::Alone if is(name, "exec") => Arrival::First,
+                arrival => arrival,
+            };
+            if let Some(to) = redirects.judge(slot, (name, args), arrival, Instant::now()) {
+                reply.error("MOVED", to);
+                work = None;
+            }
+        }
         if self.queued_bytes() == 0 {
             envelope.bytes += queued_bytes;
             envelope.permit = memory.finish(envelope.bytes);

@@ -93,6 +93,11 @@ fn plan(machine: &node::Args, number: u16) -> Result<Plan> {
                 .into(),
         );
     }
+    if let Some(first) = clients.redis_cluster_port {
+        let port = (first.checked_add(number - 1).filter(|_| first != 0))
+            .with_context(|| format!("--redis-cluster-port {first} leaves no port for {name}"))?;
+        set("--redis-cluster-port", port.to_string().into());
+    }
     Ok(Plan { name, flags })
 }
 

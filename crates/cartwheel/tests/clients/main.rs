@@ -24,6 +24,7 @@ mod own_order;
 mod pages;
 mod php;
 mod pipelining;
+mod redirects;
 mod redis;
 mod removing;
 mod resp;

@@ -9,6 +9,7 @@ use anyhow::Result;
 use cartwheel_harness::{Cluster, Spec};
 use serde_json::json;
 
+use crate::redirects::cluster_port;
 use crate::resp::Redis;
 use crate::{BINARY, NODE, assert_has, one_node, redis, three_nodes, undated};
 
@@ -206,7 +207,7 @@ fn slots_go_to_owners_in_this_data_center_and_a_dead_one_s_to_the_living() -> Re
     let east = cluster
         .names_in("east")
         .into_iter()
-        .map(|name| cluster.node(&name).redis_addr.to_string());
+        .map(|name| cluster_port(&cluster, &name).to_string());
     let east: Vec<_> = east.collect();
     let before = slots(&mut redis)?;
     assert_eq!(BTreeSet::from_iter(&before), BTreeSet::from_iter(&east));
@@ -216,7 +217,7 @@ fn slots_go_to_owners_in_this_data_center_and_a_dead_one_s_to_the_living() -> Re
         assert!(
             owners
                 .iter()
-                .any(|owner| cluster.node(owner).redis_addr.to_string() == before[slot])
+                .any(|owner| cluster_port(&cluster, owner).to_string() == before[slot])
         );
     }
 
@@ -235,7 +236,7 @@ fn slots_go_to_owners_in_this_data_center_and_a_dead_one_s_to_the_living() -> Re
     let (id, nodes) = (redis.say("CLUSTER MYID")?, redis.say("CLUSTER NODES")?);
     assert_has(
         &nodes,
-        &format!("{id} {}@0 myself,master ", cluster.node(NODE).redis_addr),
+        &format!("{id} {}@0 myself,master ", cluster_port(&cluster, NODE)),
     );
     assert_eq!(
         (

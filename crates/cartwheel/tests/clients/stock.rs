@@ -182,6 +182,22 @@ fn ioredis() -> Result<()> {
 }
 
 #[test]
+fn node_redis() -> Result<()> {
+    try_recipe("node", &["examples/recipes/node/node-redis.mjs"])
+}
+
+#[test]
+fn lettuce() -> Result<()> {
+    try_recipe(
+        "java",
+        &[
+            "-Dfile.encoding=UTF-8",
+            "examples/recipes/java/Lettuce.java",
+        ],
+    )
+}
+
+#[test]
 fn go_redis() -> Result<()> {
     try_recipe("go", &[])
 }
@@ -259,6 +275,22 @@ fn a_client_that_is_generated_from_the_openapi_document_can_shop() -> Result<()>
         output.status.success(),
         "{}",
         String::from_utf8([output.stdout, output.stderr].concat())?
+    );
+    Ok(())
+}
+
+#[test]
+fn a_go_client_that_is_generated_from_the_openapi_document_compiles_and_can_shop() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let program = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/clients/generated_go/run");
+    let output = Command::new(program)
+        .arg(format!("http://{}", cluster.node(NODE).http_addr))
+        .arg(cluster.dir().join("go"))
+        .output()?;
+    ensure!(
+        output.status.success(),
+        "{}",
+        String::from_utf8(output.stderr)?
     );
     Ok(())
 }

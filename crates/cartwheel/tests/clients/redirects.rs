@@ -1,0 +1,45 @@
+//! Cluster clients are told when the slot map changes, and plain clients never are.
+
+use std::net::SocketAddr;
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::Cluster;
+
+use crate::resp::Redis;
+use crate::{NODE, redis, three_nodes};
+
+pub fn cluster_port(cluster: &Cluster, name: &str) -> SocketAddr {
+    let plain = cluster.node(name).redis_addr;
+    SocketAddr::new(plain.ip(), plain.port() + 10_000)
+}
+
+/// Waits for a `MOVED`, which stays due until it is given.
+fn wait_until_told(cluster: &mut Cluster, client: &mut Redis, key: &str) -> Result<()> {
+    let slot = redis(cluster)?.say(&format!("CLUSTER KEYSLOT {key}"))?;
+    let moved = format!("-MOVED {} {}", &slot[1..], cluster_port(cluster, NODE));
+    cluster.wait_for("a redirect", |_| {
+        let reply = client.say(&format!("HGETALL {key}"))?;
+        ensure!(reply == moved, "{reply}");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_join_and_a_silent_machine_are_announced_on_the_cluster_port_only() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let connect = |address| -> Result<Redis> {
+        let mut client = Redis::connect(address)?;
+        assert_eq!(client.say("PING")?, "+PONG");
+        Ok(client)
+    };
+    let mut plain = connect(cluster.node(NODE).redis_addr)?;
+    let mut client = connect(cluster_port(&cluster, NODE))?;
+    let joiner = cluster.join("east")?;
+    cluster.settle()?;
+    wait_until_told(&mut cluster, &mut client, "ada")?;
+    assert_eq!(plain.say("HSET bob mug 1")?, ":1");
+
+    let mut client = connect(cluster_port(&cluster, NODE))?;
+    cluster.pause(&joiner)?;
+    wait_until_told(&mut cluster, &mut client, "cy")
+}
