@@ -58,6 +58,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Finding held writes](finding-held-writes.md): how a reader learns of every holder after restarts, old disks and slow links, and the one case that is left.
 - [What a backup covers](backup-coverage.md): a backup counts the nodes that may have let it down, where it used to fail if there were any.
 - [A backup is a power cut](backup-cut.md): one barrier in the disk's writer replaced the holds for merges and handoffs, which could not cover a shop's own moves.
+- [Exporting from disks](export-from-disks.md): carts come out of a backup, or out of formats 1 and 2, with no cluster.
 - [Restoring a backup](restoring.md): a restore makes a new cluster, after a drill took over production's node names.
 - [Background bytes](background-bytes.md): repair and hint replay send under three times the data that differs, down from four to six times.
 - [Pacing](pacing.md): whoever asks pays for the request and its reply, which made the cap on each link hold.
@@ -77,6 +78,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Fewer resets](fewer-resets.md): the clock in each nonce lets links outlive a short pause, and a full stream drops one message where it dropped the link.
 - [Signed orders](signed-orders.md): no count of witnesses tells two thieves from two survivors, so the admission key signs each leave and removal.
 - [Revocation](revocation.md): removing a node revokes the credentials that its name had until then, and the node is told why it is refused.
+- [Levels](levels.md): an upgrade rolls and can go back until it is finished, and the finish spreads with every message.
 - [Mixed versions](mixed-versions.md): the handshake states the wire version, and the newer build decides whether the two can work together.
 - [Path MTU](path-mtu.md): datagrams start large, and shrink only when they seem to vanish. The link has a simpler rule now.
 - [Send windows](send-windows.md): large writes wait for room in each stream, where they used to be resent until they were refused.

@@ -1,6 +1,6 @@
 # The newer build decides whether two versions can talk
 
-*2027-01-05. Status: current.*
+*2027-01-05. Status: the handshake is current; [levels](levels.md) replace the rule for what may change.*
 
 **Decision.** A node states in its handshake its wire version, and the oldest version that it can work with. Two nodes make a link if each is at least as new as the other requires.
 A build may accept an older version only if it has merely added kinds of message, and keeps its promises while older peers drop those unread.

@@ -20,6 +20,7 @@ mod replicas;
 mod report;
 mod roll_call;
 mod stopping;
+mod upgrade;
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -127,6 +128,8 @@ pub fn start(
         .routes(routes!(orders::cut))
         .routes(routes!(orders::back_up))
         .routes(routes!(orders::note_coverage))
+        .routes(routes!(upgrade::releases))
+        .routes(routes!(upgrade::finish_upgrade))
         .routes(routes!(orders::links, orders::set_links))
         .with_state(admin)
         .merge(dashboard::router().into())

@@ -38,6 +38,8 @@ pub(crate) enum Order {
     Retune(Retune),
     Votes,
     Duties,
+    Release,
+    Raise { level: u8 },
     PrepareBackup,
     RaiseBarrier { cut: i64, life: Duration },
     LiftBarrier { cut: i64, late: Vec<NodeId> },
@@ -254,6 +256,8 @@ impl Admin {
             Order::Duties => {
                 to_raw_value(&self.handle.with_node(|node, _| Duties::of(node)).await?)
             }
+            Order::Release => to_raw_value(&self.release().await?),
+            Order::Raise { level } => to_raw_value(&self.raise_level(level).await?),
             Order::PrepareBackup => to_raw_value(&self.prepare_backup().await?),
             Order::RaiseBarrier { cut, life } => {
                 to_raw_value(&self.raise_barrier(cut, life).await?)

@@ -25,6 +25,7 @@ mod signer;
 mod status;
 mod text;
 mod transfer;
+mod upgrade;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -50,6 +51,8 @@ pub enum Command {
     Repair(repair::Repair),
     /// Show or change the pace of background work, on every node
     Pacing(repair::Pace),
+    /// Show how far a rolling upgrade has got, or finish it
+    Upgrade(upgrade::Upgrade),
     /// Have every node copy its data, while it serves
     Backup(backup::Backup),
     /// Make a data directory from one node's backup, as part of a new cluster
@@ -73,6 +76,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Remove(args) => args.remove(),
         Command::Repair(args) => args.run(),
         Command::Pacing(args) => args.run(),
+        Command::Upgrade(args) => args.run(),
         Command::Backup(args) => args.run(),
         Command::Restore(args) => args.run(),
         Command::Export(args) => args.run(),

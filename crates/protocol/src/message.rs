@@ -28,9 +28,8 @@ use crate::steps::Steps;
 use crate::store::{Commit, Digest, Lens, Parcel, Print};
 
 pub const WIRE_VERSION: u8 = 11;
-/// The oldest [`WIRE_VERSION`] that may share a cluster with this build. It may be lower than this build's own only if
-/// every change since is a new last variant, and the protocols keep their promises while older peers drop those unread.
-/// `scripts/upgrade` tests that.
+/// The oldest [`WIRE_VERSION`] that this build speaks, as it does until an upgrade is finished. From version 12 on it must be that of
+/// the release before: see "Changing a message or a stored form" in `CONTRIBUTING.md`.
 pub const OLDEST_PEER_VERSION: u8 = WIRE_VERSION;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

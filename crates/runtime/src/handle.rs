@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::barrier::{Barrier, CutJob, PendingCut};
 use crate::meter::Meter;
-use crate::{ClusterFile, ContextKeys, clock};
+use crate::{ClusterFile, ContextKeys, Level, clock};
 
 /// When the node is backlogged this many requests wait for it, and then their senders do.
 const MAX_WAITING_REQUESTS: usize = 1024;
@@ -44,6 +44,7 @@ struct Shared {
     last_pause: watch::Sender<PauseEpoch>,
     context_keys: ContextKeys,
     cluster: ClusterFile,
+    level: Level,
     storage: Storage,
     peers: Control,
 }
@@ -129,6 +130,7 @@ impl Future for Pending {
 impl Handle {
     pub(crate) fn new(
         cluster: ClusterFile,
+        level: Level,
         storage: Storage,
         peers: Control,
         pauses: PauseDetector,
@@ -148,6 +150,7 @@ impl Handle {
             last_pause: watch::Sender::default(),
             context_keys: ContextKeys::new(cluster.signer()),
             cluster,
+            level,
             storage,
             peers,
         };
@@ -303,6 +306,10 @@ impl Handle {
 
     pub fn context_keys(&self) -> &ContextKeys {
         &self.0.context_keys
+    }
+
+    pub fn level(&self) -> &Level {
+        &self.0.level
     }
 
     pub fn storage(&self) -> &Storage {

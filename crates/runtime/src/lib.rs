@@ -20,6 +20,7 @@ pub mod generation;
 mod handle;
 pub mod huge_pages;
 mod key_files;
+mod level;
 pub mod meter;
 mod notary;
 mod readers;
@@ -44,5 +45,6 @@ pub use handle::{Aside, Handle, Pending, REJECTED, Room, Stopped};
 pub use key_files::{
     KeyFileError, create_credential_file, load_admission_key, load_credential_file,
 };
+pub use level::Level;
 pub use revocation::Readmit;
 pub use rhythm::Rhythm;

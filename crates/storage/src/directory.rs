@@ -21,18 +21,46 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use cartwheel_disk::DiskError;
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::files::{create_private, failed, list, rename, sync};
 
-/// The version of everything in a data directory, the protocol's keys and rows included.
-const FORMAT: &str = "6";
-/// The formats that this build reads. A directory is relabelled and not rewritten, so it may hold entries of each.
-const READABLE: [&str; 3] = ["4", "5", FORMAT];
-/// The format whose identity names the engine's folder in every later one, so that relabelling moves nothing.
-const FORMAT_OF_FOLDER_NAMES: &str = "4";
+/// This build's.
+pub const FORMATS: Formats = Formats { first: 6, last: 6 };
+/// The earliest that a node runs on. A directory is relabelled and not rewritten, so it may hold entries of each since. The engine's
+/// folder keeps the name that it has in this one.
+const EARLIEST_FORMAT: u8 = 4;
 const IDENTITY: &str = "identity";
 const ENGINE_PREFIX: &str = "db-";
+
+/// The formats that a node may write. A format is the version of everything in a data directory, the protocol's keys and rows included.
+#[derive(Debug, Clone, Copy)]
+pub struct Formats {
+    /// What a new directory gets, and one of an earlier format.
+    pub first: u8,
+    /// How far it can be [raised](crate::Storage::raise_format).
+    pub last: u8,
+}
+
+impl Formats {
+    #[must_use]
+    pub fn of_next_release(self) -> Self {
+        Self {
+            first: self.last,
+            last: self.last + 1,
+        }
+    }
+
+    fn check(self, found: u8, root: &Path) -> Result<(), OpenError> {
+        let (dir, last) = (root.to_owned(), self.last);
+        match found {
+            ..EARLIEST_FORMAT => Err(OpenError::EarlierFormat { dir, found }),
+            _ if found > last => Err(OpenError::LaterFormat { dir, found, last }),
+            _ => Ok(()),
+        }
+    }
+}
 
 /// Whose data a directory holds.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -68,11 +96,15 @@ pub enum OpenError {
         expected: String,
     },
     #[error(
-        "{dir} has format version {found}, and this build reads only versions {} to {FORMAT}: run the Cartwheel \
-         release that wrote it, or start a new cluster with an empty --data-dir and copy the data over \
-         through the API", READABLE[0]
+        "{dir} has format version {found}, and a node runs only on version {EARLIEST_FORMAT} or later: start a new \
+         cluster with an empty --data-dir, and copy the data over. `cartwheel export --from-backup` reads versions 1 and 2"
     )]
-    UnknownFormat { dir: PathBuf, found: String },
+    EarlierFormat { dir: PathBuf, found: u8 },
+    #[error(
+        "{dir} has format version {found}, and this build reads none after {last}, because an upgrade to a later release \
+         was finished on it: run that release, or restore a backup from before the upgrade"
+    )]
+    LaterFormat { dir: PathBuf, found: u8, last: u8 },
     #[error(
         "the data directory {dir} has lost its identity file, and holds the data of another node or cluster: \
          start with the name and cluster file it was made with, or choose an empty --data-dir"
@@ -86,11 +118,7 @@ pub enum OpenError {
 pub fn check_format(root: &Path) -> Result<(), OpenError> {
     let dir = root.to_owned();
     match Label::read(root) {
-        Ok(Some(label)) if !label.is_readable() => Err(OpenError::UnknownFormat {
-            dir,
-            found: label.format,
-        }),
-        Ok(_) => Ok(()),
+        Ok(label) => label.map_or(Ok(()), |label| FORMATS.check(label.format, root)),
         Err(error) => Err(OpenError::Disk {
             dir,
             source: failed(error),
@@ -131,7 +159,7 @@ pub fn mark_restored(root: &Path, name: &str) -> io::Result<()> {
         .map_or(&old.cluster[..], |(origin, _)| origin);
     let cluster = format!("{origin}{RESTORED_AS}{name}");
     let new = Label {
-        format: old.format.clone(),
+        format: old.format,
         cluster,
         node: old.node.clone(),
     };
@@ -142,7 +170,10 @@ pub fn mark_restored(root: &Path, name: &str) -> io::Result<()> {
 /// A data directory that this process has locked and found to be its own.
 pub struct Directory {
     root: PathBuf,
+    /// With the first format that it could have.
     label: Label,
+    /// The one that its identity file has. It is locked while that is written.
+    format: Mutex<u8>,
     lock: File,
 }
 
@@ -154,6 +185,7 @@ impl Directory {
     pub fn claim(
         root: &Path,
         identity: &Identity,
+        formats: Formats,
         create: impl FnOnce(&Path) -> Result<(), DiskError>,
     ) -> Result<Self, OpenError> {
         let dir = || root.to_owned();
@@ -172,20 +204,23 @@ impl Directory {
 
         let directory = Self {
             root: dir(),
-            label: Label::of(identity),
+            label: Label::of(identity, formats.first),
+            format: formats.first.into(),
             lock,
         };
         match Label::read(root).map_err(disk)? {
             Some(found) => {
-                let was = found.format.clone();
+                let was = found.format;
+                formats.check(was, root)?;
                 directory.label.expect(found, dir())?;
-                if was == FORMAT {
+                if was >= formats.first {
+                    *directory.format.lock() = was;
                     // The last start may have ended before its relabelling was durable.
                     sync(root).map_err(disk)?;
                 } else {
                     directory.label.write(root).map_err(disk)?;
                     tracing::info!(
-                        "the data directory had format {was}, and now has {FORMAT}, which earlier builds refuse"
+                        "the data directory had format {was}, and now has {}, which earlier builds refuse", formats.first
                     );
                 }
             }
@@ -219,7 +254,20 @@ impl Directory {
 
     /// Makes `root` a data directory of the same node.
     pub fn replicate(&self, root: &Path) -> io::Result<()> {
-        self.label.write(root)
+        self.label.with_format(self.format()).write(root)
+    }
+
+    pub fn format(&self) -> u8 {
+        *self.format.lock()
+    }
+
+    pub fn raise_format(&self, wanted: u8) -> io::Result<()> {
+        let mut format = self.format.lock();
+        if *format < wanted {
+            self.label.with_format(wanted).write(&self.root)?;
+            *format = wanted;
+        }
+        Ok(())
     }
 
     fn is_new(&self) -> io::Result<bool> {
@@ -249,19 +297,23 @@ impl Drop for Directory {
 /// them, so that this build can refuse it by name.
 #[derive(Clone)]
 struct Label {
-    format: String,
+    format: u8,
     cluster: String,
     node: String,
 }
 
 impl Label {
-    fn of(identity: &Identity) -> Self {
+    fn of(identity: &Identity, format: u8) -> Self {
         let one_line = |text: &str| text.escape_default().to_string();
         Self {
-            format: FORMAT.into(),
+            format,
             cluster: one_line(&identity.cluster_id),
             node: one_line(&identity.node_name),
         }
+    }
+
+    fn with_format(&self, format: u8) -> Self {
+        Self { format, ..self.clone() }
     }
 
     fn lines(&self) -> String {
@@ -276,15 +328,8 @@ impl Label {
     }
 
     fn folder(&self) -> String {
-        let named_after = Self {
-            format: FORMAT_OF_FOLDER_NAMES.into(),
-            ..self.clone()
-        };
+        let named_after = self.with_format(self.format.min(EARLIEST_FORMAT));
         format!("{ENGINE_PREFIX}{}", named_after.fingerprint())
-    }
-
-    fn is_readable(&self) -> bool {
-        READABLE.contains(&self.format.as_str())
     }
 
     /// `None` if the file is missing or damaged.
@@ -300,7 +345,7 @@ impl Label {
         let mut lines = text.lines();
         let mut field = |name| Some(lines.next()?.strip_prefix(name)?.to_owned());
         let label = Self {
-            format: field("format ")?,
+            format: field("format ")?.parse().ok()?,
             cluster: field("cluster ")?,
             node: field("node ")?,
         };
@@ -318,12 +363,7 @@ impl Label {
     }
 
     fn expect(&self, found: Self, dir: PathBuf) -> Result<(), OpenError> {
-        if !found.is_readable() {
-            Err(OpenError::UnknownFormat {
-                dir,
-                found: found.format,
-            })
-        } else if found.cluster != self.cluster {
+        if found.cluster != self.cluster {
             Err(OpenError::OtherCluster {
                 dir,
                 found: found.cluster,

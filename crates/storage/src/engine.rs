@@ -16,6 +16,7 @@ use cartwheel_disk::{Batch, Disk, DiskError, TryError, Visitor};
 use parking_lot::{Mutex, RwLock};
 
 use crate::buffer::{Buffer, Change, Scanned};
+use crate::directory::{FORMATS, Formats};
 use crate::files::{build_folder, failed};
 use crate::log::{Contents, Log};
 use crate::sectors::BadSectors;
@@ -39,6 +40,7 @@ pub struct Options {
     /// A value that has been replaced or deleted is in no file after this long, if [`Storage::erase`](crate::Storage::erase)
     /// is called at every [`Self::erasing_interval`].
     pub erase_within: Duration,
+    pub formats: Formats,
 }
 
 impl Options {
@@ -56,6 +58,7 @@ impl Default for Options {
             index_bytes: 512 << 20,
             write_buffer_bytes: 32 << 20,
             erase_within: Duration::from_secs(24 * 3600),
+            formats: FORMATS,
         }
     }
 }

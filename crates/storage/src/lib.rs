@@ -31,7 +31,7 @@ mod tables;
 mod verify;
 
 pub use cut::Cut;
-pub use directory::{Identity, OpenError, RESTORED_AS, check_format, mark_restored, restored_as};
+pub use directory::{FORMATS, Formats, Identity, OpenError, RESTORED_AS, check_format, mark_restored, restored_as};
 pub use engine::{Options, Stats};
 pub use files::{copy_synced, rename as rename_synced};
 pub use original::Reread;

@@ -81,7 +81,7 @@ impl Storage {
         options: Options,
     ) -> Result<Self, OpenError> {
         let create = |folder: &Path| Engine::create(folder, &options, |_| Ok(Mark::default()));
-        let directory = Directory::claim(dir.as_ref(), &identity, create)?;
+        let directory = Directory::claim(dir.as_ref(), &identity, options.formats, create)?;
         if let Err(error) = Cut::delete_all_in(directory.root()) {
             tracing::warn!(%error, "cannot delete what is left of an unfinished backup");
         }
@@ -254,6 +254,19 @@ impl Storage {
 
     pub fn options(&self) -> &Options {
         &self.0.options
+    }
+
+    /// The directory's.
+    pub fn format(&self) -> u8 {
+        self.0.directory.format()
+    }
+
+    /// Relabels the directory, so that builds without that format refuse it. It never lowers the format.
+    pub fn raise_format(&self, format: u8) -> std::io::Result<()> {
+        if format > self.0.options.formats.last {
+            return Err(std::io::Error::other(format!("this build has no format {format}")));
+        }
+        self.0.directory.raise_format(format)
     }
 
     /// Verifies about `budget_bytes` more of the disk. The caller sets the pace.

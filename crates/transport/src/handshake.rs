@@ -48,7 +48,7 @@ pub(crate) struct Identity {
     pub credential: Credential,
     private_key: [u8; 32],
     admission: AdmissionPublicKey,
-    wire: WireVersion,
+    pub wire: WireVersion,
 }
 
 /// A handshake that this node has begun. The same hello is sent until it is answered, so a dead peer costs no
@@ -64,6 +64,7 @@ pub(crate) struct Initiation {
 pub(crate) struct Agreement {
     pub id: SessionId,
     pub peer: Card,
+    pub wire: WireVersion,
     /// The peer's. Its signature has been checked, but it may be revoked.
     pub credential: Credential,
     /// As in the peer's [`Introduction`].
@@ -257,6 +258,7 @@ fn agree(state: &mut HandshakeState, hello: &HandshakePacket, peer: Introduction
     };
     let Introduction {
         card: peer,
+        wire,
         credential,
         removal,
         ..
@@ -264,6 +266,7 @@ fn agree(state: &mut HandshakeState, hello: &HandshakePacket, peer: Introduction
     Agreement {
         id: hello.session,
         peer,
+        wire,
         credential,
         removal,
         keys: Arc::new(keys),

@@ -51,6 +51,8 @@ pub(crate) enum Failure {
     SecretRetired,
     /// The peer's credential has been revoked.
     Revoked,
+    /// The peer's build lacks the version that this node now needs.
+    Outdated,
     Expired,
 }
 

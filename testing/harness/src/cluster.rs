@@ -346,6 +346,11 @@ impl Cluster {
         }
     }
 
+    /// Replaces the variables, each `NAME=VALUE`, with which a node will next start.
+    pub fn set_environment(&mut self, name: &str, variables: Vec<String>) {
+        self.launcher.node_mut(name).environment = variables;
+    }
+
     /// SIGSTOP.
     pub fn pause(&mut self, name: &str) -> Result<()> {
         self.begin(FaultKind::Paused(name.into()));

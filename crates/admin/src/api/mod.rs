@@ -3,7 +3,9 @@
 mod node;
 mod orders;
 mod overview;
+mod upgrade;
 
 pub use node::*;
 pub use orders::*;
 pub use overview::*;
+pub use upgrade::*;

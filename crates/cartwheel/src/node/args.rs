@@ -7,6 +7,7 @@ use std::time::Duration;
 use cartwheel_protocol::{Pacing, Settings};
 use cartwheel_ring::Member;
 use cartwheel_runtime::{ClusterFile, Endpoint, Scrub, check_name};
+use cartwheel_storage::FORMATS;
 use clap::value_parser;
 
 const MIB: u64 = 1 << 20;
@@ -70,6 +71,11 @@ pub struct Args {
     /// The shaping to start with: a JSON list of links, as for PUT /v1/admin/links. For tests only
     #[arg(long, value_name = "JSON", requires = "allow_faults")]
     pub links: Option<String>,
+    // Gains a test of a rolling upgrade with no second build; there is nothing to measure. Off because a finished upgrade would then
+    // label the disk with a format that no release has. Turn it on only for a cluster that you will throw away. See journal/levels.md.
+    /// Claim the next level too, to try an upgrade with one build. For tests only
+    #[arg(long, requires = "allow_faults")]
+    pretend_next_release: bool,
     #[command(flatten)]
     pub clients: cartwheel_api::Options,
     #[command(flatten)]
@@ -180,6 +186,10 @@ impl Args {
             index_bytes: (self.memory.index_cache_mib * MIB) as usize,
             write_buffer_bytes: (self.memory.write_buffer_mib * MIB) as usize,
             erase_within: Duration::from_secs(self.background.erase_within.into()),
+            formats: match self.pretend_next_release {
+                true => FORMATS.of_next_release(),
+                false => FORMATS,
+            },
         }
     }
 

@@ -14,6 +14,7 @@ mod metrics;
 mod release;
 mod restart;
 mod routine;
+mod upgrade;
 
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};

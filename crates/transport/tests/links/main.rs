@@ -7,3 +7,4 @@ mod network;
 mod paths;
 mod recovery;
 mod revocation;
+mod versions;
