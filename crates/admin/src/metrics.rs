@@ -102,8 +102,16 @@ impl Page {
         )
         .with(&labels, 1);
         let level = admin.handle.level();
-        self.gauge("cartwheel_level", "The level of the messages that this node sends, and of what it stores").is(level.in_force());
-        self.gauge("cartwheel_newest_level", "The last level that its build has. It is the higher until an upgrade is finished").is(level.newest());
+        self.gauge(
+            "cartwheel_level",
+            "The level of the messages that this node sends, and of what it stores",
+        )
+        .is(level.in_force());
+        self.gauge(
+            "cartwheel_newest_level",
+            "The last level that its build has. It is the higher until an upgrade is finished",
+        )
+        .is(level.newest());
         for (name, help, only_unreachable) in [
             ("cartwheel_members", "Members on the ring", false),
             (

@@ -108,7 +108,11 @@ mod tests {
     use crate::api::Outcome;
 
     /// Each node that replies has a level, a newest level and a mark of its members. They are called a, b and so on.
-    fn finish(nodes: &[(u8, u8, Option<u64>)], silent: &[&str], without: &str) -> Result<u8, String> {
+    fn finish(
+        nodes: &[(u8, u8, Option<u64>)],
+        silent: &[&str],
+        without: &str,
+    ) -> Result<u8, String> {
         let said = |(&(level, newest_level, members), name): (_, char)| Outcome {
             node: name.into(),
             outcome: Release {
@@ -133,7 +137,11 @@ mod tests {
         assert_eq!(finish(&[NEW, NEW], &[], ""), Ok(2));
         assert_eq!(finish(&[NEW], &["x", "y"], "y,x"), Ok(2));
         assert!(finish(&[NEW, OLD], &[], "b").unwrap_err().ends_with(": b"));
-        assert!(finish(&[NEW], &["x", "xy"], "xy").unwrap_err().contains(": x."));
+        assert!(
+            finish(&[NEW], &["x", "xy"], "xy")
+                .unwrap_err()
+                .contains(": x.")
+        );
     }
 
     /// A node on an empty disk may know of no member but itself, and its messages would raise all the others.

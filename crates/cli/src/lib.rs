@@ -57,7 +57,7 @@ pub enum Command {
     Backup(backup::Backup),
     /// Make a data directory from one node's backup, as part of a new cluster
     Restore(backup::Restore),
-    /// Write every cart, string and object to a file of JSON lines
+    /// Write every cart, string and object to a file of JSON lines, from a cluster or a backup
     Export(transfer::Export),
     /// Copy keys in from such a file, or from a live Redis
     Import(transfer::Import),

@@ -73,9 +73,13 @@ fn print(said: &Outcomes<Release>) {
     if level == newest {
         say!("The cluster is at level {level}. Only a release that has that level can run in it.");
     } else if groups.keys().all(|group| group.0 == newest) {
-        say!("The cluster can still go back. To stay on the new release, run `cartwheel upgrade finish`.");
+        say!(
+            "The cluster can still go back. To stay on the new release, run `cartwheel upgrade finish`."
+        );
     } else {
-        say!("The cluster can still go back. To go on, restart the other nodes on the new release.");
+        say!(
+            "The cluster can still go back. To go on, restart the other nodes on the new release."
+        );
     }
 }
 

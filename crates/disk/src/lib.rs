@@ -6,6 +6,7 @@
 //! the simulator can delay, lose or fail as it pleases.
 
 mod read;
+mod whole;
 
 use std::ops::ControlFlow;
 

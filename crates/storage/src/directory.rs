@@ -126,10 +126,21 @@ pub fn check_format(root: &Path) -> Result<(), OpenError> {
     }
 }
 
+/// Whose a data directory is, and its format.
+pub(crate) fn label_of(root: &Path) -> Result<(Identity, u8), DiskError> {
+    let label = Label::demand(root)?;
+    Ok((
+        Identity {
+            cluster_id: label.cluster,
+            node_name: label.node,
+        },
+        label.format,
+    ))
+}
+
 /// The folder of the engine's files in a data directory, which must be there.
 pub(crate) fn engine_in(root: &Path) -> Result<PathBuf, DiskError> {
-    let label = Label::read(root).map_err(failed)?;
-    let label = label.ok_or_else(|| DiskError::Damaged("its identity file is wrong".into()))?;
+    let label = Label::demand(root)?;
     let folder = root.join(label.folder());
     if folder.is_dir() {
         Ok(folder)
@@ -220,7 +231,8 @@ impl Directory {
                 } else {
                     directory.label.write(root).map_err(disk)?;
                     tracing::info!(
-                        "the data directory had format {was}, and now has {}, which earlier builds refuse", formats.first
+                        "the data directory had format {was}, and now has {}, which earlier builds refuse",
+                        formats.first
                     );
                 }
             }
@@ -313,7 +325,10 @@ impl Label {
     }
 
     fn with_format(&self, format: u8) -> Self {
-        Self { format, ..self.clone() }
+        Self {
+            format,
+            ..self.clone()
+        }
     }
 
     fn lines(&self) -> String {
@@ -339,6 +354,11 @@ impl Label {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error),
         }
+    }
+
+    fn demand(root: &Path) -> Result<Self, DiskError> {
+        let label = Self::read(root).map_err(failed)?;
+        label.ok_or_else(|| DiskError::Damaged("its identity file is wrong".into()))
     }
 
     fn parse(text: &str) -> Option<Self> {

@@ -25,16 +25,20 @@ mod reserve;
 mod salvage;
 mod scrub;
 mod sectors;
+mod stopped;
 mod storage;
 mod table_file;
 mod tables;
 mod verify;
 
 pub use cut::Cut;
-pub use directory::{FORMATS, Formats, Identity, OpenError, RESTORED_AS, check_format, mark_restored, restored_as};
+pub use directory::{
+    FORMATS, Formats, Identity, OpenError, RESTORED_AS, check_format, mark_restored, restored_as,
+};
 pub use engine::{Options, Stats};
 pub use files::{copy_synced, rename as rename_synced};
 pub use original::Reread;
 pub use scrub::Scrubbed;
+pub use stopped::StoppedDisk;
 pub use storage::{BackupError, Storage};
 pub use verify::verify;

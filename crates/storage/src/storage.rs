@@ -264,7 +264,9 @@ impl Storage {
     /// Relabels the directory, so that builds without that format refuse it. It never lowers the format.
     pub fn raise_format(&self, format: u8) -> std::io::Result<()> {
         if format > self.0.options.formats.last {
-            return Err(std::io::Error::other(format!("this build has no format {format}")));
+            return Err(std::io::Error::other(format!(
+                "this build has no format {format}"
+            )));
         }
         self.0.directory.raise_format(format)
     }

@@ -10,8 +10,8 @@ use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use bytes::Bytes;
-use cartwheel_causal::{Change, KeyType, Line, MEMBERS, Row, Value};
-use cartwheel_commands::{Contents, When, float, numbered_position, stored_score};
+use cartwheel_causal::{Change, KeyType, Line, MEMBERS, Row, Timestamp, Value};
+use cartwheel_commands::{Contents, Now, When, float, numbered_position, stored_score};
 use cartwheel_protocol::{Deadline, Edit, Found, Write};
 use cartwheel_ring::Key;
 use serde::{Deserialize, Serialize, Serializer};
@@ -115,22 +115,38 @@ impl<'a> Cart<'a> {
     }
 
     pub fn without_context(found: &'a Found) -> Self {
+        Self::showing(&found.decoded, now_of(found), found.degraded)
+    }
+
+    /// For a row that no node has read. Its expired lines must be hidden already.
+    pub fn of_row(row: &'a Row, now: Timestamp) -> Self {
+        Self::showing(
+            row,
+            Now {
+                clocks: None,
+                own: now,
+            },
+            false,
+        )
+    }
+
+    fn showing(row: &'a Row, now: Now, degraded: bool) -> Self {
         let mut cart = Self {
             items: SmallVec::new(),
             values: BTreeMap::new(),
             concurrent: BTreeMap::new(),
             details: BTreeMap::new(),
             concurrent_details: BTreeMap::new(),
-            strings: strings(&found.decoded),
-            set: collections::set(&found.decoded),
-            sorted_set: collections::sorted_set(&found.decoded),
-            list: collections::list(&found.decoded),
+            strings: strings(row),
+            set: collections::set(row),
+            sorted_set: collections::sorted_set(row),
+            list: collections::list(row),
             binary_fields: Vec::new(),
-            expires_at: now_of(found).expiry_of(Deadline::of(&found.decoded)),
+            expires_at: now.expiry_of(Deadline::of(row)),
             context: String::new(),
-            degraded: found.degraded,
+            degraded,
         };
-        for line in found.decoded.lines() {
+        for line in row.lines() {
             if !fields::is_item(line.field) {
                 cart.show_details(&line);
                 continue;

@@ -6,6 +6,7 @@ mod backup_in_outage;
 mod commands;
 mod dashboard;
 mod documents;
+mod export_from_disks;
 mod files;
 mod format;
 mod host_names;

@@ -61,7 +61,11 @@ impl Fleet {
     }
 
     /// Repeats the command until it ends that way, since a starved node may miss a roll call.
-    fn upgrade(&mut self, words: &str, ending: fn(&mut Command) -> Result<String>) -> Result<String> {
+    fn upgrade(
+        &mut self,
+        words: &str,
+        ending: fn(&mut Command) -> Result<String>,
+    ) -> Result<String> {
         let words = format!("upgrade {words}");
         (self.cluster).wait_for(&words, |cluster| ending(&mut cartwheel(cluster, &words)))
     }
@@ -130,7 +134,8 @@ fn a_cluster_under_load_rolls_forward_and_back_and_forward_for_good() -> Result<
 }
 
 #[test]
-fn after_the_finish_the_old_build_refuses_the_disk_and_gets_no_link_on_an_empty_one() -> Result<()> {
+fn after_the_finish_the_old_build_refuses_the_disk_and_gets_no_link_on_an_empty_one() -> Result<()>
+{
     let mut fleet = Fleet::on_the_old_build()?;
     let new_level = level(&fleet.cluster, "east-1")? + 1.0;
     for name in fleet.cluster.names() {

@@ -1,6 +1,6 @@
 //! Cartwheel's side of a transfer: listing, reading and replacing keys over HTTP, through whichever nodes answer.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::sync::Mutex;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_json::value::RawValue;
 
+use super::answer::CartAnswer;
 use super::clock::Clock;
 use super::in_parallel;
 use super::record::{Blob, Contents, Name, Record, Score};
@@ -297,76 +298,10 @@ impl Cluster {
     }
 
     fn read_cart(&self, path: &str) -> Result<Found> {
-        #[derive(Default, Deserialize)]
-        #[serde(default)]
-        struct Cart {
-            items: BTreeMap<String, u64>,
-            values: BTreeMap<String, Blob>,
-            details: BTreeMap<String, Box<RawValue>>,
-            strings: Vec<Blob>,
-            binary_fields: Vec<BinaryField>,
-            set: BTreeSet<Blob>,
-            sorted_set: Vec<ScoredMember>,
-            list: Vec<Blob>,
-            expires_at: Option<u64>,
-            context: String,
-        }
-        #[derive(Deserialize)]
-        struct BinaryField {
-            item_base64: String,
-            value: Blob,
-        }
-        #[derive(Deserialize)]
-        struct ScoredMember {
-            member: Blob,
-            score: Score,
-        }
-        let Cart {
-            items,
-            values,
-            mut details,
-            mut strings,
-            binary_fields,
-            set,
-            sorted_set,
-            list,
-            expires_at,
-            context,
-        } = self.get(&format!("{path}?strict=true"))?;
-        let items = items
-            .into_iter()
-            .map(|(item, quantity)| (item, Blob(quantity.to_string().into())));
-        let mut fields = BTreeMap::from_iter(
-            items
-                .chain(values)
-                .map(|(item, value)| (Blob(item.into()), value)),
-        );
-        for field in binary_fields {
-            fields.insert(Blob(BASE64.decode(field.item_base64)?), field.value);
-        }
-        // Details keep their client's white space, and a record must be one line. No JSON string has a raw line break.
-        for details in details
-            .values_mut()
-            .filter(|details| details.get().contains(['\r', '\n']))
-        {
-            *details = RawValue::from_string(details.get().replace(['\r', '\n'], " "))?;
-        }
-        let contents = Contents {
-            fields,
-            details,
-            string: strings.pop(),
-            set,
-            sorted_set: sorted_set
-                .into_iter()
-                .map(|it| (it.member, it.score))
-                .collect(),
-            list,
-            expires_at,
-            versions: Vec::new(),
-        };
+        let mut answer: CartAnswer = self.get(&format!("{path}?strict=true"))?;
         Ok(Found {
-            contents,
-            contexts: vec![context],
+            contexts: vec![std::mem::take(&mut answer.context)],
+            contents: answer.into_contents()?,
         })
     }
 

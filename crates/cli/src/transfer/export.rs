@@ -4,7 +4,7 @@
 //! `FILE.progress` says how much of it is good, and where the listing goes on.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{ErrorKind, Seek, SeekFrom, Write};
+use std::io::{BufWriter, ErrorKind, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Gauge;
 use super::cluster::{Cluster, ClusterOptions, Space};
+use super::from_disks::FromDisks;
 use super::record_file::RecordFile;
 use crate::text::count;
 
@@ -23,6 +24,8 @@ pub struct Export {
     file: PathBuf,
     #[command(flatten)]
     cluster: ClusterOptions,
+    #[command(flatten)]
+    disks: FromDisks,
 }
 
 /// How far an export has got.
@@ -57,9 +60,12 @@ impl Export {
             "{} exists already; name another file, or delete it",
             self.file.display()
         );
-        let cluster = self.cluster.open()?;
         let [partial, progress] =
             ["partial", "progress"].map(|suffix| self.file.with_added_extension(suffix));
+        if self.disks.is_chosen() {
+            return self.run_on_disks(&partial, &progress);
+        }
+        let cluster = self.cluster.open()?;
         let may_lack_writes = self.cluster.allow_unsettled;
         // The file stays locked until it has its name.
         let (_file, records) = copy(&cluster, &partial, &progress, may_lack_writes)
@@ -97,6 +103,41 @@ impl Export {
                 }
             },
         );
+        Ok(())
+    }
+
+    fn run_on_disks(&self, partial: &Path, progress: &Path) -> Result<()> {
+        ensure!(
+            !progress.try_exists()?,
+            "an export from a cluster to this file was interrupted; name another file, or delete {}",
+            progress.display()
+        );
+        let (file, mut records) = (create_private(partial)?, 0);
+        let mut write = || -> Result<bool> {
+            file.set_len(0)?;
+            let mut lines = BufWriter::new(&file);
+            let may_lack_writes = self.disks.read(self.cluster.allow_unsettled, |record| {
+                records += 1;
+                serde_json::to_writer(&mut lines, &record)?;
+                Ok(lines.write_all(b"\n")?)
+            })?;
+            lines.flush().and_then(|()| file.sync_all())?;
+            Ok(may_lack_writes)
+        };
+        let may_lack_writes = write().inspect_err(|_| _ = fs::remove_file(partial))?;
+        cartwheel_storage::rename_synced(partial, &self.file)?;
+        let exported = Exported {
+            records,
+            changed_since: 0,
+            may_lack_writes,
+        };
+        self.cluster.connection.show(&exported, |_| {
+            say!(
+                "Exported {} keys to {}.",
+                count(records),
+                self.file.display()
+            );
+        });
         Ok(())
     }
 }
@@ -138,12 +179,6 @@ fn copy(
         progress.display()
     );
     let mut file = create_private(partial)?;
-    // Some network file systems have no locks, which is no reason to fail.
-    ensure!(
-        !matches!(file.try_lock(), Err(TryLockError::WouldBlock)),
-        "another export is writing {}",
-        partial.display()
-    );
     ensure!(
         file.metadata()?.len() >= at.bytes,
         "{} has been cut short; delete {} to start again",
@@ -195,7 +230,7 @@ fn verify(cluster: &Cluster, path: &Path, expected: usize) -> Result<usize> {
     Ok(changed)
 }
 
-/// An export holds every shopper's cart, so only its owner may read it.
+/// An export holds every shopper's cart, so only its owner may read it. It is locked while it is open.
 fn create_private(path: &Path) -> Result<File> {
     use std::os::unix::fs::OpenOptionsExt;
     let file = File::options()
@@ -204,7 +239,14 @@ fn create_private(path: &Path) -> Result<File> {
         .truncate(false)
         .mode(0o600)
         .open(path);
-    file.with_context(|| format!("cannot write {}", path.display()))
+    let file = file.with_context(|| format!("cannot write {}", path.display()))?;
+    // Some network file systems have no locks, which is no reason to fail.
+    ensure!(
+        !matches!(file.try_lock(), Err(TryLockError::WouldBlock)),
+        "another export is writing {}",
+        path.display()
+    );
+    Ok(file)
 }
 
 fn save(checkpoint: &Checkpoint, path: &Path) -> Result<()> {

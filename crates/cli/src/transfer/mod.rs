@@ -3,9 +3,11 @@
 //! Both are built on one step: read a key from the cluster, and compare it with a [`record::Record`]. An import writes
 //! the record only if the two differ. So running it again resumes it, and a pass that writes nothing has verified it.
 
+mod answer;
 mod clock;
 mod cluster;
 mod export;
+mod from_disks;
 mod from_file;
 mod from_redis;
 mod import;

@@ -10,10 +10,26 @@ use cartwheel_ring::Key;
 use super::{DueCursor, Parcel, Store, StoreUnavailable, layout};
 use crate::expiry::{conversion, falls_due};
 
-const DONE: &[u8] = &[1];
+pub(super) const DONE: &[u8] = &[1];
 const ENTRIES_AT_ONCE: usize = 1024;
 /// An entry of the index held the owner's note: this and some dots, or no bytes for all of the copy's.
 const DOTS: u8 = 1;
+
+/// The dots in a copy's note. `stamped` is the disk's entry [`layout::STAMPED`].
+pub(super) fn noted(
+    copy: &Row,
+    due: Timestamp,
+    note: Option<&[u8]>,
+    stamped: Option<&[u8]>,
+) -> Row {
+    // Those formats kept the time of the last salvage there. No note of an earlier deadline was trusted.
+    let salvaged = stamped.and_then(|it| Some(Timestamp(u64::from_be_bytes(*it.first_chunk()?))));
+    match note.filter(|_| salvaged < Some(due)) {
+        Some([]) => copy.seen(),
+        Some([DOTS, dots @ ..]) => Row::decode(dots).unwrap_or_default(),
+        _ => Row::default(),
+    }
+}
 
 impl Store {
     pub(super) fn note_stamped(&mut self) {
@@ -28,8 +44,6 @@ impl Store {
         if self.deadlines.is_stamped {
             return Ok(());
         }
-        // Those formats kept the time of the last salvage there. No note of an earlier deadline was trusted.
-        let salvaged = entry.and_then(|it| Some(Timestamp(u64::from_be_bytes(*it.first_chunk()?))));
         let mut next = DueCursor::at(Timestamp(0));
         loop {
             let entries = self.due_from(&next, ENTRIES_AT_ONCE)?;
@@ -39,7 +53,7 @@ impl Store {
             next = DueCursor::after(&self.layout, last);
             self.note_stamped();
             for due in &entries {
-                self.stamp_old_cart(&due.key, salvaged)?;
+                self.stamp_old_cart(&due.key, entry.as_deref())?;
             }
         }
     }
@@ -47,22 +61,13 @@ impl Store {
     fn stamp_old_cart(
         &mut self,
         key: &Key,
-        salvaged: Option<Timestamp>,
+        stamped: Option<&[u8]>,
     ) -> Result<(), StoreUnavailable> {
         let copy = self.row(key)?;
         let delta = conversion(&copy, &mut |due| {
             // A read that fails closes the store, which the next one reports.
             let note = self.staging.get(&layout::deadline(&self.layout, due, key));
-            match note
-                .ok()
-                .flatten()
-                .as_deref()
-                .filter(|_| salvaged < Some(due))
-            {
-                Some([]) => copy.seen(),
-                Some([DOTS, dots @ ..]) => Row::decode(dots).unwrap_or_default(),
-                _ => Row::default(),
-            }
+            noted(&copy, due, note.ok().flatten().as_deref(), stamped)
         });
         let parcel = Parcel::bare(key.clone(), delta.encode().into());
         for due in falls_due(&self.merge(&parcel, &delta)?.row) {

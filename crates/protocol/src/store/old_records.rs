@@ -40,7 +40,7 @@ struct OldRecord {
     allocation: Allocation,
 }
 
-fn decode(stored: &[u8]) -> impl Iterator<Item = (Key, Receipt)> + use<> {
+pub(super) fn decode(stored: &[u8]) -> impl Iterator<Item = (Key, Receipt)> + use<> {
     let records: Vec<OldRecord> = postcard::from_bytes(stored).unwrap_or_default();
     records.into_iter().map(|it| {
         let receipt = Receipt {

@@ -422,7 +422,9 @@ impl Peers {
     /// Changes what this node says in its handshakes, and ends the links of the peers that it no longer works with.
     pub fn set_wire(&mut self, wire: WireVersion) {
         if mem::replace(&mut self.identity.wire, wire) != wire {
-            self.reset_where(Failure::Outdated, |link| !wire.works_with(link.agreement.wire));
+            self.reset_where(Failure::Outdated, |link| {
+                !wire.works_with(link.agreement.wire)
+            });
             self.abandon_handshakes(|_| true);
         }
     }
