@@ -22,8 +22,8 @@ const MAX_REPLICAS: usize = 32;
 const MAX_NAME_BYTES: usize = 63;
 const NEW_FOR_SECONDS: u64 = 3600;
 const FROM_FORMAT_1: &str = "it has no hash_key, so it is from Cartwheel 0.1, whose data directories and backups \
-    (format version 1) this build cannot read. Run 0.1 on them, or found a new cluster with `cartwheel init` \
-    and an empty --data-dir for each node, and copy the data over through the API";
+    (format version 1) no node runs on now. Found a new cluster with `cartwheel init` \
+    and an empty --data-dir for each node, and copy the data over with `cartwheel export --from-backup`";
 
 #[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -61,7 +61,10 @@ fn bytes(blob: &Value) -> Vec<u8> {
 fn as_reads(record: &Value) -> Value {
     let latin1 = |blob: &Value| String::from_iter(bytes(blob).into_iter().map(char::from));
     let each = |name: &str| record[name].as_array().into_iter().flatten();
-    let scored = each("sorted_set").flat_map(|pair| [&pair[0], &pair[1]]);
+    let score = |pair: &Value| latin1(&pair[1]).parse::<f64>().unwrap();
+    let mut scored = Vec::from_iter(each("sorted_set"));
+    scored.sort_by(|a, b| score(a).total_cmp(&score(b)));
+    let scored = scored.into_iter().flat_map(|pair| [&pair[0], &pair[1]]);
     let members = Vec::from_iter(each("set").chain(each("list")).chain(scored).map(latin1));
     let fields = record["fields"].as_object().into_iter().flatten();
     let fields = fields.map(|(name, value)| (latin1(&json!(name)), latin1(value)));
