@@ -22,7 +22,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tower_service::Service;
 
 use super::body::{body_limit, read_body};
-use super::guard::Caller;
+use super::guard::{Caller, check_host};
 use super::{Problem, Reservation, fast_path, modifiers, problem};
 use crate::auth::{Proof, Role};
 use crate::limits::{ALLOWANCE_BYTES, Client, MemoryPermit, Pool, Rejection, WaitingOn};
@@ -144,6 +144,7 @@ async fn route(
     request: Request<Incoming>,
     proof: Option<Proof>,
 ) -> Result<Response, Problem> {
+    check_host(&request)?;
     let role = admit(shared, &request, proof)?;
     if let Some(role) = role {
         client

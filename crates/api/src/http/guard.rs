@@ -8,7 +8,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::uri::Authority;
-use axum::http::{HeaderValue, Method, Request, StatusCode};
+use axum::http::{HeaderValue, Method, Request, StatusCode, Version};
 
 use super::{Problem, QUORUM_PATH, READY_PATH, STOPPABLE_PATH, batch};
 use crate::Options;
@@ -88,6 +88,18 @@ impl<'a> Caller<'a> {
                 reject(Rejection::Unauthenticated, StatusCode::UNAUTHORIZED, detail)
             }
         }
+    }
+}
+
+/// A proxy in front may go by another `Host` than [`Caller`] would. HTTP/1.0 had none.
+pub fn check_host<B>(request: &Request<B>) -> Result<(), Problem> {
+    match request.headers().get_all(HOST).iter().count() {
+        1 => Ok(()),
+        0 if request.version() < Version::HTTP_11 => Ok(()),
+        _ => Err(Problem::new(
+            StatusCode::BAD_REQUEST,
+            "a request must have exactly one Host header",
+        )),
     }
 }
 

@@ -96,7 +96,7 @@ impl<'a> Plain<'a> {
         let caller = Caller {
             method,
             path,
-            host,
+            host: Some(host?),
             origin: None,
             authorization,
         };
@@ -159,6 +159,7 @@ mod tests {
             ("Accept: */*", "Expect: 100-continue"),
             ("Accept: */*", "Origin: http://elsewhere"),
             ("Accept: */*", "Host: other"),
+            ("Host: h", "Guest: h"),
             ("Accept: */*", " folded"),
             ("Length: 2", "Length: +2"),
             ("Length: 2", "Length: 2, 2"),

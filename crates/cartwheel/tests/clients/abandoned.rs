@@ -141,9 +141,9 @@ fn a_command_that_lay_through_a_pause_spares_what_was_added_since() -> Result<()
 #[test]
 fn a_request_that_was_held_up_by_other_nodes_spares_what_was_added_since() -> Result<()> {
     const HTTP: [&str; 3] = [
-        "PUT /v1/carts/KEY/deadline HTTP/1.1\r\ncontent-length: 14\r\n\r\n{\"seconds\": 0}",
-        "DELETE /v1/carts/KEY/deadline HTTP/1.1\r\n\r\n",
-        "POST /v1/carts/shopper/merge-from/KEY HTTP/1.1\r\n\r\n",
+        "PUT /v1/carts/KEY/deadline HTTP/1.1\r\nhost: localhost\r\ncontent-length: 14\r\n\r\n{\"seconds\": 0}",
+        "DELETE /v1/carts/KEY/deadline HTTP/1.1\r\nhost: localhost\r\n\r\n",
+        "POST /v1/carts/shopper/merge-from/KEY HTTP/1.1\r\nhost: localhost\r\n\r\n",
     ];
     const OTHER_COMMANDS: [&str; 7] = [
         "HSET KEY pen 1 mug 1",
@@ -214,7 +214,7 @@ fn a_client_that_half_closes_is_told_why_its_removal_was_not_made() -> Result<()
         (node.redis_addr, "DEL k\r\n", "-ERR "),
         (
             node.http_addr,
-            "DELETE /v1/carts/k/deadline HTTP/1.1\r\n\r\n",
+            "DELETE /v1/carts/k/deadline HTTP/1.1\r\nhost: localhost\r\n\r\n",
             "400 Bad Request",
         ),
     ] {
@@ -412,8 +412,7 @@ fn a_del_does_not_run_when_the_close_waits_behind_a_full_socket() -> Result<()> 
 #[test]
 fn a_request_behind_which_the_socket_has_filled_runs_only_if_its_client_is_there() -> Result<()> {
     const PING: &[u8] = b"PING\r\n";
-    const HTTP: &str =
-        "PUT /v1/carts/http/deadline HTTP/1.1\r\ncontent-length: 14\r\n\r\n{\"seconds\": 0}";
+    const HTTP: &str = "PUT /v1/carts/http/deadline HTTP/1.1\r\nhost: localhost\r\ncontent-length: 14\r\n\r\n{\"seconds\": 0}";
     let mut cluster = three_nodes()?;
     let mut shopper = elsewhere(&cluster)?;
     for key in ["gone", "there", "http"] {
@@ -428,7 +427,10 @@ fn a_request_behind_which_the_socket_has_filled_runs_only_if_its_client_is_there
     fill(gone.0.get_ref(), PING)?;
     gone.0.get_ref().shutdown(Shutdown::Write)?;
     http.write_all(HTTP.as_bytes())?;
-    fill(&http, b"GET /health/live HTTP/1.1\r\n\r\n")?;
+    fill(
+        &http,
+        b"GET /health/live HTTP/1.1\r\nhost: localhost\r\n\r\n",
+    )?;
     http.shutdown(Shutdown::Write)?;
     // Otherwise their reads may rightly have ended before they closed.
     let were_prompt = began.elapsed() < Duration::from_millis(250);

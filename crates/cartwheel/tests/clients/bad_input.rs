@@ -221,7 +221,7 @@ fn over_http() -> Result<()> {
 
     let http = cluster.node(NODE).http_addr;
     let chunked = format!(
-        "PUT /v1/objects/k HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n200000\r\n{}",
+        "PUT /v1/objects/k HTTP/1.1\r\nhost: localhost\r\ntransfer-encoding: chunked\r\n\r\n200000\r\n{}",
         "x".repeat(0x18_0000)
     );
     assert_has(
@@ -229,7 +229,7 @@ fn over_http() -> Result<()> {
         "413 Payload Too Large\r\ncontent-type: application/problem+json",
     );
     // A client that keeps its connections must be told of one that will not be kept.
-    let unread = "PUT /v1/objects/k HTTP/1.1\r\ncontent-length: 2000000\r\n\r\n";
+    let unread = "PUT /v1/objects/k HTTP/1.1\r\nhost: localhost\r\ncontent-length: 2000000\r\n\r\n";
     assert_has(last_words(http, unread)?, "connection: close");
     assert_has(
         last_words(http, b"\x16\x03\x01 not HTTP\r\n\r\n")?,
@@ -238,7 +238,10 @@ fn over_http() -> Result<()> {
     assert_has(
         last_words(
             http,
-            format!("GET / HTTP/1.1\r\nx: {}", "x".repeat(1 << 20)),
+            format!(
+                "GET / HTTP/1.1\r\nhost: localhost\r\nx: {}",
+                "x".repeat(1 << 20)
+            ),
         )?,
         "431 ",
     );

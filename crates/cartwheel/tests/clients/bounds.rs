@@ -57,25 +57,29 @@ fn a_slow_client_is_cut_off_and_an_idle_one_is_not() -> Result<()> {
     let (node, mut client, mut idle) = (cluster.node(NODE), cluster.client(NODE), redis(&cluster)?);
     idle.call(&format!("OBJ.PUT large {}", "x".repeat(1 << 20)))?;
     let mut idle_http = connect(node.http_addr)?;
-    idle_http.write_all(b"GET /health/ready HTTP/1.1\r\n\r\n")?;
+    idle_http.write_all(b"GET /health/ready HTTP/1.1\r\nhost: localhost\r\n\r\n")?;
 
     // None of these finishes its request, or reads its replies.
     let slow = [
         (node.redis_addr, "*2\r\n$4\r\nECHO\r\n$100000\r\nab".into()),
         (node.redis_addr, "OBJ.GET large\r\n".repeat(500)),
         (node.http_addr, String::new()),
-        (node.http_addr, "GET /v1/carts/k HTTP/1.1\r\nx: ".into()),
         (
             node.http_addr,
-            "PUT /v1/objects/k HTTP/1.1\r\ncontent-length: 500000\r\n\r\nab".into(),
+            "GET /v1/carts/k HTTP/1.1\r\nhost: localhost\r\nx: ".into(),
         ),
         (
             node.http_addr,
-            "PUT /v1/admin/links HTTP/1.1\r\ncontent-length: 50\r\n\r\n{".into(),
+            "PUT /v1/objects/k HTTP/1.1\r\nhost: localhost\r\ncontent-length: 500000\r\n\r\nab"
+                .into(),
         ),
         (
             node.http_addr,
-            "GET /v1/objects/large HTTP/1.1\r\n\r\n".repeat(100),
+            "PUT /v1/admin/links HTTP/1.1\r\nhost: localhost\r\ncontent-length: 50\r\n\r\n{".into(),
+        ),
+        (
+            node.http_addr,
+            "GET /v1/objects/large HTTP/1.1\r\nhost: localhost\r\n\r\n".repeat(100),
         ),
     ];
     let mut sockets = Vec::new();
@@ -90,7 +94,8 @@ fn a_slow_client_is_cut_off_and_an_idle_one_is_not() -> Result<()> {
 
     assert_has(idle.say("OBJ.GET k")?, " []]");
     let mut answers = String::new();
-    idle_http.write_all(b"GET /health/ready HTTP/1.1\r\nconnection: close\r\n\r\n")?;
+    idle_http
+        .write_all(b"GET /health/ready HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n")?;
     idle_http.read_to_string(&mut answers)?;
     assert_eq!(answers.matches("200 OK").count(), 2);
     Ok(())
@@ -101,7 +106,10 @@ fn large_requests_wait_for_room_while_small_ones_are_served() -> Result<()> {
     let cluster = one_node(&["--client-buffer-mib=32", "--client-timeout=600"])?;
     let (node, mut client) = (cluster.node(NODE), cluster.client(NODE));
     let put = frame([&b"OBJ.PUT"[..], b"k", &[7; 1_000_000]]);
-    let long_head = format!("GET / HTTP/1.1\r\nx: {}", "x".repeat(40_000));
+    let long_head = format!(
+        "GET / HTTP/1.1\r\nhost: localhost\r\nx: {}",
+        "x".repeat(40_000)
+    );
     // Each of these begins something large, and stalls.
     let mut stalled = Vec::new();
     let mut stall = |count, address, beginning: &[u8]| {
@@ -128,7 +136,8 @@ fn large_requests_wait_for_room_while_small_ones_are_served() -> Result<()> {
         Ok(())
     })?;
     assert!(client.metric(REJECTED, &["buffers_full"])? > 0.0);
-    let long_body = b"PUT /v1/objects/k HTTP/1.1\r\ncontent-length: 1000000\r\n\r\nab";
+    let long_body =
+        b"PUT /v1/objects/k HTTP/1.1\r\nhost: localhost\r\ncontent-length: 1000000\r\n\r\nab";
     stall(100, node.http_addr, long_body)?;
     wait_for_metric(&mut client, WAITING, &["requests"], |count| count > 100.0)?;
     assert!(
@@ -192,11 +201,11 @@ fn clients_that_do_not_read_stay_within_the_budget_and_starve_nobody() -> Result
             ),
             (
                 node.http_addr,
-                format!("GET /v1/carts/{key} HTTP/1.1\r\n\r\n"),
+                format!("GET /v1/carts/{key} HTTP/1.1\r\nhost: localhost\r\n\r\n"),
             ),
             (
                 node.http_addr,
-                format!("GET /v1/admin/replicas/carts/{key} HTTP/1.1\r\n\r\n"),
+                format!("GET /v1/admin/replicas/carts/{key} HTTP/1.1\r\nhost: localhost\r\n\r\n"),
             ),
         ] {
             deaf.push(connect(address)?);

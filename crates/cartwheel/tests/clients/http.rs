@@ -195,14 +195,16 @@ fn plain_requests_get_the_same_answers_before_and_after_one_that_is_not() -> Res
     let add = |body: &str| {
         let length = body.len();
         format!(
-            "POST /v1/carts/a HTTP/1.1\r\nIdempotency-Key: k\r\nContent-Length: {length}\r\n\r\n{body}"
+            "POST /v1/carts/a HTTP/1.1\r\nhost: localhost\r\nIdempotency-Key: k\r\nContent-Length: {length}\r\n\r\n{body}"
         )
     };
-    let plain =
-        add(body) + "GET /v1/carts/a?strict=true HTTP/1.1\r\n\r\n" + &add(&body.replace('1', "2"));
-    let other =
-        |connection| format!("GET /v1/objects/a HTTP/1.1\r\nConnection: {connection}\r\n\r\n");
-    let plain = plain + "GET /health/ready HTTP/1.1\r\n\r\n";
+    let plain = add(body)
+        + "GET /v1/carts/a?strict=true HTTP/1.1\r\nhost: localhost\r\n\r\n"
+        + &add(&body.replace('1', "2"));
+    let other = |connection| {
+        format!("GET /v1/objects/a HTTP/1.1\r\nhost: localhost\r\nConnection: {connection}\r\n\r\n")
+    };
+    let plain = plain + "GET /health/ready HTTP/1.1\r\nhost: localhost\r\n\r\n";
     let all = [plain.clone(), other("keep-alive"), plain, other("close")].concat();
 
     let answers = last_words(cluster.node(NODE).http_addr, all)?;

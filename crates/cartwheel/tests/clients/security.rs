@@ -272,7 +272,7 @@ fn a_revoked_token_stops_working_whatever_else_is_wrong_with_the_file() -> Resul
         let mut upload = connect(cluster.node(NODE).http_addr)?;
         write!(
             upload,
-            "PUT /v1/objects/k HTTP/1.1\r\nauthorization: Bearer {revoked}\r\ncontent-length: 2\r\n\r\nx"
+            "PUT /v1/objects/k HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer {revoked}\r\ncontent-length: 2\r\n\r\nx"
         )?;
 
         edit.map_or_else(|| fs::remove_file(&file), |(text, mode)| write(&text, mode))?;

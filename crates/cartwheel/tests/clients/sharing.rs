@@ -82,7 +82,8 @@ impl Shop {
 }
 
 fn send_get(http: &mut BufReader<TcpStream>, path: &str, token: &str) -> Result<()> {
-    let request = format!("GET {path} HTTP/1.1\r\nauthorization: Bearer {token}\r\n\r\n");
+    let request =
+        format!("GET {path} HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer {token}\r\n\r\n");
     Ok(http.get_mut().write_all(request.as_bytes())?)
 }
 
@@ -161,7 +162,7 @@ fn a_client_is_served_ahead_of_a_thousand_busy_strangers() -> Result<()> {
 
 #[test]
 fn a_quiet_health_check_passes_strangers_that_pipeline_theirs() -> Result<()> {
-    const CHECK: &[u8] = b"GET /health/ready HTTP/1.1\r\n\r\n";
+    const CHECK: &[u8] = b"GET /health/ready HTTP/1.1\r\nhost: localhost\r\n\r\n";
     let shop = Shop::open("read", &[])?;
     let (mut flood, mut quiet) = (Vec::new(), None);
     shop.node.while_stopped(|| {

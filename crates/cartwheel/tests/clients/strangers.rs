@@ -9,7 +9,7 @@ use cartwheel_harness::{Cluster, wait_for};
 use crate::security::{Guarded, new_token, wait_until_it_answers};
 use crate::{NODE, PATIENCE, assert_has, connect, last_words, redis};
 
-const HEALTH_CHECK: &[u8] = b"GET /health/ready HTTP/1.1\r\n\r\n";
+const HEALTH_CHECK: &[u8] = b"GET /health/ready HTTP/1.1\r\nhost: localhost\r\n\r\n";
 
 fn guarded(flags: &[&str]) -> Result<(Guarded, String)> {
     let cluster = Guarded::plan()?;
@@ -104,7 +104,10 @@ fn unfinished_heads_spend_nothing_of_the_clients_budget() -> Result<()> {
     let (node, token) = &guarded(&["--client-buffer-mib=32", "--client-timeout=600"])?;
     let cluster = &node.cluster;
     let before = node.peak_memory_mib()?;
-    let head = format!("GET / HTTP/1.1\r\nx: {}", "x".repeat(250_000));
+    let head = format!(
+        "GET / HTTP/1.1\r\nhost: localhost\r\nx: {}",
+        "x".repeat(250_000)
+    );
     let mut strangers = Vec::new();
     for _ in 0..600 {
         let mut stranger = connect(cluster.node(NODE).http_addr)?;
@@ -127,5 +130,43 @@ fn unfinished_heads_spend_nothing_of_the_clients_budget() -> Result<()> {
     );
     let growth = node.peak_memory_mib()?.saturating_sub(before);
     assert!(growth < 100, "150 MB of heads took {growth} MiB");
+    Ok(())
+}
+
+#[test]
+fn a_request_needs_exactly_one_host() -> Result<()> {
+    let cluster = crate::one_node(&[])?;
+    for path in ["/v1/carts/k", "/v1/objects/k", "/health/ready"] {
+        for (rest, status) in [
+            ("1.1", "400 Bad Request"),
+            (
+                "1.1\r\nhost: localhost\r\nhost: localhost",
+                "400 Bad Request",
+            ),
+            ("1.0", "200 OK"),
+        ] {
+            let request = format!("GET {path} HTTP/{rest}\r\n\r\n");
+            assert_has(last_words(cluster.node(NODE).http_addr, request)?, status);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn silent_connections_to_the_peer_port_leave_descriptors_for_the_disk_and_for_clients() -> Result<()>
+{
+    let mut cluster = crate::one_node(&[])?;
+    cluster.kill(NODE)?;
+    let limit = ["prlimit", "--nofile=256"].map(String::from);
+    let _node = cluster.run_beside(&[&limit, &cluster.command(NODE)[..]].concat())?;
+    cluster.wait_for("a write", |it| it.client(NODE).add("ada", "mug", 1)?.json())?;
+    let strangers = (0..300).map(|_| connect(cluster.node(NODE).peer_addr));
+    let mut strangers = strangers.collect::<Result<Vec<_>, _>>()?;
+    // Once the node hangs up on the last, it has accepted them all.
+    strangers[299].write_all(&[0; 256])?;
+    _ = std::io::Read::read(&mut strangers[299], &mut [0]);
+    cluster.client(NODE).add("ada", "mug", 1)?.json()?;
+    let log = std::fs::read_to_string(cluster.dir().join("beside.log"))?;
+    assert!(!log.contains("Too many open files"), "{log}");
     Ok(())
 }
