@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use nix::sys::resource::{Resource, getrlimit};
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
-use tokio::task::AbortHandle;
+use tokio::task::{AbortHandle, yield_now};
 use tokio::time::{sleep, timeout};
 
 use crate::liveness::PATIENCE;
@@ -15,10 +16,17 @@ use crate::stream::{Arrival, Preamble};
 
 /// Beyond this many connections that have yet to speak the oldest is cut off, so silent strangers cannot keep a
 /// peer out.
-const MAX_SILENT_CONNECTIONS: usize = 512;
+const MAX_SILENT_CONNECTIONS: u64 = 512;
+
+/// Half of the process's descriptors may go to clients and an eighth to tables. Strangers must not take the rest.
+fn most_silent_connections() -> usize {
+    let descriptors = getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
+    (descriptors / 16).clamp(1, MAX_SILENT_CONNECTIONS) as usize
+}
 
 /// Runs until the receiver of `arrivals` is dropped.
 pub(crate) async fn run(listener: TcpListener, arrivals: mpsc::Sender<Arrival>) {
+    let most_silent = most_silent_connections();
     let mut silent = VecDeque::<AbortHandle>::new();
     loop {
         let accepted = tokio::select! {
@@ -31,8 +39,12 @@ pub(crate) async fn run(listener: TcpListener, arrivals: mpsc::Sender<Arrival>) 
                 silent.push_back(
                     tokio::spawn(read_preamble(socket, from, arrivals.clone())).abort_handle(),
                 );
-                let excess = silent.len().saturating_sub(MAX_SILENT_CONNECTIONS);
+                let excess = silent.len().saturating_sub(most_silent);
                 silent.drain(..excess).for_each(|oldest| oldest.abort());
+                // A task reads its preamble, or closes its socket, only when it gets to run.
+                if silent.len() >= most_silent / 2 {
+                    yield_now().await;
+                }
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a peer's connection");

@@ -11,7 +11,7 @@ use crate::handshake::Agreement;
 use crate::keys::Channel;
 use crate::liveness::{Liveness, Verdict, patience};
 use crate::outlet::{HeldFrame, Outlet, Route};
-use crate::packet::MAX_PACKET_BYTES;
+use crate::packet::{MAX_PACKET_BYTES, SessionId};
 use crate::parcel::{self, CLASSES, MAX_PREFIX_BYTES, PADDING, Traffic};
 use crate::path_mtu::PathMtu;
 use crate::session::{OVERHEAD_BYTES, Remarks, Session};
@@ -33,6 +33,11 @@ const LONGEST_IDLE: Duration = Duration::from_secs(600);
 const LONGEST_LIFE: Duration = Duration::from_secs(24 * 3600);
 /// Small TCP packets cost speed, and the timeout may have had another cause. So large ones are tried again after this.
 const NARROW_FOR: Duration = Duration::from_secs(3600);
+
+/// From half of the longest to all of it, so that links which were made together do not end together.
+fn life_of(SessionId([first, second, ..]): SessionId) -> Duration {
+    LONGEST_LIFE - LONGEST_LIFE * u16::from_be_bytes([first, second]).into() / (2 << u16::BITS)
+}
 
 /// Why a link is reset.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -151,7 +156,7 @@ impl Link {
 
     pub fn has_expired(&self, now: Instant) -> bool {
         now - self.last_heard > LONGEST_IDLE
-            || now - self.made > LONGEST_LIFE
+            || now - self.made > life_of(self.agreement.id)
             || self.narrow_until.is_some_and(|until| now >= until)
     }
 
@@ -416,5 +421,23 @@ impl Link {
                 .count_narrowing(self.route.addr, self.path.limit());
         }
         Ok(Ok(opened.parcel))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn links_that_were_made_together_end_apart() {
+        let lives =
+            BTreeSet::from_iter((0..=u8::MAX).map(|it| life_of(SessionId([it; _])).as_secs() / 60));
+        assert_eq!(lives.len(), 256);
+        assert_eq!(
+            (lives.first(), lives.last()),
+            (Some(&(12 * 60)), Some(&(24 * 60)))
+        );
     }
 }

@@ -13,8 +13,8 @@ use std::task::{Context, Poll, ready};
 
 use nix::errno::Errno;
 use nix::sys::socket::{
-    Backlog, MsgFlags, MultiHeaders, SockaddrStorage, getsockopt, listen, recvmmsg, sendmmsg,
-    sendto, setsockopt, sockopt,
+    Backlog, ControlMessage, MsgFlags, MultiHeaders, SockaddrStorage, getsockopt, listen, recvmmsg,
+    sendmmsg, sendmsg, setsockopt, sockopt,
 };
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -56,7 +56,7 @@ impl Sockets {
         udp.set_nonblocking(true)?;
         setsockopt(&udp, sockopt::RcvBuf, &BUFFER_BYTES)?;
         setsockopt(&udp, sockopt::SndBuf, &BUFFER_BYTES)?;
-        if getsockopt(&udp, sockopt::RcvBuf)? < BUFFER_BYTES {
+        if smaller_buffer(&udp)? < BUFFER_BYTES {
             tracing::warn!(
                 "the kernel allows little room for peers' datagrams, so bursts will be sent twice: \
                  run `sysctl net.core.rmem_max={BUFFER_BYTES} net.core.wmem_max={BUFFER_BYTES}`"
@@ -64,6 +64,11 @@ impl Sockets {
         }
         Ok(Self { tcp, udp, addr })
     }
+}
+
+/// Linux reports twice what it has granted.
+fn smaller_buffer(udp: &UdpSocket) -> io::Result<usize> {
+    Ok(getsockopt(udp, sockopt::RcvBuf)?.min(getsockopt(udp, sockopt::SndBuf)?) / 2)
 }
 
 /// `Label` is whatever the caller wants to know of a datagram once it is sent.
@@ -183,45 +188,33 @@ impl<Label: Copy> DatagramSocket<Label> {
         // A short one would end its train.
         self.queued
             .sort_by_key(|queued| (queued.to, queued.span.len() < MAX_PACKET_BYTES));
-        let mut from = 0;
-        while let Some(refused) = self.send_trains(from, &mut report) {
-            report(self.queued[refused].label, self.send_alone(refused));
-            from = refused + 1;
+        if self.send_trains(&mut report) == Offload::Lacking
+            && setsockopt(self.udp.get_ref(), sockopt::UdpGsoSegment, &0).is_ok()
+        {
+            tracing::info!("the network cannot segment datagrams, so they will be sent one by one");
+            self.sends_trains = false;
         }
         self.outbox.clear();
         self.queued.clear();
     }
 
-    /// Sends one datagram with no offload. If that works where offload did not, offload stays off.
-    fn send_alone(&mut self, index: usize) -> Result<usize, Errno> {
-        let (udp, Queued { to, span, .. }) = (self.udp.get_ref(), &self.queued[index]);
-        setsockopt(udp, sockopt::UdpGsoSegment, &0)?;
-        let sent = sendto(
-            udp.as_raw_fd(),
-            &self.outbox[span.clone()],
-            &SockaddrStorage::from(*to),
+    /// Sends one datagram with no offload.
+    fn send_alone(&self, Queued { to, span, .. }: &Queued<Label>) -> Result<usize, Errno> {
+        sendmsg(
+            self.udp.as_raw_fd(),
+            &[IoSlice::new(&self.outbox[span.clone()])],
+            &[ControlMessage::UdpGsoSegments(&0)],
             MsgFlags::empty(),
-        );
-        if sent.is_ok() {
-            tracing::info!("the network cannot segment datagrams, so they will be sent one by one");
-            self.sends_trains = false;
-        } else {
-            self.sends_trains =
-                setsockopt(udp, sockopt::UdpGsoSegment, &(MAX_PACKET_BYTES as i32)).is_ok();
-        }
-        sent
+            Some(&SockaddrStorage::from(*to)),
+        )
     }
 
-    /// Sends the queue from that index. Stops at a datagram that offload may have caused to be refused, and gives its index.
-    fn send_trains(
-        &mut self,
-        from: usize,
-        report: &mut impl FnMut(Label, Result<usize, Errno>),
-    ) -> Option<usize> {
+    /// A train that is refused goes one datagram at a time.
+    fn send_trains(&mut self, report: &mut impl FnMut(Label, Result<usize, Errno>)) -> Offload {
         let can_couple = |front: &Queued<_>, back: &Queued<_>| {
             self.sends_trains && front.to == back.to && front.span.len() == MAX_PACKET_BYTES
         };
-        let runs = self.queued[from..].chunk_by(can_couple);
+        let runs = self.queued.chunk_by(can_couple);
         let trains: Vec<_> = runs
             .flat_map(|run| run.chunks(MAX_TRAIN_BYTES / MAX_PACKET_BYTES))
             .collect();
@@ -229,7 +222,8 @@ impl<Label: Copy> DatagramSocket<Label> {
             .iter()
             .map(|train| Some(train[0].to.into()))
             .collect();
-        let slices = self.queued[from..]
+        let slices = self
+            .queued
             .iter()
             .map(|queued| IoSlice::new(&self.outbox[queued.span.clone()]));
         let slices: Vec<_> = slices.collect();
@@ -239,31 +233,38 @@ impl<Label: Copy> DatagramSocket<Label> {
             .filter_map(|train| rest.split_off(..train.len()))
             .collect();
 
-        let (fd, mut done) = (self.udp.as_raw_fd(), 0);
+        let (fd, mut done, mut offload) = (self.udp.as_raw_fd(), 0, Offload::Possible);
         while done < trains.len() {
             let (headers, flags) = (&mut self.outbox_headers, MsgFlags::empty());
             let sent = sendmmsg(fd, headers, &slices[done..], &addrs[done..], [], flags)
                 .map(Iterator::count);
-            // A driver with no offload says EIO. A route with a small MTU says EMSGSIZE, or on older kernels EINVAL.
-            if self.sends_trains
-                && matches!(sent, Err(Errno::EIO | Errno::EMSGSIZE | Errno::EINVAL))
-            {
-                return Some(
-                    from + trains[..done]
-                        .iter()
-                        .map(|train| train.len())
-                        .sum::<usize>(),
-                );
-            }
             // A firewall or a missing route refuses one train. Those behind it may still go.
             let count = sent.unwrap_or(0).max(1);
             for queued in trains[done..done + count].iter().copied().flatten() {
-                report(queued.label, sent.map(|_| queued.span.len()));
+                let outcome = match sent {
+                    // A driver with no offload says so. It may refuse even small datagrams.
+                    Err(Errno::EIO) if self.sends_trains => self
+                        .send_alone(queued)
+                        .inspect(|_| offload = Offload::Lacking),
+                    // A route with a small MTU says one of these, which tells nothing of other routes.
+                    Err(Errno::EMSGSIZE | Errno::EINVAL) if self.sends_trains => {
+                        self.send_alone(queued)
+                    }
+                    sent => sent.map(|_| queued.span.len()),
+                };
+                report(queued.label, outcome);
             }
             done += count;
         }
-        None
+        offload
     }
+}
+
+/// What a flush has shown of the network's driver.
+#[derive(PartialEq)]
+enum Offload {
+    Possible,
+    Lacking,
 }
 
 fn to_std(addr: &SockaddrStorage) -> Option<SocketAddr> {
@@ -286,6 +287,14 @@ mod tests {
         sent
     }
 
+    #[test]
+    fn the_room_that_was_granted_is_that_of_the_smaller_buffer() {
+        let udp = UdpSocket::bind("127.0.0.1:0").unwrap();
+        setsockopt(&udp, sockopt::RcvBuf, &40_000).unwrap();
+        setsockopt(&udp, sockopt::SndBuf, &30_000).unwrap();
+        assert_eq!(smaller_buffer(&udp).unwrap(), 30_000);
+    }
+
     #[tokio::test]
     async fn a_kernel_that_refuses_trains_loses_no_datagram_and_a_bad_address_ends_no_offload() {
         let bind = || UdpSocket::bind("127.0.0.1:0").unwrap();
@@ -301,7 +310,10 @@ mod tests {
         // Too many segments are refused with EINVAL, as older kernels refuse segments that are too large.
         _ = setsockopt(socket.udp.get_ref(), sockopt::UdpGsoSegment, &4);
         assert_eq!(send(&mut socket, &[good]), 3);
-        assert!(!socket.sends_trains);
+        assert_eq!(
+            socket.sends_trains, has_offload,
+            "other routes may take trains"
+        );
         for _ in 0..6 {
             assert_eq!(receiver.recv(&mut [0; 2000]).unwrap(), MAX_PACKET_BYTES);
         }
