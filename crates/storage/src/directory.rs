@@ -102,7 +102,7 @@ pub enum OpenError {
     EarlierFormat { dir: PathBuf, found: u8 },
     #[error(
         "{dir} has format version {found}, and this build reads none after {last}, because an upgrade to a later release \
-         was finished on it: run that release, or restore a backup from before the upgrade"
+         was finished on it: run that release, or restore a backup from before the upgrade to an empty --data-dir"
     )]
     LaterFormat { dir: PathBuf, found: u8, last: u8 },
     #[error(
