@@ -112,6 +112,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Grafts](grafts.md): a merged unit's dot is worked out from the guest's, so merges count once with no plan and no idempotency key.
 - [Correcting merges](correcting-merges.md): a merge is saved on both sides of a split and only hides the guest's lines, so that the sweep can take back what it should not have moved.
 - [An emptied guest gives nothing back](emptied-guests.md): a clear leaves shadows in the row, so a shop's tidying up never costs the shopper a line.
+- [Edits after a merge](edits-after-a-merge.md): a replica that has the move turns the edit back, and its entry spares the shopper's units. With the proof of what a split hides.
 - [Details that pile up](old-details.md) (withdrawn): a second write removed a line's oldest details, which let a clock choose what is kept.
 - [Listing keys](listing.md): a cursor is a partition and a position, so a scan can go on through any node while the ring changes.
 - [Importing from Redis](import.md): Redis names the keys that change and each is copied again, so no command is ever replayed.

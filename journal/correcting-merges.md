@@ -85,5 +85,5 @@ Until then the guest's row has its lines and both carts' names.
 - Tidying up ends the dots, so two twins that were both tidied away can no longer be paired.
 - A guest keeps at most 16 open moves. The next merge closes them.
 - A merge that reaches no owner that has caught up is refused, as a read is. An old disk could give one shopper what another has long since merged.
-- Two nodes that correct in the same few milliseconds, while a further lowering or `set` arrives between their reads, may choose different units. The model takes corrections in turn.
-- A merge brings only the larger of two concurrent sets. If a node that has not heard of it takes that one back for another merge, the shopper gets neither.
+
+Two nodes that corrected at once could take too much. That is now [given again](edits-after-a-merge.md#giving-again).

@@ -989,7 +989,7 @@ The late writes took up to 8.4 s, in `moves`. They resemble known issues, but we
 | `story-degraded` | 731322 | 2,223 uses of a degraded write | None wrong |
 | `sequences` | 731321 | | **Not settled 120 s after a wipe**, at a load of up to 300. Not traced |
 | The same again, printing each status to find why | 731321 | 39,566 answers | It settled. **Two carts lacked 3 and 9 merged units**, each after a guest's line was removed with a context from before the merge, and the guest was written again |
-| `sequences` | 731323 | 20,361 answers | **A cart lacked 3 merged units**, after the guest's line was removed with a context from before the merge. That fits [a known issue](../../docs/known-issues.md#the-correction-of-a-merge-can-take-a-line-from-the-shopper) |
+| `sequences` | 731323 | 20,361 answers | **A cart lacked 3 merged units**, after the guest's line was removed with a context from before the merge. That fits [a known issue](../edits-after-a-merge.md) |
 
 **Turns.** Twelve groups each sent one command at once through all three eastern nodes, on a new key: a checkout, `DEL`, `SET NX`, `HSETNX`, `GETDEL`, or `HINCRBY` up or down.
 Beside 1,000 other operations a second, the other data centers were killed, paused and cut off, and then the east was cut off. That ran on two cores, and then on twelve. Of 4,740 and 4,726 races, 78 and 129 got replies that Redis cannot give.
@@ -1043,7 +1043,7 @@ In `races`, a degraded read [counted a retry twice](../../docs/known-issues.md#a
 
 | Run | Seed | Finding | Cause |
 |---|--:|---|---|
-| `sequences` | 841003 | A merged line gained a unit | [New, and reproduced with no fault](../../docs/known-issues.md#a-removal-from-a-merged-guest-can-raise-the-shoppers-quantity), also at `2250c305` |
+| `sequences` | 841003 | A merged line gained a unit | [New, and reproduced with no fault](../edits-after-a-merge.md), also at `2250c305` |
 | | | `PEXPIRE` answered 0 for a cart that was 0.8 s old when its side was cut off | Not traced |
 | `features` | 841007 | Two merges in a split kept a removed line | Fits a known issue |
 | `all` | 841010 | Four reads showed an edit before the request that it built on | Known: its context was from a degraded read |

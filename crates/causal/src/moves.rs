@@ -14,21 +14,26 @@
 //! from a clear that came first. So once the row [shows an emptying](Moves::was_emptied) that a merge did not know of, the shopper keeps
 //! every line of that merge which has ended, whatever ended it.
 //!
-//! A [`Correction`] takes back what a graft of those dots would no longer bring. It never adds anything, and depends on nothing
+//! **Nor does an edit that comes after the merge**, with a context from before it. A replica that has the move stores such a write only
+//! together with the dots that [spare](Moves::sparing) the shopper's units.
+//!
+//! A [`Correction`] leaves the shopper what a graft of those dots would bring now. It depends on nothing
 //! but the guest's row, so any node may make it any number of times. Once no earlier write can still turn up the moves are
 //! [closed](Moves::closing). Dead dots in the guest's row keep the rest of the books:
 //!
 //! | Dead there | Means |
 //! |---|---|
-//! | A dot of the graft | It is the shopper's for good: its move is closed, or a later merge found the guest emptied |
+//! | A dot of the graft | It is the shopper's for good: it was spared, its move is closed, or a later merge found the guest emptied |
 //! | A [`stub`] of such a dot | It is to be taken back from that cart, or has been |
+
+mod shortfall;
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::dots::Dots;
 use crate::encoding::{Malformed, put, take};
-use crate::graft::{becomes_units, derived_actor, images};
+use crate::graft::{becomes_units, derived_actor, images, images_among};
 use crate::labels::{Kind, Label};
 use crate::{Assignment, Dot, Row, Span, Timestamp, details_of, is_item};
 
@@ -70,6 +75,7 @@ pub(crate) struct Move {
 ///
 /// Which units go may depend on what the row knows. So the choice is saved first, on a majority of the guest's owners, and
 /// the row must have been read from a majority. A node that takes over from one that crashed then chooses no others.
+/// If two have chosen at once, the next correction makes up for what they took too much.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Correction {
     /// The keys of the two carts.
@@ -161,6 +167,14 @@ impl<'a> Moves<'a> {
         among(self.guest, &self.hidden()).merge(&self.kept())
     }
 
+    /// What a delta lacks, if it is to take nothing from a shopper: the grafts of the moved dots that it ends, as dead.
+    pub fn sparing(&self, delta: &Row) -> Row {
+        let ends = self.guest.and_twins(&delta.ended());
+        let spared = (self.all().filter(|it| !delta.was_emptied_of(&it.dots)))
+            .flat_map(|it| images_among(&it.guest, &among(&it.dots, &ends), &it.brought));
+        Row::killing(spared).without(&delta.dead().merge(&self.guest.dead()))
+    }
+
     /// Whether the guest's cart has been emptied by writes that this merge did not know of. One write says so with its shadows.
     /// Several that each removed a line, and saw none of the others, leave nothing of what went to that shopper.
     fn was_emptied(&self, of: &Move) -> bool {
@@ -208,34 +222,36 @@ impl<'a> Moves<'a> {
         let (guest, dead) = (&moves.first()?.guest, self.guest.dead());
         let given = given_but_for(CHOSEN, &moves, &dead);
         let unfinished = given_but_for(TAKEN, &moves, &dead).without(&given).seen();
-        let taking = self.surplus(guest, &moves, &given).merge(&unfinished);
+        let moved = union(moves.iter().map(|it| &it.dots));
+        let due @ [at_once, in_turn] = &self.due(guest, &moves, &moved);
+        let surplus = self.surplus(&moves, &moved, &at_once.merge(in_turn), &given);
+        let taking = surplus.merge(&unfinished);
+        let again = shortfall::units(self.guest, &moves, due, &given.without(&taking));
         let stubs = |kind| Row::killing(taking.spans().map(|span| stub(kind, cart, span)));
-        (!taking.is_empty()).then(|| Correction {
+        (!taking.is_empty() || !again.is_empty()).then(|| Correction {
             guest: guest.clone(),
             cart: cart.into(),
             chosen: stubs(CHOSEN),
-            taking: taking.clone(),
-            taken: stubs(TAKEN),
+            taking: taking.merge(&again),
+            taken: stubs(TAKEN).merge(&shortfall::record(&again, &moves)),
         })
     }
 
     /// The part of what some moves have `given` one cart that it should not have, as dead.
-    fn surplus(&self, source: &[u8], moves: &[&Move], given: &Row) -> Row {
-        let moved = union(moves.iter().map(|it| &it.dots));
-        let due = self.due(source, moves, &moved);
+    fn surplus(&self, moves: &[&Move], moved: &Row, due: &Row, given: &Row) -> Row {
         let grafted = moves.iter().flat_map(|it| [&it.brought, &it.dropped]);
         let for_good = among(
             &Row::merge_all(&mut Vec::from_iter(grafted.cloned())),
             &self.guest.dead().merge(&self.kept()),
         );
-        let surplus = given.without(&due).without(&for_good);
+        let surplus = given.without(due).without(&for_good);
         if surplus.is_empty() {
             return surplus;
         }
         // The shopper may lack what is hers, if a twin or a larger set was brought instead. That then stands in for it.
         let lacking = due.merge(&for_good).without(given);
         let stand_ins = surplus.lines().flat_map(|line| {
-            let count = lacking.quantity(line.field) + self.lowered_twice(line.field, &moved);
+            let count = lacking.quantity(line.field) + self.lowered_twice(line.field, moved);
             let units = surplus.only_fields([line.field].into_iter());
             Vec::from_iter(Dots::from_iter(units.live_spans()).lowest(count).spans())
         });
@@ -255,8 +271,8 @@ impl<'a> Moves<'a> {
             .seen()
     }
 
-    /// What grafts of the moved dots would bring, had they known all that the row knows now.
-    fn due(&self, source: &[u8], moves: &[&Move], moved: &Row) -> Row {
+    /// What grafts of the moved dots would bring, had they known all that the row knows now: one of them all, and one for each move in turn.
+    fn due(&self, source: &[u8], moves: &[&Move], moved: &Row) -> [Row; 2] {
         let live = self.guest.of_kinds(|kind| kind != Kind::Superseded);
         let lines = live.without(&live.of_kinds(Kind::is_contents).without(moved));
         let graft = |left_out: &Row| {
@@ -285,14 +301,13 @@ impl<'a> Moves<'a> {
         let mut parts = Vec::from_iter(fields_by_order.into_iter().map(|(others, fields)| {
             graft(&among(&sets, &Row::killing(others.spans()))).only_fields(fields.into_iter())
         }));
-        parts.push(graft(&Row::default()));
         // A graft brings a zero only if its line has nothing else, and another move may have brought more of that line.
         parts.extend(moves.iter().map(|it| {
             let alone = graft(&lines.without(&it.dots));
             let zeros = alone.lines().filter(|line| line.sum() == Some(0));
             alone.only_fields(zeros.map(|line| line.field))
         }));
-        Row::merge_all(&mut parts)
+        [graft(&Row::default()), Row::merge_all(&mut parts)]
     }
 
     /// A lowering may have seen both moved units and others. This is how much is taken from each, and is owed only once.
@@ -392,14 +407,18 @@ impl Move {
 
     /// The row that has this move at a dot.
     pub fn at(&self, dot: Span) -> Row {
+        let (timestamp, value) = (self.made, &self.encode()[..]);
+        Row::assigning(MOVES_FIELD, Assignment { timestamp, value }, dot)
+    }
+
+    fn encode(&self) -> Vec<u8> {
         let rows = [&self.dots, &self.earlier, &self.brought, &self.dropped].map(Row::encode);
         let mut value = vec![TAG];
         for part in [&self.guest, &self.cart].into_iter().chain(&rows) {
             put(&mut value, part.len() as u64);
             value.extend(part);
         }
-        let (timestamp, value) = (self.made, &value[..]);
-        Row::assigning(MOVES_FIELD, Assignment { timestamp, value }, dot)
+        value
     }
 
     fn decode(stored: Assignment) -> Result<Self, Malformed> {

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use cartwheel_causal::{Attempt, Change, Moves, Row, Span, Step, Timestamp, Value, details_of};
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 
 use self::cart::{Cart, add, remove, set};
 
@@ -72,6 +73,10 @@ impl World {
         let mut cart = Cart::default();
         cart.row = self.sides[side].guest.clone();
         let delta = cart.write(side as u64 + 1, seen, changes);
+        if !changes.contains(&Change::Clear) {
+            let spared = Moves::of(&self.sides[side].guest).sparing(&delta);
+            self.sides[side].store(&spared);
+        }
         self.sides[side].store(&delta);
         self.unmerged = self.unmerged.merge(&delta);
         delta
@@ -180,7 +185,6 @@ struct Ledger {
     /// The part of that which a correction has heard of, and may have taken back before any emptying was known.
     corrected: Writes,
     retried: Writes,
-    correctors: Vec<Heard>,
 }
 
 impl Ledger {
@@ -206,27 +210,6 @@ impl Ledger {
         } else {
             self.removed.extend(writes);
         }
-    }
-
-    /// A known issue: a merge brought only a rival of this set, which was taken back by a node that had not heard of that merge.
-    fn has_lost_its_rival(&self, write: usize) -> bool {
-        let own = &self.writes[write];
-        let is_rival =
-            |it: &Written| it.is_set && it.item == own.item && it.quantity >= own.quantity;
-        let mut logins = self
-            .logins
-            .iter()
-            .enumerate()
-            .filter(|it| it.1.moved.contains(&write));
-        own.is_set
-            && logins.any(|(number, login)| {
-                let unaware = self
-                    .correctors
-                    .iter()
-                    .filter(|it| !it.logins.contains(&number));
-                let mut taken = unaware.flat_map(|it| &(&it.ended & &it.moved) & &login.moved);
-                taken.any(|it| is_rival(&self.writes[it]))
-            })
     }
 
     /// Whether the guest must, and whether it may, count as emptied behind a login's back.
@@ -309,6 +292,10 @@ enum Act {
         item: usize,
     },
     Clear,
+    /// With the context from before this side's last login.
+    LateRemove {
+        item: usize,
+    },
     Lower {
         by: u32,
     },
@@ -323,11 +310,14 @@ enum Act {
     Correct {
         crashes_halfway: bool,
     },
+    /// It has not heard of the one before.
+    CorrectAtOnce,
 }
 
 fn play(history: &[(usize, Act)]) -> (World, Ledger) {
     let (mut world, mut ledger) = (World::default(), Ledger::default());
     let (mut twins, mut last_corrector) = (Vec::<Row>::new(), None);
+    let mut before_login = <[(Row, Writes); SIDES]>::default();
     // Attempts become twins on the first side that has both.
     let tell = |world: &mut World, ledger: &mut Ledger, twins: &[Row], from: usize, to: usize| {
         let both = world.sides[from].guest.merge(&world.sides[to].guest);
@@ -372,6 +362,13 @@ fn play(history: &[(usize, Act)]) -> (World, Ledger) {
                 world.write(side, &[Change::Clear]);
                 ledger.remove(side, ledger.shown(side, None));
             }
+            Act::LateRemove { item } => {
+                let (seen, mut writes) = before_login[side].clone();
+                world.write_having_seen(side, &seen, &[remove(ITEMS[item])]);
+                writes.retain(|it| ledger.writes[*it].item == item);
+                ledger.remove(side, writes);
+            }
+            Act::CorrectAtOnce => world.sides[side].correct(false),
             Act::Lower { by } => world.lower(side, by),
             Act::Merge { shopper, tidies } => {
                 let (seen, moved) = (world.sides[side].shown(), ledger.shown(side, None));
@@ -381,6 +378,7 @@ fn play(history: &[(usize, Act)]) -> (World, Ledger) {
                     world.write_having_seen(side, &seen, &[Change::Clear]);
                     ledger.remove(side, moved.clone());
                 }
+                before_login[side] = (seen, moved.clone());
                 ledger.sides[side].moved.extend(&moved);
                 ledger.sides[side].logins.insert(ledger.logins.len());
                 ledger.logins.push(Login {
@@ -395,7 +393,6 @@ fn play(history: &[(usize, Act)]) -> (World, Ledger) {
                 let last = last_corrector.replace(side).unwrap_or(side);
                 tell(&mut world, &mut ledger, &twins, last, side);
                 world.sides[side].correct(crashes_halfway);
-                ledger.correctors.push(ledger.sides[side].clone());
                 ledger
                     .corrected
                     .extend(&ledger.removed & &ledger.sides[side].ended);
@@ -467,8 +464,7 @@ fn check(history: &[(usize, Act)]) -> Result<(), TestCaseError> {
             let emptied = Writes::from_iter(emptied.flat_map(|it| it.moved.clone()));
             let may_stay = logins.flat_map(|it| &it.moved & &emptied);
             let live = &moved - &ledger.sides[0].ended;
-            let mut due = &live | &Writes::from_iter(must_stay);
-            due.retain(|it| !ledger.has_lost_its_rival(*it));
+            let due = &live | &Writes::from_iter(must_stay);
             let [least, _] = ledger.quantity(&due, item, shopper);
             // Writes that have ended can no longer be told for twins or concurrent sets.
             let ended = may_stay.into_iter().filter(|it| !live.contains(it));
@@ -544,6 +540,40 @@ proptest! {
         let end = world.in_the_end();
         let found = end.shoppers[ADA].quantity(b"mug") + end.guest.quantity(b"mug");
         prop_assert_eq!(found, world.unmerged.quantity(b"mug"));
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        rng_seed: RngSeed::Fixed(0),
+        ..ProptestConfig::with_cases(ProptestConfig::default().cases.max(5000))
+    })]
+
+    #[test]
+    fn no_removal_with_a_context_from_before_a_login_takes_a_unit(history in histories(edits(), 1, 0.1)) {
+        let history = history.into_iter().filter_map(|(side, act)| match act {
+            Act::Set { .. } => None,
+            Act::Remove { item } => Some((side, Act::LateRemove { item })),
+            _ => Some((side, act)),
+        });
+        let (mut world, ledger) = play(&Vec::from_iter(history));
+        let moved = Writes::from_iter(ledger.logins.iter().flat_map(|it| it.moved.clone()));
+        let found = world.in_the_end().shoppers[ADA].quantity(b"mug");
+        prop_assert!(found >= ledger.quantity(&moved, 0, ADA)[0]);
+    }
+
+    /// Each side corrects whenever it has heard anything.
+    #[test]
+    fn corrections_at_once_take_nothing_that_nobody_removed(history in histories(edits(), 1, 0.0)) {
+        let history = never_emptied(history).into_iter().flat_map(|it| {
+            let correction = matches!(it.1, Act::Hear { .. }).then_some((it.0, Act::CorrectAtOnce));
+            [it].into_iter().chain(correction)
+        });
+        let (mut world, ledger) = play(&Vec::from_iter(history));
+        let moved = Writes::from_iter(ledger.logins.iter().flat_map(|it| it.moved.clone()));
+        let [least, most] = ledger.quantity(&(&moved - &ledger.sides[0].ended), 0, ADA);
+        let found = world.in_the_end().shoppers[ADA].quantity(b"mug");
+        prop_assert!((least..=most).contains(&found), "{found} is not in {least}..={most}");
     }
 }
 
@@ -759,6 +789,43 @@ fn a_cart_does_not_grow_with_its_emptyings() {
     assert_eq!((guest.run_count(), guest.encode().len()), (2, bytes + 1));
 }
 
+/// The second merge brings only the larger of two sets, which a correction of the first has taken back.
+#[test]
+fn a_set_is_moved_though_its_larger_rival_has_been_taken_back() {
+    let mut world = World::with_guest(&[add("hat", 1)]);
+    world.write(0, &[set("mug", 3)]);
+    world.write(1, &[set("mug", 1)]);
+    [1, 2].into_iter().for_each(|side| world.tell(0, side));
+    world.write(0, &[remove("mug")]);
+    [1, 2].into_iter().for_each(|side| world.merge(side, ADA));
+    world.tell(2, 0);
+    world.sides[0].correct(false);
+    assert_eq!(
+        quantities(&mut world)[0],
+        1,
+        "the shopper has lost the line"
+    );
+}
+
+/// One takes back the smaller of two sets. The other has just heard that the larger was removed.
+#[test]
+fn two_corrections_at_once_leave_the_shopper_what_was_not_removed() {
+    let mut world = World::with_guest(&[add("pen", 1)]);
+    world.write(0, &[set("mug", 3)]);
+    world.write(1, &[set("mug", 5)]);
+    world.tell(1, 2);
+    world.write(2, &[remove("mug")]);
+    world.merge(0, ADA);
+    world.merge(1, ADA);
+    world.tell(1, 0);
+    world.tell(0, 2);
+    for side in [0, 2] {
+        world.sides[side].correct(false);
+    }
+    let found = mugs(&world.in_the_end().shoppers[ADA]);
+    assert_eq!(found, Some(3), "the shopper has lost the line");
+}
+
 mod known_issues {
     use super::*;
 
@@ -778,45 +845,6 @@ mod known_issues {
         world.merge(0, ADA);
         world.write(1, &[remove("hat")]);
         assert_eq!(quantities(&mut world)[1], 1, "the shopper has lost the hat");
-    }
-
-    /// The second merge brings only the larger of two sets, which a correction of the first has taken back.
-    #[test]
-    #[should_panic = "the shopper has lost the line"]
-    fn a_set_is_moved_though_its_larger_rival_has_been_taken_back() {
-        let mut world = World::with_guest(&[add("hat", 1)]);
-        world.write(0, &[set("mug", 3)]);
-        world.write(1, &[set("mug", 1)]);
-        [1, 2].into_iter().for_each(|side| world.tell(0, side));
-        world.write(0, &[remove("mug")]);
-        [1, 2].into_iter().for_each(|side| world.merge(side, ADA));
-        world.tell(2, 0);
-        world.sides[0].correct(false);
-        assert_eq!(
-            quantities(&mut world)[0],
-            1,
-            "the shopper has lost the line"
-        );
-    }
-
-    /// One takes back the smaller of two sets. The other has just heard that the larger was removed.
-    #[test]
-    #[should_panic = "the shopper has lost the line"]
-    fn two_corrections_at_once_leave_the_shopper_what_was_not_removed() {
-        let mut world = World::default();
-        world.write(0, &[set("mug", 3)]);
-        world.write(1, &[set("mug", 5)]);
-        world.tell(1, 2);
-        world.write(2, &[remove("mug")]);
-        world.merge(0, ADA);
-        world.merge(1, ADA);
-        world.tell(1, 0);
-        world.tell(0, 2);
-        for side in [0, 2] {
-            world.sides[side].correct(false);
-        }
-        let found = mugs(&world.in_the_end().shoppers[ADA]);
-        assert_eq!(found, Some(3), "the shopper has lost the line");
     }
 
     #[test]

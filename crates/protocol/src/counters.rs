@@ -82,7 +82,7 @@ counters! {
     looks,
     /// Writes that went without such a read, because it was late or reached no owner
     looks_given_up,
-    /// Writes that were stored a second time, to correct which cart they joined or to end an emptied cart's deadline
+    /// Writes that were stored a second time, to correct which cart they joined, to end an emptied cart's deadline, or to spare lines that a merge had moved
     writes_amended,
     /// Deadlines that were saved with no read
     renewals_without_reads,

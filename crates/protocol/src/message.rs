@@ -119,7 +119,7 @@ message_kinds! {
         Body::Serve(Item::Reply(_, Reply::Unable | Reply::Stranded { .. } | Reply::Copy(CopyNews::Unable | CopyNews::Rejected))) => Unable: "unable",
         Body::Serve(Item::Decline(..)) => Decline: "decline",
         Body::Serve(Item::Pass(..)) => Pass: "pass",
-        Body::Serve(Item::Reply(_, Reply::Again(_))) => Again: "again",
+        Body::Serve(Item::Reply(_, Reply::Again(_) | Reply::Moved(_) | Reply::Copy(CopyNews::Moved(_)))) => Again: "again",
         Body::Serve(Item::Request(_, Request::Sift { .. })) => Sift: "sift",
         Body::Serve(Item::Reply(_, Reply::Sifted(_))) => Sifted: "sifted",
         Body::Serve(Item::Free(..)) => Free: "free",

@@ -163,3 +163,20 @@ fn no_way_to_empty_a_guests_cart_beyond_a_cut_takes_a_line_from_the_shopper() ->
     }
     Ok(())
 }
+
+/// With a data center down the move stays open.
+#[test]
+fn removing_a_line_with_a_context_from_before_the_merge_leaves_it_to_the_shopper() -> Result<()> {
+    let mut cluster = crate::three_nodes()?;
+    let context = fill_guest(&cluster)?;
+    cluster.kill("west-1")?;
+    merge(&cluster, NODE, "ada")?;
+    let removal = json!({"op": "remove", "item": "hat"});
+    let mut central = cluster.client("central-1");
+    central.change("guest", &context, removal)?.json()?;
+    // A merge makes any correction that is due.
+    merge(&cluster, NODE, "ada")?;
+    let cart = central.cart("ada")?.json()?;
+    assert_eq!(cart["items"], json!({"hat": 1, "mug": 2}));
+    Ok(())
+}

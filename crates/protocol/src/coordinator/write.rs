@@ -1,7 +1,7 @@
 //! A write at its entry: it gets an offer of dots from the key's home, makes the delta, and has a home save that.
 //!
 //! The writers of a batch share the offer and the delta. One whose stamps are amended goes round again, before it is
-//! answered. One whose cart may be full leaves the batch for [`size_check`].
+//! answered, and so does one that ends lines which a merge has moved. One whose cart may be full leaves the batch for [`size_check`].
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -104,6 +104,15 @@ impl Writing {
                     untaken,
                 ));
                 return Progress::Done;
+            }
+            serve::Reply::Moved(spared) if self.errand.was_saving(home, tag) => {
+                let progress = self.end(local, desk);
+                let mut again = std::mem::take(&mut self.convoy.riders);
+                (again.iter_mut()).for_each(|it| it.spare_moved(&spared.dead()));
+                local.counters.writes_amended += again.len() as u64;
+                let Convoy { route, since, .. } = &self.convoy;
+                (desk.write_convoys).send_again(local.now, route, *since, again);
+                return progress;
             }
             serve::Reply::Stranded { copies, is_cut_off } => {
                 self.confirmed = self.confirmed.max(copies);

@@ -52,6 +52,8 @@ pub(super) struct Writer {
     value: Option<Bytes>,
     value_hash: Option<u32>,
     pub context: Option<Context>,
+    /// Its client read the cart at some time, perhaps before a merge. A clear needs no sparing, and repeats removals that must get none.
+    may_follow_a_merge: bool,
     /// The dots that it has yet to get.
     needs: SmallVec<[Need; 1]>,
     allocation: Allocation,
@@ -122,6 +124,7 @@ impl Writer {
         };
         let mut writer = Self::new(ticket, plan, context, timestamp, stamping);
         writer.takes_turn = takes_turn;
+        writer.may_follow_a_merge = may_be_outdated && !writer.plan.clears();
         writer.turn = turn.map(
             |InTurn {
                  job,
@@ -185,6 +188,7 @@ impl Writer {
             value: None,
             value_hash: None,
             context,
+            may_follow_a_merge: false,
             needs,
             allocation: Allocation {
                 timestamp,
@@ -347,6 +351,14 @@ impl Writer {
         is_amended
     }
 
+    /// Gets ready to go round again, since a write that shared its delta has come after a merge. Some replicas may have that delta.
+    pub fn spare_moved(&mut self, spared: &Row) {
+        self.turn = None;
+        if self.may_follow_a_merge {
+            self.delta = self.delta.merge(spared);
+        }
+    }
+
     pub fn saved(
         self,
         known: Option<&Arc<Row>>,
@@ -435,6 +447,7 @@ pub(super) fn pack(key: &Key, writers: &[Writer]) -> Delta {
     let add_news = |all: Row, dead: &Arc<Row>| all.merge(&dead.without(&delta.dead()));
     Delta {
         issuers_dead: issuers.into_iter().fold(Row::default(), add_news),
+        may_follow_a_merge: writers.iter().any(|it| it.may_follow_a_merge),
         parcel: Parcel {
             key: key.clone(),
             row: delta.encode().into(),

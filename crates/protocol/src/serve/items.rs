@@ -139,6 +139,8 @@ pub(crate) enum Reply {
     Done(Box<Done>),
     /// To an edit: "This is my copy now. Work it out again; the key is yours meanwhile."
     Again(Page),
+    /// A replica has said [`CopyNews::Moved`], and the home has given the delta up.
+    Moved(Box<Row>),
     /// `None` if the home cannot tell.
     Sifted(Option<Box<Row>>),
     /// The home has fewer than W nodes that are prompt, and so many have the write. It goes on trying.
@@ -274,6 +276,8 @@ pub(crate) struct Delta {
     pub parcel: Parcel,
     /// The dots that the writers' contexts are to take from their home as dead, beyond the delta's own.
     pub issuers_dead: Row,
+    /// Some writer's context may be from before a merge.
+    pub may_follow_a_merge: bool,
 }
 
 impl Delta {
@@ -369,6 +373,9 @@ pub(crate) enum CopyNews {
     Unable,
     /// The delta is malformed, so it would be no use to send it again.
     Rejected,
+    /// It ends lines that a merge has moved, and is stored only with these dots, which [spare](cartwheel_causal::Moves::sparing) them.
+    /// Only its entry can add those, since only that knows that the write was not answered before the merge.
+    Moved(Box<Row>),
 }
 
 impl CopyNews {
@@ -376,7 +383,7 @@ impl CopyNews {
         match self {
             Self::Merged(word) => Some(word),
             Self::Stored(stored) => Some(&stored.acknowledgement),
-            Self::Announced | Self::Rejected | Self::Unable => None,
+            Self::Announced | Self::Rejected | Self::Moved(_) | Self::Unable => None,
         }
     }
 }

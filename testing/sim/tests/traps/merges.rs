@@ -1,7 +1,7 @@
 //! A merge that missed a write is corrected by the sweep, and nothing else takes a moved line from the shopper.
 
 use cartwheel_causal::{Attempt, Change, Row, Step};
-use cartwheel_protocol::{Deadline, Edit, Evidence, Found, Read, Reply, Request, Write};
+use cartwheel_protocol::{Deadline, Edit, Evidence, Found, Kind, Read, Reply, Request, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, cart, millis, seconds};
 
@@ -353,38 +353,122 @@ fn emptying_a_guests_cart_line_by_line_takes_nothing_from_the_shopper() {
     empty_line_by_line(seconds(2));
 }
 
+#[test]
+fn emptying_a_guests_cart_slowly_takes_nothing_from_the_shopper() {
+    empty_line_by_line(seconds(40));
+}
+
+#[test]
+fn removing_a_merged_line_that_was_below_zero_gives_the_shopper_nothing() {
+    let (mut cluster, [a, ..]) = nine(&cart(GUEST));
+    let add = |item: &[u8], quantity| Change::Add {
+        field: item.into(),
+        quantity,
+    };
+    let owe_a_hat = Change::Lower {
+        field: b"hat"[..].into(),
+        quantity: 1,
+        owed: 1,
+        folding: None,
+    };
+    save(&mut cluster, a, cart(GUEST), None, add(b"mug", 2));
+    edit_guest(&mut cluster, a, owe_a_hat);
+    let seen = read(&mut cluster, a, GUEST);
+    save(&mut cluster, a, cart(GUEST), None, add(b"hat", 4));
+    merge(&mut cluster, a);
+    assert_eq!(shown(&mut cluster, a, ADA), "3 hat, 2 mug");
+    save(&mut cluster, a, cart(GUEST), Some(&seen), remove_hat());
+    let left = in_the_end(&mut cluster);
+    assert_eq!(left, "3 hat, 2 mug", "a removal gave the shopper a unit");
+}
+
+#[test]
+fn an_edit_with_a_context_from_before_a_merge_takes_nothing_from_the_shopper() {
+    let set_hats = Change::assigning_number(b"hat"[..].into(), 7);
+    for (change, left) in [(remove_hat(), ""), (set_hats, "7 hat")] {
+        for pause in [0, 20] {
+            let (mut cluster, [a, b, _]) = guest_and_a_cut();
+            let seen = read(&mut cluster, a, GUEST);
+            merge(&mut cluster, a);
+            cluster.run_for(seconds(pause));
+            let [entry, _] = neighbours(&cluster, b);
+            save(
+                &mut cluster,
+                entry,
+                cart(GUEST),
+                Some(&seen),
+                change.clone(),
+            );
+            cluster.run_for(seconds(20));
+            assert_eq!(shown(&mut cluster, a, GUEST), left);
+            edit_guest(&mut cluster, a, Change::Clear);
+            assert_nothing_is_lost(&mut cluster);
+        }
+    }
+}
+
+/// The home stores the removal, and then hears of the merge. It takes a second more to hear that it has to be spared.
+#[test]
+fn a_removal_through_a_home_that_lacks_the_merge_takes_nothing_from_the_shopper() {
+    for place in 0..3 {
+        let (mut cluster, mut owners) = guest_and_a_cut();
+        cluster.mend_all();
+        owners.rotate_left(place);
+        let [a, _, c] = owners;
+        let seen = read(&mut cluster, a, GUEST);
+        let last = all_but_the_last_write_of_a_merge(&mut cluster, a);
+        cluster.hold(move |item| item.to == c && item.carries_rows());
+        save(&mut cluster, a, cart(GUEST), None, last);
+        let write = Write {
+            context: Some(seen.context()),
+            has_old_context: true,
+            ..Write::of(cart(GUEST), Edit::Cart(vec![remove_hat()]))
+        };
+        let late = cluster.take_held();
+        cluster.hold(|item| item.is(Kind::Again));
+        cluster.begin_unrecorded(c, Request::Write(write));
+        cluster.run_for(millis(50));
+        late.into_iter().for_each(|it| cluster.deliver(it));
+        cluster.run_for(seconds(1));
+        cluster.release();
+        assert_nothing_is_lost(&mut cluster);
+    }
+}
+
+/// The removal's first home, or its third copy, is beyond a cut that has just begun, and gets it as that heals.
+#[test]
+fn a_merge_follows_a_removal_that_has_waited_out_a_short_cut() {
+    for is_home_cut_off in [true, false] {
+        let (mut cluster, [a, _, c]) = guest_and_a_cut();
+        cluster.mend_all();
+        let seen = read(&mut cluster, a, GUEST);
+        let [d, e] = neighbours(&cluster, c);
+        cluster.isolate(&[c, d, e][usize::from(is_home_cut_off)..]);
+        save(&mut cluster, d, cart(GUEST), Some(&seen), remove_hat());
+        merge(&mut cluster, a);
+        assert_eq!(in_the_end(&mut cluster), "2 mug");
+    }
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
     #[should_panic = "the shopper has lost a line"]
-    fn emptying_a_guests_cart_slowly_takes_nothing_from_the_shopper() {
-        empty_line_by_line(seconds(40));
+    fn a_removal_beyond_a_cut_is_followed_only_if_it_came_before_the_login() {
+        let (mut cluster, [a, _, c]) = guest_and_a_cut();
+        merge(&mut cluster, a);
+        edit_guest(&mut cluster, c, remove_hat());
+        assert_nothing_is_lost(&mut cluster);
     }
 
     #[test]
-    #[should_panic = "a removal gave the shopper a unit"]
-    fn removing_a_merged_line_that_was_below_zero_gives_the_shopper_nothing() {
-        let (mut cluster, [a, ..]) = nine(&cart(GUEST));
-        let add = |item: &[u8], quantity| Change::Add {
-            field: item.into(),
-            quantity,
-        };
-        let owe_a_hat = Change::Lower {
-            field: b"hat"[..].into(),
-            quantity: 1,
-            owed: 1,
-            folding: None,
-        };
-        save(&mut cluster, a, cart(GUEST), None, add(b"mug", 2));
-        edit_guest(&mut cluster, a, owe_a_hat);
-        let seen = read(&mut cluster, a, GUEST);
-        save(&mut cluster, a, cart(GUEST), None, add(b"hat", 4));
+    #[should_panic = "a removed line came back"]
+    fn a_checkout_beyond_a_cut_is_followed_if_it_came_before_the_login() {
+        let (mut cluster, [a, _, c]) = guest_and_a_cut();
+        edit_guest(&mut cluster, c, Change::Clear);
         merge(&mut cluster, a);
-        assert_eq!(shown(&mut cluster, a, ADA), "3 hat, 2 mug");
-        save(&mut cluster, a, cart(GUEST), Some(&seen), remove_hat());
-        let left = in_the_end(&mut cluster);
-        assert_eq!(left, "3 hat, 2 mug", "a removal gave the shopper a unit");
+        assert_eq!(in_the_end(&mut cluster), "", "a removed line came back");
     }
 
     /// The hat is removed before the login, and the shop tidies up after it.

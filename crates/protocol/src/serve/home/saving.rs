@@ -149,6 +149,12 @@ impl Saving {
             CopyNews::Merged(word) => write.copies.merged(turn, from, word, false),
             CopyNews::Stored(stored) => write.stored(turn, from, tag.round, *stored),
             CopyNews::Announced => write.copies.announced(from, tag.round),
+            CopyNews::Moved(spared) if let Some((entry, asked)) = write.entry => {
+                turn.peers.reply(entry, asked, Reply::Moved(spared));
+                return self.end(turn, tag.id);
+            }
+            // The merge has missed a write that is saved already. Repair takes it there.
+            CopyNews::Moved(_) => write.copies.rejected(from),
             CopyNews::Rejected => write.copies.rejected(from),
             CopyNews::Unable => write.copies.unable(from, turn.now),
         }

@@ -1,6 +1,6 @@
 //! Merging a home's delta, and what the home is told of that.
 
-use cartwheel_causal::Row;
+use cartwheel_causal::{Moves, Row};
 use cartwheel_ring::NodeId;
 
 use super::Replica;
@@ -35,6 +35,7 @@ impl Replica {
         let Delta {
             parcel,
             issuers_dead,
+            may_follow_a_merge,
         } = delta;
         let (key, partition) = (&parcel.key, turn.partition_of(&parcel.key));
         for &lessee in revoke {
@@ -50,6 +51,16 @@ impl Replica {
             turn.peers.reply(from, tag, Reply::Copy(CopyNews::Rejected));
             return Ok(());
         };
+        if *may_follow_a_merge
+            && let copy = turn.store.row(key)?
+            && copy.has_moves()
+            && let spared = Moves::of(&copy).sparing(&row)
+            && !spared.is_empty()
+        {
+            let news = CopyNews::Moved(spared.into());
+            turn.peers.reply(from, tag, Reply::Copy(news));
+            return Ok(());
+        }
         // A report must have the aliases.
         turn.file_receipts(key, &parcel.receipts)?;
         let news = report.as_ref().map(|report| report.news(turn, key, &row));
