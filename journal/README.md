@@ -343,6 +343,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A test of the memory budget failed now and then](bug-test-of-full-pools.md) (fixed): it waited for a state that lasted 2.5 s, and never came again.
 - [Three tests took names for mirrors](bug-tests-took-names-for-mirrors.md) (fixed): they now ask the cluster.
 - [The test of equal details failed on a fast machine](bug-test-of-equal-details.md) (fixed): two of its writes shared a millisecond.
+- [A test of backups waited for a move that was already over](bug-test-of-a-slow-join.md) (fixed): its joiner never got the slow pace.
 - [Storm tests shared a limit on memory](bug-storms-shared-a-memory-limit.md) (fixed): each now runs in a process of its own.
 - [Stories that no longer caught their planted bugs](stories-that-lost-their-bugs.md) (fixed): holders, pulls and the roll call had come to pass them.
 - [The example with node-redis could hang after a node was killed](bug-node-redis-hangs-after-a-kill.md) (fixed): the library's own bug, which a later version mends.

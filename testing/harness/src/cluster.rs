@@ -382,10 +382,18 @@ impl Cluster {
     /// Starts a new node, and returns its name without waiting for it to move in. In a split, it is
     /// on the side of its data center's first node.
     pub fn join(&mut self, dc: &str) -> Result<String> {
+        self.join_with(dc, &[])
+    }
+
+    /// The same, with some variables, each as `NAME=value`, for the node's first process only.
+    pub fn join_with(&mut self, dc: &str, variables: &[&str]) -> Result<String> {
         let name = self.plan_node(dc)?;
         self.begin(FaultKind::Joining(name.clone()));
         self.share_cuts(&self.names_in(dc)[0], &name)?;
+        self.launcher.node_mut(&name).environment =
+            variables.iter().map(ToString::to_string).collect();
         self.restart(&name)?;
+        self.launcher.node_mut(&name).environment.clear();
         Ok(name)
     }
 

@@ -94,7 +94,9 @@ pub fn run(args: &Args) -> Result<Findings> {
     ))?;
     let cluster = args.stage.start(4, rounds + 6)?;
     let bench = Bench::preload(&addresses(&cluster), &load)?;
-    let cold = Load::from_flags(&format!("--carts {} --threads 3", args.cold_carts))?;
+    // No node dies while these are written, and a write that was sent again could not be checked exactly.
+    let cold = format!("--carts {} --threads 3 --timeout-ms 60000", args.cold_carts);
+    let cold = Load::from_flags(&cold)?;
     let cold_bench = Bench::preload(&addresses(&cluster), &cold)?;
     let carts = [copies::carts_of(&cold), copies::carts_of(&load)].concat();
     let mut findings = Findings::new(format!(
@@ -177,7 +179,7 @@ pub fn run(args: &Args) -> Result<Findings> {
     findings.answers("Shoppers", &report);
     let counts = cold_bench.audit()?.tally.counts;
     let (intact, all) = (counts.exactly_audited_carts, args.cold_carts);
-    // A cart cannot be checked exactly if its read was degraded, or its write was sent again with no idempotency key.
+    // A cart cannot be checked exactly if its write was sent again with no idempotency key.
     let measured = match intact == all {
         true => intact.to_string(),
         false => format!(

@@ -13,7 +13,7 @@ use cartwheel_harness::{Cluster, Spec, wait_for};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::{Run, cartwheel, expect_in, spec};
+use crate::{Run, back_up_all_but, cartwheel, expect_in, spec};
 
 /// Six nodes that share a backup directory. East-1 leads every backup.
 struct Shop {
@@ -73,6 +73,12 @@ impl Shop {
             ensure!(nodes.iter().all(|it| it["outcome"]["state"] != "running"));
             Ok(self.copied())
         })
+    }
+
+    /// Returns the coverage of the backup `taken`.
+    fn back_up_all_but(&self, absent: &str) -> Result<Value> {
+        let folder = self.vault.path().join("taken");
+        Ok(back_up_all_but(&self.cluster, &folder, &[absent], || ())?.0)
     }
 
     fn copy_of(&self, node: &str) -> PathBuf {
@@ -222,7 +228,7 @@ fn a_copy_ends_at_its_cut_whatever_happens_before_it_is_made() -> Result<()> {
 fn a_node_that_hears_of_the_cut_late_makes_no_copy_and_fails_nothing() -> Result<()> {
     let shop = Shop::open()?;
     shop.delay_orders_to(&["west-1".into()], 900)?;
-    let coverage = cartwheel(&shop.cluster, "backup taken").json()?["coverage"].take();
+    let coverage = shop.back_up_all_but("west-1")?;
     assert_eq!(coverage["covers"], "writes_not_degraded");
     assert_eq!(coverage["missing"], json!(["west-1"]));
 
@@ -253,11 +259,10 @@ fn a_backup_succeeds_with_one_owner_dead_and_another_slow() -> Result<()> {
             }
             anyhow::Ok(())
         });
-        let backup = cartwheel(&shop.cluster, "backup taken").json();
+        let backup = shop.back_up_all_but(&owners[0]);
         is_over.store(true, Relaxed);
         shopper.join().expect("the shopper panicked").and(backup)
-    })?["coverage"]
-        .take();
+    })?;
     assert_eq!(coverage["covers"], "writes_not_degraded");
     assert_eq!(coverage["missing"], json!([owners[0]]));
 
@@ -421,7 +426,7 @@ fn a_node_whose_disk_hangs_counts_as_missing() -> Result<()> {
     shop.cluster.hang_syncs(&hung)?;
     shop.cluster.client(&hung).add(&key, "mug", 1)?.json()?;
 
-    let coverage = cartwheel(&shop.cluster, "backup taken").json()?["coverage"].take();
+    let coverage = shop.back_up_all_but(&hung)?;
     assert_eq!(coverage["covers"], "writes_not_degraded");
     assert_eq!(coverage["missing"], json!([hung]));
     shop.cluster.mend_disk(&hung)?;

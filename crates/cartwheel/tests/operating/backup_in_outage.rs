@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use cartwheel_harness::{Client, Cluster, Spec, wait_for};
 use serde_json::{Value, json};
 
-use crate::{Run, cartwheel, expect_in, spec};
+use crate::{Run, back_up_all_but, cartwheel, expect_in, spec};
 
 /// A cart that was saved with one mug in it.
 #[derive(Clone)]
@@ -69,11 +69,14 @@ impl Ledger {
 
 /// Returns the backup's coverage, and the carts that it must hold. No disk here is old or empty, so even a backup which
 /// cannot be sure of that must hold those that were not degraded, and all of them if only one node is in doubt.
-fn back_up(cluster: &Cluster, ledger: &Ledger) -> Result<(Value, Vec<Saved>)> {
-    let mut claimed = ledger.saved();
-    let output = cartwheel(cluster, "backup outage --json").output()?;
-    let coverage = serde_json::from_slice::<Value>(&output.stdout)?["coverage"].take();
-    ensure!(output.status.success() == (coverage["covers"] != "some_writes"));
+fn back_up(
+    cluster: &Cluster,
+    vault: &Path,
+    dead: &[&str],
+    ledger: &Ledger,
+) -> Result<(Value, Vec<Saved>)> {
+    let (coverage, mut claimed) =
+        back_up_all_but(cluster, &vault.join("outage"), dead, || ledger.saved())?;
     let count = |list: &str| coverage[list].as_array().map_or(0, Vec::len);
     claimed.retain(|saved| count("missing") + count("in_doubt") < 2 || !saved.is_degraded);
     ensure!(claimed.len() >= 300);
@@ -151,34 +154,45 @@ fn a_backup_that_depends_on_a_restarted_node_says_so_and_restores_all_the_same()
     Ok(())
 }
 
+fn has_hints_and_moves(cluster: &Cluster) -> Result<()> {
+    let work = cluster.client("east-1").get("/v1/admin/overview")?.json()?["work"].take();
+    let has = |kind: &str| {
+        (work.as_array().into_iter().flatten()).any(|it| it["kind"] == kind && it["left"] != 0)
+    };
+    ensure!(has("hints") && has("moving_out"), "{work}");
+    Ok(())
+}
+
+/// A joiner takes a sixth of it from each of two nodes, and at 8 KiB a second needs two minutes for that.
+fn load_ballast(cluster: &Cluster) -> Result<()> {
+    let mut client = cluster.client("east-1");
+    (0..600).try_for_each(|number| {
+        let saved = client.put(&format!("ballast-{number}"), &Value::Null, &[7; 10_000])?;
+        saved.json().map(drop)
+    })
+}
+
 /// Returns the backup's coverage.
 fn back_up_and_restore_after_restarting(restarted: &str) -> Result<Value> {
     let (vault, ledger) = (tempfile::tempdir()?, Ledger::default());
     let mut cluster = start(vault.path())?;
+    load_ballast(&cluster)?;
     let address = cluster.node("east-1").http_addr;
     let connect = || Client::new(address);
     let (coverage, mut claimed) = ledger.under_load("old", connect, || {
         ledger.wait_for_more(600)?;
-        // Hints for the restarted node are handed off, and partitions move to west-3, so slowly that both outlast the backup.
         cartwheel(&cluster, "pacing --floor 8KiB --ceiling 8KiB").text()?;
         cluster.kill(restarted)?;
         ledger.wait_for_more(600)?;
         cluster.restart(restarted)?;
-        cluster.join("west")?;
+        // Rows move at their receiver's pace, and that order was for the nodes that ran then.
+        let slowly = ["CARTWHEEL_PACE_FLOOR=8192", "CARTWHEEL_PACE_CEILING=8192"];
+        cluster.join_with("west", &slowly)?;
         cluster.kill("west-2")?;
-        cluster.wait_for("hints and moves", |cluster| {
-            let overview = cluster.client("east-1").get("/v1/admin/overview")?.json()?;
-            let has = |kind: &str| {
-                overview["work"]
-                    .as_array()
-                    .into_iter()
-                    .flatten()
-                    .any(|work| work["kind"] == kind && work["left"] != 0)
-            };
-            ensure!(has("hints") && has("moving_out"));
-            Ok(())
-        })?;
-        back_up(&cluster, &ledger)
+        cluster.wait_for("hints and moves", has_hints_and_moves)?;
+        let backup = back_up(&cluster, vault.path(), &["west-2"], &ledger)?;
+        cluster.wait_for("both to have outlasted the backup", has_hints_and_moves)?;
+        Ok(backup)
     })?;
     assert_eq!(coverage["missing"], json!(["west-2"]));
     assert_eq!(coverage["in_doubt"], json!([]));
@@ -208,7 +222,7 @@ fn a_backup_taken_with_a_data_center_dead_restores_into_a_larger_cluster() -> Re
         ledger.wait_for_more(400)?;
         cluster.kill_all(&["west-1", "west-2"])?;
         ledger.wait_for_more(400)?;
-        back_up(&cluster, &ledger)
+        back_up(&cluster, vault.path(), &["west-1", "west-2"], &ledger)
     })?;
     assert_eq!(
         (&coverage["covers"], &coverage["missing"]),

@@ -90,6 +90,33 @@ impl Run for Command {
     }
 }
 
+/// Takes the backup that will lie in `folder`, and returns its coverage, and what `before` said just before it began.
+///
+/// Any node may be late for a cut, and then rightly makes no copy. Only a backup that lacks a node beyond the `absent` for
+/// that reason is taken again.
+fn back_up_all_but<T>(
+    cluster: &Cluster,
+    folder: &Path,
+    absent: &[&str],
+    before: impl Fn() -> T,
+) -> Result<(Value, T)> {
+    let name = folder.file_name().context("no name")?.display();
+    for _ in 0..5 {
+        let noted = before();
+        let output = cartwheel(cluster, &format!("backup {name} --json")).output()?;
+        let said: Value = serde_json::from_slice(&output.stdout)?;
+        let coverage = &said["coverage"];
+        ensure!(output.status.success() == (coverage["covers"] != "some_writes"));
+        let was_late = |name: &String| said["copies"][name].to_string().contains("answer in time");
+        if !cluster.names_except(absent).iter().any(was_late) {
+            ensure!(coverage["missing"] == Value::from(absent), "{said}");
+            return Ok((coverage.clone(), noted));
+        }
+        std::fs::remove_dir_all(folder)?;
+    }
+    anyhow::bail!("some node was late for each of five backups")
+}
+
 #[track_caller]
 fn expect_in(text: &str, wanted: &str) {
     assert!(text.contains(wanted), "{wanted:?} is not in:\n{text}");
