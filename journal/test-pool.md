@@ -38,6 +38,22 @@ What each further step gained by itself:
 - Not sorting a read's holders again for each mark: the founding storm fell from 695 to 624 CPU seconds, in runs made at the same time.
 - The `sim` profile for the storms, and no incremental compilation: not measured apart.
 
+## When the suite had grown
+
+With 2,668 tests, a run with a warm build took 1,341 s. All but one seed had ended by 754 s. A fresh run that was stopped at 16 minutes showed where the rest went:
+
+| Waste | Cure | What it gains by itself |
+|---|---|---|
+| Batch work kept to twelve cores from the start, and a job stayed on those after the live tests had ended | Running jobs are moved, and have every core while no live test waits or runs | Not measured |
+| A storm of 115 CPU seconds took 719 s, among searches with a thread for each core | Those run under the idle policy, and take no other job's place. Long single threads outrank short ones | Not measured |
+| The searches had the ordinary profile | They have the `sim` profile | 60 seeds took 16.4 s for 20.4 |
+| The simulator's tests had the system's allocator | They have its command's | The C library had 12% of a profile, a third of that for copying |
+| The checker's model judged 1,000 histories for each flaw, to find five | It stops at five | Up to 94 CPU seconds |
+| A test waited 120 s for a removed node to listen, which had exited | The wait ends with the process | Two minutes of four cores |
+| Line tables in three builds of the protocol, and one more program to link for one storm | Dropped | Not measured |
+
+The critical path is now the cut of 600 nodes, at 575 to 615 s after its build. No function of its profile has over 5%, so we left it.
+
 ## Left undone
 
 The founding storm first spends some 95 s on a second cluster, to learn what steady traffic is. That could run beside it. But a storm's

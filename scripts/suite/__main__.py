@@ -11,7 +11,7 @@ import time
 from contextlib import closing
 from pathlib import Path
 
-from .plan import PARTS, Plan
+from .plan import PARTS, Plan, reasons
 from .pool import Cores, Outcome, Pool, live_groups
 
 LOGS = Path("target/test-logs")
@@ -54,7 +54,7 @@ def record_times(times: dict[str, int], outcomes: list[Outcome]) -> None:
 def main() -> int:
     cores = frozenset(os.sched_getaffinity(0))
     options = parse_options(cores)
-    parts = options.parts or (["storms", "simulated", "live"] if options.match else PARTS)
+    parts = options.parts or (["storms", "searches", "simulated", "live"] if options.match else PARTS)
     plan = Plan(set(parts), options.match, json.loads(TIMES.read_text()))
     pool = Pool(cores, live_groups(cores, options.live_cores), LOGS)
     try:
@@ -82,7 +82,7 @@ def main() -> int:
     cpu_seconds = sum(it.cpu_seconds for it in outcomes)
     print(f"\nIt took {time.monotonic() - began:.0f} s on {len(cores)} cores, and {cpu_seconds:.0f} CPU seconds.")
     for it in failures:
-        print(f"FAILED {it.job.name}")
+        print(f"FAILED {it.job.name}", *reasons(it.output), sep="\n    ")
     passed, failed = sum(it.passed for it in outcomes), sum(it.failed for it in outcomes)
     print(f"{passed} passed, {failed} failed")
     return 0 if passed and not failed else 1

@@ -21,7 +21,9 @@ class Kind(enum.Enum):
     PREPARATION = enum.auto()
     """Live tests wait for it anyway, so it may use their cores."""
     BATCH = enum.auto()
-    """Its result is the same however slowly it runs."""
+    """Its result is the same however slowly it runs. It has the cores of live tests only while there are none."""
+    FILLER = enum.auto()
+    """Batch work with a thread for each core. It gets only the time that no other job wants."""
     LIVE = enum.auto()
     """It has real clocks, and could fail if starved. A group of cores runs one of these for each core, and nothing else."""
     ALONE = enum.auto()
@@ -72,6 +74,15 @@ def live_groups(cores: Cores, live: Cores | None = None) -> list[Cores]:
     return [frozenset(sorted(live)[len(live) * i // count : len(live) * (i + 1) // count]) for i in range(count)]
 
 
+def threads_in_group(group: int) -> list[int]:
+    threads: list[int] = []
+    for process in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(ProcessLookupError, FileNotFoundError):
+            if os.getpgid(int(process)) == group:
+                threads += map(int, os.listdir(f"/proc/{process}/task"))
+    return threads
+
+
 class Process:
     def __init__(self, job: Job, cores: Cores, log: Path) -> None:
         self.job, self.cores, self.log, self.began = job, cores, log, time.monotonic()
@@ -80,9 +91,11 @@ class Process:
         log.parent.mkdir(parents=True, exist_ok=True)
         # What a program is to read must not be mixed with messages for people.
         self.data = log.with_suffix(".out") if job.then else log
+        priority = ["chrt", "--idle", "0"] if job.kind is Kind.FILLER else ["nice", "-n", str(job.niceness)]
         with log.open("a") as messages, self.data.open("a") as output:
             self.child = subprocess.Popen(
-                ["taskset", "-c", ",".join(map(str, cores)), "nice", "-n", str(job.niceness), *job.command],
+                [*priority, *job.command],
+                preexec_fn=lambda: os.sched_setaffinity(0, cores),
                 cwd=job.directory,
                 env=os.environ | job.environment,
                 stdin=subprocess.DEVNULL,
@@ -94,6 +107,19 @@ class Process:
     def kill(self) -> None:
         with contextlib.suppress(ProcessLookupError):
             (os.killpg if self.has_group else os.kill)(self.child.pid, signal.SIGKILL)
+
+    def move_to(self, cores: Cores) -> None:
+        # A thread that has yet to be moved may start another, so this goes on until it finds none.
+        moved: set[int] = set()
+        while self.cores != cores:
+            count = len(moved)
+            for thread in threads_in_group(self.child.pid):
+                with contextlib.suppress(ProcessLookupError):
+                    if os.sched_getaffinity(thread) != cores:
+                        moved.add(thread)
+                        os.sched_setaffinity(thread, cores)
+            if len(moved) == count:
+                self.cores = cores
 
     def poll(self) -> Outcome | None:
         seconds = time.monotonic() - self.began
@@ -138,10 +164,13 @@ class Pool:
         """Gives the outcomes of the jobs that can never start."""
         unrun = []
         unfinished = self.waiting + [process.job for process in self.running]
-        batch_cores = self.cores if all(job.kind is Kind.BATCH for job in unfinished) else self.batch_cores
+        batch_cores = self.batch_cores if any(job.kind.is_live for job in unfinished) else self.cores
+        for process in self.running:
+            if process.job.kind in (Kind.BATCH, Kind.FILLER):
+                process.move_to(batch_cores)
         full: set[Kind] = set()
         # Those that need a whole group go before those that share one, or they would find none empty until the end.
-        order = [Kind.PREPARATION, Kind.BATCH, Kind.ALONE, Kind.LIVE]
+        order = [Kind.PREPARATION, Kind.BATCH, Kind.FILLER, Kind.ALONE, Kind.LIVE]
         for job in sorted(self.waiting, key=lambda job: (order.index(job.kind), -job.seconds)):
             if job.kind in full or not all(earlier in self.succeeded for earlier in job.after):
                 continue
@@ -156,7 +185,7 @@ class Pool:
         return unrun
 
     def place(self, kind: Kind, batch_cores: Cores) -> Cores | None:
-        choices = self.groups if kind.is_live else [batch_cores if kind is Kind.BATCH else self.cores]
+        choices = self.groups if kind.is_live else [self.cores if kind is Kind.PREPARATION else batch_cores]
         best = max(choices, key=lambda cores: self.room(kind, cores))
         return best if self.room(kind, best) > 0 else None
 

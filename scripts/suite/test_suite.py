@@ -6,7 +6,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from .plan import count_doc_tests, count_tests, part_of
+from .plan import count_doc_tests, count_tests, part_of, reasons
 from .pool import Job, Kind, Pool, live_groups
 
 CORES = frozenset(os.sched_getaffinity(0))
@@ -50,6 +50,10 @@ class Verdicts(unittest.TestCase):
         output = "test result: ok. 2 passed; 0 failed; 0 ignored\ntest result: FAILED. 0 passed; 1 failed; 0 ignored\n"
         self.assertEqual((count_doc_tests(output), count_tests(output)), ((2, 1), (0, 1)))
 
+    def test_the_reason_for_a_failure_is_picked_out_of_its_output(self):
+        output = "a log\nthread 't' panicked at t.rs:1:1:\nno mug\nstack backtrace:\n0: t\nError: waited\n\nStack backtrace:\n0: t\n"
+        self.assertEqual(reasons(output), ["thread 't' panicked at t.rs:1:1: no mug", "Error: waited"])
+
 
 class Placement(unittest.TestCase):
     def test_a_test_of_a_new_crate_is_live(self):
@@ -74,3 +78,23 @@ class Placement(unittest.TestCase):
     def test_a_job_stays_on_the_cores_that_it_was_given(self):
         job = shell("pinned", f"grep -x 'Cpus_allowed_list:.{max(CORES)}' /proc/self/status")
         self.assertEqual(run(job, cores=frozenset([max(CORES)])), {"pinned": (0, 0)})
+
+    def test_batch_work_and_its_children_make_way_for_live_tests_and_then_come_back(self):
+        if len(CORES) < 2:
+            self.skipTest("it needs two cores")
+        both = frozenset(sorted(CORES)[:2])
+        with tempfile.TemporaryDirectory() as folder:
+
+            def job(name, script, kind, **settings):
+                return shell(name, script, kind, directory=Path(folder), limit=1200, **settings)
+
+            until = "until [ {} ]; do sleep 0.01; done".format
+            has_cores = "$(env -u OMP_NUM_THREADS nproc) = {}".format
+            steps = [f"[ {has_cores(2)} ]", "touch begun", until("-e live"), f"[ {has_cores(1)} ]", "touch seen", until(has_cores(2))]
+            live = job("live", f"touch live && {until('-e seen')}", Kind.LIVE)
+            jobs = [
+                job("build", until("-e begun"), Kind.PREPARATION, then=lambda _: [live]),
+                job("batch", f"({' && '.join(steps)}); ended=$?; touch begun seen; exit $ended", Kind.BATCH),
+            ]
+            outcomes = Pool(both, [frozenset([max(both)])], Path(folder)).run(jobs)
+            self.assertEqual({it.job.name: it.failed for it in outcomes}, {"build": 0, "batch": 0, "live": 0})

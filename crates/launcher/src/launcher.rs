@@ -198,7 +198,11 @@ impl Launcher {
     /// Waits until a node that was just started answers, and then tells it of any cuts.
     pub fn wait_until_listening(&mut self, name: &str) -> Result<()> {
         let admin = self.node(name).admin();
-        self.wait_for(&format!("{name} to listen"), |_| admin.check_ready())?;
+        // A node that is no member may exit at any moment, but then it will never listen.
+        let is_member = std::mem::replace(&mut self.node_mut(name).is_member, true);
+        let listening = self.wait_for(&format!("{name} to listen"), |_| admin.check_ready());
+        self.node_mut(name).is_member = is_member;
+        listening?;
         self.shape(name)
     }
 

@@ -3,6 +3,9 @@
 use cartwheel_sim::cores;
 use cartwheel_sim::explore::STORIES;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[test]
 fn allocations_and_handoffs_survive_any_two_mishaps() {
     for story in STORIES {

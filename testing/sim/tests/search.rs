@@ -7,6 +7,9 @@ use cartwheel_sim::search::{
     FIRST_OUTAGE_SEED, FIRST_RENEWAL_SEED, FIRST_REVERT_SEED, Report, run, search,
 };
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// An open bug: these seeds are expected to fail, for a late write and nothing else. Any change to the protocol gives every
 /// seed another run, and `scripts/late-seeds` then writes the list again.
 const LATE_SEEDS: &str = include_str!("late-seeds.txt");

@@ -5,6 +5,9 @@ use std::{env, thread};
 
 use cartwheel_sim::storm::{Scenario, Storm};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const IS_ALONE: &str = "CARTWHEEL_STORM_IS_ALONE";
 
 /// With leases, and with quorum reads.
@@ -145,10 +148,19 @@ fn six_hundred_nodes_keep_the_promise_through_a_data_centers_outage() {
     assert_keeps_the_promise(&["datacenter-cut", "--memory", "5"]);
 }
 
-/// Storms at the full size, with the default reads, against the promised read p99. Each is an open bug of
+/// Storms with the default reads, and at the full size against the promised read p99. Each is an open bug of
 /// `docs/known-issues.md`, and is expected to fail.
 mod known_issues {
-    use super::assert_keeps_the_promise;
+    use super::{assert_keeps_the_promise, run_with_right_answers};
+
+    #[test]
+    #[should_panic = "the storm has passed its limits"]
+    fn a_hot_cart_whose_owners_limp_starts_no_storm() {
+        let storm = "hot-cart --nodes 120 --quorum-reads --after 20";
+        let said = run_with_right_answers(&Vec::from_iter(storm.split(' ')));
+        assert!(said.contains("ok   right answers: "));
+        assert!(!said.contains("\nFAIL "), "the storm has passed its limits");
+    }
 
     #[test]
     #[should_panic = "the storm has passed its limits"]

@@ -95,6 +95,11 @@ fn last_words(address: SocketAddr, bytes: impl AsRef<[u8]>) -> Result<String> {
     Ok(String::from_utf8_lossy(&answer).into())
 }
 
+/// A new one for each run, unless `TEST_SEED` names one.
+fn seed() -> u64 {
+    std::env::var("TEST_SEED").map_or_else(|_| rand::random(), |seed| seed.parse().unwrap())
+}
+
 fn peak_memory_mib(pid: u32) -> Result<u64> {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
     let kib = status

@@ -235,7 +235,7 @@ fn essence(command: &str, mut reply: Value) -> Value {
 fn compare(run: impl Fn(&mut Redis, &[String]) -> Result<Vec<Value>>) -> Result<()> {
     let cluster = three_nodes()?;
     let ((_server, mut real), mut ours) = (real_redis(&cluster)?, redis(&cluster)?);
-    let seed = rand::random();
+    let seed = crate::seed();
     let random = &mut StdRng::seed_from_u64(seed);
     for round in 0..1500 {
         let hello = format!("HELLO {}", random.random_range(2..=3));

@@ -279,7 +279,7 @@ fn essence(command: &str, reply: Value) -> Value {
 fn random_pipelines_get_the_same_replies() -> Result<()> {
     let cluster = three_nodes()?;
     let ((_server, mut real), mut ours) = (real_redis(&cluster)?, redis(&cluster)?);
-    let seed = rand::random();
+    let seed = crate::seed();
     let mut random = StdRng::seed_from_u64(seed);
     for round in 0..200 {
         let hello = format!("HELLO {}", 2 + round % 2);
@@ -307,7 +307,7 @@ fn random_pipelines_get_the_same_replies() -> Result<()> {
 fn random_scans_list_the_same_keys() -> Result<()> {
     let cluster = three_nodes()?;
     let ((_server, mut real), mut ours) = (real_redis(&cluster)?, redis(&cluster)?);
-    let seed = rand::random();
+    let seed = crate::seed();
     let mut random = StdRng::seed_from_u64(seed);
     for _ in 0..60 {
         let mut commands: Vec<_> = (0..10).flat_map(|_| random_commands(&mut random)).collect();
@@ -356,7 +356,7 @@ fn random_scans_list_the_same_keys() -> Result<()> {
 fn random_transactions_on_one_key_get_the_same_replies() -> Result<()> {
     let cluster = three_nodes()?;
     let ((_server, mut real), mut ours) = (real_redis(&cluster)?, redis(&cluster)?);
-    let seed = rand::random();
+    let seed = crate::seed();
     let mut random = StdRng::seed_from_u64(seed);
     for round in 0..600 {
         let hello = format!("HELLO {}", 2 + round % 2);

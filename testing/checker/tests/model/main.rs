@@ -105,8 +105,8 @@ fn every_flaw_raises_one() {
         let lowers = format!("{flaw:?}").starts_with("Lowering");
         let caught = (0..1000)
             .filter(|&seed| !check(&Toy::run(seed, Some(flaw), lowers)).passed())
+            .take(5)
             .count();
-        println!("{flaw:?} was caught in {caught} of 1,000 histories");
-        assert!(caught >= 5, "{flaw:?}");
+        assert_eq!(caught, 5, "{flaw:?} is caught too seldom");
     }
 }
