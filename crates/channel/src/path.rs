@@ -44,6 +44,8 @@ struct Path {
     lag: Duration,
     /// Since when an answer has been awaited, and none has come.
     waiting_since: Option<Time>,
+    /// How much of the present backlog the peer was silent for.
+    silence: Duration,
 }
 
 impl Blank for Path {
@@ -58,8 +60,9 @@ pub(crate) struct Paths {
     paths: Sparse<Path>,
     /// The latest first.
     round_trips: Option<[Duration; 4]>,
-    /// When the peer last ceased to be silent.
-    pub returned: Time,
+    /// When the peer last fell silent, and when it last ceased to be.
+    pub fell_silent: Time,
+    returned: Time,
 }
 
 impl Paths {
@@ -74,6 +77,16 @@ impl Paths {
             }
         }
         path.last_stamp
+    }
+
+    /// A silence says nothing of how much a stream has queued. It has more likely broken, and only a probe shows what it lost.
+    pub fn end_silence(&mut self, now: Time) {
+        self.returned = now;
+        for way in Way::ALL {
+            if self.is_waiting(way) {
+                self.paths[way as usize].silence += now - self.fell_silent;
+            }
+        }
     }
 
     /// The last datagram was a call, so its loss is not held against the peer.
@@ -110,6 +123,9 @@ impl Paths {
         // On a link that has grown long, many probes are under way when the first is answered. Each of them times it.
         let is_for_a_probe = path.echoed < path.asked;
         (path.echoed, path.answered_at) = (echo.stamp, now);
+        if echo.stamp >= self.returned.min(path.asked) {
+            path.silence = Duration::ZERO;
+        }
         let called = path.called.take_if(|called| *called <= echo.stamp);
         // A peer that speaks after a lull echoes whatever came last, which may be from before this wait.
         let is_old = path.waiting_since.is_some_and(|since| echo.stamp < since);
@@ -200,8 +216,7 @@ impl Paths {
             true => path.asked - path.echoed,
             false => waited,
         };
-        // A silence says nothing of how much a stream has queued. It has more likely broken, and only a probe shows what it lost.
-        let backlog = backlog * u32::from(path.asked > self.returned);
+        let backlog = backlog.saturating_sub(path.silence);
         let round_trip = self.round_trip();
         let slowest = self.round_trips.and_then(|it| it.into_iter().max());
         let overdue = slowest.unwrap_or(round_trip).min(round_trip + LATE / 2)

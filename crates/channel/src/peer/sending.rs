@@ -40,8 +40,10 @@ impl Peer {
         } else {
             Verdict::Prompt
         };
-        if was_silent && self.verdict != Verdict::Silent {
-            self.paths.returned = flush.now;
+        match (was_silent, self.verdict == Verdict::Silent) {
+            (false, true) => self.paths.fell_silent = flush.now,
+            (true, false) => self.paths.end_silence(flush.now),
+            _ => {}
         }
         if self.can_send_frames() {
             for track in Track::ALL.into_iter().take(self.tracks.used().count()) {

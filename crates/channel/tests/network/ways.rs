@@ -65,3 +65,17 @@ fn what_a_stream_lost_as_a_cut_began_goes_soon_after_the_heal_however_long_the_c
     println!("{waits:?}");
     assert!(waits.iter().all(|(_, wait)| *wait < millis(2000)));
 }
+
+#[test]
+fn what_a_stream_lost_goes_soon_after_a_long_cut_although_streams_come_back_after_datagrams() {
+    let mut net = Net::open(2, Links::of(28));
+    (net.links.drops_datagrams, net.links.drops_streams) = (true, true);
+    let sent = net[A]
+        .channel
+        .send(B, cartwheel_channel::Track::Bulk, &[0; 16 << 10]);
+    net.run(millis(300_000));
+    net.links.drops_datagrams = false;
+    net.run(millis(2500));
+    net.links = Links::of(28);
+    assert!(net.wait_for(A, sent) < millis(3000));
+}
