@@ -31,7 +31,7 @@ const MAX_PEERS: usize = 1 << 17;
 pub struct Channel {
     peers: Map<NodeId, Box<Peer>>,
     last_serial: u64,
-    state: Vec<u8>,
+    state: Vec<Vec<u8>>,
     state_version: u64,
     queue: Queue,
     events: VecDeque<(NodeId, Event)>,
@@ -94,11 +94,11 @@ pub struct Reverted;
 
 /// Sending. Nothing leaves before the flush.
 impl Channel {
-    /// Sets the item that begins every session. Each peer also gets it before anything that is sent from now on. So a
+    /// Sets the items that begin every session. Each peer also gets them before anything that is sent from now on. So a
     /// peer reads every item of the quick track under the state in which it was sent.
-    pub fn set_state(&mut self, item: Vec<u8>) {
-        if item != self.state {
-            self.state = item;
+    pub fn set_state(&mut self, items: Vec<Vec<u8>>) {
+        if items != self.state {
+            self.state = items;
             self.state_version += 1;
         }
     }
@@ -171,7 +171,7 @@ impl Channel {
         let position = self.change(to, |peer, _| {
             let quick = &mut peer.tracks[Track::Quick as usize];
             if std::mem::replace(&mut peer.state_sent, version) != version {
-                quick.push(&state, 0, false);
+                state.iter().for_each(|it| quick.push(it, 0, false));
             }
             let after = if track == Track::Quick {
                 0

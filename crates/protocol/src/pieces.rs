@@ -1,4 +1,4 @@
-//! An answer that is a little too large for a datagram goes as several.
+//! An answer or a state that is a little too large for a datagram goes as several.
 //!
 //! A stream repairs a lost packet only after a round trip, where the quick track hides it. A connection's replies wait for each
 //! other, so the few reads of long carts would decide how long all of them take.
@@ -9,10 +9,12 @@ use cartwheel_ring::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::Map;
+use crate::item::Item;
 
 /// It leaves room for the piece's own fields.
 const PIECE_BYTES: usize = SMALL_ITEM_BYTES - 8;
-pub(crate) const MAX_BYTES: usize = 8 * PIECE_BYTES;
+const MAX_BYTES: usize = 32 * PIECE_BYTES;
+pub(crate) const MAX_ANSWER_BYTES: usize = 8 * PIECE_BYTES;
 
 /// A part of an encoded item. Those of one item follow each other in one session.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -23,7 +25,15 @@ pub(crate) struct Piece {
     bytes: Bytes,
 }
 
-pub(crate) fn of(item: &Bytes) -> impl Iterator<Item = Piece> {
+/// The encoded items to send in the place of one. That stays whole if it fits a datagram, or has over `most_bytes`.
+pub(crate) fn split(item: Vec<u8>, most_bytes: usize) -> Vec<Vec<u8>> {
+    if item.len() <= SMALL_ITEM_BYTES || item.len() > most_bytes.min(MAX_BYTES) {
+        return vec![item];
+    }
+    Vec::from_iter(of(&item.into()).map(|it| Item::Piece(it).encode()))
+}
+
+fn of(item: &Bytes) -> impl Iterator<Item = Piece> {
     (0..item.len()).step_by(PIECE_BYTES).map(|start| {
         let end = item.len().min(start + PIECE_BYTES);
         Piece {
@@ -72,7 +82,7 @@ mod tests {
             assert!(send(&mut of(&item(length)).skip(1)).is_empty());
         }
         assert!(send(&mut of(&item(MAX_BYTES + 1))).is_empty());
-        let fits = |it| crate::item::Item::Piece(it).encode().len() <= SMALL_ITEM_BYTES;
+        let fits = |it| Item::Piece(it).encode().len() <= SMALL_ITEM_BYTES;
         assert!(of(&item(MAX_BYTES)).all(fits));
     }
 }

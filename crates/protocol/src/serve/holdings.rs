@@ -22,7 +22,7 @@ use crate::steps::Steps;
 use crate::store::Digest;
 
 use crate::time::millis;
-use crate::{Map, Time};
+use crate::{Map, Time, pieces};
 
 /// Beyond this many they become one, with no backer.
 const MAX_EPISODES: usize = 64;
@@ -30,6 +30,8 @@ const MAX_EPISODES: usize = 64;
 const TRICKLE: Duration = millis(500);
 /// A new scope goes to so many at each beat, since all who lack it are followers.
 const TOLD_OF_SCOPE_PER_BEAT: usize = 4;
+/// A state goes as datagrams unless its copies for all members come to more than this. All that follows one on a stream waits for that.
+const STATE_BURST_BYTES: usize = 512 << 10;
 
 #[derive(Default)]
 pub(super) struct Holdings {
@@ -291,9 +293,9 @@ impl Holdings {
                 holdings,
                 scope: self.scope.declaration(),
             };
-            turn.peers
-                .channel
-                .set_state(Item::State(state.clone()).encode());
+            let item = Item::State(state.clone()).encode();
+            let most_bytes = STATE_BURST_BYTES / turn.view.present().len().max(1);
+            (turn.peers.channel).set_state(pieces::split(item, most_bytes));
             turn.peers.take_state(turn.me, state);
         }
         self.untold.retain(|node, _| turn.view.is_present(*node));

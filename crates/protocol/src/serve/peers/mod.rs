@@ -498,13 +498,9 @@ impl Peers {
         }
         let is_answer = matches!(item, Item::Reply(_, Reply::Answer { .. }));
         let bytes = encode(item);
-        if is_answer
-            && (SMALL_ITEM_BYTES + 1..=pieces::MAX_BYTES).contains(&bytes.len())
-            && self.channel.has_quick_room(to)
-        {
-            for piece in pieces::of(&bytes.into()) {
-                self.channel
-                    .send(to, Track::Quick, &item::Item::Piece(piece).encode());
+        if is_answer && bytes.len() > SMALL_ITEM_BYTES && self.channel.has_quick_room(to) {
+            for item in pieces::split(bytes, pieces::MAX_ANSWER_BYTES) {
+                self.channel.send(to, track_for(item.len()), &item);
             }
             return;
         }
