@@ -11,6 +11,8 @@ pub const LATE: Duration = millis(50);
 pub const SILENT: Duration = millis(1600);
 /// Credit keeps the wait in a busy receiver's queue to about this.
 pub const QUEUE: Duration = millis(20);
+/// A background frame lets others pass that come up to this much later.
+pub const GIVE_WAY: Duration = millis(100);
 /// On a lossy link each datagram's frames go out again after this, which outlasts a short burst of loss.
 pub const REPEAT: Duration = millis(6);
 /// How long a node that has lost many frames, to all its peers together, takes its own link for full.

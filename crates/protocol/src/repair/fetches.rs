@@ -11,14 +11,18 @@ use super::items::{RepairItem, Rows, Want};
 use super::line::Line;
 use crate::message::Id;
 use crate::pacing::pacer::cost;
-use crate::store::{Digest, HashRange, Hold, LargeRows, Parcel, RowId, read_all};
+use crate::store::{Digest, HashRange, Hold, LOAD_BYTES, LargeRows, Parcel, RowId, read_all};
 use crate::timing::background::STALLED_AFTER;
 use crate::{Map, Time};
 
 /// What is set aside for a row before its size is known.
 const LIKELY_ROW_BYTES: usize = 256;
 /// Enough for 50,000 carts a second over a round trip of 28 ms.
-const MAX_REQUESTS: usize = 8;
+const MAX_REQUESTS: usize = 24;
+/// Clients wait while either end works through one request.
+const MAX_ROWS: usize = 64;
+/// Of large rows, this bounds what is under way before [`MAX_REQUESTS`] does.
+const MAX_SET_ASIDE: i64 = 8 * LOAD_BYTES as i64;
 
 /// Who has been asked for each row, and when. Other sources are not asked for it meanwhile, so it crosses the wire once.
 /// The fetch of a row that was put off may never end, so no page waits for that.
@@ -98,11 +102,12 @@ impl Fetches {
 
     pub fn advance(&mut self, turn: &mut Turn, line: &mut Line, claims: &mut Claims) {
         let most_bytes = line.largest_load(turn);
-        let likely = most_bytes.div_ceil(LIKELY_ROW_BYTES);
+        let likely = most_bytes.div_ceil(LIKELY_ROW_BYTES).min(MAX_ROWS);
         let count = self.fitting.map_or(likely, |it| likely.min(2 * it)).max(1);
         let mut unseen = self.wanted.len();
         while unseen > 0
             && self.requests.len() < MAX_REQUESTS
+            && self.requests.iter().map(|it| it.set_aside).sum::<i64>() < MAX_SET_ASIDE
             && self.load.rows.is_empty()
             && turn.store.has_room()
             && turn.pacer.has_credit()

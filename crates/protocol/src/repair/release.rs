@@ -15,7 +15,7 @@ use crate::store::{HashRange, Hold, LOAD_BYTES, StoreUnavailable, read_all};
 
 const CHUNK_ROWS: usize = 256;
 /// A turn ends after this many rows. Beginning a chunk counts as eight.
-const ROWS_PER_TURN: usize = 2048;
+const ROWS_PER_TURN: usize = 512;
 
 #[derive(Default)]
 pub(super) struct Releases {

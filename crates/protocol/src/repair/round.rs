@@ -148,7 +148,11 @@ impl Round {
                 false => self.pass_log(turn, line, &page),
             }
         }
-        if !matches!(self.stage, Stage::Ready) {
+        // The rest takes time for each partition.
+        let is_over = self.by_log.is_empty() && self.to_list.is_empty();
+        if !matches!(self.stage, Stage::Ready)
+            || (self.is_behind && !is_over && !(turn.pacer.has_credit() && line.may_ask(turn)))
+        {
             return false;
         }
         let cursor = |partition: Partition| turn.store.cursor(line.peer, partition);
@@ -166,8 +170,7 @@ impl Round {
             self.pulled.sort();
             return true;
         }
-        let has_room = turn.store.put_off(line.peer).count() < MAX_PUT_OFF;
-        if has_room && (!self.is_behind || turn.pacer.has_credit()) {
+        if turn.store.put_off(line.peer).count() < MAX_PUT_OFF {
             self.ask(turn, line);
         }
         false
