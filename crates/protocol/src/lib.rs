@@ -48,6 +48,7 @@ mod output;
 mod pacing;
 mod pairs;
 mod parked;
+mod partition_map;
 mod pieces;
 mod readiness;
 mod repair;

@@ -104,7 +104,7 @@ impl Pairs {
     }
 
     pub fn has_promised(&self, partition: Partition) -> bool {
-        !self.promised(partition).is_empty()
+        self.ties.get(&partition).is_some_and(Tie::is_bound)
     }
 
     pub fn is_cover(&self, partition: Partition) -> bool {

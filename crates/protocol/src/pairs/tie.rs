@@ -145,6 +145,11 @@ impl Tie {
         all
     }
 
+    /// Whether it has [promised](Self::promised) anybody.
+    pub fn is_bound(&self) -> bool {
+        !self.ending.is_empty() || (self.has_promised && self.partner().is_some())
+    }
+
     pub fn cover(&self) -> Option<Cover> {
         self.cover
     }
@@ -159,7 +164,7 @@ impl Tie {
 
     pub fn is_parting(&self, is_away: impl Fn(&NodeId) -> bool) -> bool {
         let mut involved = self.others.iter().flatten().chain(&self.ending);
-        !self.promised().is_empty() && involved.all(|it| !is_away(it))
+        self.is_bound() && involved.all(|it| !is_away(it))
     }
 
     pub fn tell(&self, asker: NodeId, run: Option<Id>) -> Pairing {

@@ -2,7 +2,7 @@
 
 use cartwheel_ring::Partition;
 
-use crate::Map;
+use crate::partition_map::PartitionMap;
 
 /// How much of this node's copy a peer has.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,18 +16,18 @@ pub(crate) enum Reach {
 
 #[derive(Default)]
 pub(crate) struct Everywhere {
-    reaches: Map<Partition, Reach>,
+    reaches: PartitionMap<Reach>,
     /// The last batch whose changes have been taken into account.
     pub synced: Option<u64>,
 }
 
 impl Everywhere {
     pub fn set(&mut self, partition: Partition, reach: Reach) {
-        self.reaches.insert(partition, reach);
+        *self.reaches.get_or_insert_with(partition, || reach) = reach;
     }
 
     pub fn through(&self, partition: Partition) -> Option<u64> {
-        match self.reaches.get(&partition)? {
+        match self.reaches.get(partition)? {
             Reach::Nothing => None,
             Reach::Through(batch) => Some(*batch),
             Reach::All => self.synced,

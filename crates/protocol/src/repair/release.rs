@@ -8,8 +8,8 @@ use cartwheel_ring::Partition;
 
 use super::Turn;
 use super::keepers::Keepers;
-use crate::Map;
 use crate::pacing::pacer::cost;
+use crate::partition_map::PartitionMap;
 use crate::readiness::Reach;
 use crate::store::{HashRange, Hold, LOAD_BYTES, StoreUnavailable, read_all};
 
@@ -37,7 +37,7 @@ impl Releases {
     }
 
     /// `shared` must have taken in the changes up to the batch `synced`.
-    pub fn advance(&mut self, turn: &mut Turn, shared: &Map<Partition, Keepers>, synced: u64) {
+    pub fn advance(&mut self, turn: &mut Turn, shared: &PartitionMap<Keepers>, synced: u64) {
         let mut work = 0;
         while !self.is_idle() && work < ROWS_PER_TURN && turn.pacer.has_credit() {
             let pass = self.pass.get_or_insert_with(|| {
@@ -59,7 +59,7 @@ impl Releases {
             // What a keeper said before it went away may be of a disk that is lost.
             let are_here = |it: &Keepers| it.nodes().all(|node| !(turn.is_away)(node));
             let keepers = shared
-                .get(&partition)
+                .get(partition)
                 .filter(|it| it.may_release && are_here(it));
             let (keepers, through) = match keepers.map(|it| (it, it.released())) {
                 Some((keepers, Reach::All)) => (keepers, synced),

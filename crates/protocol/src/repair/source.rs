@@ -3,7 +3,7 @@
 //! There is no queue of hints: they are rows on disk, in **strays**, the partitions that this node has and does not own. So
 //! they merge per key, cost no memory, never expire, and are found again after a restart.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use cartwheel_channel::HANDFUL;
@@ -14,15 +14,18 @@ use super::items::{Forerunner, Notice, Release, RepairItem, Standing};
 use super::keepers::{Keepers, Synced};
 use super::line::Line;
 use super::release::Releases;
+use crate::Time;
 use crate::message::Id;
+use crate::partition_map::PartitionMap;
 use crate::readiness::{Ownership, Reach};
 use crate::steps::Steps;
 use crate::store::Commit;
 use crate::timing::background::{PULL_IF_LATE, PULL_INTERVAL, RETURN_SPREAD, TRIM_INTERVAL};
-use crate::{Map, Time};
 
 /// After an overload every node may have hints for every other.
 const NOTICES_PER_BEAT: usize = 4;
+/// So many of a keeper's partitions are checked for the end of a promise.
+const PAIRED_PER_BEAT: usize = 256;
 /// The notice that was under way, one for what changed meanwhile, and one for what the end of a cut set off.
 const ROUNDS_TO_RETURN: u8 = 3;
 /// A keeper that has confirmed no hints for this long is told of a [forerunner](super::forerunners).
@@ -34,7 +37,7 @@ const REST_PER_STRAY: Duration = Duration::from_micros(150);
 /// does not go on to drop its own.
 #[derive(Default)]
 pub(super) struct Source {
-    shared: Map<Partition, Keepers>,
+    shared: PartitionMap<Keepers>,
     /// Those of them that this node is to let go of.
     to_drain: BTreeSet<Partition>,
     audiences: BTreeMap<NodeId, Audience>,
@@ -56,7 +59,7 @@ struct Audience {
     /// It has been down while there was news, and is returning until it has answered so many more notices, or lacks nothing.
     rounds_to_return: u8,
     /// Those whose confirmation counts for nothing until this node is free of its promise. It is asked again then.
-    paired: BTreeSet<Partition>,
+    paired: VecDeque<Partition>,
     rests_until: Time,
     notice: Option<Sent>,
     /// None of its cursors is before this.
@@ -114,13 +117,13 @@ impl Source {
         publish(turn, partition, &keepers);
         self.to_drain
             .extend(keepers.may_release.then_some(partition));
-        self.shared.insert(partition, keepers);
+        self.shared.get_or_insert_with(partition, || keepers);
     }
 
     fn unshare(&mut self, partition: Partition) {
         for node in self
             .shared
-            .remove(&partition)
+            .remove(partition)
             .iter()
             .flat_map(Keepers::nodes)
         {
@@ -148,7 +151,7 @@ impl Source {
         };
         let last = self.synced.replace(Synced { batch, before });
         for partition in turn.store.take_changed() {
-            if let Some(keepers) = self.shared.get_mut(&partition) {
+            if let Some(keepers) = self.shared.get_mut(partition) {
                 keepers.note_change(last, batch);
                 for node in keepers.nodes() {
                     (self.audiences.entry(node)).and_modify(|it| it.note_news(turn.now));
@@ -163,9 +166,12 @@ impl Source {
     pub fn beat(&mut self, turn: &mut Turn) {
         self.notices_left = NOTICES_PER_BEAT;
         for (node, audience) in &mut self.audiences {
-            let freed =
-                (audience.paired).extract_if(.., |it| !turn.partitions.pairs.has_promised(*it));
-            audience.has_news |= freed.count() > 0;
+            for _ in 0..audience.paired.len().min(PAIRED_PER_BEAT) {
+                let next = audience.paired.pop_front();
+                let kept = next.filter(|it| turn.partitions.pairs.has_promised(*it));
+                audience.has_news |= kept.is_none();
+                audience.paired.extend(kept);
+            }
             if (audience.has_news || audience.notice.is_some()) && (turn.is_down)(*node) {
                 audience.rounds_to_return = ROUNDS_TO_RETURN;
                 if turn.view.present().len() > HANDFUL {
@@ -190,7 +196,7 @@ impl Source {
             self.unshare(drained);
         }
         for partition in Vec::from_iter(strays.iter().copied()) {
-            match self.shared.get(&partition) {
+            match self.shared.get(partition) {
                 None => self.share(turn, partition),
                 Some(keepers) if keepers.everywhere() < Reach::All => {}
                 Some(keepers) if keepers.may_release => _ = self.releases.queue.insert(partition),
@@ -233,7 +239,7 @@ impl Source {
 
     /// `None` for a stray that has come since the last survey.
     pub fn keepers(&self, partition: Partition) -> Option<(&Keepers, Synced)> {
-        self.shared.get(&partition).zip(self.synced)
+        self.shared.get(partition).zip(self.synced)
     }
 
     /// The keepers that are due a notice. One that is late has enough to do, and writes are still on their way to it.
@@ -330,7 +336,8 @@ impl Source {
             return;
         }
         for &partition in &partitions {
-            owners = owners.wrapping_add(self.shared[&partition].owners);
+            let keepers = self.shared.get(partition).expect("it has an audience");
+            owners = owners.wrapping_add(keepers.owners);
             match turn.partitions.of(partition) {
                 state if state.is_owner => owned.push(partition),
                 state if state.ownership == Ownership::Releasing => moving.push(partition),
@@ -388,20 +395,18 @@ impl Source {
         let mut except = BTreeMap::<_, Vec<_>>::new();
         (release.except.iter())
             .for_each(|it| except.entry(it.partition).or_default().push(it.hash));
+        (audience.paired).retain(|it| sent.partitions.binary_search(it).is_err());
         for (partition, standing) in sent.partitions.into_iter().zip(standings) {
-            let Some(keepers) = self.shared.get_mut(&partition) else {
+            let Some(keepers) = self.shared.get_mut(partition) else {
                 continue;
             };
+            let has_promised = turn.partitions.pairs.has_promised(partition);
             let standing = match standing {
-                Standing::KeptByVoter if turn.partitions.pairs.has_promised(partition) => {
-                    Standing::Kept
-                }
+                Standing::KeptByVoter if has_promised => Standing::Kept,
                 standing => standing,
             };
             let (before, except) = (keepers.released(), except.remove(&partition));
-            let is_paired = standing == Standing::Kept
-                && except.is_none()
-                && turn.partitions.pairs.has_promised(partition);
+            let is_paired = standing == Standing::Kept && except.is_none() && has_promised;
             audience.paired.extend(is_paired.then_some(partition));
             audience.has_news |=
                 !keepers.confirm(peer, sent.synced, standing, except.unwrap_or_default())
@@ -423,7 +428,7 @@ impl Source {
         (audience.has_news, audience.notice) = (true, None);
         audience.confirmed = None;
         for &partition in &audience.partitions {
-            let keepers = self.shared.get_mut(&partition).expect("it has an audience");
+            let keepers = self.shared.get_mut(partition).expect("it has an audience");
             keepers.distrust(peer);
             publish(turn, partition, keepers);
         }

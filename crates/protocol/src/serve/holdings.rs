@@ -30,6 +30,8 @@ const MAX_EPISODES: usize = 64;
 const TRICKLE: Duration = millis(500);
 /// A new scope goes to so many at each beat, since all who lack it are followers.
 const TOLD_OF_SCOPE_PER_BEAT: usize = 4;
+/// The pause after a review of the episodes, for each of their partitions.
+const REST_PER_PARTITION: Duration = Duration::from_micros(25);
 /// A state goes as datagrams unless its copies for all members come to more than this. All that follows one on a stream waits for that.
 const STATE_BURST_BYTES: usize = 512 << 10;
 
@@ -60,6 +62,7 @@ pub(super) struct Holdings {
     outdated: Vec<NodeId>,
     is_scope_new: bool,
     next_trickle: Time,
+    reviewed: Time,
 }
 
 struct Episode {
@@ -230,6 +233,20 @@ impl Holdings {
             self.next_trickle = turn.now + TRICKLE;
             self.tell_outdated(turn, 1);
         }
+        let held: usize = self.episodes.iter().map(|it| it.partitions.len()).sum();
+        if turn.now - self.reviewed >= REST_PER_PARTITION * held as u32 {
+            self.reviewed = turn.now;
+            self.review_episodes(turn);
+        }
+        let run = Some((turn.run, [turn.has_disk(), turn.store.is_full()]));
+        let has_moved = self.scope.follow_ring(turn);
+        self.is_scope_new |= has_moved;
+        if std::mem::replace(&mut self.run, run) != run || has_moved {
+            (self.version, self.is_to_hear) = (self.version + 1, Audience::Everybody);
+        }
+    }
+
+    fn review_episodes(&mut self, turn: &mut Turn) {
         let before = self.episodes.len();
         self.episodes.retain_mut(|episode| {
             episode.short.retain(|partition, batch| {
@@ -252,12 +269,6 @@ impl Holdings {
         if has_changed {
             self.version += 1;
             self.note_on_disk(turn);
-        }
-        let run = Some((turn.run, [turn.has_disk(), turn.store.is_full()]));
-        let has_moved = self.scope.follow_ring(turn);
-        self.is_scope_new |= has_moved;
-        if std::mem::replace(&mut self.run, run) != run || has_moved {
-            (self.version, self.is_to_hear) = (self.version + 1, Audience::Everybody);
         }
     }
 

@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 
 use crate::Map;
 use crate::message::Id;
+use crate::partition_map::PartitionMap;
 use crate::readiness::Readiness;
 use crate::serve::{Holding, Version, Vote, Voter};
 use crate::steps::Steps;
@@ -25,7 +26,7 @@ type Serial = u64;
 pub(crate) struct KnownHolders {
     by_member: Map<NodeId, Vec<(Steps, Serial)>>,
     /// A holding can have thousands of partitions, so this changes only as one begins or ends, and not with each state.
-    by_partition: Map<Partition, SmallVec<[Serial; 3]>>,
+    by_partition: PartitionMap<SmallVec<[Serial; 3]>>,
     holders: Map<Serial, Holder>,
     last_serial: Serial,
     /// Counts the states that have named any holding.
@@ -47,7 +48,7 @@ impl Holder {
 
 impl KnownHolders {
     pub fn of(&self, partition: Partition) -> Vec<Holder> {
-        let serials = self.by_partition.get(&partition).into_iter().flatten();
+        let serials = self.by_partition.get(partition).into_iter().flatten();
         serials.map(|it| self.holders[it]).collect()
     }
 
@@ -85,7 +86,10 @@ impl KnownHolders {
     fn begin(&mut self, partitions: &Steps) -> Serial {
         self.last_serial += 1;
         for partition in partitions.partitions() {
-            (self.by_partition.entry(partition).or_default()).push(self.last_serial);
+            (self
+                .by_partition
+                .get_or_insert_with(partition, SmallVec::new))
+            .push(self.last_serial);
         }
         self.last_serial
     }
@@ -94,10 +98,12 @@ impl KnownHolders {
         for (partitions, serial) in holdings {
             self.holders.remove(&serial);
             for partition in partitions.partitions() {
-                let serials = self.by_partition.entry(partition).or_default();
+                let serials = self
+                    .by_partition
+                    .get_or_insert_with(partition, SmallVec::new);
                 serials.retain(|it| *it != serial);
                 if serials.is_empty() {
-                    self.by_partition.remove(&partition);
+                    self.by_partition.remove(partition);
                 }
             }
         }
