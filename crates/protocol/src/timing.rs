@@ -108,8 +108,10 @@ pub(crate) mod serve {
     pub const SLOWNESS_MEMORY: Duration = millis(5000);
     /// The same for one that was slow to answer a read.
     pub const QUEUE_MEMORY: Duration = millis(2000);
-    /// How long other owners are preferred to one that has answered a read without a vote.
-    pub const CATCHING_UP_MEMORY: Duration = millis(200);
+    /// How long other owners are preferred to one that has restarted, or answered a read without a vote. Meanwhile one read in
+    /// each of the second asks it too.
+    pub const CATCHING_UP_MEMORY: Duration = millis(500);
+    pub const VOTE_TRIAL: Duration = millis(10);
     /// A silent peer may be only slow, so no request is refused for want of it until it has been silent for this long. The
     /// second is for one whose own packets still arrive.
     pub const GIVE_UP: Duration = millis(3100);

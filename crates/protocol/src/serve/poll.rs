@@ -284,6 +284,13 @@ impl Poll {
             let is_in_doubt = |it: &NodeId| !self.has_replied(*it) && turn.peers.may_yet_serve(*it);
             outlook.may_get_reply = self.owners.iter().any(is_in_doubt);
         }
+        if !is_short_of_voters && route.owners.first() == Some(&turn.me) {
+            for &node in &route.owners[1..] {
+                if !self.has_turned_to(node) && turn.peers.take_vote_trial(node) {
+                    self.put(turn, node, &question);
+                }
+            }
+        }
         self.is_idle = !outlook.expects_reply;
         outlook
     }

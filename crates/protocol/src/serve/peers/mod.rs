@@ -25,7 +25,7 @@ use super::{Concern, CopyNews, Item, Reply, Request, State, Tag, ToReplica};
 use crate::message::Id;
 use crate::timing::serve::{
     ALARM_AFTER, CATCHING_UP_MEMORY, GIVE_UP, GIVE_UP_IF_HEARD, HUNG_PATIENCE, LATE_ANSWER,
-    LATE_WORK, LONG_ROUND_TRIP, PROBE_PAUSE, REJOIN, SLOWNESS_MEMORY,
+    LATE_WORK, LONG_ROUND_TRIP, PROBE_PAUSE, REJOIN, SLOWNESS_MEMORY, VOTE_TRIAL,
 };
 use crate::timing::write::MICROS_PER_BYTE;
 use crate::{Map, Time, item, pieces};
@@ -141,6 +141,7 @@ struct Peer {
     next_trial: Time,
     /// It has lately answered a read without a vote.
     catching_up_until: Time,
+    next_vote_trial: Time,
 }
 
 /// How peers stand.
@@ -396,6 +397,17 @@ impl Peers {
         self.records
             .get(&node)
             .is_some_and(|peer| self.now < peer.catching_up_until)
+    }
+
+    /// Whether a read that can do without an owner should ask it all the same, to see if it is still catching up.
+    pub fn take_vote_trial(&mut self, node: NodeId) -> bool {
+        let now = self.now;
+        let is_due = |it: &&mut Box<Peer>| {
+            (it.next_vote_trial..it.catching_up_until).contains(&now) && it.link == Standing::Prompt
+        };
+        let peer = self.records.get_mut(&node).filter(is_due);
+        peer.map(|it| it.next_vote_trial = now + VOTE_TRIAL)
+            .is_some()
     }
 
     /// For sorting, nearest first.
@@ -668,7 +680,10 @@ impl Peers {
                     self.unblocked.push(node);
                 }
             }
-            Event::Ended => self.begin_life(node),
+            Event::Ended => {
+                self.begin_life(node);
+                self.found_catching_up(node)
+            }
             Event::Judged(Verdict::Prompt) => self.judge(node, Standing::Prompt),
             Event::Judged(Verdict::Silent) => self.judge(node, Standing::Silent),
             Event::Judged(Verdict::Late) => {
