@@ -147,30 +147,39 @@ pub(crate) fn is_sealed_with(keys: &SessionKeys, packet: &[u8]) -> bool {
     .is_some()
 }
 
-/// Which first copies and which second copies have come, of the 128 serials before `end`. Anything older counts as
-/// having come.
+/// Which first copies and which second copies have come, of the [`Self::LENGTH`] serials before `end`. Anything older
+/// counts as having come.
 #[derive(Default)]
 #[cfg_attr(test, derive(Clone))]
 struct Window {
     end: u32,
-    seen: [u128; 2],
+    /// A ring of bits for each copy.
+    seen: [[u64; Self::LENGTH as usize / 64]; 2],
 }
 
 impl Window {
+    /// A heal sends hundreds of datagrams at once, and they arrive in any order.
+    const LENGTH: u32 = 1024;
+
     fn copies_of(&self, serial: u32) -> [bool; 2] {
+        let (word, bit) = Self::place(serial);
         self.seen.map(|seen| {
-            serial < self.end && 1_u128.unbounded_shl(self.end - 1 - serial) & !seen == 0
+            serial < self.end && (self.end - serial > Self::LENGTH || seen[word] & bit != 0)
         })
     }
 
     fn insert(&mut self, serial: u32, copy: usize) {
-        if serial >= self.end {
-            self.seen = self
-                .seen
-                .map(|seen| seen.unbounded_shl(serial + 1 - self.end));
-            self.end = serial + 1;
+        for new in (self.end..=serial).take(Self::LENGTH as usize) {
+            let (word, bit) = Self::place(new);
+            self.seen.iter_mut().for_each(|seen| seen[word] &= !bit);
         }
-        self.seen[copy] |= 1 << (self.end - 1 - serial);
+        self.end = self.end.max(serial + 1);
+        let (word, bit) = Self::place(serial);
+        self.seen[copy][word] |= bit;
+    }
+
+    fn place(serial: u32) -> (usize, u64) {
+        ((serial % Self::LENGTH / 64) as usize, 1 << (serial % 64))
     }
 }
 
@@ -206,10 +215,13 @@ mod tests {
     #[test]
     fn datagrams_may_overtake_each_other_but_open_once() {
         let [mut near, mut far] = sessions();
-        let datagrams: Vec<_> = (0..200).map(|_| seal(&mut near)).collect();
+        let datagrams: Vec<_> = (0..4000).map(|_| seal(&mut near)).collect();
         let opened =
-            [5, 0, 5, 0, 199, 72, 72, 71].map(|n| far.open(&mut datagrams[n].clone()).is_ok());
+            [5, 0, 5, 0, 1095, 72, 72, 71].map(|n| far.open(&mut datagrams[n].clone()).is_ok());
         assert_eq!(opened, [true, true, false, false, true, true, false, false]);
+        let opened = [1029, 1029, 3999, 3143, 2976, 2975, 1095]
+            .map(|n| far.open(&mut datagrams[n].clone()).is_ok());
+        assert_eq!(opened, [true, false, true, true, true, false, false]);
     }
 
     #[test]
