@@ -23,6 +23,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Tickets carry their views](views.md): a decrement is exact until it is older than 32 others, and no removal undoes it.
 - [Expiry](expiry.md): no clock is believed alone, and an expiry is an ordinary write.
 - [Stamps](stamps.md): each line says when it was made and which cart it joined, so expiry needs one row and the time.
+- [Missed deadlines](missed-deadlines.md): a checkout drops a renewal that it could not see, so that takes no later add.
 - [Old actors](shedding.md): forgetting old tombstones can lose or revive a write, so rows keep them.
 - [Keyed hashes](keyed-hashes.md): a chosen item name could hide a write from repair, so clients' bytes are hashed with SipHash under a secret key.
 - [Large carts](large-carts.md) (superseded): carts of any size were served by storing their fields beside the row.

@@ -1,6 +1,6 @@
 # Lines carry their own times
 
-*2027-01-08. Status: current.*
+*2027-01-08. Status: current. [A later entry](missed-deadlines.md) mends most of the lost adds that this one lists.*
 
 **Decision.** Every live dot of a cart has a *stamp*: when it was made, and when the cart that it joined was born. A deadline takes a line if it saw that line, or if it was given to that cart and
 the line was made before it passed. So what has expired depends on one row and the time. The owners' notes, sightings, pins, times of emptying, and the reads before removals and after degraded adds are gone.

@@ -48,6 +48,7 @@
 | **Deadline**, **sweep** | A cart's deadline is the time at which it expires. From then on its lines are *hidden*, until the sweep *destroys* them. |
 | **Horizon** | The time up to which every saved renewal has reached its owners. Only deadlines before it are swept. |
 | **Stamp**, **birth** | When a line was made, and when the cart that it joined was born. A write is **amended** if its replicas show its stamp to be wrong. |
+| **Shaken**, **orphan** | A deadline that a checkout may have missed, and one of those whose cart has no line left from when it was given. |
 | **Spell** | Deadlines of one cart that follow each other without a break. The cart expires at the end of each. |
 | **Cold read** | A read of something that is not in memory. Another thread makes it, and the step that needed it is then run again. |
 | **Holes**, **whole** | A copy of a partition has holes if a salvage may have missed some of its rows. It is whole if it has voted, and has lost nothing since. |

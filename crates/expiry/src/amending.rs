@@ -4,17 +4,43 @@
 //! copy with its confirmation, and every confirmation has the replica's clock. So the entry learns what a read would have shown,
 //! with no further round. Only if that contradicts the write is it stored again, [corrected](Review::correction).
 
-use cartwheel_causal::{Row, STRING_FIELD, Span, Stamp, Timestamp};
+use cartwheel_causal::{Dot, Row, Span, Stamp, Timestamp};
+use serde::{Deserialize, Serialize};
 
 use super::readings::SKEW;
 use super::records::{FIELDS, Lifetime, Record, is_involved, later, may_have_expired};
 use super::stamping::{Renewal, latest_birth, lines};
-use super::timeline::Timeline;
+use super::timeline::{Timeline, common};
 use super::{DEADLINE, Deadline};
 
-/// Whether a delta may stand otherwise to a deadline than its home took it to. `copy` has yet to merge it.
-/// It may lack a deadline that is `elsewhere`.
-pub fn doubts(copy: &Row, delta: &Row, elsewhere: bool, clock: impl FnOnce() -> Timestamp) -> bool {
+/// What a home tells its replicas of its own copy, for them to check.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Belief {
+    has_a_deadline: bool,
+    /// A line that the write leaves, of the cart that it joins if it makes any.
+    beside: Option<Dot>,
+}
+
+impl Belief {
+    pub fn of(copy: &Row, delta: &Row) -> Self {
+        let born = lines(delta).next().map(|(_, it)| it.born);
+        let beside = lines(copy).find(|(dots, it)| {
+            born.is_none_or(|born| born == it.born.or(Some(it.made))) && !delta.has_seen(*dots)
+        });
+        Self {
+            has_a_deadline: copy.has_line(DEADLINE),
+            beside: beside.map(|(dots, _)| dots.first()),
+        }
+    }
+}
+
+/// Whether a delta may stand otherwise to a deadline than its `home` took it to. `copy` has yet to merge it.
+pub fn doubts(copy: &Row, delta: &Row, home: Belief, clock: impl FnOnce() -> Timestamp) -> bool {
+    // The cart may have been emptied, though neither copy alone shows that, and have a deadline which neither has.
+    if home.beside.is_some_and(|line| copy.is_dead(line)) {
+        return true;
+    }
+    let elsewhere = home.has_a_deadline;
     if !elsewhere && !is_involved(copy) && !is_involved(delta) {
         return false;
     }
@@ -39,14 +65,50 @@ pub fn doubts(copy: &Row, delta: &Row, elsewhere: bool, clock: impl FnOnce() -> 
 
 /// All that expiry needs of a copy: its records, and its lines' dots and stamps under one name.
 pub fn outline(copy: &Row) -> Row {
+    const NAME: &[u8] = b"-";
     let copy = copy.hiding_moves();
-    let line = |(span, stamp)| Row::live(STRING_FIELD, span).stamping(|_, _, _| Some(stamp));
+    let line = |(span, stamp)| Row::live(NAME, span).stamping(|_, _, _| Some(stamp));
     let mut parts = Vec::from_iter(lines(&copy).map(line));
     parts.extend([
-        copy.ended(),
+        copy.dead(),
+        copy.ended().superseded_in(NAME),
         copy.only_fields(FIELDS.into_iter()).without(&copy.ended()),
     ]);
     Row::merge_all(&mut parts)
+}
+
+/// A delta as `copy` is to merge it. If it amends a birth, so it does for the lines that have copied that birth meanwhile.
+pub fn with_followers(copy: &Row, delta: Row) -> Row {
+    let Some((dots, new)) = lines(&delta).find(|(_, it)| it.is_amended) else {
+        return delta;
+    };
+    let dots = Row::killing([dots]);
+    let is_changed = |it: &Stamp| !it.is_amended && it.born != new.born;
+    let old = lines(copy).find(|(span, it)| dots.has_seen_any(*span) && is_changed(it));
+    // A clock that was behind its cart's birth does not tell which lines came later.
+    let Some((_, old)) = old.filter(|(_, it)| it.born <= Some(it.made)) else {
+        return delta;
+    };
+    let born = old.born.or(Some(old.made));
+    // Its birth was right, and it was only confirmed too late. Later writes may have been in time.
+    let passed_meanwhile =
+        |it: Lifetime| (it.until.time()).is_some_and(|end| (old.made..new.made).contains(&end));
+    if Lifetime::all_dated_in(copy).any(|(_, it)| passed_meanwhile(it)) {
+        return delta;
+    }
+    let follows = |it: &Stamp| it.born == born && old.made <= it.made && !it.is_amended;
+    let followers = lines(copy).filter(|(_, it)| follows(it));
+    let followers = common(copy, &Row::killing(followers.map(|(span, _)| span))).without(&delta);
+    // A later birth wins a merge anyway, and leaves a saved expiry as it is.
+    let (born, is_amended) = (new.born, new.born < born);
+    let followers = (followers.stamped_as_in(copy)).stamping(|_, _, it| {
+        Some(Stamp {
+            born,
+            is_amended,
+            ..it?
+        })
+    });
+    delta.merge(&followers)
 }
 
 /// A write that has been saved once, and what its replicas have said.
@@ -103,7 +165,7 @@ impl Review<'_> {
                 correction.ended = Row::killing(self.delta.assignments(DEADLINE).map(|it| it.0));
             }
             correction.needs_a_read = is_void
-                || (own.is_none() && !cart.has_lines())
+                || (own.is_none() && !cart.has_line(|_| true))
                 || Lifetime::all_in(&others).any(|(_, it)| it.outlasts(&renewal.lifetime));
         } else if !self.delta.has_line(DEADLINE) {
             self.join(&cart, own, &mut correction);
@@ -140,9 +202,11 @@ impl Review<'_> {
         }
         let right = cart.stamp(self.clock.max(own.made), counts);
         // The cart that it joined had been emptied, and may have a deadline that is out of sight.
-        let is_orphan =
-            own.born.is_some_and(|born| born < own.made) && right.born >= Some(right.made);
-        let is_wrong = is_overdue || cart.would_take(own) != cart.would_take(right) || is_orphan;
+        let is_gone = own.born.is_some_and(|born| born < own.made)
+            && (right.born >= Some(right.made)
+                || (right.born > own.born
+                    && !cart.has_line(|it| it.1.born == own.born && counts(it))));
+        let is_wrong = is_overdue || cart.would_take(own) != cart.would_take(right) || is_gone;
         if is_wrong {
             correction.stamp = Some(Stamp {
                 is_amended: true,

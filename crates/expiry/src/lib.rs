@@ -4,11 +4,15 @@
 //!   like any other write. `writing`: what a client's write adds to them.
 //! - `stamping`: when a line was made, and which cart it joined. `amending`: what a write's replicas correct of that.
 //! - `timeline`, `spell`: which lines the records hide at a given time, and how a read then shows the cart.
+//! - `footing`: what is left of a deadline that a checkout may have missed.
 //! - `readings`: what several machines' clocks say together.
 //! - `takings`: what a checkout took, which its cart keeps until the sweep ends that.
 //! - `old_rows`: the stamps of carts that were stored without any.
 
 mod amending;
+mod footing;
+#[cfg(test)]
+mod model;
 mod old_rows;
 #[cfg(test)]
 mod properties;
@@ -22,7 +26,7 @@ mod tests;
 pub mod timeline;
 mod writing;
 
-pub use amending::{Correction, Review, doubts, outline};
+pub use amending::{Belief, Correction, Review, doubts, outline, with_followers};
 pub use old_rows::conversion;
 pub use readings::{Clocks, Evidence};
 pub use records::{DEADLINE, Deadline, is_expiry_field, may_have_expired};

@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Clocks;
+use super::footing::Footing;
 use super::stamping::BEFORE_STAMPS;
 
 pub(super) const DATING: &[u8] = b"\xffc";
@@ -152,6 +153,7 @@ pub(super) struct Lifetime {
     pub born_before: Timestamp,
     /// Any other births of the lines that its writer was shown.
     pub births: Vec<Timestamp>,
+    pub footing: Footing,
     /// Which earlier version wrote it, if any did.
     #[serde(skip)]
     pub is_before_stamps: bool,
@@ -174,6 +176,7 @@ impl Lifetime {
             is_ordered: false,
             born_before: Timestamp(0),
             births: Vec::new(),
+            footing: Footing::First,
             is_before_stamps: false,
             is_before_sightings: false,
             earliest_end: None,
@@ -183,6 +186,10 @@ impl Lifetime {
     /// Whether it was given to a cart that seemed empty, and so can only lengthen another.
     pub fn is_blank(&self) -> bool {
         self.covered.is_empty() && self.births.is_empty()
+    }
+
+    pub fn was_given_to(&self, born: Timestamp) -> bool {
+        born < self.born_before || self.births.contains(&born)
     }
 
     /// Each with its own dots, and with the time that a [`Dating`] has given it, if it had none.

@@ -48,9 +48,14 @@ pub(super) fn spells_of(row: &Row) -> Vec<Spell> {
         let spell = spells.last_mut().expect("there is one by now");
         spell.until = spell.until.max(until);
         if !lifetime.is_blank() {
-            spell.born_before = spell.born_before.max(lifetime.born_before);
+            if !lifetime.is_orphan(row) {
+                spell.born_before = spell.born_before.max(lifetime.born_before);
+                lifetime.births.iter().for_each(|born| spell.give_to(*born));
+            }
+            if let Some(born) = lifetime.rebirth(row) {
+                spell.give_to(born);
+            }
         }
-        lifetime.births.iter().for_each(|born| spell.give_to(*born));
         spell.lifetimes.push((dots, lifetime));
     }
     // A line may have been amended since a deadline saw it.

@@ -10,6 +10,7 @@ use cartwheel_causal::{Allocation, Change, Row, Span, Stamp, Timestamp, makes_a_
 use serde::{Deserialize, Serialize};
 
 use super::Deadline;
+use super::footing::{Footing, NextFooting};
 use super::readings::SKEW;
 use super::records::{
     DATING, DEADLINE, LAPSE, Lifetime, Record, is_expiry_field, is_involved, later,
@@ -90,7 +91,13 @@ pub struct Renewal {
 
 impl Renewal {
     /// For a write with this stamp. There is none unless it simply lengthens the life of a cart, which the write may begin.
-    pub fn of(copy: &Row, stamp: Stamp, lifetime: Duration, makes_a_line: bool) -> Option<Self> {
+    pub fn of(
+        copy: &Row,
+        stamp: Stamp,
+        lifetime: Duration,
+        makes_a_line: bool,
+        misses_an_owner: bool,
+    ) -> Option<Self> {
         let (now, end) = (stamp.made, later(stamp.made, lifetime));
         let (mut since, mut old_end, mut running) = (now, None, Vec::new());
         for (dots, old) in Lifetime::all_in(copy) {
@@ -100,7 +107,12 @@ impl Renewal {
                 .time()
                 .filter(|it| (now..=later(end, SKEW)).contains(it))?;
             (since, old_end) = (since.min(old.since), old_end.max(Some(until)));
-            running.push(dots);
+            running.push((dots, old));
+        }
+        let footing = NextFooting::of(copy, &running, now).given(misses_an_owner && !makes_a_line);
+        if footing == Footing::FirstInAnOutage {
+            // It must name its lines, or replacing their values would pass for a checkout.
+            return None;
         }
         let mut births = vec![stamp.born?];
         let mut has_a_line = makes_a_line;
@@ -119,10 +131,11 @@ impl Renewal {
                 given: Some(now),
                 born_before: now,
                 births,
+                footing,
                 ..Lifetime::until(Deadline::At(end.max(old_end.unwrap_or(end))))
             },
             replaced: deadlines.seen().without(&deadlines.dead()),
-            running: Row::killing(running),
+            running: Row::killing(running.iter().map(|(dots, _)| *dots)),
             old_end,
         })
     }

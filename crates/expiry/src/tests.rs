@@ -542,20 +542,15 @@ fn deletes_from_before_and_after_an_unseen_deadline_spare_none_of_its_lines() {
     assert_eq!(shown, [""; 0], "the pen has outlived its cart");
 }
 
-/// An open bug of `docs/known-issues.md`. The test is expected to fail.
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic = "the pen has outlived its cart"]
-    fn a_deadline_of_an_earlier_version_holds_though_the_lines_that_it_saw_were_removed() {
-        let mug = unstamped(1, b"mug");
-        let both = with_old_deadline(&mug).merge(&unstamped(4, b"pen"));
-        // Those versions wrote no sighting with a removal.
-        let row = both.merge(&mug.seen());
-        let row = row.merge(&conversion(&row, &mut |_| row.seen()));
-        assert_eq!(items(&row, 11), [""; 0], "the pen has outlived its cart");
-    }
+/// The row is the same whether the pen came before the mug's removal or after it. Formats 4 and 5 showed it with no deadline.
+#[test]
+fn an_old_deadline_whose_lines_were_all_removed_takes_no_other_after_an_upgrade() {
+    let mug = unstamped(1, b"mug");
+    let both = with_old_deadline(&mug).merge(&unstamped(4, b"pen"));
+    let row = both.merge(&mug.seen());
+    let row = row.merge(&conversion(&row, &mut |_| row.seen()));
+    assert_eq!(Deadline::of(&super::unexpired(&row)), None);
+    assert_eq!(items(&row, 11), ["pen"], "a saved add is lost");
 }
 
 #[test]

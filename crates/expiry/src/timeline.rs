@@ -18,10 +18,12 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use cartwheel_causal::{Assignment, Moves, Row, STRING_FIELD, Span, Stamp, Timestamp};
+use cartwheel_causal::{Assignment, Dot, Moves, Row, STRING_FIELD, Span, Stamp, Timestamp};
 
+use super::footing::NextFooting;
 use super::records::{
-    DEADLINE, DESTROYED, Dating, FIELDS, IDLE, Lapse, PAST, PIN, Record, SIGHTING, is_involved,
+    DEADLINE, DESTROYED, Dating, FIELDS, IDLE, Lapse, Lifetime, PAST, PIN, Record, SIGHTING,
+    is_involved,
 };
 use super::spell::{Spell, State, spells_of};
 use super::stamping::{latest_birth, lines};
@@ -169,10 +171,14 @@ impl<'a> Timeline<'a> {
         let has_joined =
             |it: Stamp| it.born.is_none() && first.is_some_and(|first| first <= it.made);
         let sure_end = spell.sure_end();
+        let was_under_it = |Stamp { made, born, .. }| {
+            let was_for = |it: &Lifetime| !it.is_blank() && it.was_given_to(born.unwrap_or(made));
+            Deadline::At(made) <= sure_end && spell.lifetimes().any(was_for)
+        };
         let (mut in_time, mut foreign, mut amended) = (Vec::new(), Vec::new(), Vec::new());
         for (_, span, stamp) in self.left().live_stamps() {
             let Some(stamp) = stamp else { continue };
-            amended.extend(stamp.is_amended.then_some(span));
+            amended.extend((stamp.is_amended && !was_under_it(stamp)).then_some(span));
             if !is_for(stamp) && !has_joined(stamp) {
                 foreign.push(span);
             } else if Deadline::At(stamp.made) <= sure_end {
@@ -210,11 +216,21 @@ impl<'a> Timeline<'a> {
     pub(super) fn stamp(&self, now: Timestamp, is_heeded: impl Fn((Span, Stamp)) -> bool) -> Stamp {
         let made = now.max(self.last_end().map_or(now, just_after));
         let joined = latest_birth(lines(self.left()).filter(|line| is_heeded(*line)));
+        let joined = joined.map(|born| born.max(self.rebirth()));
         Stamp {
             made,
             born: Some(joined.unwrap_or_else(|| self.new_birth(made))),
             is_amended: false,
         }
+    }
+
+    /// A write that joins the cart which shows takes no earlier birth than this.
+    fn rebirth(&self) -> Timestamp {
+        let lifetimes = self.running().into_iter().flat_map(Spell::lifetimes);
+        let births = lifetimes
+            .filter(|it| !it.is_blank())
+            .filter_map(|it| it.rebirth(&self.row));
+        births.max().unwrap_or_default()
     }
 
     /// The first time from `born` on that is the birth of no cart with a deadline.
@@ -241,20 +257,22 @@ impl<'a> Timeline<'a> {
         self.spells.iter().any(|spell| spell.names(dots))
     }
 
-    pub(super) fn has_lines(&self) -> bool {
-        lines(self.left()).next().is_some()
+    pub(super) fn has_line(&self, is_wanted: impl Fn((Span, Stamp)) -> bool) -> bool {
+        lines(self.left()).any(is_wanted)
     }
 
     /// The deadlines that are to end if the cart has no line that is `heeded`, as dead. None that has passed is among them, since
     /// lines that are out of sight would come back, and none that could only keep such lines.
     pub(super) fn dropped_with(&self, is_heeded: impl Fn((Span, Stamp)) -> bool) -> Row {
-        let is_empty = !lines(self.left()).any(&is_heeded);
+        let is_empty = !self.has_line(&is_heeded);
         let spell = self
             .coming()
             .filter(|it| is_empty && !self.counts(it, &is_heeded));
         let lifetimes = spell.into_iter().flat_map(|spell| &spell.lifetimes);
         let may_take = lifetimes.filter(|(_, it)| !it.is_blank() && it.until != Deadline::Never);
-        Row::killing(may_take.map(|(dots, _)| *dots))
+        Row::killing(
+            may_take.flat_map(|(dots, it)| it.first().map(Dot::span).into_iter().chain([*dots])),
+        )
     }
 
     fn ends(&self) -> impl DoubleEndedIterator<Item = Timestamp> {
@@ -271,13 +289,21 @@ impl<'a> Timeline<'a> {
     pub fn missing_lapse(&self) -> Option<Lapse> {
         let time = self.last_end()?;
         let hidden = self.hidden.without(&self.row.ended());
-        let is_missing = self.lapses.iter().all(|(_, lapse)| lapse.time != time);
+        let is_missing = self.lapses.iter().all(|(_, lapse)| lapse.time != time)
+            || self.rests_on_a_shaken_deadline(&hidden);
         is_missing.then_some(Lapse { time, hidden })
+    }
+
+    /// Whether some of these dots might show again if a deadline became an orphan.
+    fn rests_on_a_shaken_deadline(&self, hidden: &Row) -> bool {
+        let mut lifetimes = self.spells.iter().flat_map(Spell::lifetimes);
+        let named = || union(self.lapses.iter().map(|(_, it)| it.hidden.clone()));
+        lifetimes.any(|it| it.is_shaken(&self.row)) && !hidden.dead().without(&named()).is_empty()
     }
 
     /// Whether any line has outlived the last deadline that has passed.
     pub fn has_survivors(&self) -> bool {
-        self.last_end().is_some() && self.has_lines()
+        self.last_end().is_some() && self.has_line(|_| true)
     }
 
     /// The spell whose deadline a read shows, which is the one that an add would come under.
@@ -291,7 +317,13 @@ impl<'a> Timeline<'a> {
         let is_past = |it: &&Spell| it.state == State::Over && it.until <= Deadline::At(time);
         let later = self.spells.iter().filter(|spell| !is_past(spell));
         let lapses = self.lapses.iter().filter(|(_, lapse)| lapse.time <= time);
-        (self.spells.iter().filter(is_past).flat_map(Spell::dots))
+        let past = || self.spells.iter().filter(is_past);
+        (past().flat_map(Spell::dots))
+            .chain(
+                past()
+                    .flat_map(Spell::lifetimes)
+                    .filter_map(|it| it.first().map(Dot::span)),
+            )
             .chain(self.datings_apart_from(&Row::killing(later.flat_map(Spell::dots))))
             .chain(lapses.map(|(dots, _)| *dots))
             .collect()
@@ -322,6 +354,8 @@ impl<'a> Timeline<'a> {
     /// What a write with the context of [`Self::shown`] goes by.
     pub fn moment(&self, clocks: Option<Clocks>) -> Moment {
         let now = Deadline::At(clocks.map_or(Timestamp(0), |clocks| clocks.earliest));
+        let running = self.running().map_or(&[][..], |it| &it.lifetimes);
+        let latest = clocks.map_or(Timestamp(u64::MAX), |it| it.latest);
         let lasts = |spell: &&Spell| match spell.state {
             State::Idle => now <= spell.until,
             State::Running => true,
@@ -346,6 +380,9 @@ impl<'a> Timeline<'a> {
             lapsed: self.last_end(),
             new_birth: self.new_birth(clocks.map_or(Timestamp(0), |it| it.latest)),
             may_lack_the_cart: false,
+            misses_an_owner: false,
+            footing: NextFooting::of(self.left(), running, latest),
+            rebirth: self.rebirth(),
             shown: Some(Box::new((self.in_shown_lines(), Vec::from_iter(births)))),
             hidden: self.hidden.clone(),
             hidden_bytes: common(&self.row, &self.hidden).cart_bytes(),

@@ -4,6 +4,7 @@ use cartwheel_causal::{
     Allocation, CannotLower, Change, Context, Lowering, Plan, Row, Stamp, Timestamp,
 };
 
+use super::footing::{Footing, NextFooting};
 use super::records::{
     DATING, DEADLINE, DESTROYED, FIELDS, IDLE, LAPSE, Lifetime, PAST, Record, is_expiry_field,
     is_involved,
@@ -31,8 +32,13 @@ pub struct Moment {
     pub(super) hidden: Row,
     /// That of a cart which a write begins.
     pub(super) new_birth: Timestamp,
+    /// The earliest that a write which joins the cart takes.
+    pub(super) rebirth: Timestamp,
+    pub(super) footing: NextFooting,
     /// The read was degraded, so a key that it has never seen may well exist.
     pub may_lack_the_cart: bool,
+    /// An owner is out of reach, and a checkout there would not see a deadline that is given here.
+    pub misses_an_owner: bool,
     /// The room that expired lines take until they are destroyed.
     pub hidden_bytes: usize,
     /// The row as it is stored, if the read hid lines that a merge has moved.
@@ -89,6 +95,7 @@ impl Moment {
             is_ordered: agreed.is_some(),
             born_before,
             births,
+            footing: self.footing.given(self.misses_an_owner),
             ..Lifetime::until(deadline)
         }
         .assigning()
@@ -103,6 +110,7 @@ impl Moment {
             lines(row).all(|it| it.1.born.is_none()) && row.ended().is_empty() && !is_involved(row)
         };
         let joined = shown.and_then(|row| latest_birth(lines(row)));
+        let joined = joined.map(|born| born.max(self.rebirth));
         Some(Change::Stamp(Stamp {
             made: made.min(deadline.and_then(Deadline::time).unwrap_or(made)),
             born: (!(self.may_lack_the_cart && shown.is_some_and(is_blank)))
@@ -172,6 +180,12 @@ pub fn complete(
     let is_news =
         |born: &Timestamp| *born >= lifetime.born_before && !lifetime.births.contains(born);
     lifetime.births.extend(born.filter(is_news));
+    // No checkout out of sight can take a new line, and a write that drops the old deadlines itself renews none.
+    if (lifetime.footing == Footing::FirstInAnOutage && !made.is_empty())
+        || lifetime.first().is_some_and(|it| written.is_dead(it))
+    {
+        lifetime.footing = Footing::First;
+    }
     lifetime.covered = left.merge(&made);
     plan.push(lifetime.assigning());
 }

@@ -456,8 +456,7 @@ impl Local {
         let (own, theirs) = ((own, self.own_clock()), (theirs, news.clock));
         let (needed, now) = (self.clocks_needed(), self.now);
         self.agreement
-            .heard(own, theirs, needed, now, self.real_now);
-        (self.agreement.offsets).heard(own, theirs, sent, needed, now);
+            .heard(own, theirs, sent, needed, now, self.real_now);
         if let Some(handover) = news.handover.filter(|_| self.view.is_present(from)) {
             self.horizon.heard(from, asked, handover, self.now);
         }

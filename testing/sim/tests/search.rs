@@ -15,14 +15,11 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const LATE_SEEDS: &str = include_str!("late-seeds.txt");
 
 /// Open bugs, each of which has a test of its own that is expected to fail.
-const STARVED_CLOCK_SEED: u64 = FIRST_RENEWAL_SEED + 252;
 const REMOVED_TWIN_SEED: u64 = FIRST_OLD_CONTEXT_SEED + 165;
 
 /// Fails unless exactly the listed seeds have a late write, and no seed breaks any other promise.
 fn check(seeds: Range<u64>) -> Report {
-    let has_own_test = |seed| {
-        seeds.end - seeds.start > 1 && [STARVED_CLOCK_SEED, REMOVED_TWIN_SEED].contains(&seed)
-    };
+    let has_own_test = |seed| seeds.end - seeds.start > 1 && [REMOVED_TWIN_SEED].contains(&seed);
     let mut listed: Vec<u64> = (LATE_SEEDS.lines())
         .map(|line| line.split(':').next().unwrap().parse().unwrap())
         .filter(|seed| seeds.contains(seed))
@@ -130,9 +127,8 @@ fn restarts_in_long_outages_keep_the_promises() {
 }
 
 #[test]
-#[should_panic(expected = "ExpiredLateWrite")]
 fn an_add_to_one_starved_node_after_the_deadline_stays_though_its_clock_is_set_back() {
-    check(STARVED_CLOCK_SEED..STARVED_CLOCK_SEED + 1);
+    check(FIRST_RENEWAL_SEED + 252..FIRST_RENEWAL_SEED + 253);
 }
 
 #[test]

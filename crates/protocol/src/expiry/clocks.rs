@@ -6,6 +6,7 @@ use cartwheel_causal::Timestamp;
 use cartwheel_ring::{Member, Members, NodeId};
 use smallvec::SmallVec;
 
+use super::offsets::LONGEST_STEP;
 use super::{Clocks, Estimate, Offsets};
 use crate::Time;
 use crate::membership::View;
@@ -54,8 +55,8 @@ pub(crate) fn clocks_needed(view: &View, replicas: usize) -> usize {
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Agreement {
     pub time: Timestamp,
-    /// The same as pongs last showed it, and when, without and with the node's pauses.
-    last_agreed: Option<(Timestamp, Time, Time)>,
+    /// The last estimate that pongs bore out, and when that was, without and with the node's pauses.
+    last_sure: Option<(Timestamp, Time, Time)>,
     /// The last clock that a pong told of, and when.
     last_heard: Option<(Machine, Timestamp, Time)>,
     pub offsets: Offsets,
@@ -65,13 +66,22 @@ pub(crate) struct Agreement {
 const READING_LIFE: Duration = millis(1000);
 
 impl Agreement {
-    /// The time, if this node's own clock says `own`. One that is alone, and whose clock is set back, counts on from the last agreement.
+    /// The time, if this node's own clock says `own`. That may have been set back, so while no other bears it out, the node
+    /// also counts on from when one last did.
     pub fn estimate(&self, own: Timestamp, now: Time, real_now: Time) -> Estimate {
         let estimate = self.offsets.estimate(own, now);
-        let counted = self.last_agreed.and_then(|(time, at, really_at)| {
-            let after = |passed: Duration| Timestamp(time.0 + passed.as_millis() as u64);
-            (now - at >= READING_LIFE && estimate.time < after(now - at))
-                .then(|| after(real_now - really_at))
+        let last_sure = self.last_sure.filter(|_| !estimate.is_sure);
+        let counted = last_sure.map(|(time, at, really_at)| {
+            let after =
+                |passed: Duration| Timestamp(time.0.saturating_add(passed.as_millis() as u64));
+            // What seems a pause may be a jump of the steady clock, so it counts only against a clock that is surely wrong.
+            // Even the first step of a pause passes for running.
+            let behind = after(now - at).0.saturating_sub(estimate.time.0);
+            match millis(behind) {
+                behind if behind > READING_LIFE => after(real_now - really_at),
+                behind if behind > LONGEST_STEP || now - at >= READING_LIFE => after(now - at),
+                _ => estimate.time,
+            }
         });
         Estimate {
             time: estimate
@@ -87,11 +97,12 @@ impl Agreement {
         self.time = self.time.max(clocks.earliest).min(clocks.latest);
     }
 
-    /// Takes in a peer's clock. With the one before it, that outvotes this node's own.
+    /// Takes in a peer's clock, from the answer to a ping that was `sent` then. With the one before it, that outvotes this node's own.
     pub fn heard(
         &mut self,
         own: (Machine, Timestamp),
         theirs: (Machine, Timestamp),
+        sent: Time,
         needed: usize,
         now: Time,
         real_now: Time,
@@ -112,7 +123,36 @@ impl Agreement {
         let readings = readings.iter().map(|(_, clock)| *clock);
         if let Some(clocks) = Clocks::of(readings, needed, READING_LIFE) {
             self.update(clocks);
-            self.last_agreed = Some((self.time, now, real_now));
+            self.last_sure.get_or_insert((self.time, now, real_now));
+        }
+        self.offsets.heard(own, theirs, sent, needed, now);
+        let estimate = self.offsets.estimate(own.1, now);
+        if estimate.is_sure {
+            self.last_sure = Some((estimate.time, now, real_now));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each pong waits two seconds for the node's attention.
+    #[test]
+    fn a_starved_node_whose_clock_is_set_back_does_not_fall_behind() {
+        let machine = |name| Machine([NodeId::of(name); 2]);
+        let (at, truly) = (
+            |it| Time::default() + millis(it),
+            |it| Timestamp(1_000_000 + it),
+        );
+        let mut agreement = Agreement::default();
+        for (sent, now, error) in [(990, 1000, 0), (1500, 3500, 42_000), (2000, 4000, 42_000)] {
+            let own = Timestamp(truly(now).0 - error);
+            let theirs = (machine("b"), truly(sent + 5));
+            agreement.heard((machine("a"), own), theirs, at(sent), 2, at(now), at(now));
+            assert!(agreement.estimate(own, at(now), at(now)).time >= truly(now));
+            // As the step of its clock does.
+            agreement.offsets = Offsets::default();
         }
     }
 }

@@ -31,6 +31,9 @@ const DEAD: Facts = MUG_DEAD | PEN_DEAD;
 enum Rule {
     TwoClocksSayThatTheDeadlineHasPassed,
     TheyHaveSaidSoBeforeTheReadBegins,
+    ADeadlineCoversWhatItsWriterSaw,
+    ADeadlineTakesWhatWasStampedInTime,
+    PongsOutvoteAClockBeforeItStamps,
     AReplicasClockAmendsAStamp,
     AnAmendmentUndoesASavedExpiry,
     AnExpiryIsSavedBeforeItIsShown,
@@ -42,6 +45,9 @@ enum Broken {
     ExpiredEarly,
     TookALateWrite,
     CameBack,
+    /// The mug outlived its deadline. Or the pen did, although it was answered in time or on every owner, and no clock
+    /// had jumped ahead too lately for a pong to tell.
+    LeftSomethingBehind,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -73,12 +79,12 @@ enum Read {
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 struct World {
-    /// Else it has the pen.
-    has_refresh: bool,
     has_passed: bool,
     owners: [Owner; OWNERS],
     /// The pen was added after the deadline.
     is_pen_late: bool,
+    must_pen_expire: bool,
+    has_met_a_jump: bool,
     /// Its delta as its home stamped it, and as it is to be saved.
     first_pen: Facts,
     last_pen: Facts,
@@ -103,11 +109,7 @@ impl Model {
 
     /// The first promise that can be broken, if any can.
     fn search(&self) -> Option<Broken> {
-        // A refresh can only keep an expiry from being saved, and the pen has no say in that. So no run needs both.
-        let starts = [false, true].map(|has_refresh| World {
-            has_refresh,
-            ..World::default()
-        });
+        let starts = [World::default()];
         let (mut seen, mut queue) = (HashSet::from(starts), VecDeque::from(starts));
         while let Some(world) = queue.pop_front() {
             for next in self.steps(world) {
@@ -136,17 +138,20 @@ impl Model {
         if !world.has_passed {
             steps.push(Ok(World {
                 has_passed: true,
-                was_refresh_saved_in_time: world.has_refresh && holders(REFRESH) >= 2,
+                was_refresh_saved_in_time: holders(REFRESH) >= 2,
+                must_pen_expire: (world.is_pen_answered || holders(PEN) == OWNERS)
+                    && !world.has_met_a_jump,
+                has_met_a_jump: false,
                 ..world
             }));
         }
-        let refresh = if world.has_refresh { REFRESH } else { 0 };
-        if world.first_pen == 0 && !world.has_refresh {
+        if world.first_pen == 0 {
             // Whichever owner is its home, no stamp can be worse than the first one's.
-            for &says_passed in readings(&world, 0) {
+            for &(says_passed, has_met_a_jump) in self.estimates(&world, 0) {
                 let pen = if says_passed { PEN | LATE } else { PEN };
                 steps.push(Ok(World {
                     is_pen_late: world.has_passed,
+                    has_met_a_jump,
                     first_pen: pen,
                     last_pen: pen,
                     ..world
@@ -161,12 +166,12 @@ impl Model {
         let sent = (0..8)
             .filter(|bit| world.sent & 1 << bit != 0)
             .map(|bit| bit << 3);
-        for delta in [FIRST_WRITE, world.first_pen, world.last_pen, refresh]
+        for delta in [FIRST_WRITE, world.first_pen, world.last_pen, REFRESH]
             .into_iter()
             .chain(sent)
         {
             for owner in (0..OWNERS).filter(|owner| world.owners[*owner].facts & delta != delta) {
-                for &says_passed in readings(&world, owner) {
+                for &(says_passed, has_jumped) in self.estimates(&world, owner) {
                     let mut next = world;
                     next.owners[owner].facts = join(world.owners[owner].facts, delta);
                     if delta == PEN
@@ -175,6 +180,7 @@ impl Model {
                         && self.keeps(Rule::AReplicasClockAmendsAStamp)
                     {
                         next.last_pen = PEN | LATE;
+                        next.has_met_a_jump |= has_jumped;
                     }
                     steps.push(Ok(next));
                 }
@@ -219,6 +225,18 @@ impl Model {
         steps
     }
 
+    /// Whether the time that an owner stamps by may be past the deadline, each with whether its clock has only just jumped there.
+    fn estimates(&self, world: &World, owner: usize) -> &'static [(bool, bool)] {
+        match (owner, world.has_passed) {
+            (0, false) if self.keeps(Rule::PongsOutvoteAClockBeforeItStamps) => {
+                &[(false, false), (true, true)]
+            }
+            (0, _) => &[(false, false), (true, false)],
+            (_, false) => &[(false, false)],
+            (_, true) => &[(true, false)],
+        }
+    }
+
     /// What the coordinator may do with these replies.
     fn conclude(&self, mut world: World, replies: Replies) -> Vec<Result<World, Broken>> {
         let needed = |rule| if self.keeps(rule) { 2 } else { 1 };
@@ -246,11 +264,10 @@ impl Model {
             false => world.has_agreement,
         };
         if has_deadline(merged) && is_confirmed {
-            let taken = if merged & (PEN | LATE) == PEN {
-                DEAD
-            } else {
-                MUG_DEAD
-            };
+            // The wrong clock may have stamped the mug.
+            let takes_mug = self.keeps(Rule::ADeadlineCoversWhatItsWriterSaw);
+            let taken = if takes_mug { MUG_DEAD } else { 0 }
+                | if self.takes_pen(merged) { PEN_DEAD } else { 0 };
             steps.push(match !world.has_passed || world.was_refresh_saved_in_time {
                 true => Err(Broken::ExpiredEarly),
                 false => Ok(save(world, MARK | taken, pen)),
@@ -259,14 +276,21 @@ impl Model {
         steps
     }
 
+    fn takes_pen(&self, facts: Facts) -> bool {
+        facts & (PEN | LATE) == PEN && self.keeps(Rule::ADeadlineTakesWhatWasStampedInTime)
+    }
+
     fn show(&self, world: World, facts: Facts, pen: Facts) -> Result<World, Broken> {
         let stays_named = facts & PEN_DEAD != 0 && !self.keeps(Rule::AnAmendmentUndoesASavedExpiry);
-        let hides_pen = facts & MARK != 0 && pen != 0 && (pen == PEN || stays_named);
+        let hides_pen = facts & MARK != 0 && pen != 0 && (self.takes_pen(pen) || stays_named);
         let shown_dead = facts & MUG_DEAD | if hides_pen { PEN_DEAD } else { 0 };
+        let is_pen_left = pen != 0 && world.must_pen_expire && !hides_pen;
         if hides_pen && world.is_pen_late {
             Err(Broken::TookALateWrite)
         } else if world.shown_dead & !shown_dead != 0 {
             Err(Broken::CameBack)
+        } else if facts & MARK != 0 && (facts & MUG_DEAD == 0 || is_pen_left) {
+            Err(Broken::LeftSomethingBehind)
         } else {
             Ok(World {
                 shown_dead,
@@ -331,6 +355,18 @@ fn each_rule_is_needed() {
         (
             Rule::TheyHaveSaidSoBeforeTheReadBegins,
             Broken::ExpiredEarly,
+        ),
+        (
+            Rule::ADeadlineCoversWhatItsWriterSaw,
+            Broken::LeftSomethingBehind,
+        ),
+        (
+            Rule::ADeadlineTakesWhatWasStampedInTime,
+            Broken::LeftSomethingBehind,
+        ),
+        (
+            Rule::PongsOutvoteAClockBeforeItStamps,
+            Broken::LeftSomethingBehind,
         ),
         (Rule::AReplicasClockAmendsAStamp, Broken::TookALateWrite),
         (Rule::AnAmendmentUndoesASavedExpiry, Broken::TookALateWrite),

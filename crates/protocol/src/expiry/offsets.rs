@@ -15,7 +15,7 @@ const LIFE: Duration = millis(10_000);
 /// A pong that took longer says too little.
 const SLOWEST_PONG: Duration = millis(500);
 /// A node that has had no event for this long has been paused.
-const LONGEST_STEP: Duration = millis(200);
+pub(super) const LONGEST_STEP: Duration = millis(200);
 /// Clocks that differ by no more than so many milliseconds are alike.
 const ALIKE: i64 = 3;
 

@@ -16,6 +16,7 @@ pub(crate) struct Findings<'a> {
     /// The copies, if they differ.
     pub copies: &'a [Row],
     pub is_degraded: bool,
+    pub misses_an_owner: bool,
     /// Enough owners have voted that the read has seen every write that was not degraded.
     pub is_majority: bool,
     /// Some owner that has not voted may answer later reads alone, under a lease.
@@ -77,6 +78,7 @@ pub(crate) fn judge(findings: &Findings) -> Verdict {
     let moment = || {
         let mut moment = timeline.moment(clocks);
         (moment.agreed_before, moment.may_lack_the_cart) = (agreed_before, findings.is_degraded);
+        moment.misses_an_owner = findings.misses_an_owner;
         moment
     };
     let show = || Verdict::Show(timeline.shown(), moment());

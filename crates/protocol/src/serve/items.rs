@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::read::receipts::Tips;
-use crate::expiry::{Evidence, Renewal, Witness};
+use crate::expiry::{Belief, Evidence, Renewal, Witness};
 use crate::idempotency::{KeyedRequest, Receipts};
 use crate::leases::Holders;
 use crate::message::{Id, ListRequest, ListResponse};
@@ -343,8 +343,7 @@ pub(crate) struct Store {
     pub has_stand_in: bool,
     /// The home doubts it, and wants an outline from every replica.
     pub is_doubted: bool,
-    /// The home's copy has a deadline.
-    pub may_expire: bool,
+    pub belief: Belief,
     pub report: Option<ReportWanted>,
     /// The owners that the home cannot reach. Their leases are to be revoked.
     pub revoke: SmallVec<[NodeId; 1]>,

@@ -14,7 +14,7 @@ use crate::{neighbours, nine};
 const DAY: i64 = 86_400_000;
 
 /// From now on this owner hears of no write that it does not make itself.
-fn lag(cluster: &mut Cluster, owner: Host) {
+pub fn lag(cluster: &mut Cluster, owner: Host) {
     cluster.run_for(millis(100));
     cluster.hold(move |item| item.to == owner && item.from != owner && item.may_bring_write());
 }
@@ -295,28 +295,27 @@ fn a_hot_cart_that_is_renewed_with_each_add_stays_small_and_takes_no_second_roun
     assert!(row.encode().len() < 400, "{row:?}");
 }
 
+/// The hat copies the birth of the pen, which is about to be amended.
+#[test]
+fn two_adds_through_an_owner_that_missed_the_cart_expire_with_it() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    lag(&mut cluster, c);
+    mug_for(seconds(1), &mut cluster, a, &key);
+    cluster.begin(c, &key, add("pen", 1));
+    cluster.run_for(millis(6));
+    cluster.save(c, &key, add("hat", 1));
+    cluster.release();
+    cluster.run_for(seconds(1));
+    assert_eq!(
+        cluster.shows(a, &key),
+        "nothing",
+        "the hat has outlived its cart"
+    );
+}
+
 mod known_issues {
     use super::*;
-
-    /// The hat copies the birth of the pen, which is about to be amended.
-    #[test]
-    #[should_panic = "the hat has outlived its cart"]
-    fn two_adds_through_an_owner_that_missed_the_cart_expire_with_it() {
-        let key = cart("k");
-        let (mut cluster, [a, _, c]) = nine(&key);
-        lag(&mut cluster, c);
-        mug_for(seconds(1), &mut cluster, a, &key);
-        cluster.begin(c, &key, add("pen", 1));
-        cluster.run_for(millis(6));
-        cluster.save(c, &key, add("hat", 1));
-        cluster.release();
-        cluster.run_for(seconds(1));
-        assert_eq!(
-            cluster.shows(a, &key),
-            "nothing",
-            "the hat has outlived its cart"
-        );
-    }
 
     /// The entry crashes before it can take the renewal back.
     #[test]

@@ -11,7 +11,7 @@ use crate::{neighbours, nine, three};
 const DAY: i64 = 86_400_000;
 
 /// Gives a cart so many seconds more.
-fn renew(cluster: &mut Cluster, via: Host, key: &Key, lifetime: u64) {
+pub fn renew(cluster: &mut Cluster, via: Host, key: &Key, lifetime: u64) {
     let read = cluster.read_time(via, key);
     cluster.save(via, key, expire(read, Some(seconds(lifetime))));
 }
@@ -662,32 +662,4 @@ fn a_deadline_that_is_given_after_its_cart_was_emptied_is_swept() {
         assert_eq!(cluster.bytes_in_entries_with(host, key.name()), 0);
     }
     cluster.finish();
-}
-
-mod known_issues {
-    use super::*;
-
-    /// The clear cannot see the renewal, and the pen is added beside a mug that still shows, under that renewal.
-    #[test]
-    #[should_panic = "a saved add is lost"]
-    fn an_edit_that_could_not_see_a_clear_puts_no_later_add_under_the_old_deadline() {
-        let key = cart("k");
-        let (mut cluster, [a, _, c]) = nine(&key);
-        cluster.run_for(seconds(2));
-        mug_for(seconds(60), &mut cluster, a, &key);
-        cluster.run_for(seconds(1));
-        let [d, e] = neighbours(&cluster, c);
-        cluster.isolate(&[c, d, e]);
-        renew(&mut cluster, c, &key, 60);
-        cluster.run_for(seconds(2));
-        let read = cluster.read(a, &key);
-        cluster.save(a, &key, clear(read));
-        cluster.run_for(seconds(2));
-        cluster.save(c, &key, add("pen", 1));
-        let read = cluster.read(c, &key);
-        cluster.save(c, &key, remove(read, "mug"));
-        heal(&mut cluster);
-        cluster.run_for(seconds(70));
-        assert_eq!(cluster.shows(a, &key), "1 pen", "a saved add is lost");
-    }
 }

@@ -8,6 +8,7 @@ use cartwheel_ring::{Key, NodeId, Partition};
 use super::copies::{Copies, Saved};
 use super::lessees::{Lessees, Tardy};
 use super::sequels::Sequels;
+use crate::expiry::{self, Belief};
 use crate::message::Id;
 use crate::report::{ReportWanted, report};
 use crate::serve::peers::ORDINARY_BYTES;
@@ -18,7 +19,7 @@ use crate::serve::{
 };
 use crate::timing::serve::STAND_INS_PATIENCE;
 use crate::timing::write::MICROS_PER_BYTE;
-use crate::{DEADLINE, Map, Reads, Time, expiry};
+use crate::{Map, Reads, Time};
 
 /// Further entries are told to go elsewhere.
 const MAX_WRITES: usize = 1 << 17;
@@ -62,7 +63,7 @@ struct Write {
     reporters: smallvec::SmallVec<[NodeId; 3]>,
     findings: Findings,
     is_doubted: bool,
-    may_expire: bool,
+    belief: Belief,
 }
 
 impl Saving {
@@ -100,9 +101,9 @@ impl Saving {
         (self.shared.sequels).note(turn, tag.id, key, &row, findings.known.is_some());
         // If its own copy cannot be read just now, the replicas' doubts will do.
         let copy = turn.store.row(key);
-        let may_expire = copy.as_ref().is_ok_and(|it| it.has_line(DEADLINE));
+        let belief = (copy.as_ref()).map_or(Belief::default(), |it| Belief::of(it, &row));
         if let Ok(copy) = copy
-            && expiry::doubts(&copy, &row, false, || turn.time().time)
+            && expiry::doubts(&copy, &row, Belief::default(), || turn.time().time)
         {
             findings.outlines.get_or_insert_default().before = expiry::outline(&copy);
         }
@@ -124,7 +125,7 @@ impl Saving {
             stranded: None,
             report,
             reporters: Default::default(),
-            may_expire,
+            belief,
             is_doubted: findings.outlines.is_some(),
             findings,
             delta,
@@ -406,7 +407,7 @@ impl Write {
                     keeping,
                     has_stand_in: self.copies.targets.len() > self.copies.owners.len(),
                     is_doubted: self.is_doubted,
-                    may_expire: self.may_expire,
+                    belief: self.belief,
                     report,
                     revoke,
                 })))

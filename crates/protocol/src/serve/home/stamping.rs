@@ -17,6 +17,7 @@ pub(super) struct Stamper<'a> {
     may_lack_the_cart: bool,
     /// A read would ask a node that the write will not reach.
     may_miss_a_write: bool,
+    misses_an_owner: bool,
     /// That of a write which ends nothing first.
     usual: OnceCell<Stamp>,
 }
@@ -37,6 +38,7 @@ impl<'a> Stamper<'a> {
             may_miss_a_write: turn.settings.w <= owners.len() / 2
                 || !turn.peers.knows_holders(partition)
                 || (holders.iter()).any(|it| turn.peers.link(it.node) != Standing::Silent),
+            misses_an_owner: (owners.iter()).any(|it| turn.peers.link(*it) == Standing::Silent),
             usual: OnceCell::new(),
         }
     }
@@ -73,6 +75,12 @@ impl<'a> Stamper<'a> {
             return None;
         }
         let makes_a_line = write.needs.iter().any(|it| makes_a_key(&it.field));
-        Renewal::of(self.copy, stamp, lifetime, makes_a_line)
+        Renewal::of(
+            self.copy,
+            stamp,
+            lifetime,
+            makes_a_line,
+            self.misses_an_owner,
+        )
     }
 }

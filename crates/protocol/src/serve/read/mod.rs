@@ -321,6 +321,7 @@ impl Reading {
             row: &found.decoded,
             copies: &copies,
             is_degraded: found.degraded,
+            misses_an_owner: found.moment.misses_an_owner,
             is_majority: votes > self.poll.owners.len() / 2,
             missed_a_holder: turn.settings.reads == Reads::Local && votes < self.poll.owners.len(),
             evidence: self.read.evidence,
@@ -554,6 +555,8 @@ impl Reading {
         if self.read.evidence != Evidence::None {
             let clocks = self.witnesses.clocks(turn.now - self.began);
             found.moment = Moment::at(clocks);
+            found.moment.misses_an_owner = degraded
+                || (self.poll.owners.iter()).any(|it| turn.peers.link(*it) == Standing::Silent);
             clocks
                 .into_iter()
                 .for_each(|clocks| turn.agreement.update(clocks));

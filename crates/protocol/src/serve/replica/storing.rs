@@ -27,7 +27,7 @@ impl Replica {
             keeping,
             has_stand_in,
             is_doubted,
-            may_expire,
+            belief,
             report,
             revoke,
         }: &Store,
@@ -66,8 +66,9 @@ impl Replica {
         let news = report.as_ref().map(|report| report.news(turn, key, &row));
         let news = news.transpose()?.flatten();
         let (copy, clock) = (turn.store.row(key)?, turn.time().time);
-        let is_doubted = *is_doubted || expiry::doubts(&copy, &row, *may_expire, || clock);
+        let is_doubted = *is_doubted || expiry::doubts(&copy, &row, *belief, || clock);
         let outline = is_doubted.then(|| Box::new(expiry::outline(&copy)));
+        let row = expiry::with_followers(&copy, row);
         let merged = turn.merge(parcel, &row)?;
         let is_hint = !turn.partitions.of(partition).is_owner;
         if *has_stand_in {

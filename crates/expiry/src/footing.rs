@@ -1,0 +1,103 @@
+//! Whether a cart may have been emptied out of its deadline's sight.
+//!
+//! Emptying a cart kills the deadlines that it sees, whereas a renewal only supersedes them. So a renewal names the cart's first
+//! deadline, and if that is dead, some checkout has missed it. A first deadline has nothing to name, so one that is given in an
+//! outage is never sure.
+//!
+//! Such a deadline is **shaken**. It holds only while the cart has a line from when it was given, which shows that it has not been
+//! empty since. Otherwise it is an **orphan**, and takes no line that it did not see.
+
+use std::time::Duration;
+
+use cartwheel_causal::{Dot, Row, STRING_FIELD, Span, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::Deadline;
+use super::records::{Lifetime, later};
+use super::stamping::lines;
+use super::timeline::just_after;
+
+/// It takes longer than this to notice that an owner is out of reach. So that cannot have seen a younger line, or check it out.
+const UNSEEN_FOR: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Footing {
+    #[default]
+    First,
+    /// An owner that was out of reach may have had all of the cart's lines, and no deadline.
+    FirstInAnOutage,
+    /// The dot of the first deadline of those that have replaced each other.
+    Renews(Dot),
+}
+
+/// The footing of a cart's next deadline.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct NextFooting {
+    usual: Footing,
+    in_an_outage: Footing,
+}
+
+impl NextFooting {
+    /// For one that is given at `now`, in place of those that are `running`.
+    pub fn of(row: &Row, running: &[(Span, Lifetime)], now: Timestamp) -> Self {
+        let running = || running.iter().filter(|(_, it)| !it.is_blank());
+        let first = |(dots, it): &(Span, Lifetime)| match it.footing {
+            Footing::Renews(first) if !row.is_dead(first) => (None, first),
+            _ => (Some(it.born_before), dots.first()),
+        };
+        let first = running().map(first).min();
+        let usual = first.map_or(Footing::First, |(_, dot)| Footing::Renews(dot));
+        // Removing a cart's last line leaves a "never".
+        let would_tell =
+            |it: &Lifetime| it.footing != Footing::FirstInAnOutage && it.until != Deadline::Never;
+        let is_safe = running().any(|(_, it)| would_tell(it))
+            || lines(row).any(|(_, it)| now < later(it.made, UNSEEN_FOR));
+        Self {
+            usual,
+            in_an_outage: match is_safe {
+                true => usual,
+                false => Footing::FirstInAnOutage,
+            },
+        }
+    }
+
+    pub fn given(self, misses_an_owner: bool) -> Footing {
+        match misses_an_owner {
+            true => self.in_an_outage,
+            false => self.usual,
+        }
+    }
+}
+
+impl Lifetime {
+    pub fn first(&self) -> Option<Dot> {
+        match self.footing {
+            Footing::Renews(first) => Some(first),
+            Footing::First | Footing::FirstInAnOutage => None,
+        }
+    }
+
+    fn was_missed(&self, row: &Row) -> bool {
+        self.first().is_some_and(|first| row.is_dead(first))
+    }
+
+    pub fn is_shaken(&self, row: &Row) -> bool {
+        self.footing == Footing::FirstInAnOutage || self.was_missed(row)
+    }
+
+    /// A string's deadline never is, since a login must end.
+    pub fn is_orphan(&self, row: &Row) -> bool {
+        let given = self.born_before.max(self.given.unwrap_or_default());
+        self.is_shaken(row)
+            && lines(row).all(|(_, it)| given < it.made)
+            && self.covered.without(&row.dead()).is_empty()
+            && !row.has_line(STRING_FIELD)
+    }
+
+    /// The birth for a write that knows of the checkout which missed this deadline, and joins what that has left.
+    /// Even an orphan is for that cart.
+    pub fn rebirth(&self, row: &Row) -> Option<Timestamp> {
+        let births = self.births.iter().copied().map(just_after);
+        (self.was_missed(row)).then(|| births.fold(self.born_before, Ord::max))
+    }
+}

@@ -1,0 +1,410 @@
+//! Random histories of one cart on three owners and two fallbacks, with the real rules. Each request reaches two nodes.
+//!
+//! An add may be overlapped: a read, or further adds, come between its first round and its amendment.
+
+use std::collections::BTreeSet;
+
+use cartwheel_causal::{Allocation, Change, Context, Lane, Plan, Row, Span, Timestamp};
+use fastrand::Rng;
+
+use super::records::Record;
+use super::stamping::lines;
+use super::tests::context_of;
+use super::timeline::Timeline;
+use super::{
+    Belief, Clocks, Deadline, Moment, Review, complete, delta, doubts, ends_first, outline,
+    prepare, stamp_at_home, stamped, with_followers,
+};
+
+const SEEDS: u64 = 2000;
+const OWNERS: usize = 3;
+const NODES: usize = 5;
+/// Milliseconds between two requests.
+const STEP: u64 = 2000;
+
+/// A request's home, and the other node that it reaches.
+type Pair = [usize; 2];
+/// Each line is named by the time of its add.
+type Lines = BTreeSet<u64>;
+
+#[derive(Default)]
+struct World {
+    rows: [Row; NODES],
+    now: u64,
+    lanes: u64,
+    /// The second rounds that have yet to be made.
+    amendments: Vec<(Pair, Row)>,
+    /// These stay so, even if a checkout then turns up.
+    shown_as_expired: Lines,
+    log: Vec<String>,
+}
+
+impl World {
+    fn begin(&mut self, what: std::fmt::Arguments) -> u64 {
+        self.now += STEP;
+        self.log.push(format!("{}: {what}", self.now));
+        self.now
+    }
+
+    fn store(&mut self, nodes: Pair, delta: &Row) {
+        for node in nodes {
+            let row = &mut self.rows[node];
+            *row = (row.merge(&with_followers(row, delta.clone()))).thinning_stamps();
+        }
+    }
+
+    /// Makes a write's first round.
+    fn write(&mut self, nodes: Pair, context: Option<&Context>, changes: Vec<Change>) {
+        let (mut plan, now) = (Plan::of(changes), Timestamp(self.now));
+        context.iter().for_each(|it| prepare(&mut plan, it));
+        let spans = plan.needs().map(|need| {
+            self.lanes += 1;
+            let (lane, start, end) = (Lane(self.lanes), 0, need.dots.into());
+            Span { lane, start, end }
+        });
+        let (spans, timestamp) = (spans.collect(), now);
+        let allocation = Allocation { spans, timestamp };
+        let ends_first = &context.map(|it| ends_first(&plan, it)).unwrap_or_default();
+        let [home, replica] = nodes.map(|it| &self.rows[it]);
+        let stamp = stamp_at_home(home, ends_first, now, is_degraded(nodes));
+        complete(&mut plan, context, &allocation, Some(stamp));
+        let delta = &stamped(delta(&plan, context, now, &allocation), stamp, |_| true);
+
+        let is_doubted = doubts(home, delta, Belief::default(), || now)
+            || doubts(replica, delta, Belief::of(home, delta), || now);
+        let outlines = (&outline(home).merge(&outline(replica)), &Row::default());
+        let review = Review {
+            delta,
+            stamp: Some(stamp),
+            renewal: None,
+            ends_first,
+            outlines: is_doubted.then_some(outlines),
+            clock: now,
+            began: now,
+        };
+        let correction = review.correction();
+        self.store(nodes, delta);
+        let amended = stamped(delta.clone(), correction.stamp.unwrap_or(stamp), |_| true);
+        (self.amendments).push((nodes, amended.merge(&correction.ended)));
+    }
+
+    fn amend(&mut self, random: &mut Rng) {
+        random.shuffle(&mut self.amendments);
+        while let Some((nodes, delta)) = self.amendments.pop() {
+            self.store(nodes, &delta);
+        }
+    }
+
+    fn add(&mut self, nodes: Pair) -> u64 {
+        let line = self.begin(format_args!("add {nodes:?}"));
+        let (field, quantity) = (line.to_string().as_bytes().into(), 1);
+        self.write(nodes, None, vec![Change::Add { field, quantity }]);
+        line
+    }
+
+    /// Removes some lines of a read, or clears the cart. Gives the lines.
+    fn remove(&mut self, nodes: Pair, read: &Read, clears: bool, random: &mut Rng) -> Lines {
+        let mut lines = read.lines.clone();
+        lines.retain(|_| clears || random.u8(..5) > 0);
+        self.begin(format_args!("remove {nodes:?} {lines:?}, clear: {clears}"));
+        let remove = |line: &u64| Change::Remove {
+            field: line.to_string().as_bytes().into(),
+        };
+        let changes = match clears {
+            true => vec![Change::Clear],
+            false => lines.iter().map(remove).collect(),
+        };
+        self.write(nodes, Some(&read.context), changes);
+        lines
+    }
+
+    /// Gives the deadline, and what its writer read.
+    fn expire(&mut self, nodes: Pair, in_an_outage: bool, random: &mut Rng) -> (u64, Read) {
+        let steps = [3, 10, 30, 1000][random.usize(..4)];
+        let until = self.begin(format_args!("expire {nodes:?} in {steps}")) + steps * STEP;
+        let mut read = self.read(nodes);
+        read.moment.misses_an_owner = in_an_outage;
+        let change = read.moment.assigning(Deadline::At(Timestamp(until)));
+        self.write(nodes, Some(&read.context), vec![change]);
+        (until, read)
+    }
+
+    fn merged(&self, nodes: &[usize]) -> Row {
+        (nodes.iter()).fold(Row::default(), |all, it| all.merge(&self.rows[*it]))
+    }
+
+    /// As a coordinator does, it saves a lapse before it shows an expiry.
+    fn read(&mut self, nodes: Pair) -> Read {
+        let row = self.merged(&nodes);
+        let lapse = Timeline::at(&row, Timestamp(self.now)).missing_lapse();
+        if let Some(lapse) = lapse.filter(|_| !is_degraded(nodes)) {
+            self.store(nodes, &row);
+            self.write(nodes, None, vec![lapse.assigning()]);
+        }
+        let read = self.view(&nodes);
+        (self.shown_as_expired).extend(lines_of(&row).difference(&read.lines));
+        read
+    }
+
+    fn view(&self, nodes: &[usize]) -> Read {
+        let (row, now) = (self.merged(nodes), Timestamp(self.now));
+        let timeline = Timeline::at(&row, now);
+        let moment = timeline.moment(Some(Clocks {
+            earliest: now,
+            latest: now,
+            agree: true,
+        }));
+        let shown = timeline.shown();
+        Read {
+            lines: lines_of(&shown),
+            context: context_of(&shown, &moment),
+            moment,
+        }
+    }
+
+    fn sync(&mut self, nodes: Pair) {
+        self.log.push(format!("sync {nodes:?}"));
+        self.rows[nodes[0]] = self.merged(&nodes);
+    }
+}
+
+struct Read {
+    lines: Lines,
+    context: Context,
+    moment: Moment,
+}
+
+fn lines_of(row: &Row) -> Lines {
+    let number = |(item, _)| str::from_utf8(item).unwrap().parse::<u64>().unwrap();
+    row.items().map(number).collect()
+}
+
+fn is_degraded(nodes: Pair) -> bool {
+    nodes.iter().any(|it| *it >= OWNERS)
+}
+
+fn two_of(nodes: &[usize], random: &mut Rng) -> Pair {
+    let mut nodes = nodes.to_vec();
+    random.shuffle(&mut nodes);
+    [nodes[0], nodes[1]]
+}
+
+/// What Redis would hold.
+#[derive(Default)]
+struct Redis {
+    lines: Lines,
+    until: Option<u64>,
+}
+
+impl Redis {
+    fn at(&mut self, now: u64) -> &mut Self {
+        if self.lines.is_empty() || self.until.is_some_and(|until| until < now) {
+            *self = Self::default();
+        }
+        self
+    }
+
+    /// Says whether the two are still alike.
+    fn check(&mut self, read: &Read, world: &World, seed: u64, overlaps: Overlaps) -> bool {
+        let (shown, expected, log) = (&read.lines, &self.at(world.now).lines, &world.log);
+        assert!(
+            shown.is_superset(expected),
+            "an add is lost: seed {seed} shows {shown:?} for {expected:?}: {log:?}"
+        );
+        assert!(
+            shown == expected || overlaps == Overlaps::Unrepaired,
+            "a line has outlived its cart: seed {seed} shows {shown:?} for {expected:?}: {log:?}"
+        );
+        shown == expected
+    }
+}
+
+/// Whether three adds in ten are overlapped by another, and whether the owners then mend each other's copies.
+#[derive(Clone, Copy, PartialEq)]
+enum Overlaps {
+    None,
+    Repaired,
+    Unrepaired,
+}
+
+/// One owner misses each request, and may be the home of the next.
+fn against_redis(seed: u64, overlaps: Overlaps) {
+    let (mut world, mut redis) = (World::default(), Redis::default());
+    let (random, mut reads) = (&mut Rng::with_seed(seed), Vec::new());
+    for _ in 0..50 {
+        let nodes = two_of(&[0, 1, 2], random);
+        match random.u8(..19) {
+            0..6 => {
+                let line = world.add(nodes);
+                redis.at(line).lines.insert(line);
+                if overlaps != Overlaps::None && random.u8(..10) < 3 {
+                    world.log.push("meanwhile".into());
+                    let line = world.add(two_of(&[0, 1, 2], random));
+                    redis.at(line).lines.insert(line);
+                    world.amend(random);
+                    if overlaps == Overlaps::Repaired {
+                        [[0, 1], [0, 2], [1, 0], [2, 0]]
+                            .into_iter()
+                            .for_each(|it| world.sync(it));
+                    }
+                } else if random.bool() {
+                    world.read(nodes);
+                }
+            }
+            6..9 => {
+                let is_fresh = reads.is_empty() || random.bool();
+                reads.extend(is_fresh.then(|| world.read(two_of(&[0, 1, 2], random))));
+                let age = if is_fresh { 0 } else { random.usize(..3) };
+                let read = &reads[reads.len().saturating_sub(1 + age)];
+                let lines = world.remove(nodes, read, is_fresh && random.bool(), random);
+                redis.at(world.now).lines.retain(|it| !lines.contains(it));
+            }
+            9..12 => {
+                let (until, read) = world.expire(nodes, false, random);
+                if !redis.check(&read, &world, seed, overlaps) {
+                    // A line that was late to expire has been given a deadline, which Redis has no cart for.
+                    return;
+                }
+                redis.at(world.now).until = Some(until);
+            }
+            12..15 => {
+                world.begin(format_args!("read {nodes:?}"));
+                let read = world.read(nodes);
+                redis.check(&read, &world, seed, overlaps);
+                reads.push(read);
+            }
+            15..17 => world.now += STEP * random.u64(..12),
+            _ => world.sync(nodes),
+        }
+        world.amend(random);
+    }
+}
+
+#[test]
+fn an_owner_that_lags_changes_no_answer() {
+    (0..SEEDS).for_each(|seed| against_redis(seed, Overlaps::None));
+}
+
+#[test]
+fn adds_that_overlap_through_an_owner_that_lags_lose_no_line() {
+    (0..SEEDS).for_each(|seed| against_redis(seed, Overlaps::Unrepaired));
+}
+
+/// A deadline, as its client knows it.
+struct Given {
+    at: u64,
+    until: u64,
+    saw: Lines,
+}
+
+/// One cut, with an owner and the fallbacks on its small side. Each side keeps itself in step.
+fn across_a_cut(seed: u64) {
+    let (mut world, random) = (World::default(), &mut Rng::with_seed(seed));
+    let sides: [&[usize]; 2] = [&[0, 1], &[2, 3, 4]];
+    let (mut kept, mut deadlines, mut checkouts) = (Lines::new(), Vec::new(), Vec::new());
+    let cut = random.u8(1..5);
+    for step in 0..cut + random.u8(3..14) {
+        let side = sides[usize::from(step >= cut && random.bool())];
+        let nodes = two_of(side, random);
+        match random.u8(..8) {
+            0..3 => _ = kept.insert(world.add(nodes)),
+            3..5 => {
+                let (until, read) = world.expire(nodes, step >= cut, random);
+                let (at, saw) = (world.now, read.lines);
+                deadlines.push(Given { at, until, saw });
+            }
+            _ => {
+                let read = world.read(nodes);
+                let lines = world.remove(nodes, &read, random.bool(), random);
+                if !lines.is_empty() && lines == read.lines && lines.is_superset(&kept) {
+                    checkouts.push(world.now);
+                }
+                kept.retain(|it| !lines.contains(it));
+            }
+        }
+        world.amend(random);
+        let in_step = if step < cut { &[0, 1, 2, 3, 4] } else { side };
+        if step < cut || random.bool() {
+            let row = world.rows[nodes[0]].clone();
+            (in_step.iter()).for_each(|it| world.rows[*it] = world.rows[*it].merge(&row));
+        }
+    }
+
+    world.now += 2000 * STEP;
+    let (expired, log) = (&world.shown_as_expired, &world.log);
+    for line in kept.difference(&world.view(&[0, 1, 2, 3, 4]).lines) {
+        let takes_it = |Given { at, until, saw }: &Given| {
+            let was_dropped = checkouts.iter().any(|it| at < it && it < line);
+            !was_dropped && (line <= until || saw.contains(line))
+        };
+        assert!(
+            deadlines.iter().any(takes_it) || expired.contains(line),
+            "seed {seed} loses {line}, cut at {cut}: {log:?}"
+        );
+    }
+}
+
+#[test]
+fn no_deadline_from_before_a_checkout_takes_a_later_add_on_either_side_of_a_cut() {
+    (0..SEEDS).for_each(across_a_cut);
+}
+
+/// Any two nodes may take a request.
+fn through_any_nodes(seed: u64) {
+    let (mut world, random) = (World::default(), &mut Rng::with_seed(seed));
+    // The lines whose nodes knew that their cart had been emptied, and that no deadline has followed.
+    let (mut afresh, mut reads) = (Lines::new(), Vec::new());
+    for _ in 0..random.u8(8..45) {
+        let any = two_of(&[0, 1, 2, 3, 4], random);
+        let nodes = [[0, 1], [1, 0], [2, 3], [2, 4], [3, 4], any][random.usize(..6)];
+        match random.u8(..21) {
+            0..8 => {
+                // A home that has never known a birth leaves it to readers, who may find a cart elsewhere.
+                let knows_a_birth = lines(&world.rows[nodes[0]]).any(|it| it.1.born.is_some());
+                let judges = if knows_a_birth {
+                    &nodes[..]
+                } else {
+                    &[0, 1, 2, 3, 4]
+                };
+                let is_emptied =
+                    [judges, &nodes].map(|it| lines_of(&world.merged(it)).len()) == [0, 0];
+                afresh.extend(Some(world.add(nodes)).filter(|_| is_emptied));
+            }
+            8..11 if !reads.is_empty() => {
+                let read = &reads[reads.len().saturating_sub(random.usize(1..4))];
+                let lines = world.remove(nodes, read, false, random);
+                afresh.retain(|it| !lines.contains(it));
+            }
+            11..13 => {
+                world.expire(nodes, false, random);
+                afresh.clear();
+            }
+            13..15 => world.now += STEP * random.u64(..12),
+            15..17 => world.sync(any),
+            _ => reads.push(world.read(nodes)),
+        }
+        world.amend(random);
+    }
+    world.now += 2000 * STEP;
+    let (shown, log) = (world.view(&[0, 1, 2, 3, 4]).lines, &world.log);
+    assert!(
+        shown.is_superset(&afresh),
+        "seed {seed} loses one of {afresh:?}: {log:?}"
+    );
+}
+
+#[test]
+fn an_add_whose_nodes_know_of_a_checkout_takes_no_earlier_deadline() {
+    (0..SEEDS).for_each(through_any_nodes);
+}
+
+/// An open bug of `docs/known-issues.md`. The test is expected to fail.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "a line has outlived its cart"]
+    fn adds_that_overlap_through_owners_that_lag_expire_with_their_cart() {
+        (0..SEEDS).for_each(|seed| against_redis(seed, Overlaps::Repaired));
+    }
+}

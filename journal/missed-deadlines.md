@@ -1,0 +1,58 @@
+# A checkout drops the deadlines that it missed
+
+*2027-01-08. Status: current.*
+
+**Decision.** A renewal names its cart's first deadline. If that is dead, a checkout has missed the renewal, which then takes later lines only while an earlier one is left. A replica checks the line that a write was made beside,
+an amendment takes along the lines that copied its birth, and a node that is unsure of its clock counts on from when it was sure. Where the two conflict, keeping an add beats expiring on time.
+
+## The problem
+
+[Stamps](stamps.md) lost adds that the owners' notes had kept. The model that found some was not in the repository, and had rules of its own. `crates/expiry/src/model.rs` now runs the real ones on five rows. Histories that fail, of 10,000 each:
+
+| Histories | Before | After |
+|---|---|---|
+| One cut: a deadline from before a checkout takes a later add | 50 | 0 |
+| Any two nodes: so it does, although the add's nodes knew of the checkout | 7 | 0 |
+| One owner misses each request: unlike Redis | 1 | 0 |
+| The same, with adds that overlap: a line is lost | 11 | 0 |
+| The same: a line is kept too long | about 110 | about 40, after repair |
+
+The second and fourth checks were corrected between the two columns, as [the wrong guesses](#wrong-guesses) say. That took away 3 and 6 failures. The tests run 2,000 seeds.
+
+## The rules
+
+1. **A renewal names the first deadline.** Renewing supersedes a deadline's dot, and emptying the cart kills it. So the row already said that a checkout had raced with a renewal, and nobody had asked. It takes 11 bytes in a deadline, and none in a deleted cart.
+   A first deadline has nothing to name, so it counts as missed if an owner was out of reach and every line was over a second old. Strings are exempt, since a login must end.
+2. **A write that knows of such a checkout takes a new birth**, which the deadline is always for. Otherwise a clear with an old context, and a later removal, dropped a deadline with no fault at all.
+3. **A home names one line that its write leaves**, and a replica that has that dead sends its outline. That is 10 bytes in a store to a cart that has lines. Only an add that races with a checkout takes a second round.
+4. **Followers.** A replica that merges an amended birth gives it to the later lines that had copied the old one. A line that comes after the amendment is doubted anyway.
+5. **The clock.** Seed 4000000000252 counted on from the agreed time, which is a lower bound, and only after a second with no pong. A starved node gets pongs that are seconds old. It now counts from its last estimate that a prompt pong bore out.
+
+## Options
+
+**The time of each emptying, in the deleted cart.** It is exact for a checkout, and it is what stamps replaced: 7 bytes or more for good, in every context too.
+
+**A deadline needs proof that its cart was never empty**: a line from before it, or a record from the removal of the last such line. On paper only. It rebuilds sightings, and with no fault a swap that races with a renewal would drop the deadline.
+It would still lose the add if both sides removed the same line, since that row equals the one in which only one did.
+
+**No birth for any degraded add.** On paper only. It covers the small side alone, and every such line would outlive its cart once the older ones were removed.
+
+**Doubt a birth of which the replica has no line.** Built first, with no change to messages. It left 6 losses in 30,000: each of two copies lacked another removal, so each still had a line of that birth.
+
+## What is left
+
+- A first deadline that is given before its node notices a cut leaves no sign, so a checkout beyond the cut does not drop it. A node with no work for an owner notices nothing.
+- Two sides that empty a cart only between them drop no deadline. Neither saw it empty, and the row is that of a cart which never was.
+- An add can be amended *to* a birth that is itself about to be amended. A merge keeps the later of two amended births, so it outlives its cart.
+- An unanswered renewal through an owner that missed a shorter deadline brings lines back. A reader could void it, but cannot tell it from the last of a chain whose first was in time.
+- An old deadline whose lines were all removed takes no other line after an upgrade. That was listed as a bug, but formats 4 and 5 showed such a cart with no deadline, and [it may have been emptied](bug-line-outlives-its-cart.md). Its test now demands the line.
+
+## The model of hiding
+
+`protocol/src/expiry/model.rs` again checks that nothing is left behind, and has the refresh and the pen in one run: 1,968,900 states. One excuse is new. A pen may stay if a clock that stamped it had jumped ahead too lately for a pong to tell.
+
+## Wrong guesses
+
+- That the two unexplained losses in 2,000 were one bug. Most followed a line that had been kept too long: the next `EXPIRE` found a cart where Redis had none, and rightly took later adds. The others were the two copies that each lacked a removal.
+- That an add on nodes which hold only removed lines must begin a cart. If its birth is unknown and a cart lives elsewhere, it joins that, as on Redis.
+- That only a checkout kills a first deadline. So did the first `EXPIRE` after an expiry, which brought amended lines back in 37 histories of 10,000. A past spell now keeps its first deadline.

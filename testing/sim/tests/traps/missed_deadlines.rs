@@ -1,0 +1,144 @@
+//! A checkout that could not see a deadline still drops it, also for adds that could not see the checkout.
+
+use cartwheel_checker::{OperationId, Write};
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, add, cart, expire, millis, remove, seconds, set};
+
+use crate::amendments::lag;
+use crate::expiry::mug_for;
+use crate::renewals::{clear, heal, renew};
+use crate::{neighbours, nine};
+
+const CHECKOUTS: [fn(OperationId) -> Write; 2] = [clear, |read| remove(read, "mug")];
+
+/// Gives an owner on the large side, and one on the small.
+fn mug_and_a_cut(key: &Key, lifetime: Option<u64>) -> (Cluster, [Host; 2]) {
+    let (mut cluster, [a, _, c]) = nine(key);
+    cluster.run_for(seconds(2));
+    match lifetime {
+        Some(lifetime) => mug_for(seconds(lifetime), &mut cluster, a, key),
+        None => _ = cluster.save(a, key, add("mug", 1)),
+    }
+    cluster.run_for(seconds(1));
+    let [d, e] = neighbours(&cluster, c);
+    cluster.isolate(&[c, d, e]);
+    (cluster, [a, c])
+}
+
+/// A node finds an owner silent only if it has work for it.
+fn notice_the_cut(cluster: &mut Cluster, via: Host, key: &Key) {
+    cluster.save(via, key, add("cup", 1));
+    let read = cluster.read(via, key);
+    cluster.save(via, key, remove(read, "cup"));
+    cluster.run_for(seconds(3));
+}
+
+/// The clear cannot see the renewal, and the pen is added beside a mug that still shows, under that renewal.
+#[test]
+fn an_edit_that_could_not_see_a_clear_puts_no_later_add_under_the_old_deadline() {
+    keeps_an_add_after_a_checkout(Some(60), 1, clear, false);
+}
+
+#[test]
+fn a_renewal_that_a_checkout_missed_takes_no_later_add_on_either_side() {
+    keeps_an_add_after_a_checkout(Some(60), 0, CHECKOUTS[0], true);
+    keeps_an_add_after_a_checkout(Some(60), 1, CHECKOUTS[1], true);
+}
+
+#[test]
+fn a_first_deadline_that_a_checkout_missed_takes_no_later_add_on_either_side() {
+    keeps_an_add_after_a_checkout(None, 0, CHECKOUTS[1], true);
+    keeps_an_add_after_a_checkout(None, 1, CHECKOUTS[0], false);
+}
+
+/// One `side` gives a deadline, and adds a pen after the other's checkout.
+fn keeps_an_add_after_a_checkout(
+    lifetime: Option<u64>,
+    side: usize,
+    checkout: fn(OperationId) -> Write,
+    is_noticed: bool,
+) {
+    let key = cart("k");
+    let (mut cluster, sides) = mug_and_a_cut(&key, lifetime);
+    let (here, there) = (sides[side], sides[1 - side]);
+    if is_noticed {
+        notice_the_cut(&mut cluster, here, &key);
+    }
+    renew(&mut cluster, here, &key, 60);
+    cluster.run_for(seconds(2));
+    let read = cluster.read(there, &key);
+    cluster.save(there, &key, checkout(read));
+    cluster.run_for(seconds(2));
+    cluster.save(here, &key, add("pen", 1));
+    let read = cluster.read(here, &key);
+    cluster.save(here, &key, remove(read, "mug"));
+    heal(&mut cluster);
+    cluster.run_for(seconds(70));
+    assert_eq!(
+        cluster.shows(sides[0], &key),
+        "1 pen",
+        "a saved add is lost on side {side}"
+    );
+}
+
+#[test]
+fn a_first_deadline_that_is_given_in_a_cut_takes_later_writes_if_nobody_checks_out() {
+    for side in 0..2 {
+        let key = cart("k");
+        let (mut cluster, sides) = mug_and_a_cut(&key, None);
+        notice_the_cut(&mut cluster, sides[side], &key);
+        renew(&mut cluster, sides[side], &key, 20);
+        cluster.save(sides[side], &key, add("pen", 1));
+        let read = cluster.read(sides[side], &key);
+        cluster.save(sides[side], &key, set(read, "mug", 5));
+        heal(&mut cluster);
+        assert_eq!(cluster.shows(sides[0], &key), "nothing");
+    }
+}
+
+/// The cart is never empty, and the hat's home can see that.
+#[test]
+fn a_renewal_that_outlived_a_clear_with_a_line_takes_what_is_added_beside_that() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    mug_for(seconds(5), &mut cluster, a, &key);
+    let old = cluster.read(a, &key);
+    cluster.save(a, &key, add("pen", 1));
+    renew(&mut cluster, a, &key, 10);
+    cluster.save(a, &key, clear(old));
+    cluster.run_for(millis(100));
+    cluster.save(a, &key, add("hat", 1));
+    let read = cluster.read(a, &key);
+    cluster.save(a, &key, remove(read, "pen"));
+    cluster.run_for(seconds(11));
+    assert_eq!(cluster.shows(a, &key), "nothing");
+    cluster.finish();
+}
+
+/// Neither of the add's two nodes has the deadline.
+#[test]
+fn an_add_through_an_owner_that_missed_a_checkout_takes_no_deadline_that_only_the_third_has() {
+    let key = cart("k");
+    let (mut cluster, [a, b, c]) = nine(&key);
+    cluster.save(a, &key, add("mug", 1));
+    let read = cluster.read_time(c, &key);
+    lag(&mut cluster, b);
+    cluster.save(a, &key, clear(read));
+    let [d, e] = neighbours(&cluster, c);
+    cluster.isolate(&[c, d, e]);
+    cluster.save(c, &key, expire(read, Some(seconds(20))));
+    cluster.save(b, &key, add("pen", 1));
+    cluster.release();
+    heal(&mut cluster);
+    assert_eq!(cluster.shows(a, &key), "1 pen");
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "a saved add is lost"]
+    fn a_first_deadline_from_before_a_cut_was_noticed_takes_no_add_after_a_checkout() {
+        keeps_an_add_after_a_checkout(None, 0, CHECKOUTS[1], false);
+    }
+}
