@@ -163,6 +163,7 @@ impl Page {
             ("unsynced_bytes", "Bytes waiting for the disk", status.unsynced_bytes as u64),
             ("cached_bytes", "Bytes of rows kept in memory", status.cached_bytes as u64),
             ("change_log_bytes", "Bytes of the log of changed keys, from which peers catch up", status.change_log_bytes),
+            ("feed_bytes", "Bytes kept for the change feed's readers, or 0 if it has none", status.feed_bytes),
             ("outstanding_keys", "Keys with dots that this node has issued and its own row does not show", status.outstanding_keys as u64),
             ("awaiting_witness", "Decisions about dots that wait for a witness to confirm a step, and acknowledgements that wait for a timekeeper", status.awaiting_witness as u64),
             ("channel_peers", "Peers that the channel between nodes keeps state for", status.channel.peers as u64),

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use cartwheel_ring::{Members, NodeId};
-use cartwheel_runtime::Stopped;
+use cartwheel_runtime::{Stopped, Topic};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
@@ -174,7 +174,7 @@ impl Admin {
             // Those thought to be unreachable get one chance, and are not waited for a second time.
             silent.retain(|id| round == 0 || only.is_some() || *id == me || reachable.contains(id));
             (silent.iter().filter(|id| **id != me))
-                .for_each(|id| self.handle.send_aside(*id, aside.clone()));
+                .for_each(|id| self.handle.send_aside(Topic::Admin, *id, &aside));
             let deadline = Instant::now() + each_round;
             while !silent.is_empty()
                 && let Ok(Some((from, reply))) = timeout_at(deadline, receiver.recv()).await
@@ -194,13 +194,21 @@ impl Admin {
 
     /// Runs for as long as the node does.
     pub(crate) async fn hear_asides(self: Arc<Self>) -> Result<(), Stopped> {
-        let mut asides = self.handle.asides().expect("the admin API is started once");
+        let mut asides = self
+            .handle
+            .asides(Topic::Admin)
+            .expect("the admin API is started once");
         while let Some((from, bytes)) = asides.recv().await {
             match serde_json::from_slice(&bytes) {
                 Ok(Aside::Order { call, order }) => {
                     let handle = self.handle.clone();
-                    let reply =
-                        move |reply| handle.send_aside(from, encode(&Aside::Reply { call, reply }));
+                    let reply = move |reply| {
+                        handle.send_aside(
+                            Topic::Admin,
+                            from,
+                            &encode(&Aside::Reply { call, reply }),
+                        )
+                    };
                     self.take_order(order, reply).await?;
                 }
                 Ok(Aside::Reply { call, reply }) => {

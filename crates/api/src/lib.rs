@@ -6,6 +6,7 @@
 
 mod auth;
 mod check;
+mod feed;
 pub mod fuzz;
 pub mod http;
 mod lifetime;
@@ -24,6 +25,7 @@ mod tls_thread;
 use cartwheel_commands::fields;
 
 pub use auth::{Role, add_token};
+pub use feed::Feed;
 pub use limits::{Meters, PoolReading, Reading};
 pub use listener::Listeners;
 pub use options::Options;

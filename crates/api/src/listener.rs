@@ -24,7 +24,7 @@ use crate::limits::{
 use crate::store::Store;
 use crate::tls_stream::TlsStream;
 use crate::tls_thread::TlsThread;
-use crate::{Options, http, redis};
+use crate::{Feed, Options, http, redis};
 
 /// How many connections the kernel keeps for a listener that has yet to accept them.
 const MAX_BACKLOG: usize = 4096;
@@ -72,6 +72,7 @@ pub struct Listeners {
 /// What every connection has in common.
 pub struct Shared {
     pub store: Store,
+    pub feed: Arc<Feed>,
     pub credentials: Credentials,
     pub limits: Arc<Limits>,
     pub options: Options,
@@ -157,7 +158,12 @@ impl Listeners {
     }
 
     /// Serves until the node is stopping and the requests under way have been answered.
-    pub async fn serve(self, handle: Handle, admin: OpenApiRouter) -> std::io::Result<()> {
+    pub async fn serve(
+        self,
+        handle: Handle,
+        feed: Arc<Feed>,
+        admin: OpenApiRouter,
+    ) -> std::io::Result<()> {
         let Self {
             options,
             credentials,
@@ -170,6 +176,7 @@ impl Listeners {
         let tls_thread = credentials.tls().map(|_| TlsThread::start()).transpose()?;
         let shared = Arc::new(Shared {
             store,
+            feed,
             credentials,
             limits,
             options,

@@ -91,6 +91,7 @@ pub use settings::{
     DEFAULT_MAX_CART_BYTES, HIGHEST_MAX_CART_BYTES, Pacing, Reads, Settings, quorums,
 };
 pub use status::{MemberStatus, Status, WrongMember};
+pub use store::{Fate, FeedEntry, FeedExtent, FeedLog};
 pub use store::{
     OldDisk, OldRows, Recovered, Recovery, Shown, StoppedCluster, StoredCarts, StoredCopy,
 };

@@ -239,6 +239,7 @@ impl Node {
         if matches!(self.gate, Gate::Closed) {
             None
         } else {
+            self.local.store.feed.clock = self.local.own_clock();
             (self.local.store).take_batch(|| self.local.entropy.u64(..))
         }
     }

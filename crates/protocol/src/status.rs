@@ -68,6 +68,8 @@ pub struct Status {
     pub cached_bytes: usize,
     /// What the log of changed keys takes on disk.
     pub change_log_bytes: u64,
+    /// The same for what the change feed keeps.
+    pub feed_bytes: u64,
     /// Keys with dots that this node has issued, and that its own row does not show.
     pub outstanding_keys: usize,
     /// Decisions about dots that wait for a witness, and acknowledgements that wait for a timekeeper.
@@ -165,6 +167,7 @@ pub(crate) fn of(
         unsynced_bytes: local.store.unsynced_bytes(),
         cached_bytes: local.store.cached_bytes(),
         change_log_bytes: local.store.change_log_bytes(),
+        feed_bytes: local.store.feed.extent().map_or(0, |it| it.end - it.start),
         awaiting_witness: load.awaiting_witness,
         channel: local.peers.channel.gauges(),
         outstanding_keys: load.outstanding_keys,

@@ -34,7 +34,7 @@ pub struct Handle(Arc<Shared>);
 struct Shared {
     requests: mpsc::Sender<Submitted>,
     errands: mpsc::Sender<Errand>,
-    asides: Mutex<Option<mpsc::Receiver<Aside>>>,
+    asides: Mutex<[Option<mpsc::Receiver<Aside>>; 2]>,
     stopping: watch::Sender<bool>,
     meter: Mutex<Meter>,
     is_name_contested: AtomicBool,
@@ -49,8 +49,15 @@ struct Shared {
     peers: Control,
 }
 
-/// A message between two nodes' admin interfaces, which no protocol sees, and the node at its other end.
+/// A message between two nodes, which no protocol sees, and the node at its other end.
 pub type Aside = (NodeId, Bytes);
+
+/// Whom an aside is for. It is the first byte on the wire.
+#[derive(Clone, Copy)]
+pub enum Topic {
+    Admin,
+    Feed,
+}
 
 pub(crate) type Submitted = (Request, Client);
 
@@ -83,7 +90,8 @@ pub(crate) enum Errand {
 pub(crate) struct Mailbox {
     pub requests: mpsc::Receiver<Submitted>,
     pub errands: mpsc::Receiver<Errand>,
-    pub asides: mpsc::Sender<Aside>,
+    /// By [`Topic`].
+    pub asides: [mpsc::Sender<Aside>; 2],
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -137,11 +145,12 @@ impl Handle {
     ) -> (Self, Mailbox) {
         let (to_requests, requests) = mpsc::channel(MAX_WAITING_REQUESTS);
         let (to_errands, errands) = mpsc::channel(MAX_WAITING_ERRANDS);
-        let (asides, from_asides) = mpsc::channel(MAX_WAITING_ASIDES);
+        let [admin, feed] = [(); 2].map(|()| mpsc::channel(MAX_WAITING_ASIDES));
+        let asides = [admin.0, feed.0];
         let shared = Shared {
             requests: to_requests,
             errands: to_errands,
-            asides: Mutex::new(Some(from_asides)),
+            asides: Mutex::new([Some(admin.1), Some(feed.1)]),
             stopping: watch::Sender::new(false),
             meter: Mutex::default(),
             is_name_contested: AtomicBool::default(),
@@ -275,13 +284,14 @@ impl Handle {
     }
 
     /// Sends bytes to a member's [`Self::asides`], which may be this node's. They may be lost.
-    pub fn send_aside(&self, to: NodeId, bytes: Bytes) {
+    pub fn send_aside(&self, topic: Topic, to: NodeId, bytes: &[u8]) {
+        let bytes = [&[topic as u8], bytes].concat().into();
         _ = self.0.errands.try_send(Errand::Send((to, bytes)));
     }
 
     /// What members send aside to this node. There is one receiver, for the first caller.
-    pub fn asides(&self) -> Option<mpsc::Receiver<Aside>> {
-        self.0.asides.lock().unwrap().take()
+    pub fn asides(&self, topic: Topic) -> Option<mpsc::Receiver<Aside>> {
+        self.0.asides.lock().unwrap()[topic as usize].take()
     }
 
     /// Asks the process to finish what it is doing and exit.

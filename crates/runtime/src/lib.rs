@@ -41,7 +41,7 @@ pub use disk::Scrub;
 pub use driver::{Driver, Parts};
 pub use endpoint::Endpoint;
 pub use founding::FoundingNote;
-pub use handle::{Aside, Handle, Pending, REJECTED, Room, Stopped};
+pub use handle::{Aside, Handle, Pending, REJECTED, Room, Stopped, Topic};
 pub use key_files::{
     KeyFileError, create_credential_file, load_admission_key, load_credential_file,
 };

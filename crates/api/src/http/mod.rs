@@ -3,6 +3,7 @@
 mod batch;
 mod body;
 mod carts;
+mod changes;
 mod collections;
 mod connection;
 mod deadline;
@@ -69,6 +70,7 @@ pub(crate) fn router(shared: &Arc<Shared>, admin: OpenApiRouter) -> Router {
         .routes(routes!(lines::read_lines))
         .routes(routes!(take::take_cart))
         .routes(routes!(batch::read_carts))
+        .routes(routes!(changes::read_changes))
         .routes(routes!(listing::list_carts))
         .routes(routes!(listing::list_objects))
         .routes(routes!(

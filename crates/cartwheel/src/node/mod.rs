@@ -264,10 +264,11 @@ async fn serve(
         listeners.meters(),
         log.dropped_lines.clone(),
     );
+    let feed = cartwheel_api::Feed::start(handle.clone());
     let serving = async move {
         tokio::select! {
             () = handle.stopping() => Ok(()),
-            () = can_answer_at_once(&handle) => listeners.serve(handle.clone(), admin).await,
+            () = can_answer_at_once(&handle) => listeners.serve(handle.clone(), feed, admin).await,
         }
     };
     driver.run_until(tokio::spawn(serving)).await??;

@@ -111,6 +111,10 @@ impl ChangeLog {
         }
     }
 
+    pub fn last_name(&self) -> u64 {
+        self.last.map_or(0, |commit| commit.name)
+    }
+
     pub fn synced(&mut self) {
         self.head = self.last;
         (self.changed).extend(self.in_flight.drain(..).map(|(row, _)| row.partition));

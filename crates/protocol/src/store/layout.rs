@@ -2,6 +2,8 @@
 //!
 //! ```text
 //! 'a'                                          1, until the leaves that an audit grew are all stored
+//! 'b'                                          the extent of the change feed's entries, while it has a reader
+//! 'b' place:8                                  one of those
 //! 'c' place:8                                  a commit in the log of changed keys
 //! 'd' due:8 partition:2 hash:12                a cart that falls due then
 //! 'e'                                          1, once the carts of formats 4 and 5 that fall due have their stamps
@@ -35,6 +37,7 @@ use cartwheel_ring::{Key, Layout, NodeId, Partition};
 use crate::idempotency::IdempotencyId;
 
 pub const AUDITING: &[u8] = b"a";
+pub const FEED: u8 = b'b';
 pub const COMMITS: u8 = b'c';
 pub const DEADLINES: u8 = b'd';
 pub const STAMPED: &[u8] = b"e";
@@ -196,6 +199,10 @@ pub fn ownership(partition: Partition) -> Bytes {
 
 pub fn copy_note(partition: Partition) -> Bytes {
     join(COPY_NOTES, &[&partition.0.to_be_bytes()])
+}
+
+pub fn feed_entry(place: u64) -> Bytes {
+    join(FEED, &[&place.to_be_bytes()])
 }
 
 pub fn commit(place: u64) -> Bytes {

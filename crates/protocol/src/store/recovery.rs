@@ -127,6 +127,7 @@ impl Store {
         self.restore_receipts()?;
         self.restore_changes(is_salvaged)?;
         self.restore_cursors(is_salvaged)?;
+        self.restore_feed(is_salvaged)?;
 
         let mut members = Members::default();
         self.staging.scan_all(layout::MEMBERS, |_, record| {

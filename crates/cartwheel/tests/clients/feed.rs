@@ -1,0 +1,209 @@
+//! The change feed gives the last state of every cart.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use cartwheel_harness::Cluster;
+use serde_json::{Value, json};
+
+use crate::resp::Redis;
+use crate::stock::{Program, with_client};
+use crate::{NODE, assert_has, one_node, redis, three_nodes};
+
+/// A cursor, and the last that the feed has said of each cart.
+struct Reader {
+    cursor: String,
+    known: BTreeMap<String, Value>,
+}
+
+impl Reader {
+    fn begin(cluster: &mut Cluster, query: &str) -> Result<Self> {
+        let page = cluster.wait_for("a cursor", |cluster| {
+            let answer = cluster.client(NODE).get(&format!("/v1/changes{query}"))?;
+            ensure!(answer.status == 200);
+            answer.json()
+        })?;
+        assert_eq!(page["changes"], json!([]));
+        Ok(Self {
+            cursor: page["cursor"].as_str().unwrap().into(),
+            known: BTreeMap::new(),
+        })
+    }
+
+    fn catch_up(&mut self, cluster: &Cluster, node: &str) -> Result<()> {
+        loop {
+            let path = format!("/v1/changes?limit=7&cursor={}", self.cursor);
+            let answer = cluster.client(node).get(&path)?;
+            assert_ne!(answer.status, 410);
+            ensure!(answer.status == 200);
+            let page = answer.json()?;
+            let changes = page["changes"].as_array().unwrap();
+            assert!(changes.len() <= 7);
+            for it in changes {
+                (self.known).insert(it["cart"].as_str().unwrap().into(), it.clone());
+            }
+            self.cursor = page["cursor"].as_str().unwrap().into();
+            if page["caught_up"] == true {
+                return Ok(());
+            }
+        }
+    }
+
+    /// `wanted` has a cause and items for each cart.
+    fn follow(&mut self, cluster: &mut Cluster, node: &str, wanted: &Value) -> Result<()> {
+        cluster.wait_for("the last states", |cluster| {
+            self.catch_up(cluster, node)?;
+            let brief =
+                |(key, it): (&String, &Value)| (key.clone(), json!([it["cause"], it["items"]]));
+            let known = Value::from_iter(self.known.iter().map(brief));
+            ensure!(known == *wanted, "{known}");
+            Ok(())
+        })
+    }
+}
+
+#[test]
+fn writes_deletes_and_expiries_come_with_their_cause_and_earlier_carts_do_not() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let mut redis = redis(&cluster)?;
+    redis.call("CART.ADD earlier mug 1 W 3")?;
+    let mut reader = Reader::begin(&mut cluster, "")?;
+    let note = "n".repeat(200_000);
+    for command in [
+        "HSET kept mug 2",
+        "SADD wishes teapot",
+        "HSET ordered mug 1",
+        "DEL ordered",
+        &format!("HSET left pen 3 note {note}"),
+        "PEXPIRE left 1500",
+        "OBJ.PUT object bytes",
+    ] {
+        redis.call(command)?;
+    }
+    let wanted = json!({
+        "kept": ["write", {"mug": 2}], "wishes": ["write", {}], "ordered": ["delete", {}], "left": ["expiry", {"pen": 3}],
+    });
+    reader.follow(&mut cluster, "west-1", &wanted)?;
+    assert_eq!(reader.known["wishes"]["set"], json!([{"text": "teapot"}]));
+    assert_eq!(reader.known["left"]["values"]["note"]["text"], note);
+    Ok(())
+}
+
+#[test]
+fn a_cursor_outlasts_a_split_a_power_cut_and_joins_that_its_reader_never_saw() -> Result<()> {
+    let mut cluster = three_nodes()?;
+    let (mut reader, mut wanted) = (Reader::begin(&mut cluster, "")?, json!({}));
+    cluster.cut_off(&["west-1"])?;
+    let mut west = Redis::connect(cluster.node("west-1").redis_addr)?;
+    cluster.wait_for("a write in the west", |_| {
+        ensure!(
+            west.say("CART.WRITE apart W 1 ID once ADD pen 1")?
+                .starts_with('[')
+        );
+        Ok(())
+    })?;
+    wanted["apart"] = json!(["write", {"pen": 1}]);
+    cluster.heal()?;
+    cluster.kill_all(&cluster.names())?;
+    cluster.restart_all(&cluster.names())?;
+    cluster.settle()?;
+    for dc in ["east", "central", "west"] {
+        cluster.join(dc)?;
+    }
+    cluster.settle()?;
+    for cart in (0..30).map(|number| format!("cart-{number}")) {
+        assert_eq!(cluster.client(NODE).add(&cart, "mug", 1)?.status, 200);
+        wanted[cart] = json!(["write", {"mug": 1}]);
+    }
+    cluster.wait_for("a joiner to hear of the reader", |cluster| {
+        ensure!(
+            cluster
+                .client("east-2")
+                .metric("cartwheel_feed_bytes", &[])?
+                > 0.0
+        );
+        Ok(())
+    })?;
+    reader.follow(&mut cluster, "central-2", &wanted)
+}
+
+#[test]
+fn readers_that_share_the_partitions_get_each_cart_once_between_them() -> Result<()> {
+    let mut cluster = one_node(&[])?;
+    let mut readers = Vec::new();
+    for shard in 0..3 {
+        readers.push(Reader::begin(
+            &mut cluster,
+            &format!("?shard={shard}&shards=3"),
+        )?);
+    }
+    let mut carts = Vec::from_iter((0..200).map(|number| format!("cart-{number}")));
+    let adds = Vec::from_iter(carts.iter().map(|it| format!("HINCRBY {it} mug 1")));
+    redis(&cluster)?.pipeline(&adds)?;
+    let mut heard = Vec::new();
+    for mut reader in readers {
+        reader.catch_up(&cluster, NODE)?;
+        assert!(!reader.known.is_empty());
+        heard.extend(reader.known.into_keys());
+    }
+    carts.sort();
+    heard.sort();
+    assert_eq!(heard, carts);
+    Ok(())
+}
+
+#[test]
+fn a_wrong_query_gets_400_and_a_reader_that_stayed_away_too_long_410() -> Result<()> {
+    let mut cluster = one_node(&["--erase-within=16"])?;
+    let Reader { cursor, .. } = Reader::begin(&mut cluster, "")?;
+    let (cut, other) = (
+        format!("cursor={}", &cursor[4..]),
+        format!("cursor={cursor}&shard=1&shards=2"),
+    );
+    for query in [
+        "limit=0",
+        "limit=x",
+        "cursor=",
+        "shard=1",
+        "shard=2&shards=2",
+        "since=1",
+        &cut,
+        &other,
+    ] {
+        let answer = cluster.client(NODE).get(&format!("/v1/changes?{query}"))?;
+        assert_eq!(answer.status, 400, "{query}");
+    }
+    cluster.wait_for("the node to drop its list", |cluster| {
+        ensure!(cluster.client(NODE).metric("cartwheel_feed_bytes", &[])? == 0.0);
+        Ok(())
+    })?;
+    redis(&cluster)?.call("HSET missed mug 1")?;
+    let answer = cluster
+        .client(NODE)
+        .get(&format!("/v1/changes?cursor={cursor}"))?;
+    assert_eq!(answer.status, 410);
+    assert_has(String::from_utf8(answer.body)?, "get a new cursor");
+    Ok(())
+}
+
+#[test]
+fn the_storefronts_job_reminds_of_an_abandoned_cart_and_not_of_an_ordered_one() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let start = || -> Result<Program> {
+        let (mut job, node) = (with_client("python"), cluster.node(NODE).http_addr);
+        job.args(["examples/storefront/abandoned.py", &node.to_string(), "0"]);
+        let mut job = Program::start(job.arg(cluster.dir().join("reminders.db")))?;
+        assert_eq!(job.hear()?, "Following the carts");
+        Ok(job)
+    };
+    drop(start()?);
+    let mut redis = redis(&cluster)?;
+    for command in ["HSET ada tea 1", "DEL ada", "HSET bob mug 2"] {
+        redis.call(command)?;
+    }
+    let mut job = start()?;
+    assert_eq!(job.hear()?, "bob has left 2 × mug");
+    redis.call("HSET cy pen 1")?;
+    assert_eq!(job.hear()?, "cy has left 1 × pen");
+    Ok(())
+}

@@ -1,0 +1,288 @@
+//! What the change feed keeps beside each commit of the [log of changed keys](super::changes).
+//!
+//! That log knows a key only by its hash, and a row loses its name with its last line. So while the feed has a reader, each batch
+//! also lists the names of its carts, and what those held that expired. With no reader nothing is written.
+//!
+//! An entry's place says how many bytes came before it. It has its commit's name, which no older or newer disk has used.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use cartwheel_causal::{Row, Timestamp};
+use cartwheel_disk::{Disk, DiskError, Edit};
+use cartwheel_expiry::records::{Lapse, Record};
+use cartwheel_ring::{Key, Space};
+use serde::{Deserialize, Serialize};
+
+use super::{Store, StoreUnavailable, layout};
+use crate::expiry::{shown_expiries, unexpired};
+
+const CHANGES_PER_ENTRY: usize = 64;
+/// What a new process keeps in memory, until it hears whether there is a reader. With more, its log begins with a gap.
+const MAX_HELD_BYTES: usize = 4 << 20;
+
+/// What became of a cart in one copy.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    Written,
+    Emptied,
+    /// With the encoded row that has its last lines.
+    Expired(Bytes),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FeedEntry {
+    pub name: u32,
+    /// By this node's clock.
+    pub time: Timestamp,
+    pub changes: Vec<(Key, Fate)>,
+}
+
+/// The entries lie in `start..end`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedExtent {
+    pub start: u64,
+    pub end: u64,
+    /// The place and name of the last.
+    pub head: (u64, u32),
+    /// They have every change since a start of the process.
+    pub is_whole: bool,
+    /// When the last reader will have been away too long.
+    pub wanted_until: Timestamp,
+}
+
+#[derive(Default)]
+pub struct FeedLog {
+    /// With the batch in flight. `None` unless it is recording.
+    written: Option<FeedExtent>,
+    in_flight: Option<FeedExtent>,
+    synced: Option<FeedExtent>,
+    /// The size of `filling`, while that is only held.
+    held_bytes: Option<usize>,
+    filling: Vec<(Key, Fate)>,
+    owes_an_entry: bool,
+    pub(crate) clock: Timestamp,
+    /// The rows that a new owner copies are no news.
+    pub(crate) has_moved_in: bool,
+}
+
+impl FeedLog {
+    /// The part that is on disk, if it is recording.
+    pub fn extent(&self) -> Option<FeedExtent> {
+        self.synced
+    }
+
+    pub fn is_recording(&self) -> bool {
+        self.written.is_some()
+    }
+
+    /// Begins or ends keeping changes in memory. Recording then begins with those.
+    pub(crate) fn hold(&mut self, holds: bool) {
+        if !self.is_recording() {
+            (self.held_bytes, self.filling) = (holds.then_some(0), Vec::new());
+        }
+    }
+
+    #[inline]
+    pub(super) fn wants(&self, is_copied: bool) -> bool {
+        (self.is_recording() || self.held_bytes.is_some()) && (self.has_moved_in || !is_copied)
+    }
+
+    /// `came_named` says that the change itself had the key's name, as every write has.
+    pub(super) fn note(&mut self, key: &Key, came_named: bool, old: &Row, new: &Row) {
+        let is_cart = key.has_name() && key.space() == Space::Cart;
+        let Some(fate) = is_cart.then(|| Fate::of(old, new, came_named)).flatten() else {
+            return;
+        };
+        let bytes = size_of::<(Key, Fate)>() + key.name().len() + fate.bytes();
+        self.filling.push((key.clone(), fate));
+        self.held_bytes = self.held_bytes.map(|held| held + bytes);
+        if self.held_bytes > Some(MAX_HELD_BYTES) {
+            self.hold(false);
+        }
+    }
+
+    /// Adds the entries of a batch to its edits.
+    pub(super) fn commit(&mut self, name: u32, edits: &mut Vec<Edit>) {
+        let is_due = self.owes_an_entry || !self.filling.is_empty();
+        let Some(extent) = self.written.as_mut().filter(|_| is_due) else {
+            return;
+        };
+        self.filling.dedup();
+        let mut rest = std::mem::take(&mut self.filling).into_iter();
+        while std::mem::take(&mut self.owes_an_entry) || rest.len() > 0 {
+            let value = encode(&FeedEntry {
+                name,
+                time: self.clock,
+                changes: rest.by_ref().take(CHANGES_PER_ENTRY).collect(),
+            });
+            let key = layout::feed_entry(extent.end);
+            extent.head = (extent.end, name);
+            extent.end += (key.len() + value.len()) as u64;
+            edits.push(Edit::Put { key, value });
+        }
+        let (key, value) = (Bytes::from_static(&[layout::FEED]), encode(extent));
+        edits.push(Edit::Put { key, value });
+        self.in_flight = self.written;
+    }
+
+    pub(super) fn synced(&mut self) {
+        self.synced = self.in_flight.take().or(self.synced);
+    }
+}
+
+fn encode(value: &impl Serialize) -> Bytes {
+    let encoded = postcard::to_stdvec(value);
+    encoded.expect("it can be written to memory").into()
+}
+
+impl Fate {
+    fn of(old: &Row, new: &Row, came_named: bool) -> Option<Self> {
+        let shows = |row: &Row| match shown_expiries(row) {
+            Some(_) => unexpired(row).key_type().is_some(),
+            None => row.hiding_moves().key_type().is_some(),
+        };
+        if shows(new) {
+            return Some(Self::Written);
+        }
+        let expired = |row: &Row| {
+            let row = row.hiding_moves();
+            row.key_type().map(|_| Self::Expired(row.encode().into()))
+        };
+        // A copy that lacks some of the last lines leaves an expiry to the others.
+        if let Some(hidden) = expired(new) {
+            let has_all = Lapse::all_in(new).all(|(_, it)| it.hidden.without(new).is_empty());
+            return has_all.then_some(hidden);
+        }
+        if shown_expiries(new).is_some_and(|expiries| !old.covers(&expiries)) {
+            return expired(old).filter(|_| came_named || new.seen().without(old).is_empty());
+        }
+        (shows(old) || old.is_empty()).then_some(Self::Emptied)
+    }
+
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Written | Self::Emptied => 0,
+            Self::Expired(row) => row.len(),
+        }
+    }
+}
+
+impl FeedEntry {
+    /// Visits the entries at these places. It waits for the device.
+    pub fn scan(
+        disk: &dyn Disk,
+        places: std::ops::Range<u64>,
+        mut visit: impl FnMut(u64, Self) -> ControlFlow<()>,
+    ) -> Result<(), DiskError> {
+        let [from, until] = [places.start, places.end].map(layout::feed_entry);
+        let mut is_sound = true;
+        disk.scan(&from, &until, &mut |key, value| {
+            let place = key.last_chunk().copied().map(u64::from_be_bytes);
+            let entry = place.zip(postcard::from_bytes(value).ok());
+            is_sound = entry.is_some();
+            entry.map_or(ControlFlow::Break(()), |(place, it)| visit(place, it))
+        })?;
+        let damage = || DiskError::Damaged("an entry of the feed cannot be decoded".into());
+        is_sound.then_some(()).ok_or_else(damage)
+    }
+}
+
+impl Store {
+    /// A salvaged log may have holes, so it begins again.
+    pub(super) fn restore_feed(&mut self, is_salvaged: bool) -> Result<(), StoreUnavailable> {
+        if is_salvaged {
+            self.end_feed();
+        } else if let Some(stored) = self.staging.get(&[layout::FEED])? {
+            let extent = postcard::from_bytes(&stored)
+                .map_err(|_| self.staging.damaged("the feed's extent cannot be decoded"))?;
+            (self.feed.written, self.feed.synced) = (Some(extent), Some(extent));
+        }
+        Ok(())
+    }
+
+    /// Begins to record, if it does not, and drops the entries before a place. The next batch has an entry even if nothing has changed.
+    pub fn keep_feed_from(&mut self, place: u64, wanted_until: Timestamp) {
+        if !self.is_open() {
+            return;
+        }
+        let is_whole = self.feed.held_bytes.take().is_some();
+        let extent = self.feed.written.get_or_insert(FeedExtent {
+            is_whole,
+            ..FeedExtent::default()
+        });
+        extent.wanted_until = wanted_until;
+        if extent.start < place && place <= extent.head.0 {
+            let from = std::mem::replace(&mut extent.start, place);
+            (self.staging).drop_range(layout::feed_entry(from), layout::feed_entry(place));
+            extent.is_whole = false;
+        }
+        self.feed.owes_an_entry = true;
+        self.force_batch();
+    }
+
+    pub fn end_feed(&mut self) {
+        self.feed = FeedLog::default();
+        (self.staging).drop_range(vec![layout::FEED].into(), vec![layout::FEED + 1].into());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::memory::Memory;
+
+    fn write(store: &mut Store, name: &str) {
+        let (key, nothing) = (Key::new(Space::Cart, name.as_bytes()), Row::default());
+        if store.feed.wants(false) {
+            store.feed.note(&key.unwrap(), true, &nothing, &nothing);
+        }
+    }
+
+    fn names(disk: &Memory) -> String {
+        let mut names = Vec::new();
+        let visit = |_, entry: FeedEntry| {
+            names.extend(entry.changes.iter().flat_map(|it| it.0.name()));
+            ControlFlow::Continue(())
+        };
+        FeedEntry::scan(disk, 0..u64::MAX, visit).unwrap();
+        String::from_utf8(names).unwrap()
+    }
+
+    #[test]
+    fn names_reach_the_disk_only_for_a_reader_and_leave_it_with_the_reader() {
+        let disk = Memory::default();
+        let mut store = disk.open();
+        write(&mut store, "a");
+        store.feed.hold(true);
+        write(&mut store, "b");
+        disk.sync(&mut store, 1);
+        assert_eq!(names(&disk), "");
+
+        store.keep_feed_from(0, Timestamp(1));
+        disk.sync(&mut store, 2);
+        let mut store = disk.open();
+        write(&mut store, "c");
+        disk.sync(&mut store, 3);
+        let extent = store.feed.extent().unwrap();
+        assert_eq!((&*names(&disk), extent.is_whole), ("bc", true));
+
+        store.keep_feed_from(extent.head.0, Timestamp(1));
+        disk.sync(&mut store, 4);
+        assert!(names(&disk) == "c" && !store.feed.extent().unwrap().is_whole);
+        store.end_feed();
+        disk.sync(&mut store, 5);
+        assert!(names(&disk).is_empty() && !disk.open().feed.is_recording());
+    }
+
+    #[test]
+    fn a_process_that_has_held_too_much_begins_with_a_gap() {
+        let disk = Memory::default();
+        let mut store = disk.open();
+        store.feed.hold(true);
+        (0..MAX_HELD_BYTES / 50).for_each(|_| write(&mut store, "a"));
+        store.keep_feed_from(0, Timestamp(1));
+        disk.sync(&mut store, 1);
+        assert!(names(&disk).is_empty() && !store.feed.extent().unwrap().is_whole);
+    }
+}

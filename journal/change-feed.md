@@ -1,0 +1,36 @@
+# The change feed lists names, and reads the carts
+
+*2027-01-08. Status: current.*
+
+**Decision.** While there is a reader, each batch lists its carts' names beside its commit in the log of changed keys. A cursor is a place in every member's list.
+A page asks up to 48 members what follows, and makes a strict read of each cart that they name.
+
+## The problem
+
+Abandoned-cart mail needed a scan of every key, which takes about ten hours at the target's size.
+
+## Options
+
+Only the chosen ones were built, and nothing was timed. With no reader, a merge pays one test of two flags, once a process is a minute old.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where do names come from? | Entries of their own, in the commit's batch and with its name | The pulls' log alone. It has hashes, a deleted row has no name, a destroyed one no lines, and it is trimmed within seconds |
+| When are they kept? | From the first reader, until none has come for three hours | Always: about 40 bytes for each change on every cluster, and deleted names on disk for hours longer |
+| Whose lists? | Every member's | One data center's: a third of the cursor, but one node that is down stops its partitions, and a delete that reaches it by repair has no name |
+| Whose contents? | A read's | The copy that was listed. An owner that catches up would give an old state last |
+| How do nodes ask? | Asides, as the admin API does | The channel: new kinds of message for something that a later page asks again anyway |
+| How does a joiner know of a reader that is away? | Nodes that know tell one member twice a second, and a new process holds its changes in memory until then | It asks at its start: a message with no reader |
+
+## Why the last state comes last
+
+A copy lists each of its changes, and a read follows each entry. The last entry that a reader meets for a cart was made no earlier than that of the copy which completed the last write's quorum.
+If the read finds nothing, the entry says why. One that says only "written" is passed over, since that copy lists the end later. Otherwise an expired cart would first come as a delete.
+
+A lost list costs nothing while another owner's is whole. So a gap is an error only once some partition has no such owner. One wrong clock or wiped disk therefore stops no reader.
+
+## What is left
+
+- A leaver's list goes with it. A reader that is behind while a node leaves in every data center gets 410, even if their partitions differ, since nothing records what they owned.
+- An expiry's contents are one copy's, or the merge of those on one page. Copies that differ when the sweep destroys them can each lack a line.
+- A reader that is far behind may get a cart once from each owner, if their clocks differ by more than a page.
