@@ -117,6 +117,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Details that pile up](old-details.md) (withdrawn): a second write removed a line's oldest details, which let a clock choose what is kept.
 - [Listing keys](listing.md): a cursor is a partition and a position, so a scan can go on through any node while the ring changes.
 - [The change feed](change-feed.md): every copy lists the names that change, and a page reads those carts.
+- [Scripts, `WATCH`, `RENAME` and transactions on several keys](scripts-and-watch.md): each is built of jobs on one key, which already take turns.
 - [Importing from Redis](import.md): Redis names the keys that change and each is copied again, so no command is ever replayed.
 - [Abandoned commands](abandoned-commands.md) (superseded): a Redis command had to prove that its client was still there before it removed anything.
 - [Late commands](late-commands.md): those proofs refused good commands, so a node only looked for closed connections after a pause.

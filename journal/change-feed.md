@@ -29,6 +29,12 @@ If the read finds nothing, the entry says why. One that says only "written" is p
 
 A lost list costs nothing while another owner's is whole. So a gap is an error only once some partition has no such owner. One wrong clock or wiped disk therefore stops no reader.
 
+## What was checked
+
+One run made 16,100 random writes to 3,000 carts and let 804 more expire, through two cuts, a kill, a wiped disk and two joins. Its reader asked a random node for each page, and ended with every cart's last state.
+
+The first build lost its word of the reader when all nodes restarted, so a later joiner kept no list. The time until which a list is wanted is now stored with it.
+
 ## What is left
 
 - A leaver's list goes with it. A reader that is behind while a node leaves in every data center gets 410, even if their partitions differ, since nothing records what they owned.

@@ -7,7 +7,7 @@ use cartwheel_runtime::{Handle, Stopped};
 use crate::check::{Checker, Wrong};
 use crate::limits::Client;
 use crate::merge::Inexact;
-use crate::redis::SharedMap;
+use crate::redis::{Scripts, SharedMap};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -54,11 +54,20 @@ pub enum Failure {
         "the write was saved, but so long after the old deadline that the key may have expired first; read it to find out"
     )]
     RenewedLate,
+    #[error(
+        "some of this command's keys may have been written, and others not; read them to find out"
+    )]
+    PartlyApplied,
+    #[error("a watched key has changed")]
+    WatchedKeyChanged,
+    #[error("Transaction discarded because it reads too much; send its reads apart")]
+    ReadsTooMuch,
 }
 
 pub struct Store {
     pub handle: Handle,
     pub checker: Checker,
+    pub(crate) scripts: Scripts,
     pub(crate) slot_map: SharedMap,
 }
 
@@ -72,6 +81,7 @@ impl Store {
         Self {
             handle,
             checker,
+            scripts: Scripts::default(),
             slot_map: SharedMap::default(),
         }
     }

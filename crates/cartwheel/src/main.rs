@@ -56,6 +56,9 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    if !cfg!(debug_assertions) {
+        abort_on_panic();
+    }
     cartwheel_runtime::huge_pages::withhold();
     match parse().and_then(run) {
         Ok(()) => ExitCode::SUCCESS,
@@ -68,6 +71,15 @@ fn main() -> ExitCode {
             }
         }
     }
+}
+
+/// A node must not go on without one of its threads or tasks.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort()
+    }));
 }
 
 fn parse() -> Result<Command> {

@@ -55,6 +55,10 @@ impl Command {
         self.steps.iter().any(|step| step.changes() > 0)
     }
 
+    pub fn has_a_script(&self) -> bool {
+        self.steps.iter().any(|it| matches!(it, Step::Script(_)))
+    }
+
     /// Its positive `HINCRBY`s.
     pub fn adds(&self) -> impl DoubleEndedIterator<Item = (&Field, u32)> {
         self.steps.iter().filter_map(Step::as_add)

@@ -24,6 +24,7 @@ const RENEWED_UNSEEN: &str =
     "the deadline is saved, but the key may be out of reach, so whether it exists is not known";
 
 /// The key so far, and the changes that made it so.
+#[derive(Clone)]
 pub struct Draft<'a> {
     read: &'a Row,
     /// None for a field that has been removed.
@@ -57,7 +58,7 @@ pub struct Draft<'a> {
     plan: Plan,
     /// The concurrent versions that a `SET` has replaced, apart from the one that `GET` would have shown.
     pub replaced_versions: usize,
-    max_reply_bytes: usize,
+    pub max_reply_bytes: usize,
 }
 
 impl<'a> Draft<'a> {
@@ -178,11 +179,17 @@ impl<'a> Draft<'a> {
                 reply.flag(self.exists());
                 self.clear();
             }
-            Step::DeleteIfString(_) if self.refuses(KeyType::String) => _ = reply.wrong_type(),
-            Step::DeleteIfString(string) if self.string().as_deref() == Some(string) => {
-                self.apply(&Step::Delete, reply)?
+            Step::Script(_) => unreachable!("it is run first"),
+            Step::Become {
+                only_if_absent: true,
+                ..
+            } if self.exists() => _ = reply.flag(false),
+            Step::Become { image, .. } => {
+                self.clear();
+                (image.fields.iter()).for_each(|(field, value)| self.assign(field, value));
+                (image.deadline.into_iter()).for_each(|it| self.assign_deadline(it));
+                reply.flag(true);
             }
-            Step::DeleteIfString(_) => _ = reply.flag(false),
             Step::SetString(set) => self.set_string(set, reply)?,
             Step::SetStringIfAbsent(stored) => {
                 reply.flag(!self.exists());

@@ -169,7 +169,11 @@ impl Job {
     }
 }
 
+/// Nothing says what a script will change, so it fills its job.
 fn weight(command: &Command) -> (usize, usize) {
+    if command.has_a_script() {
+        return (MAX_CHANGES, MOST_BYTES);
+    }
     let changes = command.steps.iter().map(|step| step.changes().max(1));
     (changes.sum(), command.steps.iter().map(Step::bytes).sum())
 }

@@ -8,6 +8,7 @@
 //! - `job`: a connection's commands for one key, which share a read and a write. `run` works them out.
 //! - `draft`: the row with the commands' changes laid over it. `view`: what the commands that only read show of it.
 //! - `sets`, `sorted_sets`, `lists`, `strings`: the types other than hashes. `edit`, `entries`: what they share.
+//! - `script`: `EVAL`. `image`: `RENAME`.
 //! - `increments`: how counters and scores add up. `positions`: how a list keeps its order. `numbers`: floats as text.
 //! - `lifetime`: deadlines as clients give them. `fields`: the names that are no lines. `pattern`, `reply`: Redis's syntax.
 
@@ -16,6 +17,7 @@ mod draft;
 mod edit;
 mod entries;
 pub mod fields;
+mod image;
 mod increments;
 mod job;
 mod lifetime;
@@ -25,6 +27,7 @@ mod pattern;
 mod positions;
 mod reply;
 mod run;
+mod script;
 mod sets;
 mod sorted_sets;
 mod step;
@@ -34,6 +37,7 @@ mod view;
 pub use command::{Command, Footing};
 pub use draft::OVERFLOW;
 pub use edit::{Edit, End, Pop};
+pub use image::Image;
 pub use job::{Fields, Job, Kind, MAX_CHANGES};
 pub use lifetime::{Conditions, Now, Scale, When};
 pub use lists::{Find, ListEdit, ListView, elements};
@@ -42,6 +46,7 @@ pub use pattern::Pattern;
 pub use positions::numbered_position;
 pub use reply::{Protocol, Reply};
 pub use run::{Answer, Basis, LATER_REPLY_BYTES, Outcome, Run, Unfounded};
+pub use script::{Interpreter, Script, ScriptError, Stepper};
 pub use sets::{SetEdit, SetView, members};
 pub use sorted_sets::{
     Cut, Interval, ScoreConditions, Scored, SortedEdit, SortedView, scored_members, stored_score,

@@ -12,10 +12,15 @@ use serde::{Deserialize, Serialize};
 use crate::draft::Draft;
 use crate::entries::entries;
 use crate::pattern::Search;
-use crate::{Command, Footing, Job, Protocol, Reply, ReplyTooLarge, Step, View};
+use crate::{
+    Command, Footing, Interpreter, Job, Protocol, Reply, ReplyTooLarge, Script, Step, View,
+};
 
 /// Only a job's first reply may be longer. So a job takes little memory beyond what that command would take alone.
 pub const LATER_REPLY_BYTES: usize = 16 << 10;
+
+/// The most that a script is told by one of its steps.
+const STEP_REPLY_BYTES: usize = 8 << 20;
 
 /// All that a job is worked out against.
 #[derive(Clone, Copy)]
@@ -33,7 +38,7 @@ pub struct Basis<'a> {
 }
 
 /// What a job comes to.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Outcome {
     /// To be written together, with the context of the row. There is no write if there are none.
     pub changes: Vec<Change>,
@@ -67,12 +72,18 @@ pub enum Unfounded {
 impl Job {
     /// Fails if the first command's reply needs more room.
     pub fn run(&self, basis: Basis) -> Result<Outcome, ReplyTooLarge> {
+        Run::new(self, basis).complete()
+    }
+
+    /// The same for a job that [has a script](Command::has_a_script).
+    pub fn run_with(
+        &self,
+        basis: Basis,
+        interpreter: &Interpreter,
+    ) -> Result<Outcome, ReplyTooLarge> {
         let mut run = Run::new(self, basis);
-        loop {
-            if let Break(outcome) = run.advance() {
-                return outcome;
-            }
-        }
+        run.interpreter = Some(interpreter);
+        run.complete()
     }
 }
 
@@ -87,6 +98,40 @@ pub struct Run<'a> {
     reply: Reply,
     /// That of an `HSCAN` which is partly done.
     search: Option<Search>,
+    interpreter: Option<&'a Interpreter<'a>>,
+}
+
+/// Takes a step, unless it has more matching to do, which is then left in `search`.
+fn take_or_match(
+    draft: &mut Draft,
+    step: &Step,
+    search: &mut Option<Search>,
+    reply: &mut Reply,
+) -> Result<(), ReplyTooLarge> {
+    let &Step::Match {
+        of,
+        ref pattern,
+        with_values,
+    } = step
+    else {
+        return draft.take(step, reply);
+    };
+    let fields = || entries(draft, of).iter().map(|it| it.name.into()).collect();
+    let matches @ Some(_) = search
+        .get_or_insert_with(|| Search::among(fields()))
+        .advance(pattern)
+    else {
+        return Ok(());
+    };
+    *search = None;
+    draft.take(
+        &Step::Show(View::Scan {
+            of,
+            matches,
+            with_values,
+        }),
+        reply,
+    )
 }
 
 impl<'a> Run<'a> {
@@ -103,6 +148,7 @@ impl<'a> Run<'a> {
             steps: 0,
             reply: Reply::new(Protocol::Resp2),
             search: None,
+            interpreter: None,
         }
     }
 
@@ -146,30 +192,13 @@ impl<'a> Run<'a> {
             Some(step) if step.shows_contents() && !self.draft.may_show => {
                 self.reply.error("UNAVAILABLE", "the writes of this transaction are saved, but this read may have been stale; send it again by itself");
             }
-            Some(Step::Match {
-                of,
-                pattern,
-                with_values,
-            }) => {
-                let fields = || {
-                    entries(&self.draft, *of)
-                        .iter()
-                        .map(|it| it.name.into())
-                        .collect()
-                };
-                let search = self.search.get_or_insert_with(|| Search::among(fields()));
-                let matches @ Some(_) = search.advance(pattern) else {
+            Some(Step::Script(script)) => self.run_script(script)?,
+            Some(step) => {
+                take_or_match(&mut self.draft, step, &mut self.search, &mut self.reply)?;
+                if self.is_matching() {
                     return Ok(());
-                };
-                self.search = None;
-                let scan = View::Scan {
-                    of: *of,
-                    matches,
-                    with_values: *with_values,
-                };
-                self.draft.take(&Step::Show(scan), &mut self.reply)?;
+                }
             }
-            Some(step) => self.draft.take(step, &mut self.reply)?,
         }
         self.steps += 1;
         if self.steps >= command.steps.len() {
@@ -182,6 +211,36 @@ impl<'a> Run<'a> {
             });
         }
         Ok(())
+    }
+
+    fn complete(mut self) -> Result<Outcome, ReplyTooLarge> {
+        loop {
+            if let Break(outcome) = self.advance() {
+                return outcome;
+            }
+        }
+    }
+
+    fn run_script(&mut self, script: &Script) -> Result<(), ReplyTooLarge> {
+        let (mut draft, mut result) = (self.draft.clone(), Reply::new(self.reply.protocol));
+        draft.max_reply_bytes = STEP_REPLY_BYTES;
+        let mut stepper = |step: &Step| {
+            let (mut search, mut reply) = (None, Reply::new(Protocol::Resp2));
+            while reply.bytes.is_empty() {
+                take_or_match(&mut draft, step, &mut search, &mut reply)?;
+            }
+            Ok(reply.bytes)
+        };
+        let interpreter = self.interpreter.expect("such a job is given one");
+        match interpreter(script, &mut stepper, &mut result) {
+            Ok(()) => {
+                self.draft = draft;
+                self.reply.bytes.append(&mut result.bytes);
+            }
+            Err(error) => error.write(&mut self.reply),
+        }
+        self.draft.max_reply_bytes = self.basis.max_reply_bytes;
+        self.reply.fits(self.basis.max_reply_bytes)
     }
 
     fn why_not(&self, command: &Command) -> Option<Unfounded> {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use cartwheel_causal::{Field, KeyType};
 use serde::{Deserialize, Serialize};
 
-use crate::{Conditions, Edit, Pattern, Scale, View, When, fields};
+use crate::{Conditions, Edit, Image, Pattern, Scale, Script, View, When, fields};
 
 /// One command on one key.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -39,8 +39,12 @@ pub enum Step {
     },
     Remove(Vec<Field>),
     Delete,
-    /// `DEL`, if `GET` would show this.
-    DeleteIfString(Vec<u8>),
+    Script(Box<Script>),
+    /// The half of `RENAME` that fills the new key. It says whether it did.
+    Become {
+        image: Image,
+        only_if_absent: bool,
+    },
     SetString(SetString),
     /// `GETDEL`.
     TakeString,
@@ -124,6 +128,7 @@ impl Step {
             Self::Show(_)
                 | Self::Match { .. }
                 | Self::ShowDeadline(_)
+                | Self::Script(_)
                 | Self::TakeString
                 | Self::TouchString(_)
                 | Self::SetString(SetString {
@@ -164,7 +169,6 @@ impl Step {
             Self::SetStringIfAbsent(stored) => stored.len(),
             Self::Set { pairs, .. } => pairs.iter().map(|it| it.0.len() + it.1.len()).sum(),
             Self::SetIfAbsent { field, value } => field.len() + value.len(),
-            Self::DeleteIfString(string) => string.len(),
             Self::SetString(set) => set.stored.len(),
             Self::Fail(error) | Self::TouchString(Err(error)) => error.len(),
             Self::Match { .. } => Pattern::MAX_BYTES,

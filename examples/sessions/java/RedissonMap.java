@@ -4,7 +4,7 @@ import org.redisson.client.RedisException;
 import org.redisson.client.codec.StringCodec;
 import org.redisson.config.Config;
 
-/** Prints what becomes of Redisson's fastPut, get and put. The last is a script, and once hung for ever. */
+/** Prints what becomes of Redisson's fastPut, get and put. The last is a script. */
 public class RedissonMap {
     public static void main(String[] args) {
         var config = new Config();

@@ -76,12 +76,17 @@ impl From<Failure> for Problem {
             Failure::Wrong(Wrong::LargeValue) | Failure::Refused(Refusal::CartFull { .. }) => {
                 StatusCode::PAYLOAD_TOO_LARGE
             }
-            Failure::Wrong(_) | Failure::Abandoned => StatusCode::BAD_REQUEST,
+            Failure::Wrong(_) | Failure::Abandoned | Failure::ReadsTooMuch => {
+                StatusCode::BAD_REQUEST
+            }
             Failure::Refused(Refusal::IdempotencyKeyReused) => StatusCode::UNPROCESSABLE_ENTITY,
-            Failure::Inexact(Inexact::Contested) => StatusCode::CONFLICT,
+            Failure::Inexact(Inexact::Contested) | Failure::WatchedKeyChanged => {
+                StatusCode::CONFLICT
+            }
             // Stock clients take a 503 to mean that nothing was done, and send the request again.
             Failure::Refused(Refusal::Unconfirmed { .. })
             | Failure::WriteStopped
+            | Failure::PartlyApplied
             | Failure::RenewedLate => StatusCode::GATEWAY_TIMEOUT,
             Failure::Refused(_)
             | Failure::Inexact(_)

@@ -74,6 +74,7 @@ async fn renew_from_a_read(execution: Execution<'_>, key: &Key, job: &Job) -> bo
         execution,
         key,
         job,
+        guard: None,
     }
     .edit()
     .await;

@@ -4,7 +4,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Instant;
 
 use cartwheel_commands::{
-    Answer, Basis, Command, Footing, Job, Kind, Outcome, Reply, ReplyTooLarge, Run,
+    Answer, Basis, Command, Footing, Interpreter, Job, Kind, Outcome, Reply, ReplyTooLarge, Run,
 };
 use cartwheel_protocol::{
     self as node, Edit, Found, InTurn, Read, Refusal, Request, Source, Write,
@@ -16,6 +16,7 @@ use tokio::task::yield_now;
 use super::adds;
 use super::execution::{Environment, Execution, Snapshot};
 use super::freshness::{self, Freshness};
+use super::watch::Version;
 use crate::lifetime::check_renewal;
 use crate::limits::{MemoryPermit, Rejection, SMALL_ROW_BYTES};
 use crate::store::{self, Failure};
@@ -48,7 +49,7 @@ impl<T: Into<Failure>> From<T> for Halt {
 }
 
 /// A job's place in the line at its key's home.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Place {
     job: u64,
     times_overtaken: u8,
@@ -60,11 +61,62 @@ pub struct Attempt<'a> {
     pub execution: Execution<'a>,
     pub key: &'a Key,
     pub job: &'a Job,
+    /// The job runs only if its key still has this.
+    pub guard: Option<&'a Version>,
 }
 
-impl Attempt<'_> {
+impl<'a> Attempt<'a> {
+    pub fn of(execution: Execution<'a>, key: &'a Key, job: &'a Job) -> Self {
+        Self {
+            execution,
+            key,
+            job,
+            guard: None,
+        }
+    }
+
+    /// Works a job of one command out, and writes nothing.
+    pub async fn rehearse(self, max_reply_bytes: usize) -> Result<Ran, Halt> {
+        let snapshot = self.read_in_order(None).await?;
+        self.check_guard(&snapshot.found)?;
+        Ok(
+            match self.work_out(&snapshot.found, max_reply_bytes).await? {
+                Ok(Outcome { answers, .. }) => Ran {
+                    answers,
+                    ..Ran::default()
+                },
+                Err(ReplyTooLarge) => self.too_large(),
+            },
+        )
+    }
+
+    /// Runs a job against an earlier read, which `began` then. What has been written since stays.
+    pub async fn run_on(self, found: Found, began: Instant) -> Result<Ran, Halt> {
+        let Ok(outcome) = self.work_out(&found, SMALL_ROW_BYTES).await? else {
+            return Ok(self.too_large());
+        };
+        let snapshot = Snapshot {
+            found,
+            permit: None,
+        };
+        let written = self
+            .write(snapshot, outcome, began, Place::default())
+            .await?;
+        Ok(written.break_value().ok_or(Refusal::Unavailable)?)
+    }
+
+    fn check_guard(self, found: &Found) -> Result<(), Failure> {
+        match self.guard {
+            Some(_) if found.degraded && !self.job.commands()[0].takes_stale => {
+                Err(Failure::MayBeStale)
+            }
+            Some(guard) if *guard != Version::of(&found.decoded) => Err(Failure::WatchedKeyChanged),
+            _ => Ok(()),
+        }
+    }
+
     pub async fn run(self) -> Result<Ran, Halt> {
-        if let Some(adds) = self.job.as_adds() {
+        if let Some(adds) = self.job.as_adds().filter(|_| self.guard.is_none()) {
             let saved = adds::save(self.execution, self.key, self.job, adds).await;
             if let Some(ran) = saved.map_err(|failure| self.halt(failure))? {
                 return Ok(ran);
@@ -89,8 +141,13 @@ impl Attempt<'_> {
                     self.read_in_order(room).await?
                 }
             };
+            if let Err(failure) = self.check_guard(&snapshot.found) {
+                // This ends its turn.
+                _ = Box::pin(self.write(snapshot, Outcome::default(), began, place)).await;
+                return Err(failure.into());
+            }
             let max_bytes = 2 * room.unwrap_or(SMALL_ROW_BYTES).max(snapshot.found.bytes());
-            match self.work_out(&snapshot.found, max_bytes).await {
+            match self.work_out(&snapshot.found, max_bytes).await? {
                 Ok(outcome) => match self.write(snapshot, outcome, began, place).await? {
                     Break(ran) => return Ok(ran),
                     Continue(snapshot) => {
@@ -114,10 +171,7 @@ impl Attempt<'_> {
         let command = &self.job.commands()[0];
         let mut reply = Reply::new(command.protocol);
         match command.is_transaction {
-            true => reply.error(
-                "EXECABORT",
-                "Transaction discarded because it reads too much; send its reads apart",
-            ),
+            true => reply.error("EXECABORT", Failure::ReadsTooMuch),
             false => reply.error("ERR", "the reply would be too large; ask for less"),
         };
         let answer = Answer {
@@ -240,27 +294,22 @@ impl Attempt<'_> {
         self,
         found: &Found,
         max_reply_bytes: usize,
-    ) -> Result<Outcome, ReplyTooLarge> {
-        let footing = match found.source {
-            Source::Fragments => Footing::Fragments,
-            Source::OldDisk => Footing::OldDisk,
-            Source::FitCopy if !found.degraded => Footing::Quorum,
-            Source::FitCopy if found.voters.is_empty() => Footing::FitCopy,
-            Source::FitCopy => Footing::Voter,
-        };
-        let basis = Basis {
-            row: &found.decoded,
-            moment: &found.moment,
-            footing,
-            own_clock: clock::timestamp(),
-            seed: rand::random(),
-            max_reply_bytes,
-        };
+    ) -> Result<Result<Outcome, ReplyTooLarge>, Failure> {
+        if self.job.commands()[0].has_a_script() {
+            let (store, job, found) = (
+                self.execution.environment.store,
+                self.job.clone(),
+                found.clone(),
+            );
+            let run = move |lua: &Interpreter| job.run_with(basis_of(&found, max_reply_bytes), lua);
+            let running = Box::pin(store.scripts.run(&store.checker, run));
+            return running.await;
+        }
         let scheduler = &self.execution.environment.client.limits.scheduler;
-        let mut run = Run::new(self.job, basis);
+        let mut run = Run::new(self.job, basis_of(found, max_reply_bytes));
         loop {
             if let Break(outcome) = run.advance() {
-                return outcome;
+                return Ok(outcome);
             }
             match run.is_matching() {
                 true => yield_now().await,
@@ -336,7 +385,8 @@ impl Attempt<'_> {
             }
         }
         // A short reply must not keep a large row's memory while it waits for earlier replies.
-        let is_long = (answers[0].reply.as_ref()).is_ok_and(|it| it.len() > SMALL_ROW_BYTES);
+        let is_long = (answers.first().and_then(|it| it.reply.as_ref().ok()))
+            .is_some_and(|it| it.len() > SMALL_ROW_BYTES);
         Ok(Break(Ran {
             permit: permit.filter(|_| is_long),
             is_renewed_late: answers.iter().any(|it| it.renews)
@@ -344,5 +394,23 @@ impl Attempt<'_> {
             answers,
             unsaved,
         }))
+    }
+}
+
+fn basis_of(found: &Found, max_reply_bytes: usize) -> Basis<'_> {
+    let footing = match found.source {
+        Source::Fragments => Footing::Fragments,
+        Source::OldDisk => Footing::OldDisk,
+        Source::FitCopy if !found.degraded => Footing::Quorum,
+        Source::FitCopy if found.voters.is_empty() => Footing::FitCopy,
+        Source::FitCopy => Footing::Voter,
+    };
+    Basis {
+        row: &found.decoded,
+        moment: &found.moment,
+        footing,
+        own_clock: clock::timestamp(),
+        seed: rand::random(),
+        max_reply_bytes,
     }
 }

@@ -1,6 +1,6 @@
 //! The table of commands. It drives both the parser and `COMMAND`, by which clients learn where the keys are.
 
-use cartwheel_commands::{Pattern, Reply, Step, View};
+use cartwheel_commands::{Pattern, Reply, Script, Step, View};
 use cartwheel_protocol::Request;
 use cartwheel_ring::{Key, Space};
 
@@ -9,7 +9,10 @@ use super::cluster::Question;
 use super::freshness::Freshness;
 use super::keys::{self, Counting};
 use super::scan::{self, Survey};
-use super::{deadlines, hashes, lists, own, quote, scripts, sets, sorted_sets, strings, syntax};
+use super::spanning::Spanning;
+use super::{
+    deadlines, hashes, lists, own, quote, rename, sets, sorted_sets, strings, syntax, watch,
+};
 use crate::auth::Role;
 use crate::check::{Checker, MAX_CHANGES, Wrong};
 use crate::merge::Merge;
@@ -23,7 +26,7 @@ pub type Args<'a> = &'a [&'a [u8]];
 )]
 pub enum Command {
     Node(Work),
-    /// It needs nothing of the node, so the session answers it from its words.
+    /// It needs nothing of the node, so the session answers it from its words, or finds its script.
     Session(Chore),
 }
 
@@ -45,6 +48,8 @@ pub enum Work {
     },
     /// `MGET`.
     Strings(Vec<Key>, Freshness),
+    Spanning(Spanning, Freshness),
+    KeylessScript(Script),
     Merge(Merge),
     Survey(Survey),
     Cluster(Question),
@@ -57,7 +62,8 @@ impl Work {
             Self::Own(ask) => ask.request.key(),
             Self::Show(key, ..) | Self::Keyed(key, _) => Some(key),
             Self::Count { keys, .. } | Self::Strings(keys, _) => keys.first(),
-            Self::Merge(_) | Self::Survey(_) | Self::Cluster(_) => None,
+            Self::Spanning(spanning, _) => spanning.keys().first().copied(),
+            Self::KeylessScript(_) | Self::Merge(_) | Self::Survey(_) | Self::Cluster(_) => None,
         }
     }
 
@@ -66,8 +72,13 @@ impl Work {
             Self::Own(ask) => matches!(ask.request, Request::Write(_)),
             Self::Keyed(_, command) => command.may_write(),
             Self::Count { counting, .. } => matches!(counting, Counting::Delete),
+            Self::Spanning(spanning, _) => !matches!(spanning, Spanning::Watch(_)),
             Self::Merge(_) => true,
-            Self::Show(..) | Self::Strings(..) | Self::Survey(_) | Self::Cluster(_) => false,
+            Self::KeylessScript(_)
+            | Self::Show(..)
+            | Self::Strings(..)
+            | Self::Survey(_)
+            | Self::Cluster(_) => false,
         }
     }
 }
@@ -82,6 +93,8 @@ pub enum Chore {
     Config,
     Discard,
     Echo,
+    Eval,
+    EvalSha,
     Exec,
     Hello,
     Info,
@@ -89,14 +102,17 @@ pub enum Chore {
     Ok,
     Ping,
     Quit,
+    Script,
     Select,
     Stale,
+    Unwatch,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Keys {
     None,
     First,
+    FirstTwo,
     /// After the number of keys.
     Second,
     /// After a script and the number of its keys.
@@ -179,11 +195,30 @@ static SPECS: &[Spec] = &[
     keyed("obj.del", -3, Role::Write, own::obj_del),
     Spec {
         keys: Keys::Third,
-        ..keyed("eval", -3, Role::Write, scripts::eval)
+        role: Some(Role::Write),
+        ..chore("eval", -3, Chore::Eval)
     },
     Spec {
         keys: Keys::Third,
-        ..keyed("evalsha", -3, Role::Write, scripts::evalsha)
+        role: Some(Role::Write),
+        ..chore("evalsha", -3, Chore::EvalSha)
+    },
+    Spec {
+        role: Some(Role::Write),
+        ..chore("script", -2, Chore::Script)
+    },
+    Spec {
+        keys: Keys::All,
+        ..keyed("watch", -2, Role::Read, watch::watch)
+    },
+    chore("unwatch", 1, Chore::Unwatch),
+    Spec {
+        keys: Keys::FirstTwo,
+        ..keyed("rename", 3, Role::Write, rename::rename)
+    },
+    Spec {
+        keys: Keys::FirstTwo,
+        ..keyed("renamenx", 3, Role::Write, rename::renamenx)
     },
     Spec {
         keys: Keys::None,
@@ -351,7 +386,7 @@ impl Spec {
     }
 
     pub fn needs_the_node(&self) -> bool {
-        matches!(self.parser, Parser::Node(_))
+        matches!(self.parser, Parser::Node(_)) || self.keys != Keys::None
     }
 
     /// Parsers may index as many words as the arity promises.
@@ -375,6 +410,7 @@ impl Spec {
         let (first, last, step) = match self.keys {
             Keys::None => (0, 0, 0),
             Keys::First => (1, 1, 1),
+            Keys::FirstTwo => (1, 2, 1),
             Keys::Second => (2, 2, 1),
             Keys::Third => (3, 3, 1),
             Keys::All => (1, -1, 1),

@@ -63,7 +63,9 @@ fn code_of(failure: &Failure) -> &'static str {
         ) => "ERR",
         Failure::Refused(Refusal::Unconfirmed { .. })
         | Failure::WriteStopped
+        | Failure::PartlyApplied
         | Failure::RenewedLate => UNCONFIRMED,
+        Failure::ReadsTooMuch | Failure::WatchedKeyChanged => "EXECABORT",
         Failure::Inexact(_) | Failure::TurnedAway => UNAVAILABLE,
         Failure::Refused(Refusal::Unavailable | Refusal::OnlyDegraded)
         | Failure::MayBeStale

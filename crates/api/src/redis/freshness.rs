@@ -33,6 +33,7 @@ impl Freshness {
             Work::Keyed(_, command) => command.takes_stale = self == Self::Waived,
             Work::Show(.., freshness)
             | Work::Strings(_, freshness)
+            | Work::Spanning(_, freshness)
             | Work::Count {
                 counting: Counting::Exists(freshness),
                 ..
@@ -40,6 +41,7 @@ impl Freshness {
             // These only write, or can say `degraded`, or are always strict.
             Work::Count { .. }
             | Work::Own(_)
+            | Work::KeylessScript(_)
             | Work::Merge(_)
             | Work::Survey(_)
             | Work::Cluster(_) => {}

@@ -85,11 +85,7 @@ async fn attempt(
         };
         environment.finished.lock().unwrap().push(finished);
     };
-    let attempt = Attempt {
-        execution,
-        key,
-        job,
-    };
+    let attempt = Attempt::of(execution, key, job);
     let outcome = match (environment.ensure_in_time(), plain_view(job)) {
         (Err(failure), _) => Err(failure.into()),
         (Ok(()), None) => attempt.run().await,
@@ -134,24 +130,19 @@ fn plain_view(job: &Job) -> Option<&View> {
 /// Deletes one of the keys of a `DEL`, and says whether it existed.
 pub async fn delete(execution: Execution<'_>, key: &Key) -> Result<bool, Failure> {
     let job = &Job::of(Command::of(Step::Delete));
-    match (Attempt {
-        execution,
-        key,
-        job,
-    })
-    .run()
-    .await
-    {
+    Ok(reply_of_one(Attempt::of(execution, key, job).run().await)? == b":1\r\n")
+}
+
+/// The reply of a job of one command, once its write is saved.
+pub fn reply_of_one(outcome: Result<Ran, Halt>) -> Result<Vec<u8>, Failure> {
+    match outcome {
         Ok(Ran {
             unsaved: Some(failure),
             ..
         })
         | Err(Halt::Failed(failure)) => Err(failure),
-        Ok(ran) => Ok(ran.answers[0]
-            .reply
-            .as_ref()
-            .map_err(|why| failure_of(*why))?
-            == b":1\r\n"),
+        Ok(ran) if ran.is_renewed_late => Err(Failure::RenewedLate),
+        Ok(mut ran) => ran.answers.swap_remove(0).reply.map_err(failure_of),
         Err(Halt::TakeApart) => unreachable!("it is one command"),
     }
 }
@@ -196,8 +187,8 @@ fn failure_of(why: Unfounded) -> Failure {
 
 fn failed(command: &Command, failure: &Failure) -> Reply {
     let mut reply = Reply::new(command.protocol);
-    // No client takes the error of an `EXEC` for a missing key.
-    match !command.is_transaction && command.shows_contents() {
+    // No client takes the error of an `EXEC` for a missing key. A script must not be sent again.
+    match !command.is_transaction && !command.has_a_script() && command.shows_contents() {
         true => reply.failure_to_show(failure),
         false => reply.failure(failure),
     };

@@ -4,7 +4,7 @@
 //! bytes ─frame─▶ words ─session, commands─▶ work ─pipeline─▶ replies
 //! ```
 //!
-//! The commands are parsed in `hashes`, `strings`, `lists`, `sets`, `sorted_sets`, `entries`, `keys`, `deadlines`, `scan`, `scripts`, `own`, `cluster` and `info`. Those that wait for
+//! The commands are parsed in `hashes`, `strings`, `lists`, `sets`, `sorted_sets`, `entries`, `keys`, `deadlines`, `scan`, `scripts`, `watch`, `rename`, `own`, `cluster` and `info`. Those that wait for
 //! one key are gathered by `key_order`, and run by `jobs`. [`cartwheel_commands`] has what they do. A command is dropped only if its client
 //! has closed the connection: see `presence`, `pauses` and `look_ahead`. When the node stops, see `farewell`.
 
@@ -36,6 +36,8 @@ mod pauses;
 mod piecewise;
 mod pipeline;
 mod redirects;
+mod rename;
+mod replies;
 mod request_memory;
 mod scan;
 mod scripts;
@@ -43,10 +45,12 @@ mod session;
 mod sets;
 mod shared_map;
 mod sorted_sets;
+mod spanning;
 mod strings;
 mod transaction;
 mod unsupported;
 mod waiters;
+mod watch;
 
 pub use address::RedisAddress;
 pub use commands::Spec;
@@ -56,6 +60,7 @@ pub use frame::{Frame, Limits};
 pub use lookout::keep_lookout;
 pub use pauses::{Backlog, PauseWatch};
 pub use redirects::{News, Redirects};
+pub use scripts::Scripts;
 pub use shared_map::SharedMap;
 
 use crate::check::Wrong;

@@ -29,6 +29,7 @@ use super::key_order::{Access, Awaited, Gathered, Gathering, KeyOrder, Turn};
 use super::keys::{Counting, KEYS_AT_ONCE};
 use super::output::Output;
 use super::piecewise::Piecewise;
+use super::scripts::MAX_RESULT_BYTES;
 use super::strings::read_strings;
 use super::waiters::Sequence;
 use super::{adds, jobs};
@@ -287,6 +288,34 @@ impl<'a> Pipeline<'a> {
                     }
                 })
             }
+            Work::Spanning(spanning, freshness) => {
+                let keys = spanning.keys().into_iter();
+                let turns = Vec::from_iter(keys.map(|it| self.key_order.take(it, Access::Alone)));
+                self.run(execution, async move {
+                    // A turn that was given up early would let later commands overtake earlier ones.
+                    for turn in &turns {
+                        turn.come().await;
+                    }
+                    let outcome = match execution.environment.ensure_in_time() {
+                        Ok(()) => spanning.run(execution, freshness, &mut reply).await,
+                        failure => failure,
+                    };
+                    let mut permit = MemoryPermit::empty(execution.environment.client);
+                    permit.resize(reply.bytes.len().saturating_sub(READ_BYTES));
+                    (
+                        answered(outcome, reply),
+                        (permit.bytes() > 0).then_some(permit),
+                    )
+                })
+            }
+            Work::KeylessScript(script) => self.run(execution, async move {
+                let Store {
+                    scripts, checker, ..
+                } = execution.environment.store;
+                let permit = execution.reserve(MAX_RESULT_BYTES).await;
+                let outcome = scripts.run_keyless(checker, script, &mut reply).await;
+                (answered(outcome, reply), Some(permit))
+            }),
             Work::Merge(merge) => self.run(execution, async move {
                 let Environment {
                     store, own_writes, ..

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use cartwheel_commands::{Protocol, Reply, Step};
+use cartwheel_commands::{Protocol, Reply};
 
 use super::commands::{
     self, Args, Chore, Command, Spec, Work, is, unknown_subcommand, wrong_arity,
@@ -14,7 +14,9 @@ use super::info::{self, REDIS_VERSION};
 use super::pipeline::{Envelope, Pipeline};
 use super::redirects::{Arrival, Redirects};
 use super::request_memory::RequestMemory;
+use super::spanning::Spanning;
 use super::transaction::Transaction;
+use super::watch::{self, Watched};
 use super::{TOO_MANY_CONNECTIONS, syntax, unsupported};
 use crate::auth::{Proof, Role};
 use crate::check::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES, Wrong};
@@ -39,6 +41,7 @@ pub struct Session<'a> {
     wants_another_database: bool,
     /// From `MULTI` until `EXEC` or `DISCARD`.
     transaction: Option<Transaction>,
+    watched: Vec<Watched>,
     /// Present on the cluster port.
     redirects: Option<Redirects<'a>>,
     /// No more commands are to be taken.
@@ -57,6 +60,7 @@ impl<'a> Session<'a> {
             takes_stale_reads: false,
             wants_another_database: false,
             transaction: None,
+            watched: Vec::new(),
             redirects,
             is_over: false,
         }
@@ -100,7 +104,7 @@ impl<'a> Session<'a> {
             let slot = work.as_ref().and_then(Work::first_key).map(|it| it.slot());
             // Few clients send a transaction again.
             let arrival = match arrival {
-                Arrival::Alone if is(name, "exec") => Arrival::First,
+                Arrival::Alone if is(name, "exec") || !self.watched.is_empty() => Arrival::First,
                 arrival => arrival,
             };
             if let Some(to) = redirects.judge(slot, (name, args), arrival, Instant::now()) {
@@ -175,7 +179,12 @@ impl<'a> Session<'a> {
             return self.admit_in_transaction(name, command, bytes, reply);
         }
         match command? {
-            Some(Command::Node(work)) => Ok(Some(work)),
+            Some(Command::Node(mut work)) => {
+                if let Work::Spanning(Spanning::Watch(more), _) = &mut work {
+                    watch::remember(&mut self.watched, more)?;
+                }
+                Ok(Some(work))
+            }
             Some(Command::Session(chore)) => self.answer(chore, args, reply).map(|()| None),
             None => {
                 // The commands that follow were meant to be all or nothing, and a token may come into force.
@@ -196,18 +205,23 @@ impl<'a> Session<'a> {
         let role = self.role();
         let mut transaction = self.transaction.take().expect("one is open");
         let queued = match command {
-            Ok(Some(Command::Session(Chore::Exec))) => return Ok(transaction.commit(role, reply)),
+            Ok(Some(Command::Session(Chore::Exec))) => {
+                return Ok(transaction.commit(role, std::mem::take(&mut self.watched), reply));
+            }
             Ok(Some(Command::Session(chore @ (Chore::Multi | Chore::Discard | Chore::Quit)))) => {
                 self.transaction = Some(transaction);
                 return self.answer(chore, &[], reply).map(|()| None);
             }
             // The client has been told that it may not, and takes the transaction to be over.
-            Ok(None) if is(name, "exec") || is(name, "discard") => return Ok(None),
+            Ok(None) if is(name, "exec") || is(name, "discard") => {
+                self.watched.clear();
+                return Ok(None);
+            }
             Ok(Some(command)) => transaction.queue(command, bytes).map(|()| true),
             Ok(None) => Ok(false),
-            Err(Wrong::RedisArgument(error)) => transaction
-                .queue_step(Step::Fail(error), bytes)
-                .map(|()| true),
+            Err(Wrong::RedisArgument(error)) => {
+                transaction.queue_error(error, bytes).map(|()| true)
+            }
             Err(wrong) => Err(wrong),
         };
         if queued == Ok(true) {
@@ -262,7 +276,12 @@ impl<'a> Session<'a> {
             reply.error("WRONGDB", detail);
             return Ok(None);
         }
-        spec.parse(&self.shared.store.checker, args).map(Some)
+        let store = &self.shared.store;
+        Ok(Some(match spec.parse(&store.checker, args)? {
+            Command::Session(Chore::Eval) => Command::Node(store.scripts.eval(args)?),
+            Command::Session(Chore::EvalSha) => Command::Node(store.scripts.evalsha(args)?),
+            command => command,
+        }))
     }
 
     /// Moves the connection to its token's share, or ends it if there is no place for it.
@@ -323,9 +342,15 @@ impl<'a> Session<'a> {
             }
             (Chore::Exec, _) => return syntax("EXEC without MULTI"),
             (Chore::Discard, _) => match self.transaction.take() {
-                Some(_) => _ = reply.status("OK"),
+                Some(_) => self.answer(Chore::Unwatch, args, reply)?,
                 None => return syntax("DISCARD without MULTI"),
             },
+            (Chore::Unwatch, _) => {
+                self.watched = Vec::new();
+                reply.status("OK");
+            }
+            (Chore::Script, _) => self.shared.store.scripts.manage(args, reply)?,
+            (Chore::Eval | Chore::EvalSha, _) => unreachable!("it has become work for the node"),
             (Chore::Hello, _) => self.hello(args, reply)?,
             (Chore::Client, _) => self.client(args, reply)?,
             (Chore::Command, _) => commands::describe(args, reply)?,

@@ -1,22 +1,26 @@
-//! Queueing the commands between `MULTI` and `EXEC`, which must be on one key.
+//! Queueing the commands between `MULTI` and `EXEC`, whose keys must be in one slot.
 //!
-//! They are worked out against one read and become one write with that read's context, so they appear together
-//! or not at all. That is all that is promised: other clients' writes merge with it and are not kept out.
+//! Those on one key are worked out against one read and become one write with that read's context, so they appear together
+//! or not at all. [`spanning`](super::spanning) runs a transaction that has several keys, or watches any.
 
-use cartwheel_commands::{Reply, Step};
+use cartwheel_commands::{Reply, Step, View};
 use cartwheel_ring::Key;
 
 use super::commands::{Command, Work};
+use super::freshness::Freshness;
+use super::keys::Counting;
+use super::spanning::{Exec, MAX_KEYS, Spanning};
 use super::syntax;
+use super::watch::Watched;
 use crate::auth::Role;
 use crate::check::{MAX_CHANGES, MAX_REQUEST_BYTES, Wrong};
 
 /// The commands since `MULTI`.
 #[derive(Default)]
 pub struct Transaction {
-    /// None until a command with right arguments has named one.
-    key: Option<Key>,
-    steps: Vec<Step>,
+    keys: Vec<Key>,
+    /// Each with the place of its key, and whether it begins a command. One that only fails goes with the first key.
+    steps: Vec<(Step, usize, bool)>,
     changes: usize,
     bytes: usize,
     /// A command was refused, so none will be applied.
@@ -38,24 +42,49 @@ impl Transaction {
 
     /// `bytes` is the memory that this command takes.
     pub fn queue(&mut self, command: Command, bytes: usize) -> Result<(), Wrong> {
-        let Some((key, step)) = step_of(command) else {
+        let Some(steps) = steps_of(command) else {
             return syntax(
-                "a transaction may have only Redis's commands on one key, and all on the same",
+                "a transaction may have only Redis's commands on one key, DEL and EXISTS",
             );
         };
-        if !self.is_doomed && *self.key.get_or_insert_with(|| key.clone()) != key {
-            return syntax(
-                "a transaction may name only one key; in redis-py, use pipeline(transaction=False)",
-            );
+        for ((key, step), number) in steps.into_iter().zip(0..) {
+            let place = if self.is_doomed {
+                0
+            } else {
+                self.place_of(key)?
+            };
+            self.push(
+                (step, place, number == 0),
+                if number == 0 { bytes } else { 0 },
+            )?;
         }
-        self.queue_step(step, bytes)
+        Ok(())
     }
 
-    pub fn queue_step(&mut self, step: Step, bytes: usize) -> Result<(), Wrong> {
+    /// Queues a command whose arguments are wrong.
+    pub fn queue_error(&mut self, error: String, bytes: usize) -> Result<(), Wrong> {
+        self.push((Step::Fail(error), 0, true), bytes)
+    }
+
+    fn place_of(&mut self, key: Key) -> Result<usize, Wrong> {
+        if let Some(place) = self.keys.iter().position(|it| *it == key) {
+            return Ok(place);
+        }
+        if self.keys.len() == MAX_KEYS || self.keys.iter().any(|it| it.slot() != key.slot()) {
+            return syntax(format!(
+                "a transaction may name up to {MAX_KEYS} keys, which must share a hash tag, as {{ada}}:cart and {{ada}}:wishes do; \
+                 in redis-py, use pipeline(transaction=False)"
+            ));
+        }
+        self.keys.push(key);
+        Ok(self.keys.len() - 1)
+    }
+
+    fn push(&mut self, step: (Step, usize, bool), bytes: usize) -> Result<(), Wrong> {
         if self.is_doomed {
             return Ok(());
         }
-        self.changes += step.changes().max(1);
+        self.changes += step.0.changes().max(1);
         self.bytes += bytes;
         if self.changes > MAX_CHANGES || self.bytes > MAX_REQUEST_BYTES {
             return syntax(format!(
@@ -69,8 +98,13 @@ impl Transaction {
 
     /// Gives the work to do, or else writes the reply. `role` is the client's now, which it may not have
     /// been when it queued the commands.
-    pub fn commit(self, role: Option<Role>, reply: &mut Reply) -> Option<Work> {
-        let writes = self.steps.iter().any(|step| step.changes() > 0);
+    pub fn commit(
+        mut self,
+        role: Option<Role>,
+        watched: Vec<Watched>,
+        reply: &mut Reply,
+    ) -> Option<Work> {
+        let writes = self.steps.iter().any(|(step, ..)| step.changes() > 0);
         if self.is_doomed || (writes && role < Some(Role::Write)) {
             reply.error(
                 "EXECABORT",
@@ -78,9 +112,14 @@ impl Transaction {
             );
             return None;
         }
-        let Some(key) = self.key else {
+        let has_sums = self.steps.iter().any(|(.., is_first)| !is_first);
+        if self.keys.len() > 1 || has_sums || !watched.is_empty() {
+            let exec = Spanning::Exec(self.split(watched));
+            return Some(Work::Spanning(exec, Freshness::default()));
+        }
+        let Some(key) = self.keys.pop() else {
             reply.array(self.steps.len());
-            for step in &self.steps {
+            for (step, ..) in &self.steps {
                 let Step::Fail(error) = step else {
                     unreachable!("any other step names a key")
                 };
@@ -88,15 +127,45 @@ impl Transaction {
             }
             return None;
         };
-        let command = cartwheel_commands::Command::transaction(self.steps);
-        Some(Work::Keyed(key, command))
+        let steps = self.steps.into_iter().map(|(step, ..)| step).collect();
+        Some(Work::Keyed(
+            key,
+            cartwheel_commands::Command::transaction(steps),
+        ))
+    }
+
+    fn split(mut self, watched: Vec<Watched>) -> Exec {
+        if self.keys.is_empty() {
+            self.keys.push(watched[0].key.clone());
+        }
+        let mut parts = Vec::from_iter(self.keys.into_iter().map(|key| (key, Vec::new())));
+        let mut commands = Vec::<Vec<_>>::new();
+        for (step, place, is_first) in self.steps {
+            parts[place].1.push(step);
+            match commands.last_mut().filter(|_| !is_first) {
+                Some(command) => command.push(place),
+                None => commands.push(vec![place]),
+            }
+        }
+        Exec {
+            parts,
+            commands,
+            watched,
+        }
     }
 }
 
-fn step_of(command: Command) -> Option<(Key, Step)> {
+fn steps_of(command: Command) -> Option<Vec<(Key, Step)>> {
     match command {
-        Command::Node(Work::Keyed(key, mut command)) => Some((key, command.steps.pop()?)),
-        Command::Node(Work::Show(key, view, _)) => Some((key, Step::Show(view))),
+        Command::Node(Work::Keyed(key, mut command)) => Some(vec![(key, command.steps.pop()?)]),
+        Command::Node(Work::Show(key, view, _)) => Some(vec![(key, Step::Show(view))]),
+        Command::Node(Work::Count { counting, keys }) => {
+            let step = match counting {
+                Counting::Exists(_) => Step::Show(View::Exists),
+                Counting::Delete => Step::Delete,
+            };
+            Some(keys.into_iter().map(|key| (key, step.clone())).collect())
+        }
         _ => None,
     }
 }

@@ -9,14 +9,7 @@ const ADVICE: &[(&str, &str)] = &[
         "hexpire hpexpire hexpireat hpexpireat httl hpttl hpersist",
         "only whole keys expire; use EXPIRE",
     ),
-    (
-        "eval eval_ro evalsha evalsha_ro script fcall fcall_ro",
-        "there are no scripts, but for the one that releases a PHP session's lock; use MULTI on one key",
-    ),
-    (
-        "watch",
-        "there is no compare-and-set, but a CART.WRITE replaces only what its context saw",
-    ),
+    ("eval_ro evalsha_ro fcall fcall_ro function", "use EVAL"),
     (
         "hincrbyfloat",
         "a hash adds up only whole numbers, so count cents with HINCRBY, or use ZINCRBY",
@@ -34,10 +27,6 @@ const ADVICE: &[(&str, &str)] = &[
         "no command blocks, and two clients may pop one element; keep queues elsewhere",
     ),
     ("mset", "send a SET for each key"),
-    (
-        "rename renamenx",
-        "no write spans two keys; write the new key and DEL the old, or use CART.MERGE",
-    ),
     ("keys randomkey", "use SCAN"),
 ];
 

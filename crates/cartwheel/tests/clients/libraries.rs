@@ -99,13 +99,13 @@ fn spring_session() -> Result<()> {
 }
 
 #[test]
-fn redissons_put_fails_with_advice_and_changes_nothing() -> Result<()> {
+fn redissons_put_which_is_a_script_works() -> Result<()> {
     let cluster = one_node(&[])?;
     let address = cluster.node(NODE).redis_addr.to_string();
     let mut map = with_client("java-libraries");
     let mut map = Program::start(map.args(["examples/sessions/java/RedissonMap.java", &address]))?;
     assert_eq!(map.hear()?, "true 2");
-    assert_has(map.hear()?, "there are no scripts");
-    assert_eq!(redis(&cluster)?.say("HGET cart mug")?, "2");
+    assert_has(map.hear()?, "put gave 2");
+    assert_eq!(redis(&cluster)?.say("HGET cart mug")?, "3");
     Ok(())
 }

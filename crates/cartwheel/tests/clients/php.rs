@@ -130,11 +130,16 @@ fn another_script_or_wrong_arguments_release_no_lock() -> Result<()> {
     let cluster = one_node(&[])?;
     let mut redis = redis(&cluster)?;
     redis.call("SET lock mine")?;
+    let unlock = r#"if redis.call("get",KEYS[1]) == ARGV[1] then return redis.call("del",KEYS[1]) else return 0 end"#;
+    assert_eq!(
+        crate::scripts::eval(&mut redis, unlock, "1 lock theirs")?,
+        ":0"
+    );
     for (command, reply) in [
-        ("EVALSHA # 1 lock", "-ERR the script"),
-        ("EVALSHA # 2 lock mine", "-ERR the script"),
-        ("EVALSHA 0# 1 lock mine", "is not supported; "),
-        ("EVAL return(1) 1 lock mine", "is not supported; "),
+        ("EVALSHA # 1 lock", ":0"),
+        ("EVALSHA # 2 lock mine", ":0"),
+        ("EVALSHA 0# 1 lock mine", "-NOSCRIPT "),
+        ("EVAL return(2) 1 lock mine", ":2"),
         ("EVALSHA # 1 lock mine", ":1"),
     ] {
         let command = command.replace('#', "b70c2384248f88e6b75b9f89241a180f856ad852");

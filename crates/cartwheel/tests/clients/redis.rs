@@ -141,7 +141,7 @@ fn what_is_not_supported_is_an_error_and_does_nothing() -> Result<()> {
         "CONFIG SET save 1",
         "HEXPIRE k 1 FIELDS 1 mug",
         "FLUSHALL",
-        "WATCH k",
+        "COPY k l",
         "WAIT 1 0",
         "CLIENT TRACKING ON",
         "CLUSTER FAILOVER",
@@ -153,8 +153,8 @@ fn what_is_not_supported_is_an_error_and_does_nothing() -> Result<()> {
     assert_eq!(redis.say("EXISTS k")?, ":0");
     // Redisson repeats a script for ever if it is told "unknown command".
     assert_has(
-        redis.say("EVALSHA 0 1 k")?,
-        "-ERR 'EVALSHA' is not supported; there are no scripts",
+        redis.say("EVALSHA_RO 0 1 k")?,
+        "-ERR 'EVALSHA_RO' is not supported; use EVAL",
     );
     assert_eq!(
         redis.say("CONFIG GET SAVE append*")?,

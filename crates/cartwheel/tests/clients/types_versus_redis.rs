@@ -12,7 +12,7 @@ use crate::{redis, three_nodes};
 
 /// The commands of each type. `K` is the key, a word that begins with `$` is one of its [`choices`], and `;` joins commands.
 /// Redis looks at a key before a scan's options, and its order by name is defined only for equal scores.
-const TYPES: [&[&str]; 5] = [
+pub const TYPES: [&[&str]; 5] = [
     &[
         "SADD K $name $name $name",
         "SADD K $name",
@@ -128,7 +128,7 @@ const BY_NAME: [&str; 7] = [
     "ZRANGE K $cut $cut BYLEX $range $range",
     "ZREMRANGEBYLEX K $cut $cut",
 ];
-const LOOK: &str = "EXPIRETIME K;SMEMBERS K;ZRANGE K 0 -1 WITHSCORES;LRANGE K 0 -1;GET K";
+pub const LOOK: &str = "EXPIRETIME K;SMEMBERS K;ZRANGE K 0 -1 WITHSCORES;LRANGE K 0 -1;GET K";
 
 pub fn templates() -> impl Iterator<Item = &'static str> {
     (TYPES.into_iter().flatten().chain(&BY_NAME)).flat_map(|it| it.split(';'))
@@ -170,7 +170,7 @@ fn choices(kind: &str) -> &'static str {
     }
 }
 
-fn fill_in(template: &str, key: &str, random: &mut StdRng) -> Vec<String> {
+pub fn fill_in(template: &str, key: &str, random: &mut StdRng) -> Vec<String> {
     let mut fill = |word| match str::strip_prefix(word, '$') {
         Some(kind) => *Vec::from_iter(choices(kind).split('|'))
             .choose(random)
@@ -183,7 +183,7 @@ fn fill_in(template: &str, key: &str, random: &mut StdRng) -> Vec<String> {
 }
 
 /// Most are of one type, so that the key gets to hold something.
-fn random_commands(key: usize, count: usize, random: &mut StdRng) -> Vec<String> {
+pub fn random_commands(key: usize, count: usize, random: &mut StdRng) -> Vec<String> {
     let next = |_| {
         let templates = match (random.random_range(0..10), TYPES.get(key)) {
             (0, _) => &ON_ANY_KEY[..],
@@ -200,7 +200,7 @@ fn random_commands(key: usize, count: usize, random: &mut StdRng) -> Vec<String>
     (0..count).flat_map(next).collect()
 }
 
-fn send(redis: &mut Redis, commands: &[String]) -> Result<Vec<Value>> {
+pub fn send(redis: &mut Redis, commands: &[String]) -> Result<Vec<Value>> {
     let framed = |command: &String| {
         let bytes = |word: &str| Vec::from_iter(word.replace('_', "").chars().map(|it| it as u8));
         frame(
@@ -214,7 +214,7 @@ fn send(redis: &mut Redis, commands: &[String]) -> Result<Vec<Value>> {
 }
 
 /// Sorts what Redis promises no order of.
-fn essence(command: &str, mut reply: Value) -> Value {
+pub fn essence(command: &str, mut reply: Value) -> Value {
     let sort = |parts: &mut Vec<Value>, size| {
         let mut entries = Vec::from_iter(parts.chunks(size));
         entries.sort();

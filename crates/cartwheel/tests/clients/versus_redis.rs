@@ -19,7 +19,7 @@ pub fn real_redis(cluster: &Cluster) -> Result<(Program, Redis)> {
     real_redis_in_mode(cluster, "no")
 }
 
-fn real_redis_in_mode(cluster: &Cluster, cluster_enabled: &str) -> Result<(Program, Redis)> {
+pub fn real_redis_in_mode(cluster: &Cluster, cluster_enabled: &str) -> Result<(Program, Redis)> {
     let address: SocketAddr =
         TcpListener::bind((cluster.node(NODE).redis_addr.ip(), 0))?.local_addr()?;
     let (ip, port) = (address.ip().to_string(), address.port().to_string());
@@ -630,6 +630,7 @@ fn every_command_is_documented_and_compared() -> Result<()> {
     let mut random = StdRng::seed_from_u64(0);
     let compared: Vec<_> = (0..2000)
         .flat_map(|_| random_commands(&mut random))
+        .chain(crate::joins_versus_redis::templates().map(String::from))
         .chain(crate::types_versus_redis::templates().map(String::from))
         .collect();
     for command in redis(&crate::one_node(&[])?)?.call("COMMAND")?.parts() {

@@ -1,0 +1,44 @@
+-- Gives all the names that a script can see.
+local host = ...
+
+local function is_error(reply)
+  return type(reply) == "table" and type(rawget(reply, "err")) == "string"
+end
+
+local redis = {
+  pcall = host.call,
+  call = function(...)
+    local reply = host.call(...)
+    if is_error(reply) then error(reply) end
+    return reply
+  end,
+  error_reply = function(text) return { err = text } end,
+  status_reply = function(text) return { ok = text } end,
+  sha1hex = host.sha1hex,
+  replicate_commands = function() return true end,
+  log = function() end,
+  LOG_DEBUG = 0, LOG_VERBOSE = 1, LOG_NOTICE = 2, LOG_WARNING = 3,
+}
+
+-- As on Redis, a command's error is caught as text.
+local function caught(is_ok, first, ...)
+  if not is_ok and is_error(first) then return false, first.err end
+  return is_ok, first, ...
+end
+
+-- This could loop for minutes with no look at the clock.
+local tables = table.clone(table)
+tables.move = nil
+
+local names = {
+  KEYS = host.keys, ARGV = host.args, redis = redis,
+  cjson = { encode = host.encode, decode = host.decode, null = host.null },
+  math = math, string = string, table = tables,
+  assert = assert, error = error, getmetatable = getmetatable, ipairs = ipairs, next = next, pairs = pairs,
+  rawequal = rawequal, rawget = rawget, rawset = rawset, select = select, setmetatable = setmetatable,
+  tonumber = tonumber, tostring = tostring, type = type, unpack = unpack,
+  pcall = function(...) return caught(pcall(...)) end,
+}
+return table.freeze(setmetatable(names, {
+  __index = function(_, name) error("Script attempted to access nonexistent global variable '" .. tostring(name) .. "'", 2) end,
+}))

@@ -1,0 +1,80 @@
+//! What the scripts of one command may use.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use cartwheel_commands::Step;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::check::{MAX_CHANGES, MAX_REQUEST_BYTES};
+
+pub const MAX_SOURCE_BYTES: usize = 32 << 10;
+pub const MAX_MEMORY_BYTES: usize = 16 << 20;
+pub const MAX_RESULT_BYTES: usize = 2 << 20;
+/// For tables within tables, in a result or in JSON.
+pub const MAX_DEPTH: usize = 64;
+/// Of the processor, so that a busy machine stops no script.
+const MAX_TIME: Duration = Duration::from_millis(250);
+
+pub struct Budget {
+    pub timer: Timer,
+    changes: AtomicUsize,
+    bytes: AtomicUsize,
+}
+
+#[derive(Clone, Copy)]
+pub struct Timer {
+    began: Instant,
+    used_before: Duration,
+}
+
+impl Budget {
+    /// Call it on the thread that runs the scripts.
+    pub fn new() -> Self {
+        Self {
+            timer: Timer {
+                began: Instant::now(),
+                used_before: time_of_thread(),
+            },
+            changes: AtomicUsize::new(0),
+            bytes: AtomicUsize::new(0),
+        }
+    }
+
+    pub fn spend_on(&self, step: &Step) -> mlua::Result<()> {
+        if step.changes() > 0 {
+            self.changes.fetch_add(step.changes(), Relaxed);
+            self.bytes.fetch_add(step.bytes(), Relaxed);
+        }
+        self.check()
+    }
+
+    /// Once it has failed it always does, so a script gains nothing by catching the error.
+    pub fn check(&self) -> mlua::Result<()> {
+        if self.changes.load(Relaxed) > MAX_CHANGES || self.bytes.load(Relaxed) > MAX_REQUEST_BYTES
+        {
+            return refuse(format!(
+                "a script may make at most {MAX_CHANGES} changes, of {MAX_REQUEST_BYTES} bytes"
+            ));
+        }
+        self.timer.check()
+    }
+}
+
+impl Timer {
+    pub fn check(self) -> mlua::Result<()> {
+        match self.began.elapsed() > MAX_TIME && time_of_thread() - self.used_before > MAX_TIME {
+            true => refuse(format!("a script may run for at most {MAX_TIME:?}")),
+            false => Ok(()),
+        }
+    }
+}
+
+pub fn refuse<T>(why: impl std::fmt::Display) -> mlua::Result<T> {
+    Err(mlua::Error::runtime(why))
+}
+
+fn time_of_thread() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}

@@ -1,0 +1,103 @@
+//! Scripts give what Redis gives, stay within their limits, and reach nothing but their key.
+
+use anyhow::Result;
+
+use crate::resp::{Redis, frame};
+use crate::versus_redis::real_redis_in_mode;
+use crate::{assert_has, one_node, redis};
+
+pub fn eval(redis: &mut Redis, script: &str, rest: &str) -> Result<String> {
+    let words = ["EVAL", script].into_iter().chain(rest.split(' '));
+    redis.send(&frame(words.map(str::as_bytes)))?;
+    Ok(redis.receive()?.to_string())
+}
+
+#[test]
+fn values_are_converted_as_on_redis() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let ((_server, mut real), mut ours) = (real_redis_in_mode(&cluster, "no")?, redis(&cluster)?);
+    for script in [
+        "return",
+        "return {1, 2.9, -2.9, 'a', true, false, {KEYS[1], {}}, nil, 5}",
+        "return {redis.status_reply('FINE'), redis.error_reply('SOLD out')}",
+        "return {10 / 2 .. '', #ARGV, tonumber(ARGV[1]) * 1e12, string.format('%.2f', 1.5), math.floor(7 / 2)}",
+        "return redis.sha1hex('mug') .. table.concat({('a:12'):match('(%a+):(%d+)')}, '-')",
+        "return {cjson.encode({1, 2.5, 0.1 + 0.2, 'a/b', {}, {mug = true}, cjson.null}), cjson.decode('{\"a\": [null, 7]}').a[2]}",
+        "redis.call('set', KEYS[1], 1799074650123) return {redis.call('get', KEYS[1]), #redis.call('time')}",
+        "return {pcall(redis.call, 'hget', KEYS[1], 'mug')}",
+        "return redis.call('type', KEYS[1]).ok",
+    ] {
+        let expected = eval(&mut real, script, "1 k 3")?;
+        assert_eq!(eval(&mut ours, script, "1 k 3")?, expected, "{script}");
+    }
+    assert_eq!(eval(&mut ours, "return ARGV[1]", "0 mug")?, "mug");
+    Ok(())
+}
+
+#[test]
+fn a_script_that_fails_changes_nothing_and_leaves_the_node_serving() -> Result<()> {
+    let mut cluster = one_node(&[])?;
+    let mut redis = redis(&cluster)?;
+    let nested =
+        |open: &str, close: &str| format!("return {}1{}", open.repeat(990), close.repeat(990));
+    for (rest, error) in [
+        ("error('sold out')", "sold out"),
+        ("redis.call('get', KEYS[1])", "-WRONGTYPE"),
+        ("redis.call('set', KEYS[2], 1)", "which is KEYS[1]"),
+        (
+            "redis.call('eval', 'return', 1, KEYS[1])",
+            "which is KEYS[1]",
+        ),
+        ("redis.call('publish', 'a', 'b')", "unknown command"),
+        ("redis.call('set', KEYS[1], {})", "strings or integers"),
+        (
+            "while true do pcall(function() while true do end end) end",
+            "may run for at most",
+        ),
+        (
+            "return ('a'):rep(200):find(('.-'):rep(30) .. 'b')",
+            "may run for at most",
+        ),
+        ("return ('a'):rep(1e8)", "memory"),
+        ("local function f() return 1 + f() end f()", "-ERR"),
+        ("local t = {} t[1] = t return t", "too deep"),
+        (
+            "local t = {} for _ = 1, 60 do t = {t, t} end return t",
+            "may return at most",
+        ),
+        (
+            "local t = {} for _ = 1, 60 do t = {t, t} end cjson.encode(t)",
+            "-ERR",
+        ),
+        (
+            "for _ = 1, 1001 do pcall(redis.call, 'hincrby', KEYS[1], 'pen', 1) end",
+            "1000 changes",
+        ),
+        ("cjson.decode('{')", "-ERR"),
+        ("total = 1", "readonly"),
+        ("return (", "Error compiling"),
+        (&"(".repeat(30_000), "Error compiling"),
+        (&format!("error() {}", nested("{", "}")), "-ERR"),
+        (
+            &format!("error() {}", nested("function() return ", " end")),
+            "-ERR",
+        ),
+        (
+            &format!("error() return ARGV[1]{}", "+1".repeat(15_000)),
+            "-ERR",
+        ),
+        (&" ".repeat(40_000), "at most 32768 bytes"),
+    ] {
+        let script = format!("redis.call('hset', KEYS[1], 'mug', 1); {rest}");
+        assert_has(eval(&mut redis, &script, "2 k other")?, error);
+        assert_eq!(redis.say("EXISTS k other")?, ":0", "{rest:.100}");
+    }
+    for name in "os io require print load loadstring dofile getfenv debug coroutine _G".split(' ') {
+        assert_has(
+            eval(&mut redis, &format!("return {name}"), "0")?,
+            "nonexistent global",
+        );
+    }
+    assert_has(redis.say("SCRIPT LOAD )")?, "-ERR Error compiling");
+    cluster.check_alive()
+}
