@@ -18,6 +18,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Retries, by merging afterwards](twins.md) (in part superseded): replicas that meet two attempts at one write make them count once.
 - [Records in a leave](records-in-a-leave.md) (superseded): a leaver sent each idempotency record once, to its successor.
 - [Receipts](receipts.md): an idempotency record is the value of a dot, so whatever moves rows moves it too.
+- [Uncompared copies](uncompared-copies.md): a degraded read leaves out a copy that may hide a retry, and its context has the receipts of removed writes.
 - [Taking one off](lowering.md): a lowering takes units that it saw, where it used to be a `set` that hid adds and outlived a checkout.
 - [A line keeps its own price](prices.md): sets that came with text show together, and a line that survives a removal keeps its details.
 - [Tickets carry their views](views.md): a decrement is exact until it is older than 32 others, and no removal undoes it.
@@ -254,7 +255,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A power cut and a lost disk left half of a request](bug-power-cut-leaves-half-a-request.md) (fixed): burials overflow sooner than was thought, and a quorum read is no shield.
 - [A request was seen in part](bug-request-seen-in-part.md) (fixed): an edit repeats removals only in the lines that it replaces.
 - [A retried put showed on two pages](bug-twins-on-two-pages.md) (fixed): a cursor carries the dots that its pages showed.
-- [An add to text can be saved and never show](bug-add-to-text-in-a-cut.md) (open).
+- [An add to text can be saved and never show](bug-add-to-text-in-a-cut.md) (fixed for slow owners, and a limit in a cut).
 - [`HINCRBY` can give a wrong answer](bug-hincrby-answers-wrongly.md) (fixed): it is now refused on text, answered in turn, and nil when the quantity is not known.
 - [Expired sessions came back, and overwritten strings showed again](bug-sessions-came-back.md) (fixed): a Redis write now carries the time of two clocks.
 - [A line can outlive its cart's deadline](bug-line-outlives-its-cart.md) (fixed by [stamps](stamps.md), but for deadlines from before an upgrade).
@@ -270,7 +271,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A degraded write was answered before its mark had arrived](bug-answered-before-its-mark.md) (fixed): its replicas relay the mark, and it waits for that.
 - [A read misses a holder that reaches no owner](bug-holder-reaches-no-owner.md) (fixed): a relay for marks helped, and holders that tell every member ended it.
 - [A degraded read showed half of a request](bug-degraded-read-shows-half.md) (fixed): a later edit's context brought the removal without the add.
-- [An edit shows before the request that it built on](bug-edit-shows-before-its-cause.md) (open): to carry that request's removal would show half of it.
+- [An edit shows before the request that it built on](bug-edit-shows-before-its-cause.md) (a limit): to carry that request's removal would show half of it.
 - [`HINCRBY` answered with the previous owners' quantity](bug-previous-owners-give-a-quantity.md) (fixed in part): only owners have a say now, and while all are new the answer is nil.
 - [`HINCRBY` answered with one owner's quantity](bug-one-owners-quantity.md) (fixed, unless every copy of the earlier add is out of reach): it answers nil if an owner that is catching up has more.
 - [A `DEL` left what an owner that was catching up held](bug-removal-passes-over-an-owner.md) (fixed): the read before it now takes such copies in.

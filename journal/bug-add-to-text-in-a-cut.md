@@ -1,6 +1,6 @@
 # An add to text can be saved and never show
 
-*2027-01-05. Status: open. No fix keeps every promise.*
+*2027-01-05. Status: fixed for slow owners. In a cut, no fix keeps every promise.*
 
 ## How it showed
 
@@ -33,3 +33,13 @@ None.
 ## Independent attack
 
 The argument was checked on paper, and holds. The two runs look the same to the small side, so any code that refuses in one refuses in the other.
+
+## Slow owners (2027-01-08)
+
+The argument says nothing of owners that are only slow. There the add was saved because its read had the size check's 0.7 s. It now has as long as any read, so it can be late, but only if its home has text.
+`an_add_to_text_is_refused_although_the_other_owners_are_slow` shows it, for a string too.
+
+Two further cures were worked out and not built:
+
+- **Refuse on one voter's word**, as a decrement does. A shop would probably prefer that error to a nil. But it refuses the good add of the first run above, and the history checker rightly calls that a broken promise.
+- **Take the add back** if a replica reports text that the home lacked, as is done for an overflow. The error says that nothing was written, and a read may have listed the units meanwhile.

@@ -1,6 +1,6 @@
 # An edit shows before the request that it built on
 
-*2027-01-05. Status: open.*
+*2027-01-05. Status: listed since 2027-01-08 among what no store can do, for the reason under "Fix". In both tests every copy of the first request is out of reach.*
 
 ## How it showed
 

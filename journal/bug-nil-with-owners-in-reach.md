@@ -36,3 +36,8 @@ The simulator gave the right quantity with an owner cut off, with one dead and o
 It takes holders that are slow and known to be alive.
 
 Waiting until the age of 1.8 s made four seeds of the search answer after 2.06 to 2.11 s. In the one that was traced, the coordinator's clock had jumped, which stops a request's age for up to 300 ms.
+
+## An add that is late anyway (2027-01-08)
+
+With one owner down and the others 2 s away, an add is saved after over 3 s, and then gave its read 0.8 s. Stock clients that resend have done so by then, so the nil bought nothing.
+Such an add now waits for its owners' round trip as well. One that is saved between 2 and 3 s does not, since go-redis would resend it meanwhile.

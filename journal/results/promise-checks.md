@@ -1036,7 +1036,7 @@ Pairs, stamps, receipts, turns, walks and full disks are new. The dev build ran 
 | `story-races` | 842015 | 70 to 82 | 889 adds with racing attempts | 1 |
 | `story-renewals` | 842017 | 110 to 200 | 160 carts left to expire, 451 saved renewals | 0 |
 
-In `races`, a degraded read [counted a retry twice](../../docs/known-issues.md#a-degraded-read-between-two-splits-can-count-a-retry-twice). Its attempts were on two sides of a split, and the read spanned a heal of 0.2 s. The cart ended right.
+In `races`, a degraded read [counted a retry twice](../uncompared-copies.md). Its attempts were on two sides of a split, and the read spanned a heal of 0.2 s. The cart ended right.
 `outages` is new. It puts restarts, lost disks and joins on top of an outage, fills disks, and races commands.
 
 **Before the last fixes**, 34 runs at `eaf52d9b` (seeds from 841001, load 21 to 138) lost nothing, sabotage apart, which was caught. Eight others failed. The causes go by sampled histories.

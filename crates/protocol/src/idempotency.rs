@@ -12,7 +12,8 @@
 //! 3. A read compares receipts only if each copy has some that another lacks. (`serve/read/receipts.rs`)
 //! 4. A reader may remove what it was shown after every disk with the receipt is lost. So receipts that a read finds on fewer
 //!    than two disks go in its context, and from there with the edit. If they are over sixteen, the read shares them first. An
-//!    updated context has its write's own.
+//!    updated context has its write's own. A read's context, and a degraded write's, has those of removed writes too, since
+//!    its edit may take their ends across a cut. For that reason, disks that may be cut off count as one.
 
 mod packing;
 
@@ -81,10 +82,16 @@ impl Receipt {
         RECEIPT_BYTES + 4 * self.allocation.spans.len().saturating_sub(1)
     }
 
-    /// Whether a row has any of this attempt's dots, live or not.
+    /// Whether a row has any of this attempt's dots, live, ended or buried.
     pub fn is_seen_by(&self, row: &Row) -> bool {
-        let spans = &self.allocation.spans;
-        spans.iter().any(|span| row.has_seen_any(*span))
+        let mut spans = self.allocation.spans.iter();
+        spans.any(|span| row.has_seen_any(*span) || row.buries_any(*span))
+    }
+
+    /// Whether any of this attempt's dots is among these.
+    pub fn is_among(&self, dots: &Dots) -> bool {
+        let mut spans = self.allocation.spans.iter();
+        spans.any(|span| dots.within(*span).next().is_some())
     }
 }
 
@@ -141,10 +148,18 @@ impl Receipts {
     }
 }
 
-/// Encodes as many of these receipts as fit in a context, the latest first.
-pub(crate) fn for_context<'a>(receipts: impl Iterator<Item = &'a Receipt>) -> Bytes {
-    let mut receipts = Vec::from_iter(receipts);
-    receipts.sort_by_key(|it| std::cmp::Reverse((it.allocation.timestamp, it.dot)));
+/// Encodes as many of these receipts as fit in the context of a row: the live ones first, and of those the latest.
+pub(crate) fn for_context<'a>(
+    receipts: impl Iterator<Item = &'a Receipt>,
+    row: &Row,
+    even_ended: bool,
+) -> Bytes {
+    let live = Dots::from_iter(row.live_spans());
+    let is_needed = |it: &&Receipt| it.is_among(&live) || (even_ended && it.is_seen_by(row));
+    let mut receipts = Vec::from_iter(receipts.filter(is_needed));
+    receipts.sort_by_cached_key(|it| {
+        std::cmp::Reverse((it.is_among(&live), it.allocation.timestamp, it.dot))
+    });
     let mut room = MAX_CONTEXT_BYTES;
     let fits = |it: &&Receipt| {
         room.checked_sub(it.bytes())

@@ -212,9 +212,9 @@ pub struct Found {
     pub source: Source,
     /// The receipts that the read found on too few disks, for [`Context::records`].
     pub records: Bytes,
-    /// In a degraded answer, the owners that had caught up and whose copies went into it.
+    /// In a degraded answer, the owners that had caught up and whose copies went into it. None, if it has left out a copy.
     pub voters: SmallVec<[NodeId; 2]>,
-    /// The answer is degraded, and an owner in reach showed no copy. It may show one to a read that takes [any](Read::or_any_copy).
+    /// The answer is degraded, and an owner in reach showed no copy, or a copy was left out. It may show one to a read that takes [any](Read::or_any_copy).
     pub passed_over_an_owner: bool,
     /// For [`Write::turn`], if it was asked for and the answer rests on a fit copy.
     pub basis: Option<Basis>,

@@ -53,6 +53,8 @@ pub(crate) mod write {
     pub const RECOUNT_UNTIL_AGE: Duration = millis(1900);
     /// One that was saved too late for that waits for this long.
     pub const LATE_RECOUNT: Duration = millis(800);
+    /// go-redis resends at this age. An add that is saved even later waits for its owners' round trip as well.
+    pub const CLIENTS_PATIENCE: Duration = millis(3000);
 
     const _: () = assert!(!is_rising(&[ACKNOWLEDGEMENT_LIFE, ANSWER_WITHIN]));
 }

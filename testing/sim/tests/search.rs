@@ -14,12 +14,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// seed another run, and `scripts/late-seeds` then writes the list again.
 const LATE_SEEDS: &str = include_str!("late-seeds.txt");
 
-/// Open bugs, each of which has a test of its own that is expected to fail.
-const REMOVED_TWIN_SEED: u64 = FIRST_OLD_CONTEXT_SEED + 165;
-
 /// Fails unless exactly the listed seeds have a late write, and no seed breaks any other promise.
 fn check(seeds: Range<u64>) -> Report {
-    let has_own_test = |seed| seeds.end - seeds.start > 1 && [REMOVED_TWIN_SEED].contains(&seed);
     let mut listed: Vec<u64> = (LATE_SEEDS.lines())
         .map(|line| line.split(':').next().unwrap().parse().unwrap())
         .filter(|seed| seeds.contains(seed))
@@ -36,8 +32,7 @@ fn check(seeds: Range<u64>) -> Report {
     }
     let mut surprises = Vec::new();
     for failure in &report.failures {
-        if !(has_own_test(failure.seed) || (failure.is_only_late && listed.contains(&failure.seed)))
-        {
+        if !(failure.is_only_late && listed.contains(&failure.seed)) {
             surprises.push(failure.to_string());
         }
         listed.retain(|seed| *seed != failure.seed);
@@ -129,12 +124,6 @@ fn restarts_in_long_outages_keep_the_promises() {
 #[test]
 fn an_add_to_one_starved_node_after_the_deadline_stays_though_its_clock_is_set_back() {
     check(FIRST_RENEWAL_SEED + 252..FIRST_RENEWAL_SEED + 253);
-}
-
-#[test]
-#[should_panic(expected = "Revived on objects")]
-fn a_read_with_a_removals_token_shows_no_retry_from_the_other_side_of_a_cut() {
-    check(REMOVED_TWIN_SEED..REMOVED_TWIN_SEED + 1);
 }
 
 #[test]

@@ -8,6 +8,7 @@
 //! The read also finds the writes that have had their turns since. If it finds any news, the add's home sifts those out.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cartwheel_causal::{Field, Row};
 use cartwheel_ring::{Key, NodeId};
@@ -18,9 +19,9 @@ use super::readers::{Asker, ReadConvoys, Readers};
 use crate::local::Local;
 use crate::message::Id;
 use crate::report::reported_part;
-use crate::serve::{Request, Standing, Tag};
+use crate::serve::{Peers, Request, Standing, Tag};
 use crate::timing::serve::TURNS_PATIENCE;
-use crate::timing::write::{ANSWER_WITHIN, LATE_RECOUNT, RECOUNT_UNTIL_AGE};
+use crate::timing::write::{ANSWER_WITHIN, CLIENTS_PATIENCE, LATE_RECOUNT, RECOUNT_UNTIL_AGE};
 use crate::{Map, Read, Reply, Saved, Ticket, Time};
 
 /// The adds of one convoy.
@@ -42,12 +43,21 @@ pub(super) struct Recount {
 }
 
 /// For adds that have just been saved, and whose first client has waited `since` then. If they are late already, it would gain
-/// little to leave their quantities unknown.
-pub(super) fn deadline(since: Time, now: Time) -> Time {
-    match now - since > ANSWER_WITHIN {
-        true => now + LATE_RECOUNT,
-        false => since + RECOUNT_UNTIL_AGE,
+/// little to leave their quantities unknown. And nothing at all, once an impatient client has sent them again.
+pub(super) fn deadline(since: Time, now: Time, owners_round_trip: Duration) -> Time {
+    match now - since {
+        age if age > CLIENTS_PATIENCE => now + LATE_RECOUNT + owners_round_trip,
+        age if age > ANSWER_WITHIN => now + LATE_RECOUNT,
+        _ => since + RECOUNT_UNTIL_AGE,
     }
+}
+
+/// That to the nearest `r` of these owners, if so many are in reach.
+pub(super) fn round_trip(peers: &Peers, owners: &[NodeId], r: usize) -> Duration {
+    let in_reach = (owners.iter()).filter(|it| peers.link(**it) != Standing::Silent);
+    let mut trips = Vec::from_iter(in_reach.map(|it| peers.round_trip(*it)));
+    trips.sort_unstable();
+    trips.get(r - 1).copied().unwrap_or_default()
 }
 
 #[derive(Default)]

@@ -22,6 +22,7 @@
 //! So is one that grows a cart whose expired lines, which may wait a whole outage to be destroyed, are over it by themselves.
 //!
 //! A write that [needs numbers](crate::Write::needs_numbers) takes the first step too, if the issuer finds text. It is refused only if a read that is not degraded agrees.
+//! It waits for slow owners as long as that read does, since units that are saved beside text do not show.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -36,6 +37,7 @@ use crate::local::Local;
 use crate::message::Id;
 use crate::report::why_no_number;
 use crate::serve::Fullness;
+use crate::timing::read::SLOW_REPLY_PATIENCE;
 use crate::timing::write::{
     AWAIT_RECORD_FOR, CHECK_SIZE_UNTIL_AGE, MICROS_PER_BYTE, RECHECK_SIZE_AFTER,
 };
@@ -250,7 +252,11 @@ impl Doubted {
             .total()
             .saturating_sub(local.settings.max_cart_bytes as u64);
         let to_send_excess = Duration::from_micros(excess * MICROS_PER_BYTE as u64);
-        self.since + CHECK_SIZE_UNTIL_AGE + to_send_excess
+        let patience = match self.fullness.has_text {
+            true => SLOW_REPLY_PATIENCE,
+            false => CHECK_SIZE_UNTIL_AGE,
+        };
+        self.since + patience + to_send_excess
     }
 
     /// It takes in what the issuer has promised, so that a write is not held up for ever by others that never come.

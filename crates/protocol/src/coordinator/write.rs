@@ -274,6 +274,7 @@ impl Writing {
                         issuer,
                         fullness,
                     });
+                    batch.fullness.has_text |= fullness.has_text;
                     batch.writers.push(writer);
                 }
                 None => self.convoy.riders.push(writer),
@@ -392,6 +393,7 @@ impl Writing {
             }
         }
         if !adds.is_empty() {
+            let round_trip = recount::round_trip(&local.peers, &owners, local.settings.r);
             desk.recounts.arriving.push(Recount {
                 objections: findings.objections,
                 key: convoy.route.key.clone(),
@@ -404,7 +406,7 @@ impl Writing {
                 fields: (self.save.take()).map_or_else(SmallVec::new, |(it, _)| it.reported),
                 turn: turn.map(|add| (home, add)),
                 in_turn,
-                until: recount::deadline(convoy.since, local.now),
+                until: recount::deadline(convoy.since, local.now, round_trip),
             });
         }
         (desk.write_convoys).send_again(local.now, &convoy.route, convoy.since, again);

@@ -325,7 +325,7 @@ impl Writer {
         carried.chain(self.receipt())
     }
 
-    fn updated_context(&self) -> Option<Context> {
+    fn updated_context(&self, is_degraded: bool) -> Option<Context> {
         let old = self.context.as_ref()?;
         let mut context = match &self.issuers_dead {
             Some(dead) => old.updated(&self.delta.merge(dead)),
@@ -333,10 +333,8 @@ impl Writer {
         };
         let receipts = Vec::from_iter(self.receipts());
         if !receipts.is_empty() {
-            let ended = Dots::from_iter(self.delta.ended().merge(&context.dead()).spans());
-            let is_live =
-                |it: &&Receipt| !ended.includes(&it.allocation.spans.iter().copied().collect());
-            context.records = idempotency::for_context(receipts.iter().filter(is_live));
+            let seen = context.dots().merge(&self.delta.ended());
+            context.records = idempotency::for_context(receipts.iter(), &seen, is_degraded);
         }
         Some(context)
     }
@@ -369,7 +367,7 @@ impl Writer {
         let degraded = degraded || self.was_degraded;
         Saved {
             token: self.stamping.token(&self.delta),
-            context: self.updated_context(),
+            context: self.updated_context(degraded),
             known: (self.first_report.as_ref().or(known))
                 .filter(|_| self.report)
                 .cloned(),

@@ -262,6 +262,8 @@ pub(crate) struct Fullness {
     pub stored: u32,
     /// What its open offers may add.
     pub promised: u32,
+    /// The write needs numbers, and that copy has none for it.
+    pub has_text: bool,
 }
 
 impl Fullness {

@@ -810,8 +810,8 @@ fn a_degraded_read_waits_for_a_slow_replica_to_name_the_twins() {
     assert_eq!(cluster.says(read), "300 ink, 1 mug, 300 pen (degraded)");
 }
 
-/// A and C each have more receipts that the other lacks than an answer brings, and C cannot be asked again. The retry's is
-/// among those that it has shown.
+/// A and C each have more receipts that the other lacks than an answer brings. The first read cannot ask C again, and leaves
+/// its copy out. The second can, but only once it has settled for a degraded answer.
 #[test]
 fn a_read_that_gives_up_its_second_round_finds_the_twins_of_the_records_that_it_has() {
     let key = cart("k");
@@ -825,6 +825,14 @@ fn a_read_that_gives_up_its_second_round_finds_the_twins_of_the_records_that_it_
     cluster.save(C, &key, on_one_node(add_once("mug")));
     cluster.hold(|item| item.perhaps().may_bring_rows() || item.is(Kind::AskForReceipts));
     let read = cluster.read_with(A, &key, of_every_owner());
+    assert_eq!(cluster.says(read), "1 mug, 600 pen (degraded)");
+
+    let given_up = |cluster: &Cluster| cluster.counters().get("reads_not_shared");
+    let before = given_up(&cluster);
+    let read = cluster.submit(A, &key, Request::Read(of_every_owner()));
+    assert!(cluster.run_until(seconds(20), |it| given_up(it) > before));
+    cluster.release();
+    cluster.wait(read);
     assert_eq!(cluster.says(read), "1 mug, 900 pen (degraded)");
 }
 

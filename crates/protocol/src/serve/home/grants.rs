@@ -259,6 +259,7 @@ fn hold_back_adds_to_text(cart: &Row, writes: &[Wanted], sources: &mut [Source])
             *source = Source::MayBeFull(Fullness {
                 stored: *stored,
                 promised: 0,
+                has_text: true,
             });
         }
     }
@@ -272,6 +273,7 @@ fn hold_back_surplus(cart: &Row, writes: &[Wanted], sources: &mut [Source], most
     let fullness = Fullness {
         stored: saturate(cart.cart_bytes()),
         promised: 0,
+        has_text: false,
     };
     for (write, source) in writes.iter().zip(sources) {
         if matches!(source, Source::New) && write.checked_up_to.is_none() {
@@ -320,6 +322,7 @@ fn hold_back_growth(
         let fullness = Fullness {
             stored: saturate(*cart_bytes),
             promised: saturate(*promised.exactly + promised.in_this_group + granted_growth),
+            has_text: false,
         };
         let may_be_full = match write.checked_up_to {
             None => fullness.total() + growth as u64 > limit as u64,

@@ -340,11 +340,10 @@ impl Reading {
         wake: &mut Wake,
     ) -> Option<Result<Found, Refusal>> {
         if let Some(degraded) = self.resumed {
-            let voters = self.poll.voters().filter(|_| degraded).collect();
-            return Some(Ok(Found {
-                voters,
-                ..self.finish(turn, degraded)
-            }));
+            let found = self.finish(turn, degraded);
+            let are_whole = degraded && !found.passed_over_an_owner;
+            let voters = self.poll.voters().filter(|_| are_whole).collect();
+            return Some(Ok(Found { voters, ..found }));
         }
         if self.sharing.has_begun() {
             return self.conclude(turn, wake);
@@ -531,6 +530,7 @@ impl Reading {
     }
 
     fn finish(&mut self, turn: &mut Turn, degraded: bool) -> Found {
+        let has_left_out = degraded && self.leave_out_uncompared();
         let mut merged = self.merged.take().unwrap_or_default();
         let news = self.known_dead.merge(&self.new_aliases());
         if !news.is_empty() {
@@ -543,7 +543,7 @@ impl Reading {
         let receipts = merged.receipts().clone();
         let (mut found, values) = answer(&self.read, merged, whole.clone(), &self.copies, degraded);
         found.records = self.sharing.for_context(&found.decoded);
-        if degraded {
+        if degraded && !has_left_out {
             let has_voted = |it: &&Answered| self.poll.readiness(it.node) == Readiness::Quorum;
             found.voters = self
                 .answered
@@ -595,6 +595,7 @@ impl Reading {
         }
         if degraded && self.read.key.space() == Space::Cart {
             self.add_unfit_copies(&mut found);
+            found.passed_over_an_owner |= has_left_out;
         }
         found
     }

@@ -33,19 +33,19 @@ pub(super) struct Differences {
     pub rivals: Dots,
     /// Those that some owner lacks.
     pub lacked: Dots,
-    /// Those that may be on one disk alone.
+    /// Those that may be on one disk alone, or on one side of a cut.
     pub lone: Dots,
 }
 
 impl Differences {
-    pub fn between(copies: &[Held]) -> Self {
+    pub fn between(copies: &[Held], may_be_cut_off: bool) -> Self {
         let (mut all, mut safe) = (Dots::default(), Dots::default());
         for copy in copies {
-            safe = safe.or(&if copy.is_everywhere {
-                copy.dots.clone()
-            } else {
-                copy.dots.and(&all)
-            });
+            if copy.is_everywhere {
+                safe = safe.or(copy.dots);
+            } else if !may_be_cut_off {
+                safe = safe.or(&copy.dots.and(&all));
+            }
             all = all.or(copy.dots);
         }
         let most =
@@ -85,6 +85,29 @@ impl Differences {
         ];
         let fitting = limits.iter().filter(|(dots, most)| dots.count() <= *most);
         fitting.fold(self.lone.latest(LATEST), |all, (dots, _)| all.or(dots))
+    }
+}
+
+/// The receipts whose twins a read has looked for.
+pub(super) struct Compared<'a> {
+    /// It has compared these with each other.
+    pub at_hand: Dots,
+    /// A replica has compared the first with the second.
+    pub by_replica: Option<&'a [Dots; 2]>,
+}
+
+impl Compared<'_> {
+    /// Whether two copies with these receipts can be merged, and count each write once.
+    pub fn finds_all_twins(&self, one: &Dots, other: &Dots) -> bool {
+        let (one, other) = (one.without(other), other.without(one));
+        let have_met = |[few, many]: [&Dots; 2]| {
+            (few.includes(&one) && many.includes(&other))
+                || (few.includes(&other) && many.includes(&one))
+        };
+        one.is_empty()
+            || other.is_empty()
+            || have_met([&self.at_hand; 2])
+            || self.by_replica.is_some_and(|it| have_met(it.each_ref()))
     }
 }
 

@@ -12,14 +12,15 @@
 //! No read waits for a disk to sync, so an owner replies once it has these in memory. Any write that it confirms later is behind them.
 //!
 //! A read that cannot finish all this is degraded. A degraded read takes the first two steps, among the replicas that have answered it.
+//! If it cannot finish those either, it **leaves out** the copies that it has not compared, since each copy is right by itself.
 
 use bytes::Bytes;
 use cartwheel_causal::{Dots, Row};
 use cartwheel_ring::{NodeId, Space};
 use smallvec::SmallVec;
 
-use super::Reading;
-use super::receipts::{Differences, Held};
+use super::receipts::{Compared, Differences, Held};
+use super::{Answered, Reading};
 use crate::idempotency::{self, MAX_IN_CONTEXT, Receipt, Receipts};
 use crate::readiness::Readiness;
 use crate::serve::{
@@ -81,6 +82,8 @@ pub(super) struct Sharing {
     /// Those that a replica must have, for its comparison to count.
     rivals: Option<Box<Dots>>,
     aliases: Row,
+    /// Those that a replica was given to compare, and all that it then had.
+    compared: Option<Box<[Dots; 2]>>,
 }
 
 impl Sharing {
@@ -95,21 +98,20 @@ impl Sharing {
         }
     }
 
-    /// Those among `dots` whose writes have a live dot in `shown`.
-    fn live_in<'a>(&'a self, shown: &Row, dots: &'a Dots) -> impl Iterator<Item = &'a Receipt> {
+    /// How many of those among `dots` are of writes that have a live dot in `shown`.
+    fn live_in(&self, shown: &Row, dots: &Dots) -> usize {
         let live = Dots::from_iter(shown.live_spans());
-        self.receipts.values().iter().filter(move |receipt| {
-            let mut spans = receipt.allocation.spans.iter();
-            dots.contains(receipt.dot) && spans.any(|it| live.within(*it).next().is_some())
-        })
+        let is_live = |it: &&Receipt| dots.contains(it.dot) && it.is_among(&live);
+        self.receipts.values().iter().filter(is_live).count()
     }
 
     /// Even those that the read has shared may be on one disk, and otherwise only in memory.
     pub fn for_context(&self, shown: &Row) -> Bytes {
-        match self.exposed.is_empty() {
-            true => Bytes::new(),
-            false => idempotency::for_context(self.live_in(shown, &self.exposed)),
+        if self.exposed.is_empty() {
+            return Bytes::new();
         }
+        let exposed = (self.receipts.values().iter()).filter(|it| self.exposed.contains(it.dot));
+        idempotency::for_context(exposed, shown, true)
     }
 }
 
@@ -213,13 +215,20 @@ impl Reading {
             return Ok(None);
         };
         let copies = self.answered.iter().filter_map(|it| it.copy.or(it.hints));
-        let is_alone = copies.count() < self.poll.owners.len().min(2);
+        let is_near = |it: &Answered| turn.view.dc_of(it.node) == turn.dc;
+        let is_missing = |it: &NodeId| turn.peers.link(*it) != Standing::Prompt;
+        // The reader may go on to the other side of a cut from all of these copies.
+        let may_be_cut_off = self.sharing.is_degraded
+            || (!merged.receipts().is_empty()
+                && self.answered.iter().all(is_near)
+                && self.poll.owners.iter().any(is_missing));
+        let is_alone = may_be_cut_off || copies.count() < self.poll.owners.len().min(2);
         if self.copies.len() == 1 && (!is_alone || merged.receipts().is_empty()) {
             return Ok(None);
         }
         let shown = self.shown();
         let held = SmallVec::<[_; 3]>::from_iter(shown.iter().map(Shown::held));
-        let differences = Differences::between(&held);
+        let differences = Differences::between(&held, may_be_cut_off);
         let is_in_part = !self.sharing.is_degraded && self.is_in_part(turn, &merged, &shown);
         let (mut stage, mut round) = (self.sharing.stage, None);
         while round.is_none() {
@@ -319,7 +328,7 @@ impl Reading {
     ) -> Option<Round> {
         let exposed = lone.and(lacked);
         let overflows_context = exposed.count() > MAX_IN_CONTEXT as u64
-            && self.sharing.live_in(merged, &exposed).count() > MAX_IN_CONTEXT;
+            && self.sharing.live_in(merged, &exposed) > MAX_IN_CONTEXT;
         // More than can be fetched are left to the pull that is under way.
         let shares_receipts = (overflows_context
             || (self.read.shares_receipts && !lacked.is_empty()))
@@ -384,6 +393,43 @@ impl Reading {
         shown.collect()
     }
 
+    /// Takes out of a degraded read each copy that may have a twin, which it has not found, of a write in a nearer one. Says
+    /// whether there was any.
+    pub(super) fn leave_out_uncompared(&mut self) -> bool {
+        let has_receipts = (self.merged.as_ref()).is_some_and(|it| !it.receipts().is_empty());
+        if self.copies.len() < 2 || !has_receipts {
+            return false;
+        }
+        let mut places = Vec::from_iter(0..self.copies.len());
+        places.sort_by_key(|place| {
+            let answer = self.answered.iter().position(|it| it.copy == Some(*place));
+            answer.unwrap_or(usize::MAX)
+        });
+        let compared = Compared {
+            at_hand: self.sharing.receipts.dots(),
+            by_replica: self.sharing.compared.as_deref(),
+        };
+        let (mut kept, mut has_left_out) = (Row::default(), false);
+        for place in places {
+            let row = Row::decode(&self.copies[place].row).unwrap_or_default();
+            if compared.finds_all_twins(kept.receipts(), row.receipts()) {
+                kept = kept.merge(&row);
+                continue;
+            }
+            (self.copies[place], has_left_out) = (Page::default(), true);
+            for it in &mut self.answered {
+                it.copy.take_if(|it| *it == place);
+                it.hints.take_if(|it| *it == place);
+            }
+            // A write must still replace what that has.
+            self.unfit.extend(self.read.or_any_copy.then_some(row));
+        }
+        if has_left_out {
+            self.merged = Some(kept.into());
+        }
+        has_left_out
+    }
+
     /// The aliases that no copy may show yet. A degraded read has some too.
     pub(super) fn new_aliases(&self) -> Row {
         idempotency::aliases_among(self.sharing.receipts.values()).merge(&self.sharing.aliases)
@@ -409,7 +455,12 @@ impl Reading {
                     Some(rivals) => receipts.includes(rivals),
                     None => owners == Some(self.poll.owners.digest()),
                 };
-                round.replied(turn.now, from, counts);
+                if round.replied(turn.now, from, counts)
+                    && let (Stage::Comparing, ToReplica::Share { parcel, .. }) =
+                        (round.stage, &round.request)
+                {
+                    self.sharing.compared = Some([parcel.receipts.dots(), receipts].into());
+                }
                 self.sharing.aliases = self.sharing.aliases.merge(&aliases);
             }
             serve::Reply::Receipts(receipts) => {

@@ -201,25 +201,6 @@ fn an_add_is_told_its_quantity_while_all_owners_are_new() {
     assert_eq!(reported.expect("the add has no quantity"), 2);
 }
 
-#[test]
-#[should_panic = "the add has no quantity"]
-fn an_add_is_told_its_quantity_while_one_owner_is_down_and_the_others_are_slow() {
-    let key = cart("k");
-    let (mut cluster, [a, b, c]) = crate::nine(&key);
-    let [via, _] = crate::neighbours(&cluster, a);
-    cluster.save(via, &key, add("mug", 1));
-    cluster.crash(a);
-    let link = SlowLink {
-        delay: millis(1000),
-        ..SlowLink::default()
-    };
-    cluster.slow_links_of(&[b, c], link);
-    cluster.run_for(seconds(10));
-    let added = cluster.save(via, &key, add("mug", 1));
-    let reported = cluster.operation(added).reported;
-    assert_eq!(reported.expect("the add has no quantity"), 2);
-}
-
 /// The sleeper cannot tell the dead owner from a slow witness of a revert.
 #[test]
 #[should_panic = "the pause cost more than a round trip"]

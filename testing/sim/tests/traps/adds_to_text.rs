@@ -1,0 +1,38 @@
+//! `HINCRBY` makes no read, unless its home finds no number to add to.
+
+use cartwheel_causal::{Change, STRING_FIELD};
+use cartwheel_protocol::{Edit, Refusal, Reply, Request, Write};
+use cartwheel_sim::{SlowLink, cart, millis, seconds};
+
+use crate::known_issues::cluster_of;
+
+#[test]
+fn an_add_to_text_is_refused_although_the_other_owners_are_slow() {
+    for (field, expected) in [
+        (&b"mug"[..], Refusal::NotANumber),
+        (STRING_FIELD, Refusal::OnlyAString),
+    ] {
+        let (key, mut cluster) = (cart("k"), cluster_of(3));
+        let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+        let write = |change| Write::of(key.clone(), Edit::Cart(vec![change]));
+        let (field, value) = (field.into(), "blue".into());
+        cluster.ask_unrecorded(a, Request::Write(write(Change::Set { field, value })));
+        let link = SlowLink {
+            delay: millis(500),
+            ..SlowLink::default()
+        };
+        cluster.slow_links_of(&[b, c], link);
+        cluster.run_for(seconds(15));
+
+        let (field, quantity) = (b"mug"[..].into(), 1);
+        let add = Write {
+            needs_numbers: true,
+            ..write(Change::Add { field, quantity })
+        };
+        let reply = cluster.ask_unrecorded(a, Request::Write(add));
+        assert!(
+            matches!(reply, Some(Reply::Refused(refusal)) if refusal == expected),
+            "{reply:?}"
+        );
+    }
+}

@@ -1,0 +1,113 @@
+//! A degraded read counts a retry once, and its context takes no removal across a cut without the receipt.
+
+use cartwheel_checker::{Read, Request, Write};
+use cartwheel_sim::{Cluster, Kind, Shape, add, cart, millis, object, put, remove, seconds, set};
+
+use crate::known_issues::{A, B, C, shape};
+use crate::sharing::{add_once, adds, cluster_of, notice_the_cut, on_one_node};
+use crate::{neighbours, nine};
+
+fn of_owners(r: u8) -> Read {
+    Read {
+        r,
+        ..Read::default()
+    }
+}
+
+/// The reader is no owner, so no answer brings it a receipt. The far side is cut off again before it can be asked for one.
+#[test]
+fn a_degraded_read_between_two_cuts_counts_a_retry_once() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    let [reader, other] = neighbours(&cluster, a);
+    let side = [a, reader, other];
+    cluster.isolate(&side);
+    for home in [a, c] {
+        notice_the_cut(&mut cluster, home, &key);
+        cluster.save(home, &key, add_once("mug"));
+    }
+    cluster.hold(move |it| it.perhaps().may_bring_write() || it.is(Kind::AskForReceipts));
+    cluster.mend_all();
+    cluster.run_for(seconds(3));
+
+    let read = cluster.submit(reader, &key, Request::Read(of_owners(2)));
+    cluster.run_for(millis(100));
+    cluster.isolate(&side);
+    cluster.release();
+    cluster.wait(read);
+    assert_eq!(cluster.says(read), "1 mug (degraded)");
+    cluster.finish();
+}
+
+#[test]
+fn a_degraded_read_counts_retries_once_among_more_receipts_than_it_can_fetch() {
+    const ADDS: u64 = 8300;
+    let unwatched = Shape {
+        watches_disks: false,
+        ..shape(1)
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(unwatched, 0));
+    cluster.isolate(&[C]);
+    for write in adds(ADDS) {
+        cluster.begin(A, &key, write.clone());
+        cluster.begin(C, &key, on_one_node(write));
+        cluster.run_for(millis(1));
+    }
+    cluster.run_for(seconds(10));
+    cluster.hold(|item| item.perhaps().carries_write() || item.answers_pull());
+    cluster.mend_all();
+    cluster.run_for(seconds(30));
+    for reader in [A, C] {
+        let read = cluster.read_with(reader, &key, of_owners(3));
+        assert_eq!(cluster.says(read), format!("{ADDS} mug (degraded)"));
+    }
+}
+
+/// The first attempt and its removal stay on C. A later edit takes the end of that attempt to the side that has the retry.
+#[test]
+fn an_edit_from_beyond_a_cut_ends_the_retry_of_an_add_that_was_removed_there() {
+    for reads_again in [false, true] {
+        let (key, mut cluster) = (cart("k"), cluster_of(3));
+        let [a, _, c] = cluster.owners(&key).try_into().unwrap();
+        let [one, other] = neighbours(&cluster, c);
+        cluster.save(
+            a,
+            &key,
+            Write {
+                w: 3,
+                ..add("pen", 1)
+            },
+        );
+        cluster.isolate(&[c, one, other]);
+        for home in [a, c] {
+            cluster.save(home, &key, add_once("mug"));
+        }
+        cluster.run_for(seconds(1));
+        let seen = cluster.read(c, &key);
+        let mut seen = cluster.save(c, &key, remove(seen, "mug"));
+        if reads_again {
+            seen = cluster.read(c, &key);
+        }
+        cluster.save(a, &key, set(seen, "mug", 5));
+        assert_eq!(cluster.shows(a, &key), "5 mug, 1 pen");
+        cluster.finish();
+    }
+}
+
+/// Two disks have the first attempt, and both are beyond the cut from its replacement.
+#[test]
+fn a_degraded_context_has_the_receipts_that_two_owners_showed() {
+    let (key, mut cluster) = (object("k"), cluster_of(1));
+    let once = Write {
+        idempotency_key: Some(1),
+        ..put(None, "old")
+    };
+    cluster.isolate(&[C]);
+    cluster.save(A, &key, once.clone());
+    cluster.save(C, &key, on_one_node(once));
+    cluster.run_for(seconds(3));
+    let seen = cluster.read_with(B, &key, of_owners(3));
+    cluster.save(C, &key, on_one_node(put(Some(seen), "new")));
+    assert_eq!(cluster.shows(C, &key), "1 new (degraded)");
+    cluster.finish();
+}
