@@ -26,6 +26,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Stamps](stamps.md): each line says when it was made and which cart it joined, so expiry needs one row and the time.
 - [Missed deadlines](missed-deadlines.md): a checkout drops a renewal that it could not see, so that takes no later add.
 - [Old actors](shedding.md): forgetting old tombstones can lose or revive a write, so rows keep them.
+- [Spent dots](spent-dots.md): contexts leave out what has ended on every owner's disk.
 - [Keyed hashes](keyed-hashes.md): a chosen item name could hide a write from repair, so clients' bytes are hashed with SipHash under a secret key.
 - [Large carts](large-carts.md) (superseded): carts of any size were served by storing their fields beside the row.
 - [Lost labels](lost-labels.md) (superseded): a damaged large cart was set aside until its missing fields were fetched.

@@ -13,7 +13,7 @@ A row never forgets an actor, since forgetting [has lost writes before](shedding
 
 ## Fix
 
-Growth with [overload](bug-overload-grows-a-hot-cart.md) and with [the adds to a large cart](bug-large-cart-runs-out-of-lanes.md) is fixed, unless an overload is so deep that nodes give up on each other. The rest has not been attempted.
+Growth with [overload](bug-overload-grows-a-hot-cart.md) and with [the adds to a large cart](bug-large-cart-runs-out-of-lanes.md) is fixed, unless an overload is so deep that nodes give up on each other. Contexts now [leave out spent dots](spent-dots.md). The rest has not been attempted.
 
 ## Tests
 

@@ -69,6 +69,7 @@ mod tests {
             source: Default::default(),
             voters: Default::default(),
             passed_over_an_owner: false,
+            spent: None,
             basis: None,
             moment,
         };

@@ -368,6 +368,7 @@ mod tests {
             records: Default::default(),
             voters: Default::default(),
             passed_over_an_owner: false,
+            spent: None,
             basis: None,
         }
     }

@@ -212,6 +212,8 @@ pub struct Found {
     pub source: Source,
     /// The receipts that the read found on too few disks, for [`Context::records`].
     pub records: Bytes,
+    /// The [dots](Row::spent) that the context leaves out.
+    pub spent: Option<Arc<Row>>,
     /// In a degraded answer, the owners that had caught up and whose copies went into it. None, if it has left out a copy.
     pub voters: SmallVec<[NodeId; 2]>,
     /// The answer is degraded, and an owner in reach showed no copy, or a copy was left out. It may show one to a read that takes [any](Read::or_any_copy).
@@ -235,6 +237,9 @@ impl Found {
     /// What the client is to send back with an edit.
     pub fn context(&self) -> Context {
         let mut context = Context::of(&self.decoded);
+        if let Some(spent) = &self.spent {
+            context = context.without(spent);
+        }
         context.deadline = self.moment.next_end;
         context.records = self.records.clone();
         context

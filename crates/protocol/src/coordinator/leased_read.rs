@@ -41,6 +41,9 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
     let has_tokens = |row: &Row| read.after.is_empty() || row.covers(&read.after);
     // Otherwise its context needs some receipts.
     let is_plain = decoded.receipts().is_empty() || local.turn().is_everywhere(&read.key, &row);
+    let spent = (decoded.run_count() > Row::FEW_RUNS
+        && local.turn().is_everywhere(&read.key, &row))
+    .then(|| decoded.spent().into());
 
     (is_plain && has_tokens(&decoded) && !expiry::is_involved(&decoded)).then(|| Found {
         row,
@@ -51,6 +54,7 @@ pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
         source: crate::Source::FitCopy,
         voters: Default::default(),
         passed_over_an_owner: false,
+        spent,
         basis: None,
         moment: Moment::default(),
         records: Default::default(),

@@ -328,6 +328,10 @@ impl Writer {
     fn updated_context(&self, is_degraded: bool) -> Option<Context> {
         let old = self.context.as_ref()?;
         let mut context = match &self.issuers_dead {
+            Some(dead) if dead.run_count() > Row::FEW_RUNS => {
+                let seen = old.dots().seen().merge(&self.delta.seen());
+                old.updated(&self.delta.merge(&dead.beside(&seen)))
+            }
             Some(dead) => old.updated(&self.delta.merge(dead)),
             None => old.updated(&self.delta),
         };

@@ -532,7 +532,13 @@ impl Reading {
     fn finish(&mut self, turn: &mut Turn, degraded: bool) -> Found {
         let has_left_out = degraded && self.leave_out_uncompared();
         let mut merged = self.merged.take().unwrap_or_default();
-        let news = self.known_dead.merge(&self.new_aliases());
+        // Only copies that are all alike can be at rest.
+        let is_at_rest = matches!(&*self.copies, [only] if only.is_everywhere);
+        let (spent, long_superseded) = match is_at_rest && merged.run_count() > Row::FEW_RUNS {
+            true => (Some(merged.spent().into()), merged.long_superseded()),
+            false => Default::default(),
+        };
+        let news = (self.known_dead.merge(&self.new_aliases())).merge(&long_superseded);
         if !news.is_empty() {
             merged = Arc::new(merged.merge(&news));
         }
@@ -543,6 +549,7 @@ impl Reading {
         let receipts = merged.receipts().clone();
         let (mut found, values) = answer(&self.read, merged, whole.clone(), &self.copies, degraded);
         found.records = self.sharing.for_context(&found.decoded);
+        found.spent = spent;
         if degraded && !has_left_out {
             let has_voted = |it: &&Answered| self.poll.readiness(it.node) == Readiness::Quorum;
             found.voters = self
@@ -564,7 +571,10 @@ impl Reading {
         // An owner that may not answer shows no copy, and a reader may be its only way to the others' writes.
         let may_lack_it =
             |asked: &Answered| degraded && !found.row.is_empty() && asked.copy.is_none();
-        if self.copies.len() > 1 || self.answered.iter().any(may_lack_it) {
+        if self.copies.len() > 1
+            || !long_superseded.is_empty()
+            || self.answered.iter().any(may_lack_it)
+        {
             let is_behind = |asked: &&Answered| {
                 may_lack_it(asked)
                     || asked
