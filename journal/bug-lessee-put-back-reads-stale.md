@@ -24,4 +24,10 @@ A lost question now waits for the channel's probe, where it waited 20 ms. Neithe
 ## Tests
 
 `a_holder_that_is_put_back_to_before_a_lost_question_shows_the_write_that_it_confirmed` read stale before the fix.
-With quorum reads the same story has read stale on some builds, which is untraced. It is an unseen revert, [a known issue](../docs/known-issues.md#a-machine-that-is-put-back-to-a-memory-snapshot-is-stale-until-it-finds-out).
+
+## The same story with quorum reads
+
+It read stale too, and was for a while told with leases only. We suspected pairs, which had just landed. The trace showed the reverted node answering without sending a packet, for a read with `r: 0`.
+The story had named no `r`, and the simulator passed its zero on, which the API refuses. So it was a read of one copy, and never a quorum read.
+
+The simulator now gives such a read the cluster's R, as a client's gets. The story is told both ways again, unchanged, and passes. Some fifteen other stories, most of them in `holes.rs`, had the same slip and pass with R = 2.

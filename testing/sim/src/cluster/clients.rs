@@ -57,8 +57,11 @@ struct Call {
 }
 
 impl Cluster {
-    /// Sends a request, and does not wait.
-    pub fn submit(&mut self, host: Host, key: &Key, request: history::Request) -> OperationId {
+    /// Sends a request, and does not wait. A read that names no `r` has the cluster's, as a client's does.
+    pub fn submit(&mut self, host: Host, key: &Key, mut request: history::Request) -> OperationId {
+        if let history::Request::Read(read @ history::Read { r: 0, .. }) = &mut request {
+            read.r = self.shape.r as u8;
+        }
         let id = self.history.operations.len() as OperationId;
         trace!(
             self,

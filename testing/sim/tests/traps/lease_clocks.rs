@@ -331,34 +331,31 @@ fn a_holder_that_is_put_back_across_a_change_of_timekeeper_shows_the_write_that_
 #[test]
 fn a_holder_that_is_put_back_to_before_a_lost_question_shows_the_write_that_it_confirmed() {
     for wait in (0..100).step_by(20) {
-        let key = &cart("k");
-        let at_snapshot = || {
-            let mut cluster = serving_on(key, Reads::Local, 2);
-            let c = cluster.owners(key)[2];
-            cluster.run_for(millis(wait));
-            assert!(cluster.run_until(seconds(1), |it| it.can_snapshot_machine(c)));
-            cluster
-        };
-        let mut cluster = at_snapshot();
-        let [a, _, c] = cluster.owners(key).try_into().unwrap();
-        let read = |cluster: &mut Cluster| {
-            let read = cluster.submit(c, key, Request::Read(Read::default()));
-            cluster.run_for(Duration::from_micros(50));
-            read
-        };
-        let cut = cluster.cut(&[c], &Vec::from_iter(cluster.hosts().filter(|it| *it != c)));
-        read(&mut cluster);
-        cluster.run_for(millis(2));
-        cluster.mend(cut);
-        save(&mut cluster, a, key, add("mug", 1));
-        cluster.revert(c, at_snapshot(), Revert::ClockGoesBack);
-        let [first, ..] = [(); 4].map(|()| read(&mut cluster));
-        cluster.wait(first);
-        assert_ne!(
-            cluster.says(first),
-            "1 pen",
-            "a read under a lease is stale"
-        );
+        assert_fresh(|key, reads| {
+            let at_snapshot = || {
+                let mut cluster = serving_on(key, reads, 2);
+                let c = cluster.owners(key)[2];
+                cluster.run_for(millis(wait));
+                assert!(cluster.run_until(seconds(1), |it| it.can_snapshot_machine(c)));
+                cluster
+            };
+            let mut cluster = at_snapshot();
+            let [a, _, c] = cluster.owners(key).try_into().unwrap();
+            let read = |cluster: &mut Cluster| {
+                let read = cluster.submit(c, key, Request::Read(Read::default()));
+                cluster.run_for(Duration::from_micros(50));
+                read
+            };
+            let cut = cluster.cut(&[c], &Vec::from_iter(cluster.hosts().filter(|it| *it != c)));
+            read(&mut cluster);
+            cluster.run_for(millis(2));
+            cluster.mend(cut);
+            save(&mut cluster, a, key, add("mug", 1));
+            cluster.revert(c, at_snapshot(), Revert::ClockGoesBack);
+            let [first, ..] = [(); 4].map(|()| read(&mut cluster));
+            cluster.wait(first);
+            cluster.says(first)
+        });
     }
 }
 
