@@ -711,9 +711,15 @@ fn fails(seed: u64, flaw: Option<Flaw>) -> bool {
     failure(seed, flaw).is_some()
 }
 
+/// `scripts/readiness-model` tries more seeds. Those leave the case below to its own test.
 #[test]
 fn no_schedule_loses_sight_of_a_write() {
-    assert_eq!((0..100_000).find(|seed| fails(*seed, None)), None);
+    const USUAL_SEEDS: u64 = 100_000;
+    let seeds = std::env::var("SEEDS").map_or(USUAL_SEEDS, |it| it.parse().unwrap());
+    let is_news = |seed: &u64| {
+        failure(*seed, None).is_some_and(|world| *seed < USUAL_SEEDS || !world.has_lone_disk)
+    };
+    assert_eq!((0..seeds).find(is_news), None);
 }
 
 /// A disk is rolled back to when its node was the only member, and the model's nodes have no seeds. No store can get that
@@ -722,14 +728,6 @@ fn no_schedule_loses_sight_of_a_write() {
 #[should_panic = "a node votes alone"]
 fn known_issues_include_a_disk_that_lists_no_other_member() {
     assert!(!fails(1_075_257, None), "a node votes alone");
-}
-
-/// Only a longer search, which is expected to pass. It leaves the case above to its own test.
-#[test]
-#[ignore = "takes minutes"]
-fn no_schedule_of_three_million_loses_sight_of_a_write() {
-    let is_news = |seed: &u64| failure(*seed, None).is_some_and(|world| !world.has_lone_disk);
-    assert_eq!((0..3_000_000).find(is_news), None);
 }
 
 /// Each search starts just before the first seed that is known to fail, to save time.
