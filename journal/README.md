@@ -147,6 +147,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Faults on real processes](fault-runs.md): millions of recorded operations gave no wrong answer, though an independent recorder found late and refused ones.
 - [Storms on the new data path](storms-on-the-new-path.md): probes and sweeps filled the links, so a node's probes share a ration and a large cluster is seldom swept.
 - [Followers](followers.md): a holder tells only the members that read its partitions, so a cut of 600 nodes heals.
+- [Two storms fed on holders](storms-that-fed-on-holders.md): a hot key's writes stay with its owners, and a founding's reads ask only those.
+- [Telling a slow link from a cut](slow-or-cut.md): it takes one round trip, and why no store can do much better.
 - [The stall at a heal](heal-stall.md): a frame that was lost with its stream waited for half the length of the cut.
 - [The promises, checked with the channel](promise-check-with-the-channel.md): 39 recorded runs lost no write, and showed an older bug that refuses writes after jumps of the clock and a heal.
 - [The load generator](load-generator.md): every benchmark answer is checked, in bounded memory.

@@ -65,3 +65,14 @@ Of 477, eight were missed and one never ended.
 
 Two more were caught only under the tenth and fourteenth shifts of the seed, of sixteen, so any change of timing could have failed the script. `only-its-own-reads-wait-for-a-late-echo` now has a story whose read comes
 before the witness's word, and that of `a-lifetime-that-is-counted-late-takes-later-writes` also tries a larger error of the clock. Each is caught under 20 shifts of 20.
+
+## The search and the storms (`21047a30`, `bd54b7ea`, `3d69a42e`)
+
+Another model, which wrote none of these, read them later.
+
+| Change | Verdict |
+|---|---|
+| The late seeds went from 7 to 15, of 4,008 | The rule is as strict, and the 3 in 1,000 of fresh seeds would give 12. But beyond the first 2,000 seeds they went from 2 to 11, and the worst from 15 s to 40, for `w=1` beside a healthy node. A listed seed may be late by any amount, so the list cannot show that as a regression |
+| Two seeds with wrong answers became expected failures | Weaker, though openly so. One lost a saved add that the last release kept, and has been cured since. Each test matches one phrase, so a second anomaly in that seed is hidden. And any change of timing can make it pass with nothing cured: each needs a story |
+| The seed with a full link is expected not to settle | Weaker. It stops before the history and the final copies are checked, and the stale read lost its test. That is now a story |
+| The cut of 600 nodes must pass, with `--memory 5` | Stricter. That figure only stops the simulator, and the limits on work and traffic are unchanged. Its read p99 was 50 ms against a limit of 50, so it had no margin |

@@ -86,7 +86,7 @@ The rule for lateness is unchanged. A search now notes a late write and runs on,
 In seed 1000000000006, 60 nodes share 42 kB/s toward 57 others, with a queue of 28 ms, and all but a few packets are dropped. Next to nothing that the holders send reaches one member for over 1.6 s, so they pass it over.
 Its strict read is answered by voters on its own side, and lacks the write. The nodes see a one-way cut, and the checker a link that is only slow. The seed fails with and without the slower probes. It is not mended, and the list cannot excuse it.
 
-Since format 6 that seed never settles, so its reads are no longer checked. A sample of its trace has some 5,000 questions of inquests a second, but the cause is not known.
+Since format 6 that seed never settles, so its reads are no longer checked. [Its link is thinner than its nodes' upkeep](slow-or-cut.md#a-link-that-stays-full).
 
 ## What is left
 

@@ -114,6 +114,8 @@ pub(crate) mod serve {
     /// each of the second asks it too.
     pub const CATCHING_UP_MEMORY: Duration = millis(500);
     pub const VOTE_TRIAL: Duration = millis(10);
+    /// How long an entry of a large cluster takes a key for hot.
+    pub const HEAT_MEMORY: Duration = millis(30_000);
     /// A silent peer may be only slow, so no request is refused for want of it until it has been silent for this long. The
     /// second is for one whose own packets still arrive.
     pub const GIVE_UP: Duration = millis(3100);
@@ -121,14 +123,22 @@ pub(crate) mod serve {
     /// Between the probes of one peer, and between calls to all that are silent.
     pub const PROBE_PAUSE: Duration = millis(100);
     pub const RECALL_PAUSE: Duration = millis(500);
+    /// Between two timings of every link for unanswered pings. A thin link loses some all the time.
+    pub const SURVEY_PAUSE: Duration = millis(30_000);
     /// How long after one of many silent peers has come back the others are expected to.
     pub const REJOIN: Duration = millis(1000);
     /// A new node takes its member list for whole once that has not grown for this long.
     pub const LIST_SETTLES: Duration = millis(600);
+    /// Or this long for each, among founders. News of a long list comes less often.
+    pub const LIST_SETTLES_PER_FOUNDER: Duration = millis(4);
+    /// A node that has met no voter for this long no longer takes its cluster for new.
+    pub const LONGEST_FOUNDING: Duration = Duration::from_mins(1);
     /// A scope follows the member list once that has not changed for this long.
     pub const SCOPE_SETTLES: Duration = millis(3000);
     /// A node stops following those whose partitions it has not read for this long, or at most twice that.
     pub const INTEREST_LIFE: Duration = Duration::from_mins(5);
+    /// One of a crowd of readers asks a holder this often whether it still is one.
+    pub const HOLDERS_WORD_LIFE: Duration = millis(5000);
     /// A peer that has answered so lately has not taken this node for silent since.
     pub const RECENT_ANSWER: Duration = millis(800);
     const _: () = assert!(is_rising(&[RECENT_ANSWER, cartwheel_channel::SILENT]));

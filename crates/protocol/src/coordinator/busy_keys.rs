@@ -4,7 +4,7 @@
 use cartwheel_ring::Key;
 
 use crate::serve::{Grant, Offer};
-use crate::timing::serve::SLOWNESS_MEMORY;
+use crate::timing::serve::{HEAT_MEMORY, SLOWNESS_MEMORY};
 use crate::{Map, Time};
 
 /// A key is busy if one lane has had so many dots. A large quantity may pass for that, which costs only time in a fault.
@@ -17,14 +17,20 @@ const MAX_KEYS: usize = 4096;
 pub(super) struct BusyKeys(Map<Key, Time>);
 
 impl BusyKeys {
-    pub fn note(&mut self, key: &Key, offer: &Offer, now: Time) {
+    pub fn note(&mut self, key: &Key, offer: &Offer, is_large: bool, now: Time) {
         let is_far_along = |grant: &Grant| matches!(grant, Grant::Dots(dots, _) if dots.spans.iter().any(|it| it.start >= BUSY_DOTS));
         if offer.is_hot || (offer.grants.iter().any(is_far_along) && !self.contains(key)) {
             if self.0.len() >= MAX_KEYS {
                 self.0.clear();
             }
+            // Each of hundreds of entries gets few offers, and none while the owners stall.
+            let memory = if is_large {
+                HEAT_MEMORY
+            } else {
+                SLOWNESS_MEMORY
+            };
             self.0
-                .insert(key.clone(), now + SLOWNESS_MEMORY * offer.is_hot.into());
+                .insert(key.clone(), now + memory * offer.is_hot.into());
         }
     }
 

@@ -69,8 +69,12 @@ impl Writing {
         match reply {
             serve::Reply::Offer(offer) if self.can_use(&offer.grants) => {
                 if self.errand.take_offer(home, tag) {
-                    desk.busy_keys
-                        .note(&self.convoy.route.key, &offer, local.now);
+                    desk.busy_keys.note(
+                        &self.convoy.route.key,
+                        &offer,
+                        local.peers.is_large(),
+                        local.now,
+                    );
                     self.take(local, desk, home, offer);
                 }
             }

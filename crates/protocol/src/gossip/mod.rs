@@ -243,6 +243,7 @@ impl Gossip {
         if local.view.founded && local.store.is_open() && local.partitions.catching_up().is_empty()
         {
             local.name.mark_caught_up();
+            local.peers.end_founding();
         }
         self.spread_rumour(local);
 
@@ -252,7 +253,10 @@ impl Gossip {
         for node in local.detector.due_pings(local.now).take(checks) {
             if !local.view.is_present(node) {
                 local.detector.forget(node);
-            } else if local.detector.may_yet_answer(node, local.now)
+                continue;
+            }
+            (local.peers).note_unanswered(local.detector.silence(node, local.now));
+            if local.detector.may_yet_answer(node, local.now)
                 && !local.peers.is_awaited_by_a_crowd(node)
             {
                 check_on(local, node);
@@ -261,6 +265,7 @@ impl Gossip {
                 local.peers.probe(node);
             }
         }
+        local.peers.survey(local.view.present());
         probe_everybody_if_alone(local);
         if local.now >= self.next_ping {
             self.next_ping = local.now + PING_INTERVAL;

@@ -28,7 +28,8 @@ use super::{Duty, Item, Number, Outcome, Peers, Request, Save, Standing, Tag, Tu
 use crate::Time;
 use crate::message::Id;
 use crate::timing::serve::{
-    ALARM_AFTER, LATE_ANSWER, OWNERS_PATIENCE, PATIENCE, STAND_INS_PATIENCE, TURNS_PATIENCE,
+    ALARM_AFTER, HUNG_PATIENCE, LATE_ANSWER, OWNERS_PATIENCE, PATIENCE, STAND_INS_PATIENCE,
+    TURNS_PATIENCE,
 };
 use crate::timing::write::ANSWER_WITHIN;
 
@@ -365,16 +366,35 @@ impl Errand {
     /// Owners that turn out silent or stuck did not limp, so that time counts after all, short of making every entry a home.
     fn note_limp(&mut self, turn: &Turn) {
         let (peers, owners) = (&*turn.peers, turn.view.ring().owners(self.partition));
-        let works = |it: &&NodeId| peers.standing(**it, Duty::Storing) <= Standing::Late;
         let limps = |it: &NodeId| {
             peers.standing(*it, Duty::Untimed) != Standing::Prompt || peers.is_recovering(*it)
         };
+        let do_owners_work = self.has_working_owners(turn);
         let (total, as_of) = &mut self.limp;
         let passed = turn.now - std::mem::replace(as_of, turn.now);
-        *total = match owners.iter().filter(works).count() >= self.w {
+        *total = match do_owners_work {
             true => *total + passed * owners.iter().all(limps).into(),
             false => (*total).min((turn.now - self.began).saturating_sub(STAND_INS_PATIENCE)),
         };
+    }
+
+    /// Whether a hot key's delta is to go to no other home for lateness. That would wait for the same owners, and then make holders.
+    fn is_held_to_owners(&self, turn: &Turn) -> bool {
+        self.is_for_hot_key
+            && turn.peers.is_large()
+            && self.age(turn.now) < HUNG_PATIENCE
+            && self.has_working_owners(turn)
+    }
+
+    /// To one of hundreds of entries, an owner with a long queue looks stuck. If its disk is, it makes the write short itself.
+    fn has_working_owners(&self, turn: &Turn) -> bool {
+        let at_worst = match turn.peers.is_large() {
+            true => Standing::Stuck,
+            false => Standing::Late,
+        };
+        let works = |it: &&NodeId| turn.peers.standing(**it, Duty::Storing) <= at_worst;
+        let owners = turn.view.ring().owners(self.partition);
+        owners.iter().filter(works).count() >= self.w
     }
 
     fn grow_older(&mut self, turn: &mut Turn, wake: &mut Wake) {
@@ -463,7 +483,9 @@ impl Errand {
         let last = self.visits.last().and_then(|it| visit(turn.peers, it.home));
         let present =
             last.filter(|it| it.home == me || standing(turn.peers, it.home) != Standing::Silent);
-        if present.is_some_and(|it| standing(turn.peers, it.home) == Standing::Prompt) {
+        if present.is_some_and(|it| standing(turn.peers, it.home) == Standing::Prompt)
+            || (last.is_some() && turn.peers.are_founders_meeting())
+        {
             return None;
         }
         let route = self.route(turn);
@@ -473,7 +495,9 @@ impl Errand {
             }
             return visit(turn.peers, keeper).is_none().then_some(keeper);
         }
+        let is_held_to_owners = is_save && self.is_held_to_owners(turn);
         let is_owed_time = age >= STAND_INS_PATIENCE
+            && !is_held_to_owners
             && !route.may_be_swamped(turn)
             && turn.peers.has_prompt(self.w, turn.view.present());
         let is_last_resort =
@@ -498,7 +522,8 @@ impl Errand {
         route.look_ahead(turn, self.w);
         let (peers, few) = (&*turn.peers, route.few());
         let is_hopeful = |home: &NodeId| standing(peers, *home) != Standing::Silent;
-        let homes = match age < OWNERS_PATIENCE && route.owners.iter().any(is_hopeful) {
+        let is_patient = age < OWNERS_PATIENCE || is_held_to_owners;
+        let homes = match is_patient && route.owners.iter().any(is_hopeful) {
             true => &route.owners,
             false => &few,
         };

@@ -38,6 +38,8 @@ pub(crate) struct Poll {
     covering: Covering,
     /// The node has yet to hear from some who may hold its partitions. It asks nobody until then.
     awaits_word: bool,
+    /// No holder is asked until an owner has voted or is silent, however few they are.
+    pub puts_off_holders: bool,
 }
 
 /// A node that the poll has turned to.
@@ -86,6 +88,7 @@ impl Poll {
             is_idle: false,
             covering: Covering::Nothing,
             awaits_word: !follow(turn.peers, partitions),
+            puts_off_holders: false,
         };
         poll.follow_holders(turn);
         poll
@@ -251,7 +254,7 @@ impl Poll {
         let mut wanted = self.wanted_for_holders(turn.peers);
         wanted.retain(|node| !self.has_replied(*node));
         if turn.peers.is_large()
-            && wanted.len() > MOST_HOLDERS_AT_ONCE
+            && (wanted.len() > MOST_HOLDERS_AT_ONCE || self.puts_off_holders)
             && self.voters().next().is_none()
             && self
                 .owners

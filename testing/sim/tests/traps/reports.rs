@@ -289,3 +289,24 @@ fn an_add_is_told_its_quantity_while_one_owner_is_down_and_the_others_are_slow()
     let reported = cluster.operation(added).reported;
     assert_eq!(reported.expect("the add has no quantity"), 2);
 }
+
+/// The second mug is out of reach. The last new owner is too slow to confirm, so the add reads its line, and only previous owners are fit.
+#[test]
+fn an_add_is_not_told_its_quantity_by_a_read_of_previous_owners() {
+    let (mut cluster, key) = a_mug_and_three_new_owners();
+    let previous = *cluster.holders(&key).first().unwrap();
+    let [a, b, c] = cluster.owners(&key).try_into().unwrap();
+    cluster.isolate(&[b, c]);
+    cluster.save(b, &key, add("mug", 1));
+    cluster.hang_disk(a);
+    for quantity in 3..7 {
+        let added = cluster.save(previous, &key, add("mug", 1));
+        let reported = cluster.operation(added).reported;
+        assert!(
+            reported.is_none_or(|it| it == quantity),
+            "{reported:?} of {quantity}"
+        );
+        cluster.run_for(seconds(3));
+    }
+    cluster.finish();
+}

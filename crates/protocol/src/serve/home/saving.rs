@@ -17,7 +17,7 @@ use crate::serve::{
     CopyNews, Delta, Done, Duty, Findings, Outcome, Reply, Request, Save, Standing, Store, Stored,
     Tag, ToReplica, Turn, Waiter, Wake,
 };
-use crate::timing::serve::STAND_INS_PATIENCE;
+use crate::timing::serve::{PROBE_PAUSE, STAND_INS_PATIENCE};
 use crate::timing::write::MICROS_PER_BYTE;
 use crate::{Map, Reads, Time};
 
@@ -293,6 +293,7 @@ impl Write {
                         self.answer(turn, shared, saved);
                     }
                 }
+                None if turn.peers.are_founders_meeting() => shared.wake.by(turn.now + PROBE_PAUSE),
                 None => self.press(turn, shared),
             }
         }

@@ -13,10 +13,10 @@ use std::collections::BTreeSet;
 
 use cartwheel_ring::{NodeId, Partition};
 
-use super::{Peer, Peers};
+use super::{Holder, Peer, Peers};
 use crate::message::Id;
 use crate::serve::{Audience, Item, Scope};
-use crate::timing::serve::{INTEREST_LIFE, RECENT_ANSWER};
+use crate::timing::serve::{HOLDERS_WORD_LIFE, INTEREST_LIFE, RECENT_ANSWER};
 use crate::{Map, Time};
 
 #[derive(Default)]
@@ -96,7 +96,22 @@ impl Peers {
             return true;
         }
         self.take_interest(partition);
+        self.remind_holders(partition);
         self.follows_all(partition) || self.lacks_only_one(partition)
+    }
+
+    /// A holder that has a backer is never asked, and takes minutes to tell a crowd that it has let go. Adds read their lines until then.
+    fn remind_holders(&mut self, partition: Partition) {
+        for Holder { node, .. } in self.holders.of(partition) {
+            if self.channel.is_in_crowd(node) && !self.is_congested() {
+                let now = self.now;
+                let peer = self.record(node);
+                if peer.called.is_none() && now - peer.stated >= HOLDERS_WORD_LIFE {
+                    peer.stated = now;
+                    self.call(node);
+                }
+            }
+        }
     }
 
     /// Clients come here for these, so their first reads must not have to wait.

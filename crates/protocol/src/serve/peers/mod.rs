@@ -25,7 +25,7 @@ use super::{Concern, CopyNews, Item, Reply, Request, State, Tag, ToReplica};
 use crate::message::Id;
 use crate::timing::serve::{
     ALARM_AFTER, CATCHING_UP_MEMORY, GIVE_UP, GIVE_UP_IF_HEARD, HUNG_PATIENCE, LATE_ANSWER,
-    LATE_WORK, LONG_ROUND_TRIP, PROBE_PAUSE, REJOIN, SLOWNESS_MEMORY, VOTE_TRIAL,
+    LATE_WORK, LONG_ROUND_TRIP, LONGEST_FOUNDING, PROBE_PAUSE, REJOIN, SLOWNESS_MEMORY, VOTE_TRIAL,
 };
 use crate::timing::write::MICROS_PER_BYTE;
 use crate::{Map, Time, item, pieces};
@@ -61,6 +61,8 @@ pub(crate) struct Peers {
     /// A new node has been hearing of further members, and expects more until then.
     list_grows_until: Time,
     has_overlooked_a_voter: bool,
+    /// How many members have said that they have never voted, and until when that shows a [founding](Self::is_founding).
+    novices: (usize, Time),
     /// Counts the lives of all peers. Those with no record are in the first of these.
     lives: (Life, Life),
     loopback: VecDeque<Item>,
@@ -75,6 +77,9 @@ pub(crate) struct Peers {
     next_sweep: [NextSweep; 2],
     /// When every member may next be made to sync.
     next_search: Time,
+    /// When it last began to [time every link](Self::note_unanswered), and how many rounds of that are left.
+    survey: Option<Time>,
+    survey_rounds: u8,
     rejoins_until: Time,
     next_recall: Time,
     /// The last of the silent that was called.
@@ -99,6 +104,8 @@ struct Peer {
     life: Life,
     /// As its last state had it.
     run: Option<Id>,
+    /// When that came, or it was last called for a later one.
+    stated: Time,
     lacks_disk: bool,
     is_full: bool,
     /// The life in which it was last called by the roll, until it answers.
@@ -168,6 +175,7 @@ impl Peers {
             },
             list_grows_until: now,
             has_overlooked_a_voter: false,
+            novices: (0, now + LONGEST_FOUNDING),
             lives: Default::default(),
             loopback: VecDeque::new(),
             unblocked: Vec::new(),
@@ -177,6 +185,8 @@ impl Peers {
             concern: [None; 2],
             next_sweep: Default::default(),
             next_search: now,
+            survey: None,
+            survey_rounds: 0,
             rejoins_until: now,
             recalled: me,
             next_recall: now,
@@ -746,6 +756,7 @@ impl Peers {
             let peer = self.record(from);
             (peer.run, peer.lacks_disk) = (Some(run), !has_disk);
         }
+        self.record(from).stated = self.now;
         self.holders.replace(from, (run, version), holdings);
         self.take_scope(from, scope);
     }

@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use cartwheel_channel::{HANDFUL, PROBE_IN_A_CROWD};
+use cartwheel_channel::{HANDFUL, PROBE_IN_A_CROWD, SILENT};
 use cartwheel_ring::NodeId;
 
 use super::{Duty, Peer, Peers, Standing};
 use crate::Time;
 use crate::serve::{Audience, Concern, Item, Request, ToReplica};
-use crate::timing::serve::{PROBE_PAUSE, RECALL_PAUSE, REJOIN};
+use crate::timing::serve::{LONG_ROUND_TRIP, PROBE_PAUSE, RECALL_PAUSE, REJOIN, SURVEY_PAUSE};
 
+/// The channel believes the shortest of so many round trips.
+const SURVEY_ROUNDS: u8 = 4;
 const SWEPT_AT_ONCE: usize = 100;
 const EVIDENCE_PER_MEMBER: Duration = Duration::from_millis(2);
 
@@ -117,6 +119,28 @@ impl Peers {
     pub fn note_round_trip(&mut self, node: NodeId, took: Duration) {
         if self.link(node) == Standing::Prompt && took > self.channel.patience(node) {
             self.probe_members(Concern::Delay);
+        }
+    }
+
+    /// A peer has left gossip's pings unanswered for so long. If links have just turned very slow, to wait for a pong before measuring
+    /// them would double the time for which they pass for cuts. A large cluster cannot afford that for each member that dies.
+    pub fn note_unanswered(&mut self, silence: Duration) {
+        let is_due = self.survey.is_none_or(|it| self.now - it >= SURVEY_PAUSE);
+        if is_due && !self.is_large() && (LONG_ROUND_TRIP..SILENT).contains(&silence) {
+            (self.survey, self.survey_rounds) = (Some(self.now), SURVEY_ROUNDS);
+        }
+    }
+
+    /// Call at each beat. A call that gets no answer is not repeated, so a real cut costs no more than these.
+    pub fn survey(&mut self, members: &[NodeId]) {
+        if let Some(left) = self.survey_rounds.checked_sub(1) {
+            self.survey_rounds = left;
+            for &node in members {
+                let is_near = |it: &Peer| it.link == Standing::Prompt && !it.is_far;
+                if node != self.me && is_near(self.record(node)) {
+                    self.channel.call(node);
+                }
+            }
         }
     }
 

@@ -3,12 +3,14 @@
 //! A holder tells each member once, and passes over one that is silent. So a node **calls the roll** when it starts or has
 //! been paused, and reads nothing until every member has answered or is silent. It also asks each member that it hears of later.
 
+use cartwheel_channel::HANDFUL;
 use cartwheel_ring::NodeId;
 
 use super::{Follows, Peers, Standing};
+use crate::Time;
 use crate::message::Id;
 use crate::serve::{Request, Tag};
-use crate::timing::serve::LIST_SETTLES;
+use crate::timing::serve::{LIST_SETTLES, LIST_SETTLES_PER_FOUNDER};
 
 impl Peers {
     pub fn call_roll(&mut self, id: Id, members: &[NodeId]) {
@@ -22,7 +24,9 @@ impl Peers {
     pub fn meet(&mut self, node: NodeId, is_stranger: bool, is_new_here: bool) {
         let is_stranger = is_stranger && node != self.me;
         if is_stranger && (is_new_here || self.now < self.list_grows_until) {
-            self.list_grows_until = self.now + LIST_SETTLES;
+            let for_size =
+                LIST_SETTLES_PER_FOUNDER * self.members as u32 * self.is_founding().into();
+            self.list_grows_until = self.now + LIST_SETTLES.max(for_size);
         }
         let peer = self.record(node);
         peer.lacks_disk &= peer.run.is_some();
@@ -37,6 +41,22 @@ impl Peers {
     /// Whether this is a new node of a large cluster, whose ring is still changing. Under each such ring a write would make more holders.
     pub fn is_list_growing(&self) -> bool {
         self.is_large() && self.now < self.list_grows_until
+    }
+
+    /// Whether a large cluster is being founded: many members have said that they have never voted, and none that it has. Then only
+    /// an owner can have a copy that is fit to read.
+    pub fn is_founding(&self) -> bool {
+        self.novices.0 > HANDFUL && self.now < self.novices.1
+    }
+
+    /// Whether the founders are still finding each other, which fills their links. A write that is late then stays where it is.
+    pub fn are_founders_meeting(&self) -> bool {
+        self.is_founding() && self.is_list_growing()
+    }
+
+    /// Some member votes.
+    pub fn end_founding(&mut self) {
+        self.novices.1 = Time::default();
     }
 
     /// Whether every member has answered the roll or is silent. Until then there may be holders that are not known.
@@ -62,6 +82,10 @@ impl Peers {
                 }
                 self.reconsider(from);
             }
+        }
+        self.novices.0 += usize::from(self.record(from).is_stranger);
+        if has_moved_in {
+            self.end_founding();
         }
         self.get_to_know(from, has_moved_in);
     }

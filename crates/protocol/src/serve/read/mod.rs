@@ -366,6 +366,10 @@ impl Reading {
         if (self.poll.is_idle() || awaits_token) && turn.now >= self.next_round {
             self.poll.repeat(!tally.has_tokens);
         }
+        // A founding leaves a dozen holders and previous owners, and without an owner's copy none of them can help.
+        let is_too_early = turn.peers.is_founding() && !tally.has_copy && !self.read.or_any_copy;
+        self.poll.puts_off_holders = is_too_early;
+        self.has_sought_previous_owners |= is_too_early;
         self.ask(turn, &mut tally);
         // Owners beyond a new cut fall silent only when it is too late to seek a clock.
         let is_waiting_long =

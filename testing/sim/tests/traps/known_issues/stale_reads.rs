@@ -1,6 +1,6 @@
 //! A read misses a saved write, although a node that has the write, or knows better, is in reach. A refusal would do.
 
-use cartwheel_sim::{SlowLink, add, cart, millis, seconds};
+use cartwheel_sim::{Bottleneck, SlowLink, add, cart, millis, seconds};
 
 use super::{A, B, answer_to, cluster_of, read_strictly};
 use crate::neighbours;
@@ -80,5 +80,28 @@ fn a_read_through_a_node_whose_links_have_just_become_very_slow_finds_a_degraded
         "saved (degraded)"
     );
     let shown = read_strictly(&mut cluster, reader, &key, 2);
+    assert_ne!(shown, "nothing", "the read missed a saved write");
+}
+
+/// All that leaves a data center shares a link so narrow that no answer from there is in time. No store can tell that from a cut one way.
+#[test]
+#[should_panic = "the read missed a saved write"]
+fn a_read_finds_a_degraded_write_beyond_a_full_link() {
+    let (key, mut cluster) = (cart("k"), cluster_of(3));
+    let [a, _, c] = cluster.owners(&key).try_into().unwrap();
+    let (side, rest): (Vec<_>, Vec<_>) =
+        (cluster.hosts()).partition(|it| cluster.dc(*it) == cluster.dc(c));
+    let link = SlowLink {
+        bottleneck: Some(Bottleneck {
+            bytes_per_second: 100,
+            queue: millis(28),
+        }),
+        ..SlowLink::default()
+    };
+    cluster.slow_link(&side, &rest, link);
+    cluster.run_for(seconds(5));
+    let answer = answer_to(&mut cluster, c, &key, add("mug", 1));
+    assert_eq!(answer, "saved (degraded)");
+    let shown = read_strictly(&mut cluster, a, &key, 2);
     assert_ne!(shown, "nothing", "the read missed a saved write");
 }
