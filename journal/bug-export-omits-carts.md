@@ -39,3 +39,16 @@ That refusal was the finding, and the round replaced it. Merely to allow one abs
 Twelve nodes were then tried under writes, with one dead, just after a cut in which 3,001 carts had been saved. Two exports at once each had all 8,001 carts. With a second node dead, an export failed and named both.
 
 A second attack, on the round itself, found by reading no way for it to end too soon. But a read token could [keep it from ending](bug-one-token-stalls-others.md), which has since been fixed.
+
+## Lines that move
+
+*2027-01-08.* A line that moved from a cart ahead of the listing to one behind it was in neither. The export still said that all keys matched, since it checked only those that it had.
+
+| Option | Verdict |
+|---|---|
+| Repeat until two passes agree | Never ends on a live cluster |
+| Take whatever the second pass shows | It has the same gap as the first |
+| Unite the two passes line by line | Makes carts that nobody ever had, such as one with the lines from before a checkout and after it |
+| **Take a key anew only if it is new or has gained something** | Chosen, and the only one built. Each record is still one strict read |
+
+It is no snapshot. A line can be in both carts, or in neither if it moves twice, or if the cart that it leaves has also gained. Only a backup is a consistent cut.

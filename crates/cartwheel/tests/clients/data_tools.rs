@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use cartwheel_harness::Cluster;
 
 use crate::{BINARY, NODE, assert_has, one_node, redis, three_nodes};
@@ -192,42 +192,35 @@ fn owners_agree_only_if_their_whole_rows_do() -> Result<()> {
     Ok(())
 }
 
-mod known_issues {
-    use anyhow::Context;
+#[test]
+fn an_export_has_a_line_that_moves_between_two_carts_meanwhile() {
+    let exported = export_across_a_merge().expect("the set-up failed");
+    assert!(exported.contains("mug"), "the mug is in neither cart");
+}
 
-    use super::*;
+/// The only mug moves from the last cart to the first, while the export stands between them.
+fn export_across_a_merge() -> Result<String> {
+    let cluster = one_node(&[])?;
+    let mut redis = redis(&cluster)?;
+    let fill = |key| format!("HSET cart{key} note {}", "x".repeat(500));
+    redis.pipeline(&Vec::from_iter((0..4000).map(fill)))?;
+    let read = |name| fs::read_to_string(cluster.dir().join(name));
+    run(&mut command(&cluster, "export order"))?;
+    let order = read("order")?;
+    let mut carts = order.lines().filter_map(|line| line.split('"').nth(3));
+    let (first, last) = carts.next().zip(carts.next_back()).context("no carts")?;
+    redis.call(&format!("HINCRBY {last} mug 1"))?;
 
-    #[test]
-    #[should_panic = "the mug is in neither cart"]
-    fn an_export_has_a_line_that_moves_between_two_carts_meanwhile() {
-        let exported = export_across_a_merge().expect("the set-up failed");
-        assert!(exported.contains("mug"), "the mug is in neither cart");
-    }
-
-    /// The only mug moves from the last cart to the first, while the export stands between them.
-    fn export_across_a_merge() -> Result<String> {
-        let cluster = one_node(&[])?;
-        let mut redis = redis(&cluster)?;
-        let fill = |key| format!("HSET cart{key} note {}", "x".repeat(500));
-        redis.pipeline(&Vec::from_iter((0..4000).map(fill)))?;
-        let read = |name| fs::read_to_string(cluster.dir().join(name));
-        run(&mut command(&cluster, "export order"))?;
-        let order = read("order")?;
-        let mut carts = order.lines().filter_map(|line| line.split('"').nth(3));
-        let (first, last) = carts.next().zip(carts.next_back()).context("no carts")?;
-        redis.call(&format!("HINCRBY {last} mug 1"))?;
-
-        // It is stopped by a limit on the size of its file, which Bash takes in KiB.
-        let halfway = format!("ulimit -c 0 -f {}; exec \"$@\"", order.len() / 2 / 1024);
-        let addr = cluster.node(NODE).http_addr.to_string();
-        let mut export = Command::new("bash");
-        export.args([
-            "-c", &halfway, "-", BINARY, "export", "out", "--addr", &addr,
-        ]);
-        ensure!(run(export.current_dir(cluster.dir())).is_err());
-        let merge = format!("/v1/carts/{first}/merge-from/{last}");
-        (cluster.client(NODE).send("POST", &merge, &[], &[])?).json()?;
-        ensure!(run(&mut command(&cluster, "export out"))?.contains("Resuming"));
-        Ok(read("out")?)
-    }
+    // It is stopped by a limit on the size of its file, which Bash takes in KiB.
+    let halfway = format!("ulimit -c 0 -f {}; exec \"$@\"", order.len() / 2 / 1024);
+    let addr = cluster.node(NODE).http_addr.to_string();
+    let mut export = Command::new("bash");
+    export.args([
+        "-c", &halfway, "-", BINARY, "export", "out", "--addr", &addr,
+    ]);
+    ensure!(run(export.current_dir(cluster.dir())).is_err());
+    let merge = format!("/v1/carts/{first}/merge-from/{last}");
+    (cluster.client(NODE).send("POST", &merge, &[], &[])?).json()?;
+    ensure!(run(&mut command(&cluster, "export out"))?.contains("Resuming"));
+    Ok(read("out")?)
 }

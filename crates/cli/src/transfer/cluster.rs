@@ -228,16 +228,6 @@ impl Cluster {
         Ok(records)
     }
 
-    /// Counts the records that the cluster does not hold as they are.
-    pub fn count_differences(&self, records: &[Record]) -> Result<usize> {
-        let matches =
-            |record: &Record| Ok(self.read(&record.name)?.contents.matches(&record.contents));
-        Ok(in_parallel(self.parallel, records, matches)?
-            .into_iter()
-            .filter(|matches| !matches)
-            .count())
-    }
-
     /// Makes each key hold what its record does. No key may be named twice.
     pub fn reconcile_all(&self, records: &[Record]) -> Result<Vec<Outcome>> {
         ensure!(

@@ -1,7 +1,7 @@
 //! `cartwheel export`.
 //!
-//! The records go to `FILE.partial`, which is renamed when it is whole and has been read back. After each page,
-//! `FILE.progress` says how much of it is good, and where the listing goes on.
+//! The records go to `FILE.partial`, and after each page `FILE.progress` says how much of that is good, and where the listing goes on.
+//! A [second pass](super::revision) reads it back and writes `FILE.revised`, which is renamed when it is whole.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{BufWriter, ErrorKind, Seek, SeekFrom, Write};
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Gauge;
 use super::cluster::{Cluster, ClusterOptions, Space};
 use super::from_disks::FromDisks;
-use super::record_file::RecordFile;
+use super::revision::{Revision, revise};
 use crate::text::count;
 
 /// The arguments of `cartwheel export`.
@@ -46,7 +46,7 @@ struct Checkpoint {
 #[derive(Serialize)]
 struct Exported {
     records: usize,
-    /// The records whose keys were written to, deleted or expired between their export and its verification.
+    /// The keys that were made, written to, deleted or expired between the two passes.
     changed_since: usize,
     /// It was made with `--allow-unsettled`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -70,14 +70,18 @@ impl Export {
         // The file stays locked until it has its name.
         let (_file, records) = copy(&cluster, &partial, &progress, may_lack_writes)
             .context("the export stopped; run it again to resume")?;
+        let revised = self.file.with_added_extension("revised");
+        let revision = finish(&cluster, &partial, records, &revised)
+            .inspect_err(|_| _ = fs::remove_file(&revised))?;
         let exported = Exported {
-            records,
-            changed_since: verify(&cluster, &partial, records)?,
+            records: revision.records,
+            changed_since: revision.changed,
             may_lack_writes,
         };
         // First, so that no later export can take it for its own.
         fs::remove_file(&progress)?;
-        cartwheel_storage::rename_synced(&partial, &self.file)?;
+        cartwheel_storage::rename_synced(&revised, &self.file)?;
+        fs::remove_file(&partial)?;
         self.cluster.connection.show(
             &exported,
             |Exported {
@@ -211,23 +215,14 @@ fn copy(
     Ok((file, at.records))
 }
 
-/// Reads the file back, and counts the records that differ from the cluster.
-fn verify(cluster: &Cluster, path: &Path, expected: usize) -> Result<usize> {
-    let (mut file, mut gauge) = (RecordFile::open(path)?, Gauge::new("Verifying")?);
-    let (mut records, mut changed) = (0, 0);
-    while let Some(batch) = file.next_batch()? {
-        (records, changed) = (
-            records + batch.len(),
-            changed + cluster.count_differences(&batch)?,
-        );
-        gauge.show(file.progress()?, format!("{} keys", count(records)));
-    }
-    ensure!(
-        records == expected,
-        "{} has {records} records, though {expected} were written",
-        path.display()
-    );
-    Ok(changed)
+/// Makes the second pass, from the file of the first.
+fn finish(cluster: &Cluster, partial: &Path, records: usize, revised: &Path) -> Result<Revision> {
+    let file = create_private(revised)?;
+    file.set_len(0)?;
+    let mut lines = BufWriter::new(&file);
+    let revision = revise(cluster, partial, records, &mut lines)?;
+    lines.flush().and_then(|()| file.sync_all())?;
+    Ok(revision)
 }
 
 /// An export holds every shopper's cart, so only its owner may read it. It is locked while it is open.

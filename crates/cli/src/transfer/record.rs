@@ -97,6 +97,22 @@ impl Contents {
             && self.details_as_text().eq(wanted.details_as_text())
     }
 
+    /// Whether it has a line, a unit or a member that `earlier` lacks.
+    pub fn has_gained_on(&self, earlier: &Self) -> bool {
+        let number = |blob: &Blob| str::from_utf8(&blob.0).ok()?.parse::<i64>().ok();
+        let is_gain = |(field, new): (&Blob, &Blob)| {
+            (earlier.fields.get(field)).is_none_or(|old| match number(old).zip(number(new)) {
+                Some((old, new)) => new > old,
+                None => new != old,
+            })
+        };
+        let elements = BTreeSet::from_iter(&earlier.list);
+        self.fields.iter().any(is_gain)
+            || !self.set.is_subset(&earlier.set)
+            || (self.sorted_set.keys()).any(|it| !earlier.sorted_set.contains_key(it))
+            || self.list.iter().any(|it| !elements.contains(it))
+    }
+
     fn details_as_text(&self) -> impl Iterator<Item = (&String, &str)> {
         self.details
             .iter()

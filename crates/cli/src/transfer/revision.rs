@@ -1,0 +1,80 @@
+//! An export's second pass, which finds the lines that have moved behind the first.
+//!
+//! A line that moves is in its new cart before it leaves the old. So if the first pass has missed it in both, the new cart has it
+//! before the second begins. That pass therefore takes the keys that are new or have gained something, and drops nothing.
+
+use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, RandomState};
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+
+use super::Gauge;
+use super::cluster::{Cluster, Space};
+use super::record::{Name, Record};
+use super::record_file::RecordFile;
+use crate::text::count;
+
+#[derive(Default)]
+pub struct Revision {
+    pub records: usize,
+    /// The keys that were made, written to, deleted or expired between the two passes.
+    pub changed: usize,
+}
+
+/// Reads back the `expected` records of the first pass, compares them with the cluster, and writes the export to `out`.
+pub fn revise(
+    cluster: &Cluster,
+    first_pass: &Path,
+    expected: usize,
+    out: &mut impl Write,
+) -> Result<Revision> {
+    let mut write = |record: &Record| -> Result<()> {
+        serde_json::to_writer(&mut *out, record)?;
+        Ok(out.write_all(b"\n")?)
+    };
+    // Keys may be long, and far too many to keep.
+    let hashers = [RandomState::new(), RandomState::new()];
+    let hash = |name: &Name| hashers.each_ref().map(|it| it.hash_one(name));
+    let (mut seen, mut revision) = (HashSet::with_capacity(expected), Revision::default());
+
+    let (mut file, mut gauge) = (RecordFile::open(first_pass)?, Gauge::new("Verifying")?);
+    while let Some(batch) = file.next_batch()? {
+        let names = Vec::from_iter(batch.iter().map(|it| it.name.clone()));
+        let present = cluster.read_all(&names)?;
+        let present = HashMap::<_, _>::from_iter(present.iter().map(|it| (&it.name, it)));
+        for old in &batch {
+            let new = present.get(&old.name).copied();
+            let is_same = new.is_some_and(|it| it.contents.matches(&old.contents));
+            revision.changed += usize::from(!is_same);
+            let grown = new.filter(|it| it.contents.has_gained_on(&old.contents));
+            write(grown.unwrap_or(old))?;
+        }
+        seen.extend(names.iter().map(hash));
+        revision.records += batch.len();
+        let keys = format!("{} keys", count(revision.records));
+        gauge.show(file.progress()?, keys);
+    }
+    ensure!(
+        revision.records == expected,
+        "{} has {} records, though {expected} were written",
+        first_pass.display(),
+        revision.records
+    );
+
+    for space in [Space::Carts, Space::Objects] {
+        let mut next = Some(0);
+        while let Some(cursor) = next {
+            let mut keys = cluster.list(space, cursor)?;
+            keys.names.retain(|it| !seen.contains(&hash(it)));
+            let new = cluster.read_all(&keys.names)?;
+            new.iter().try_for_each(&mut write)?;
+            revision.records += new.len();
+            revision.changed += new.len();
+            gauge.show(keys.progress, "looking for new keys".into());
+            next = keys.next;
+        }
+    }
+    Ok(revision)
+}
