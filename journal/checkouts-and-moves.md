@@ -27,6 +27,9 @@ Three rules came from trying to break it.
 - **No context has the record.** Otherwise a `DEL` after the order forgets it.
 - **A take removes its fields one by one, and does not clear.** A clear repeats every removal that it has seen. The second click would so make the first one's removal last, without the record from which its retry is answered.
 
+At first the records counted towards the cart's size, so some 200 checkouts in five minutes filled an empty cart. They now have room of their own, of four times the limit, as expired lines do.
+Without a bound the row could outgrow what a read can carry. To drop the oldest instead would give its retry another order's lines.
+
 A line's id is a hash of its oldest dot. With the lowest dot, or all of them, an add on one side of a split would give the two checkouts different ids.
 
 ## The terms of a merge
@@ -36,6 +39,9 @@ But a correction only takes dots back, and taking back one that never came is ha
 With `max` it brings the lowest units that the shopper lacks. Two attempts that read different quantities then bring nested sets, and the larger counts.
 
 The price is that a correction of a `max` merge may take back a unit that was never sent, and so leave the shopper with what the guest had before. A plain number has a dot of its own, and is not taken back at all.
+
+A copied number used to be an ordinary set, so it hid a smaller postcode that the shopper had set out of its sight. It now has a reserved bundle, and yields to any other value, and to a copy of a later set.
+A time of zero would have done as the sign too, but could not order two copies. And where the shopper is further below zero than the guest's units can pay, `max` adds derived dots, which no correction takes back.
 
 ## Pages
 

@@ -18,6 +18,7 @@ use crate::store::{self, Failure, Store};
 /// An attempt claims anew when its lines have changed under it, but only so often.
 const MOST_READS: usize = 9;
 /// A degraded read may have missed a checkout, so it holds the shopper's cart only to so many times the limit.
+/// A cart has as much room again for what checkouts have taken.
 const DEGRADED_LEEWAY: usize = 4;
 
 /// Why a merge could not be exact. This attempt has moved nothing.
@@ -334,6 +335,7 @@ fn check_movable(guest: &Row, terms: &Terms) -> Result<(), Wrong> {
 fn check_room(shopper: &Found, graft: &Row, limit: usize) -> Result<(), Refusal> {
     let cart = &shopper.decoded;
     let most = limit * if shopper.degraded { DEGRADED_LEEWAY } else { 1 };
+    let most = most + cart.taken_bytes().min(limit * DEGRADED_LEEWAY);
     let may_pass_limit = cart.cart_bytes_at_most() + graft.cart_bytes_at_most() > most;
     if may_pass_limit && cart.merge(graft).cart_bytes() > most.max(cart.cart_bytes()) {
         return Err(Refusal::CartFull { limit });

@@ -3,6 +3,8 @@
 //! Of concurrent numbers the largest shows, and of other values the latest. Field by field, "express at 1500" and then
 //! "standard at 0" would so make "standard at 1500". So the sets of a request that has text or details are a **bundle**, and
 //! of a field's bundled sets all **yield** to the latest. They are still kept.
+//!
+//! A number that a merge has [copied](crate::Terms::plain) yields to any other value, since it is wanted only where there is none.
 
 use crate::details::item_detailed_by;
 use crate::labels::Label;
@@ -13,6 +15,9 @@ use crate::{Timestamp, makes_a_key, whole_number};
 pub(crate) struct Bundle(pub [u8; 4]);
 
 impl Bundle {
+    /// That of every number that a merge has copied.
+    pub const COPIED: Self = Self([0; 4]);
+
     /// For the fields and values that one request sets.
     pub fn of<'a>(sets: impl Iterator<Item = (&'a [u8], &'a [u8])> + Clone) -> Option<Self> {
         let sets = sets.filter(|(field, _)| Self::may_include(field));
@@ -49,6 +54,19 @@ impl<'a> Label<'a> {
 
 /// Tells which of a field's live assignments yield to another.
 pub(crate) fn yielding<'a>(all: impl Iterator<Item = Age<'a>>) -> impl Fn(Age<'a>) -> bool {
-    let latest = all.filter(|(_, bundle, _)| bundle.is_some()).max();
-    move |age| age.1.is_some() && Some(age) < latest
+    let (mut latest, mut latest_bundled) = (None, None);
+    for age in all {
+        latest = latest.max(Some(precedence(age)));
+        latest_bundled = latest_bundled.max(age.1.and(Some(precedence(age))));
+    }
+    move |age| match age.1 {
+        None => false,
+        Some(Bundle::COPIED) => Some(precedence(age)) < latest,
+        Some(_) => Some(precedence(age)) < latest_bundled,
+    }
+}
+
+/// As its age, except that a copied number counts as earlier than anything else.
+pub(crate) fn precedence(age: Age) -> (bool, Age) {
+    (age.1 != Some(Bundle::COPIED), age)
 }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::bundles::Bundle;
 use crate::dots::Dots;
 use crate::graft::derived_actor;
 use crate::labels::Kind;
@@ -52,17 +53,25 @@ impl Terms {
                 }
                 (Value::Number(units), None) if is_plain => {
                     // A lane has too few dots for a card's number, or a time in microseconds.
-                    let number = match guest.line(line.field).as_ref().map(Line::value) {
+                    let original = guest.line(line.field);
+                    let number = match original.as_ref().map(Line::value) {
                         Some(Value::Number(number)) => number,
                         _ => units,
                     };
-                    instead.push(copy(line.field, number, &part));
+                    let times = original.iter().flat_map(|it| &it.assignments);
+                    let time = times.map(|it| it.timestamp).max().unwrap_or_default();
+                    instead.push(copy(line.field, number, time, &part));
                 }
                 (Value::Number(guests), Some(Value::Number(own))) if self.takes_larger => {
                     let units = part.live_runs().filter(|it| it.0.kind == Kind::Units);
                     let lacking = guests.saturating_sub(own).max(0).unsigned_abs();
                     let units = Dots::from_iter(units.map(|it| it.1)).lowest(lacking);
-                    instead.extend(units.spans().map(|span| Row::live(line.field, span)));
+                    // What the shopper is below zero can be more than the guest's units pay.
+                    let debt = (lacking - units.count()).min(Span::LIMIT);
+                    let paying =
+                        (debt > 0).then(|| dots_for("cartwheel max", &part, 0, None, debt));
+                    let spans = units.spans().chain(paying);
+                    instead.extend(spans.map(|span| Row::live(line.field, span)));
                 }
                 _ => continue,
             }
@@ -73,21 +82,25 @@ impl Terms {
     }
 }
 
-/// Assigns a number in place of the units in `part`. Every attempt that would have brought those takes the same dot.
-fn copy(field: &[u8], number: i64, part: &Row) -> Row {
-    let (units, value) = (Row::killing(part.live_spans()).encode(), number.to_string());
-    let lane = derived_actor("cartwheel plain", &units, number.cast_unsigned(), None).lane(0);
-    let assignment = Assignment {
-        timestamp: Timestamp::default(),
-        value: value.as_bytes(),
-    };
-    Row::assigning(
+/// Assigns a number in place of the units in `part`.
+fn copy(field: &[u8], number: i64, timestamp: Timestamp, part: &Row) -> Row {
+    let (bits, value) = (number.cast_unsigned(), number.to_string());
+    let dot = dots_for("cartwheel plain", part, bits, Some(timestamp.0), 1);
+    let value = value.as_bytes();
+    Row::assigning_in(
+        Some(Bundle::COPIED),
         field,
-        assignment,
-        Span {
-            lane,
-            start: 0,
-            end: 1,
-        },
+        Assignment { timestamp, value },
+        dot,
     )
+}
+
+/// Dots that are in no graft. Every attempt that would have brought `part` takes the same.
+fn dots_for(purpose: &str, part: &Row, number: u64, time: Option<u64>, count: u64) -> Span {
+    let units = Row::killing(part.live_spans()).encode();
+    Span {
+        lane: derived_actor(purpose, &units, number, time).lane(0),
+        start: 0,
+        end: count,
+    }
 }

@@ -164,18 +164,13 @@ fn a_full_cart_can_be_taken_but_not_without_an_idempotency_key_or_in_part() -> R
     Ok(())
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic = "an empty cart is full"]
-    fn a_cart_has_room_again_after_a_take() {
-        let cluster = three_nodes().unwrap();
-        let mut redis = redis(&cluster).unwrap();
-        let fill = format!("HSET till note {}", "x".repeat(900_000));
-        redis.call(&fill).unwrap();
-        take(&mut cluster.client(NODE), "till", "order").unwrap();
-        let reply = redis.say(&fill).unwrap();
-        assert!(!reply.contains("beyond its limit"), "an empty cart is full");
-    }
+#[test]
+fn a_cart_has_room_again_after_a_take() {
+    let cluster = three_nodes().unwrap();
+    let mut redis = redis(&cluster).unwrap();
+    let fill = format!("HSET till note {}", "x".repeat(900_000));
+    redis.call(&fill).unwrap();
+    take(&mut cluster.client(NODE), "till", "order").unwrap();
+    let reply = redis.say(&fill).unwrap();
+    assert!(!reply.contains("beyond its limit"), "an empty cart is full");
 }

@@ -169,33 +169,27 @@ fn a_batch_gives_each_cart_as_a_read_would() -> Result<()> {
     Ok(())
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_plain_number_yields_to_one_that_the_shopper_set_meanwhile() {
+    let cluster = one_node(&[]).unwrap();
+    let (mut redis, mut http) = (redis(&cluster).unwrap(), cluster.client(NODE));
+    redis.call("HSET guest zip 94110").unwrap();
+    redis.call("HSET ada mug 1").unwrap();
+    let before = http.cart("ada").unwrap().json().unwrap();
+    redis.call("CART.MERGE ada guest PLAIN 1 zip").unwrap();
+    let own = json!({"op": "set_value", "item": "zip", "value": {"text": "10001"}});
+    let saved = http.change("ada", &before["context"], own).unwrap();
+    assert_eq!(saved.status, 200);
+    let zip = redis.say("HGET ada zip").unwrap();
+    assert_eq!(zip, "10001", "the guest's postcode shows");
+}
 
-    #[test]
-    #[should_panic = "the guest's postcode shows"]
-    fn a_plain_number_yields_to_one_that_the_shopper_set_meanwhile() {
-        let cluster = one_node(&[]).unwrap();
-        let (mut redis, mut http) = (redis(&cluster).unwrap(), cluster.client(NODE));
-        redis.call("HSET guest zip 94110").unwrap();
-        redis.call("HSET ada mug 1").unwrap();
-        let before = http.cart("ada").unwrap().json().unwrap();
-        redis.call("CART.MERGE ada guest PLAIN 1 zip").unwrap();
-        let own = json!({"op": "set_value", "item": "zip", "value": {"text": "10001"}});
-        let saved = http.change("ada", &before["context"], own).unwrap();
-        assert_eq!(saved.status, 200);
-        let zip = redis.say("HGET ada zip").unwrap();
-        assert_eq!(zip, "10001", "the guest's postcode shows");
-    }
-
-    #[test]
-    #[should_panic = "the line is short"]
-    fn the_larger_quantity_counts_beside_a_negative_one() {
-        let cluster = one_node(&[]).unwrap();
-        let mut redis = redis(&cluster).unwrap();
-        redis.call("HINCRBY guest mug 3").unwrap();
-        redis.call("HINCRBY ada mug -1").unwrap();
-        redis.call("CART.MERGE ada guest MAX").unwrap();
-        assert_eq!(redis.say("HGET ada mug").unwrap(), "3", "the line is short");
-    }
+#[test]
+fn the_larger_quantity_counts_beside_a_negative_one() {
+    let cluster = one_node(&[]).unwrap();
+    let mut redis = redis(&cluster).unwrap();
+    redis.call("HINCRBY guest mug 3").unwrap();
+    redis.call("HINCRBY ada mug -1").unwrap();
+    redis.call("CART.MERGE ada guest MAX").unwrap();
+    assert_eq!(redis.say("HGET ada mug").unwrap(), "3", "the line is short");
 }

@@ -162,10 +162,11 @@ impl SizeChecks {
         let hides_too_much = cart.moment.hidden_bytes > ceiling;
         let is_degraded = cart.degraded;
         let cart = MeasuredCart::of(&cart.decoded);
+        let taken = cart.row.taken_bytes().min(ceiling);
         // A degraded read may have missed a clear.
         let limit = match is_degraded {
-            true => ceiling,
-            false => local.settings.max_cart_bytes,
+            true => ceiling + taken,
+            false => local.settings.max_cart_bytes + taken,
         };
         let (mut fitting, mut keyed, mut far_over) =
             (SmallVec::new(), SmallVec::new(), SmallVec::new());
@@ -192,7 +193,7 @@ impl SizeChecks {
                 fitting.push(writer);
             } else if writer.request.is_some() {
                 match is_piling_up
-                    || overflows(cart, &writer.plan, writer.context.as_ref(), ceiling)
+                    || overflows(cart, &writer.plan, writer.context.as_ref(), ceiling + taken)
                 {
                     true => far_over.push(writer),
                     false => keyed.push(writer),
