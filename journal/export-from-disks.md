@@ -31,6 +31,12 @@ Rows of format 2 look like today's, and `Row::decode` would have taken most. But
 
 The test exports every archive of every format, whose copies differ, and compares each key with what the build that wrote it showed once it had settled. The archives of formats 1 and 2 were written by builds of those two commits.
 
+We guessed that those archives covered the table above, and took each step out to see. The test still passed without old records and without old deadlines. So there is one more archive of format 4, with twins that have not met and a deadline that passes after the stop.
+
+## Measured
+
+Once, with a development build on two cores of a busy machine: nine nodes had 37,012 keys of the shop workload. The export of their backup took 1.6 s, and of one key 1.0 s. The export from the running cluster took 18.9 s with its second reading. The lines from the cluster, the backup and the stopped directories were the same.
+
 ## Not done
 
 One key costs a pass over everything, since a row's place depends on the cluster's hash key, and any guest's cart may correct it. A damaged directory is refused, and not salvaged. No release wrote format 3, so nothing reads it.

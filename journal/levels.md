@@ -40,6 +40,9 @@ A new cluster begins at the older level too. A node cannot be sure that it is fo
 A second build would add its whole compile to CI, and the release before this one cannot share a cluster with it anyway. So `--pretend-next-release` has this build claim level 12 and format 7 as well.
 Its messages and label after a finish are then really ones that the plain build refuses. This tests all that 0.2.0 must do as the old build, and the finish itself. It cannot show that a real level 12 keeps to the old forms: `scripts/upgrade` runs the same tests with a real old binary.
 
+The recorder's mode `upgrade` does the same among kills, cuts and lost disks. In its one run (seed 1, nine nodes and the shoppers on two cores, load average 47 to 68), 52,761 writes were saved, and none was lost, doubled or revived.
+The finish was refused once, just after a node had been wiped. It was obeyed while a data center was down, and all nine had the level 5 s later. The run still failed: 4 writes took 2.4 to 2.9 s. Each began as several faults struck, and none during a roll or the finish.
+
 ## Left for later releases
 
 The protocol is not told the level, since nothing in it has two forms yet. A directory that is two levels behind is relabelled as it is opened, as formats 4 and 5 are now. Its node would then raise its peers, so the runbook says to skip no release.

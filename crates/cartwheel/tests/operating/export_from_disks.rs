@@ -1,4 +1,4 @@
-//! `cartwheel export --from-backup`. `tests/formats/write-first` made the archives of formats 1 and 2.
+//! `cartwheel export --from-backup`. `tests/formats/write-split` made each `disks.tar.xz`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -120,8 +120,8 @@ fn checksums(folder: &Path) -> Result<String> {
 fn the_disks_that_every_release_left_export_what_they_showed_and_are_not_changed() -> Result<()> {
     let mut archives = Vec::from_iter(fs::read_dir(formats())?.flatten().map(|it| it.path()));
     archives.retain(|path| path.extension().is_some_and(|it| it == "xz"));
-    archives.extend(["1/disks.tar.xz", "2/disks.tar.xz"].map(|it| formats().join(it)));
-    assert!(archives.len() >= 6);
+    archives.extend([1, 2, 4].map(|it| formats().join(format!("{it}/disks.tar.xz"))));
+    assert!(archives.len() >= 7);
     for archive in archives {
         println!("{archive:?}");
         let dir = unpack(&archive)?;
