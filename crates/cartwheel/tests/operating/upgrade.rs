@@ -91,7 +91,12 @@ fn level(cluster: &Cluster, name: &str) -> Result<f64> {
 fn a_cluster_under_load_rolls_forward_and_back_and_forward_for_good() -> Result<()> {
     let mut fleet = Fleet::on_the_old_build()?;
     let old_level = level(&fleet.cluster, "east-1")?;
-    let recorder = Recorder::start(fleet.cluster.targets(), Workload::default());
+    // The recorder's mode `upgrade` has the heavy load. This shares its cores with other tests.
+    let workload = Workload {
+        rate: 300,
+        ..Workload::default()
+    };
+    let recorder = Recorder::start(fleet.cluster.targets(), workload);
     let shop = |fleet: &mut Fleet| {
         let enough = recorder.progress().saved_writes + 50;
         fleet.cluster.wait_for("more writes", |_| {
