@@ -76,6 +76,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Homes and holders replace the coordinator's rounds](homes-and-holders.md): all at once, and where that departs from the model.
 - [Two owners promise each other](pairs.md), so that either can restart while the third is away.
 - [A join or a leave waits for absent owners](waiting-moves.md), partition by partition.
+- [Data centers come and go](changing-data-centers.md) in steps, of which only neighbours are in force together.
 - [Edits take turns by a claim on their read](turns.md): the home checks and holds, and the commands still run at the entry.
 - [A command keeps to its owner](keeping-turns.md), and an add's answer is sifted there: seven ways in which turns were lost.
 - [Fewer resets](fewer-resets.md): the clock in each nonce lets links outlive a short pause, and a full stream drops one message where it dropped the link.

@@ -64,7 +64,8 @@ impl Admin {
     ///
     /// The disk may also have had the rows of a partition that it has lost, so every partition must have some voter.
     pub(crate) async fn other_owners_vote(self: &Arc<Self>) -> Result<bool, Stopped> {
-        if self.handle.cluster().w < 2 {
+        let datacenters = (self.handle).with_node(|node, _| node.ring().datacenters().clone());
+        if self.shape(&datacenters.await?).w < 2 {
             return Ok(false);
         }
         let roll = self.call_roll::<Votes>(Order::Votes).await?;
@@ -85,7 +86,7 @@ impl Admin {
                 !shared.is_empty()
                     && node.layout().all_partitions().all(has_a_voter)
                     && shared.iter().all(|(partition, owners)| {
-                        owners.len() == node.layout().replicas()
+                        owners.len() == node.ring().datacenters().terms().seats
                             && (owners.iter()).all(|id| *id == node.id() || votes(id, *partition))
                     })
             })

@@ -1,6 +1,6 @@
 //! Says, in words, whether the cluster is safe.
 
-use crate::api::{Datacenter, Health, Level, Node, Overview, State};
+use crate::api::{Datacenter, Health, Level, Node, Overview, Stage, State};
 
 const READ_LIMIT_MS: f64 = 50.0;
 const WRITE_LIMIT_MS: f64 = 100.0;
@@ -101,6 +101,7 @@ pub(crate) fn judge(overview: &Overview) -> Health {
             .filter(|node| node.state == State::Unreachable)
             .count()
         {
+            0 if dc.owns_nothing => {}
             _ if dc.nodes.is_empty() => note(
                 Level::Impaired,
                 format!("Data center {} has no nodes.", dc.name),
@@ -207,6 +208,14 @@ pub(crate) fn judge(overview: &Overview) -> Health {
             ),
         );
     }
+    for dc in &overview.datacenters {
+        if let Some(reason) = coming_or_going(dc, overview) {
+            note(
+                Level::Settling,
+                format!("Data center {} {reason}.", dc.name),
+            );
+        }
+    }
     if !overview.rings_agree {
         note(
             Level::Settling,
@@ -227,6 +236,31 @@ pub(crate) fn judge(overview: &Overview) -> Health {
         level,
         reasons: findings.into_iter().map(|(_, reason)| reason).collect(),
     }
+}
+
+fn coming_or_going(dc: &Datacenter, overview: &Overview) -> Option<String> {
+    let change = overview.change.as_ref().filter(|it| it.dc == dc.name);
+    let wait = match overview.nodes().any(|it| it.state <= State::DiskFailed) {
+        true => ", which may wait until the nodes that are down are back or removed",
+        false => "",
+    };
+    Some(match change.map(|it| (it.stage, it.nodes)) {
+        None if !dc.owns_nothing => return None,
+        Some((Stage::Open, nodes)) if dc.nodes.len() < nodes as usize => {
+            format!(
+                "has {} of the {nodes} nodes that it needs to be filled",
+                dc.nodes.len()
+            )
+        }
+        Some((Stage::Open | Stage::Filling, _)) => format!("is being filled{wait}"),
+        Some((Stage::Retiring, _)) => format!("is being retired{wait}"),
+        Some((Stage::Cancelled, _)) | None => {
+            format!(
+                "is no longer wanted: `cartwheel datacenter remove {}` has its nodes leave",
+                dc.name
+            )
+        }
+    })
 }
 
 /// A few keys never read as none.

@@ -84,8 +84,8 @@ pub(crate) async fn history(State(admin): State<Arc<Admin>>) -> Result<Json<Hist
     let mut last_asked = admin.history_last_asked.lock().await;
     tokio::time::sleep_until(*last_asked + REST).await;
     *last_asked = Instant::now();
-    let roll = admin.call_roll(Order::History).await?;
-    let datacenters = admin.handle.cluster().datacenters.clone();
+    let roll: Roll<Box<RawValue>> = admin.call_roll(Order::History).await?;
+    let datacenters = admin.datacenters(&roll.members).in_use(&roll.members);
     Ok(Json(
         off_thread(move || add_up(&roll, &datacenters, since_1970().as_secs())).await?,
     ))

@@ -7,6 +7,7 @@ pub mod api;
 mod backup;
 mod bad_sectors;
 mod dashboard;
+mod datacenters;
 mod dismissals;
 mod forecast;
 mod health;
@@ -28,6 +29,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use cartwheel_api::Meters;
 use cartwheel_api::http::Problem;
+use cartwheel_ring::{Datacenters, Members, Verb};
 use cartwheel_runtime::Handle;
 use tracing_appender::non_blocking::ErrorCounter;
 use utoipa_axum::router::OpenApiRouter;
@@ -115,6 +117,8 @@ pub fn start(
         .routes(routes!(members::preview_machine))
         .routes(routes!(stopping::can_stop))
         .routes(routes!(stopping::stoppable))
+        .routes(routes!(datacenters::add))
+        .routes(routes!(datacenters::retire))
         .routes(routes!(dismissals::draft))
         .routes(routes!(dismissals::leave))
         .routes(routes!(dismissals::remove))
@@ -136,13 +140,26 @@ pub fn start(
 }
 
 impl Admin {
-    fn shape(&self) -> api::Shape {
-        let file = self.handle.cluster();
+    fn datacenters(&self, members: &Members) -> Datacenters {
+        Datacenters::new(&self.handle.cluster().layout(), members)
+    }
+
+    fn shape(&self, datacenters: &Datacenters) -> api::Shape {
+        let (file, terms) = (self.handle.cluster(), datacenters.terms());
+        let (r, w) = datacenters.quorums((file.r, file.w));
+        // Until a data center is retired, earlier writes count on its copies.
+        let is_retiring = datacenters
+            .change()
+            .is_some_and(|it| it.verb == Verb::Retire);
         api::Shape {
             cluster: file.id.clone(),
-            replicas: file.replicas(),
-            r: file.r,
-            w: file.w,
+            replicas: if is_retiring {
+                terms.seats
+            } else {
+                terms.replicas
+            },
+            r: r + usize::from(terms.extra.votes),
+            w,
             partitions: file.partitions,
         }
     }

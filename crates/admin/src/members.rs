@@ -22,16 +22,22 @@ use crate::{Admin, off_thread};
 /// The members, and this node's own state
 #[utoipa::path(get, path = "/v1/admin/status", tag = "admin", responses((status = 200, description = "As this node sees it", body = api::Status), Problem))]
 pub(crate) async fn status(State(admin): State<Arc<Admin>>) -> Result<Json<api::Status>, Problem> {
-    let (status, counters) = admin
+    let (status, counters, datacenters) = admin
         .handle
-        .with_node(|node, _| (node.status(), node.counters()))
+        .with_node(|node, _| {
+            (
+                node.status(),
+                node.counters(),
+                node.ring().datacenters().clone(),
+            )
+        })
         .await?;
     let mut members: Vec<_> = status.members.iter().map(member).collect();
     members.sort_by(|a, b| (&a.dc, &a.name).cmp(&(&b.dc, &b.name)));
     let vitals = admin.vitals(&status, &counters);
     Ok(Json(api::Status {
         node: admin.name.clone(),
-        shape: admin.shape(),
+        shape: admin.shape(&datacenters),
         members,
         vitals,
     }))
@@ -84,9 +90,14 @@ pub(crate) async fn preview(
 ) -> Result<Json<Preview>, Problem> {
     check_name("a node's name", &name)
         .map_err(|reason| Problem::new(StatusCode::NOT_FOUND, reason))?;
-    let (layout, status) = admin
+    let (datacenters, status) = admin
         .handle
-        .with_node(|node, _| (node.layout().clone(), node.status()))
+        .with_node(|node, _| {
+            (
+                node.ring().datacenters().in_use(node.members()),
+                node.status(),
+            )
+        })
         .await?;
     let known = status
         .members
@@ -94,11 +105,11 @@ pub(crate) async fn preview(
         .find(|known| known.member.name == name);
     let changed = match (known, join) {
         (Some(known), None) => having_left(&known.member),
-        (None, Some(dc)) if layout.dc_index(&dc).is_some() => Member::new(&name, &dc),
+        (None, Some(dc)) if datacenters.contains(&dc) => Member::new(&name, &dc),
         (None, Some(dc)) => {
             let detail = format!(
                 "no data center is called {dc:?}; there are {}",
-                layout.datacenters.join(", ")
+                datacenters.join(", ")
             );
             return Err(Problem::new(StatusCode::NOT_FOUND, detail));
         }
@@ -214,7 +225,8 @@ fn compare(
         .all()
         .map(|(id, member)| (id, blank(member)))
         .collect();
-    let (mut moving, mut short_of_owners, mut by_other_owners) = (0, 0, vec![0; layout.replicas()]);
+    let terms = before.datacenters().terms();
+    let (mut moving, mut short_of_owners, mut by_other_owners) = (0, 0, vec![0; terms.seats]);
     for partition in layout.all_partitions() {
         let (old, new) = (before.owners(partition), after.owners(partition));
         for owner in old.iter() {
@@ -226,7 +238,7 @@ fn compare(
             shares.get_mut(owner).expect("owners are members").gains += 1;
             moving += 1;
         }
-        short_of_owners += usize::from(new.len() < layout.replicas());
+        short_of_owners += usize::from(new.len() < terms.replicas);
         if old.iter().any(|owner| ids.contains(owner)) {
             by_other_owners[old
                 .iter()

@@ -57,10 +57,13 @@ async fn make_page(admin: Arc<Admin>) -> Result<String, Problem> {
         .with_node(|node, _| (node.status(), node.counters()))
         .await?;
     let tallies = admin.handle.with_meter(|meter, _| meter.since_start());
+    let datacenters = (admin.handle)
+        .with_node(|node, _| node.ring().datacenters().in_use(node.members()))
+        .await?;
     let messages_sent = admin.handle.messages_sent().await?;
     off_thread(move || {
         let mut page = Page::default();
-        page.identity(&admin, &status);
+        page.identity(&admin, &status, &datacenters);
         page.node(&status);
         for (name, help, value) in counters.iter() {
             page.counter(&format!("cartwheel_{name}_total"), help)
@@ -85,7 +88,7 @@ struct Page {
 }
 
 impl Page {
-    fn identity(&mut self, admin: &Admin, status: &Status) {
+    fn identity(&mut self, admin: &Admin, status: &Status, datacenters: &[String]) {
         let me = status
             .members
             .iter()
@@ -121,7 +124,7 @@ impl Page {
             ),
         ] {
             self.gauge(name, help);
-            for dc in &admin.handle.cluster().datacenters {
+            for dc in datacenters {
                 let local = status.members.iter().filter(|known| known.member.dc == *dc);
                 self.with(
                     &[("dc", dc)],

@@ -9,7 +9,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use cartwheel_api::http::Problem;
-use cartwheel_ring::{Layout, Member, NodeId, Phase, Ring};
+use cartwheel_ring::{Layout, Member, NodeId, Phase, Ring, Role};
 
 use crate::api::{
     Backlog, Datacenter, Health, HotKey, Level, Load, Node, Overview, Shape, State, Vitals,
@@ -62,7 +62,7 @@ pub(crate) async fn overview(With(admin): With<Arc<Admin>>) -> Result<impl IntoR
     let bytes = off_thread(move || {
         let overview = summarise(
             &admin.name,
-            admin.shape(),
+            admin.shape(&admin.datacenters(&roll.members)),
             &layout,
             &roll,
             &mut gathered.forecasts,
@@ -87,7 +87,7 @@ fn summarise(
     } = roll;
     let ring = Ring::new(layout, members);
     let mut shares = HashMap::<NodeId, usize>::new();
-    let mut by_owners_up = vec![0; layout.replicas() + 1];
+    let mut by_owners_up = vec![0; ring.datacenters().terms().seats + 1];
     for owners in layout
         .all_partitions()
         .map(|partition| ring.owners(partition))
@@ -123,6 +123,7 @@ fn summarise(
         let load = load(local.iter().filter_map(|(id, _)| reports.get(id)));
         Datacenter {
             name: name.clone(),
+            owns_nothing: ring.datacenters().role_of(name) == Role::Idle,
             load,
             nodes: local.iter().map(node).collect(),
         }
@@ -150,7 +151,11 @@ fn summarise(
             .all(|report| report.members_digest == members.digest()),
         members_digest: members.digest(),
         load: load(reports.values()),
-        datacenters: layout.datacenters.iter().map(datacenter).collect(),
+        datacenters: (ring.datacenters().in_use(members).iter())
+            .map(datacenter)
+            .collect(),
+        change: crate::datacenters::under_way(ring.datacenters()),
+        next_change: ring.datacenters().next_number(),
         by_owners_up,
         work: work.collect(),
         hot_keys: hot_keys(reports.values()),

@@ -189,7 +189,10 @@ impl Admin {
         key: &Key,
         reservation: &Reservation,
     ) -> Result<Copies, Problem> {
-        let owners = self.handle.cluster().replicas();
+        let owners = self
+            .handle
+            .replicas()
+            .load(std::sync::atomic::Ordering::Relaxed);
         within_budget(reservation, owners, |max_bytes| {
             self.copies(key.clone(), max_bytes)
         })

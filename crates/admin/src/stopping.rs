@@ -12,7 +12,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use cartwheel_api::http::{Problem, STOPPABLE_PATH};
 use cartwheel_protocol::{Node, WrongMember};
-use cartwheel_ring::{Layout, Members, NodeId, Partition, Ring};
+use cartwheel_ring::{Layout, Members, NodeId, Partition, Ring, Role};
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
@@ -104,8 +104,8 @@ pub(crate) async fn stoppable(
 impl Admin {
     async fn can_stop(self: &Arc<Self>, names: String) -> Result<CanStop, Problem> {
         let roll = self.call_roll::<Duties>(Order::Duties).await?;
-        let file = self.handle.cluster();
-        let (layout, quorums) = (file.layout(), (file.r, file.w));
+        let shape = self.shape(&self.datacenters(&roll.members));
+        let (layout, quorums) = (self.handle.cluster().layout(), (shape.r, shape.w));
         off_thread(move || {
             let stopping = nodes_called(&roll.members, &names).map_err(wrong_member)?;
             Ok(judge(&layout, quorums, &roll, &stopping))
@@ -206,7 +206,7 @@ fn judge(
             "Writes need {w} nodes, and {left} would be left to take them."
         ));
     }
-    if !is_most_of(members, |it| staying(it).is_some()) {
+    if !is_most_of(&ring, members, |it| staying(it).is_some()) {
         reasons.push("Reads need more than half of the cluster to be up.".into());
     }
     reasons.retain(|_| !stopping.is_empty());
@@ -221,9 +221,10 @@ fn judge(
 }
 
 /// Each data center has the same weight, as when a node asks whether it is cut off.
-fn is_most_of(members: &Members, includes: impl Fn(&NodeId) -> bool) -> bool {
+fn is_most_of(ring: &Ring, members: &Members, includes: impl Fn(&NodeId) -> bool) -> bool {
     let mut by_dc = BTreeMap::<&str, (f64, f64)>::new();
-    for (id, member) in members.present() {
+    let counts = |dc: &str| ring.datacenters().role_of(dc) == Role::Counted;
+    for (id, member) in members.present().filter(|(_, it)| counts(&it.dc)) {
         let (included, all) = by_dc.entry(&member.dc).or_default();
         *included += f64::from(includes(&id));
         *all += 1.0;

@@ -74,13 +74,17 @@ pub enum Wrong {
 pub struct Checker {
     pub keys: ContextKeys,
     /// N.
-    pub replicas: usize,
+    pub replicas: std::sync::Arc<std::sync::atomic::AtomicUsize>,
 }
 
 impl Checker {
+    pub fn replicas(&self) -> usize {
+        self.replicas.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     pub fn quorum(&self, name: char, digits: &[u8]) -> Result<usize, Wrong> {
         let quorum = integer(digits).and_then(|number| usize::try_from(number).ok());
-        let replicas = self.replicas;
+        let replicas = self.replicas();
         quorum
             .filter(|quorum| (1..=replicas).contains(quorum))
             .ok_or(Wrong::Quorum { name, replicas })

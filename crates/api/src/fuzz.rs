@@ -10,7 +10,7 @@ use crate::{http, redis};
 pub(crate) fn checker() -> Checker {
     Checker {
         keys: ContextKeys::new(Signer::new([7; 32])),
-        replicas: 3,
+        replicas: std::sync::Arc::new(3.into()),
     }
 }
 

@@ -304,7 +304,7 @@ impl Merge {
 }
 
 fn majority(store: &Store) -> usize {
-    store.checker.replicas / 2 + 1
+    store.checker.replicas() / 2 + 1
 }
 
 fn check_movable(guest: &Row, terms: &Terms) -> Result<(), Wrong> {

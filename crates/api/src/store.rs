@@ -73,10 +73,9 @@ pub struct Store {
 
 impl Store {
     pub fn new(handle: Handle) -> Self {
-        let cluster = handle.cluster();
         let checker = Checker {
             keys: handle.context_keys().clone(),
-            replicas: cluster.replicas(),
+            replicas: handle.replicas().clone(),
         };
         Self {
             handle,

@@ -22,7 +22,7 @@ pub struct Args {
     /// The node's name, or with --nodes the machine's
     #[arg(long, value_parser = |name: &str| check_name("a name", name).map(|()| name.to_owned()))]
     name: String,
-    /// Its data center: one of those in the cluster file
+    /// Its data center
     #[arg(long)]
     dc: String,
     /// To readmit a name that has been removed: the number that `cartwheel remove` printed, and that a refused node prints
@@ -48,10 +48,12 @@ pub fn run(
 ) -> Result<()> {
     let cluster = ClusterFile::load(&cluster_path)?;
     let known = cluster.datacenters.join(", ");
-    ensure!(
-        cluster.datacenters.contains(&dc),
-        "this cluster has no data center {dc}: give --dc one of {known}"
-    );
+    check_name("a data center's name", &dc).map_err(Error::msg)?;
+    if !cluster.datacenters.contains(&dc) {
+        eprintln!(
+            "warning: the cluster was founded with {known}, so this is of use only after `cartwheel datacenter add {dc}`"
+        );
+    }
     let admission_key = admission_key.unwrap_or_else(|| cluster.admission_key_path(&cluster_path));
     let issued = after_removal.map_or_else(date, |removal| removal + 1);
     let files = match nodes {

@@ -16,6 +16,7 @@ mod can_stop;
 mod client;
 mod coverage;
 mod data;
+mod datacenter;
 mod members;
 mod progress;
 mod repair;
@@ -47,6 +48,8 @@ pub enum Command {
     Leave(members::Dismiss),
     /// Take a dead node or machine off the ring
     Remove(members::Dismiss),
+    /// Add a data center, or retire one, while the cluster serves
+    Datacenter(datacenter::Datacenter),
     /// Have all replicas compare their Merkle trees now, and watch them mend
     Repair(repair::Repair),
     /// Show or change the pace of background work, on every node
@@ -74,6 +77,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Join(args) => args.run(),
         Command::Leave(args) => args.leave(),
         Command::Remove(args) => args.remove(),
+        Command::Datacenter(args) => args.run(),
         Command::Repair(args) => args.run(),
         Command::Pacing(args) => args.run(),
         Command::Upgrade(args) => args.run(),

@@ -76,7 +76,7 @@ pub use gossip::RollCall;
 pub use identity::{Departure, PauseDetector, PauseEpoch};
 pub use listing::{List, Listed, ListedKey, Place};
 pub use meanings::Meaning;
-pub use membership::{Authority, Notary};
+pub use membership::{Authority, Notary, WrongChange};
 pub use message::{Kind, Message, NotAMessage, OLDEST_PEER_VERSION, WIRE_VERSION};
 pub use message_kinds::{KindSent, MessagesSent};
 pub use node::{Node, Work};

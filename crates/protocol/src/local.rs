@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cartwheel_causal::Timestamp;
 
-use cartwheel_ring::{Awaits, Key, Member, Members, NodeId, Owners, Partition, Phase};
+use cartwheel_ring::{Awaits, Datacenters, Key, Member, Members, NodeId, Owners, Partition, Phase};
 use smallvec::SmallVec;
 
 use crate::expiry::{self, Agreement, Asked, Clearance, Handover, Horizon, Machine, WallClock};
@@ -37,7 +37,7 @@ pub(crate) struct ReplyTo {
 
 pub(crate) struct Local {
     pub me: NodeId,
-    /// An index into the layout's data centers.
+    /// An index into the view's data centers.
     pub dc: usize,
     pub settings: Settings,
     /// The clock that timers run on. It stands still while the node is paused.
@@ -109,9 +109,9 @@ impl Local {
             Name::unread(&settings.me)
         };
         let layout = &settings.layout;
-        let dc = layout
-            .dc_index(&settings.me.dc)
-            .expect("the driver has checked the data center");
+        let view = View::new(layout, &settings.me.dc);
+        // One that was added later gets its place when the node lists itself.
+        let dc = (view.datacenters().index_of(&settings.me.dc)).unwrap_or_default();
         Self {
             me: settings.me.id(),
             dc,
@@ -131,7 +131,7 @@ impl Local {
             peers: Peers::new(settings.me.id(), now),
             late_check: None,
             fenced_at: now,
-            view: View::new(layout),
+            view,
             panel: Panel::default(),
             ring_changed_at: now,
             detector: FailureDetector::new(settings.me.id(), layout.datacenters.len()),
@@ -192,6 +192,7 @@ impl Local {
         {
             stored.forget_addresses();
         }
+        let datacenters = self.view.datacenters().clone();
         self.view.merge(&self.settings.layout, stored.members);
 
         // An ownership holds only under the ring that it was stored with; any ring since may have ended it.
@@ -206,8 +207,7 @@ impl Local {
             self.store.put_member(record);
         }
         self.awaits_seeds = self.view.founded && self.view.present() == [self.me];
-        let datacenters = self.settings.layout.datacenters.len();
-        self.panel.follow(&self.view, self.me, datacenters);
+        self.follow_datacenters(&datacenters);
         self.store_name();
         self.store.put_founded(self.view.founded);
         self.outputs
@@ -366,8 +366,7 @@ impl Local {
             }
         }
         if !news.is_empty() {
-            let datacenters = self.settings.layout.datacenters.len();
-            self.panel.follow(&self.view, self.me, datacenters);
+            self.follow_datacenters(ring_before.datacenters());
         }
         if !news.is_empty() && self.store.is_open() {
             self.partitions
@@ -383,9 +382,36 @@ impl Local {
         news
     }
 
+    /// Call whenever the member list has changed.
+    fn follow_datacenters(&mut self, before: &Datacenters) {
+        self.panel.follow(&self.view, self.me);
+        if self.view.datacenters() == before {
+            return;
+        }
+        self.view.stepped_at = Some(self.now);
+        let (now, settings) = (self.view.datacenters(), &mut self.settings);
+        (settings.r, settings.w) = now.quorums((settings.r, settings.w));
+        self.dc = now.index_of(&settings.me.dc).unwrap_or_default();
+        if now.names() != before.names() {
+            self.links = Links::new(self.dc, now.names().len());
+        }
+        if now.names().starts_with(before.names()) {
+            self.detector.make_room(now.names().len());
+        } else {
+            // It has heard of them out of order, so whatever it has noted under their indexes is wrong.
+            self.detector = FailureDetector::new(self.me, now.names().len());
+            if self.view.founded {
+                self.catch_up_again();
+            }
+        }
+    }
+
     /// Puts an earlier member list in the place of this node's. Only a node that owns nothing may.
     pub fn go_back_to(&mut self, list: &Members) {
-        let later = std::mem::replace(&mut self.view, View::new(&self.settings.layout));
+        let later = std::mem::replace(
+            &mut self.view,
+            View::new(&self.settings.layout, &self.settings.me.dc),
+        );
         self.view.founded = later.founded;
         for (id, _) in later.members().all() {
             self.store.delete_member(id);
@@ -425,7 +451,7 @@ impl Local {
     }
 
     pub fn clocks_needed(&self) -> usize {
-        expiry::clocks_needed(&self.view, self.settings.layout.replicas())
+        expiry::clocks_needed(&self.view, self.view.replicas())
     }
 
     /// How far this node has got with the rows that it holds for others. `None` if it cannot read its disk.
@@ -503,7 +529,7 @@ impl Local {
     /// The members that keep a partition's rows beside its owners, while those are fewer than N. A row does not say how
     /// many copies its writes asked for, and that may be any number up to N.
     pub fn stand_ins(&self, partition: Partition) -> SmallVec<[NodeId; 2]> {
-        let copies = self.settings.layout.replicas();
+        let copies = self.view.replicas();
         self.view.ring().stand_ins(partition, copies)
     }
 

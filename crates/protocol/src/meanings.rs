@@ -111,6 +111,7 @@ impl Kind {
             Self::Buckets
             | Self::Question
             | Self::Testimony
+            | Self::Ready
             | Self::Check
             | Self::Checked
             | Self::Refused

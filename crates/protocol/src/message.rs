@@ -86,6 +86,7 @@ message_kinds! {
         Body::Gossip(GossipMessage::Records { .. }) => Records: "records",
         Body::Gossip(GossipMessage::Question { .. }) => Question: "question",
         Body::Gossip(GossipMessage::Testimony(_)) => Testimony: "testimony",
+        Body::Gossip(GossipMessage::Ready(_)) => Ready: "ready",
         Body::Wake(WakeMessage::Check { .. }) => Check: "check",
         Body::Wake(WakeMessage::Checked { .. }) => Checked: "checked",
         Body::Wake(WakeMessage::Refused) => Refused: "refused",
@@ -195,6 +196,8 @@ pub(crate) enum GossipMessage {
         challenge: Option<u64>,
     },
     Testimony(Testimony),
+    /// "Under this member list, I am ready for the next step of the change of data centers."
+    Ready(Digest),
 }
 
 /// The answer to a [`GossipMessage::Question`].

@@ -1,6 +1,7 @@
 //! The node: a thin router from events to the roles that handle them.
 
 mod channel;
+mod datacenters;
 mod doors;
 mod local_reads;
 mod pairs;
@@ -184,6 +185,7 @@ impl Node {
 
             self.background.beat(local);
             self.beat_pairs();
+            self.beat_datacenters();
             // A read can end without being made, as when the disk fails.
             self.resume();
         }

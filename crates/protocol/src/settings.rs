@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+pub use cartwheel_ring::quorums;
 use cartwheel_ring::{Awaits, Layout, Member};
 use serde::{Deserialize, Serialize};
 
@@ -16,13 +17,13 @@ pub const HIGHEST_MAX_CART_BYTES: usize = 8 << 20;
 
 #[derive(Debug, Clone)]
 pub struct Settings {
-    /// Its name, its data center (one of the layout's) and its addresses.
+    /// Its name, its data center and its addresses.
     pub me: Member,
     pub layout: Layout,
     /// A disk that was last used in another cluster has been restored from that cluster's backup.
     pub cluster_id: String,
     pub authority: Authority,
-    /// The default quorums, each in `1..=N`.
+    /// The default quorums, each in `1..=N`. Once the data centers change, they follow from the member list.
     pub r: usize,
     pub w: usize,
     pub reads: Reads,
@@ -91,15 +92,6 @@ impl Settings {
             erase_within: Duration::from_secs(24 * 3600),
         }
     }
-}
-
-/// R and W for keys with `n` owners. Whichever is not given is chosen so that R + W > N: every read then meets every write.
-///
-/// If neither is given, W is a majority. One that is chosen is at least 2, if there are so many owners.
-pub fn quorums(n: usize, r: Option<usize>, w: Option<usize>) -> (usize, usize) {
-    let overlapping = |other: usize| (n.saturating_sub(other) + 1).max(2).min(n);
-    let w = w.or(r.map(overlapping)).unwrap_or(n / 2 + 1);
-    (r.unwrap_or(overlapping(w)), w)
 }
 
 /// How a node serves reads that are not strict. Nodes need not agree on it, since every node grants and honours leases.

@@ -222,6 +222,7 @@ pub(crate) fn of(
         - beyond_help;
     let is_behind = background.owes_announcement(local)
         || status.lacks_rows
+        || is_coming_or_going(local)
         || local.partitions.pairs.is_parting()
         || repair.returning().any(|it| local.is_reachable(it));
     status.settled = status.founded
@@ -230,4 +231,12 @@ pub(crate) fn of(
         && unfinished == 0
         && !is_behind;
     status
+}
+
+/// Whether this node's data center has a step to take. The others are settled meanwhile, unless it has no nodes to show that.
+fn is_coming_or_going(local: &Local) -> bool {
+    let (view, datacenters) = (&local.view, local.view.datacenters());
+    let next = datacenters.next_step(view.members());
+    (next.and_then(|it| datacenters.index_of(&it.dc)))
+        .is_some_and(|dc| dc == local.dc || view.size_of_dc(dc) == 0)
 }

@@ -5,6 +5,7 @@
 //! every partition's owners with no leader to tell them.
 
 mod awaits;
+mod datacenters;
 mod hashing;
 mod key;
 mod location;
@@ -15,6 +16,9 @@ mod placement;
 mod ring;
 
 pub use awaits::Awaits;
+pub use datacenters::{
+    Change, Datacenters, Extra, MAX_DATACENTERS, MAX_REPLICAS, Role, Step, Terms, Verb, quorums,
+};
 pub use hashing::{ClusterHasher, Domain, Map, TableHasher, TablesInUse, set_table_key};
 pub use key::{Key, KeyHash, MAX_KEY_BYTES, Partition, SLOTS, Space, WrongKeyLength, slot_of};
 pub use members::{BUCKETS, Incarnation, Member, Members, NodeId, Phase};

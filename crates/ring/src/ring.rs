@@ -8,14 +8,14 @@ use crate::location::{Location, Locations};
 use crate::numbering::numbers_of;
 use crate::placement::{Circle, Claimant, Plan};
 use crate::{
-    Awaits, ClusterHasher, Domain, Key, KeyHash, Member, Members, NodeId, NumberClaim, Partition,
-    SLOTS,
+    Awaits, Change, ClusterHasher, Datacenters, Domain, Extra, Key, KeyHash, Member, Members,
+    NodeId, NumberClaim, Partition, Role, SLOTS,
 };
 
 /// Beyond so many in a data center, a partition that waits for any join or leave waits for them all.
 const MAX_EARLIER_CIRCLES: usize = 16;
 
-/// The shape of a cluster, fixed when it is founded.
+/// The shape of a cluster, as it is founded. [`Ring::datacenters`] has the data centers and N as they are now.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Layout {
     pub datacenters: Vec<String>,
@@ -80,11 +80,8 @@ impl Layout {
         news.stage() > listed.stage()
             || news.has_later_claim_than(listed)
             || may_have_changed_machine
+            || (Change::is_named_by(news) && news.is_later_than(listed))
             || listed.awaits.common(&news.awaits) != listed.awaits
-    }
-
-    pub fn dc_index(&self, dc: &str) -> Option<usize> {
-        self.datacenters.iter().position(|name| name == dc)
     }
 }
 
@@ -92,8 +89,9 @@ impl Layout {
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Owners {
     nodes: SmallVec<[NodeId; 6]>,
-    /// The sum of the owners' [process marks](Member::process_mark).
+    /// The sum of the owners' [process marks](Member::process_mark), and of the mark of the [terms](crate::Terms).
     marks: u64,
+    pub extra: Extra,
 }
 
 impl Owners {
@@ -115,7 +113,8 @@ impl std::ops::Deref for Owners {
 /// Who owns each partition, and which members are their fallbacks, under one member list.
 #[derive(Debug, Clone)]
 pub struct Ring {
-    /// In the layout's order.
+    plan: Datacenters,
+    /// In that order.
     datacenters: Vec<Datacenter>,
 }
 
@@ -144,7 +143,7 @@ struct Placed {
 }
 
 impl Datacenter {
-    fn new(layout: &Layout, dc: &str, members: &Members) -> Self {
+    fn new(layout: &Layout, dc: &str, role: Role, members: &Members) -> Self {
         let (ids, records): (Vec<NodeId>, Vec<&Member>) = members
             .present()
             .filter(|(_, member)| member.dc == dc)
@@ -185,7 +184,7 @@ impl Datacenter {
         }
         let plan = Plan {
             partitions: layout.partitions,
-            replicas: layout.replicas_per_dc,
+            replicas: layout.replicas_per_dc * usize::from(role != Role::Idle),
             members: claimants,
         };
         let locations = placed.iter().map(|member| member.location).collect();
@@ -217,14 +216,17 @@ impl Datacenter {
 
 impl Ring {
     pub fn new(layout: &Layout, members: &Members) -> Self {
-        let datacenters = layout
-            .datacenters
-            .iter()
-            .map(|dc| Datacenter::new(layout, dc, members))
+        let plan = Datacenters::new(layout, members);
+        let datacenters = (plan.names().iter())
+            .map(|dc| Datacenter::new(layout, dc, plan.role_of(dc), members))
             .collect();
-        let mut ring = Self { datacenters };
-        (0..layout.datacenters.len()).for_each(|dc| ring.postpone(layout, dc, members));
+        let mut ring = Self { plan, datacenters };
+        (0..ring.datacenters.len()).for_each(|dc| ring.postpone(layout, dc, members));
         ring
+    }
+
+    pub fn datacenters(&self) -> &Datacenters {
+        &self.plan
     }
 
     /// Places each partition as if the members that [await](Awaits) one of its owners had yet to join or leave.
@@ -292,7 +294,11 @@ impl Ring {
     }
 
     pub fn owners(&self, partition: Partition) -> Owners {
-        let mut owners = Owners::default();
+        let mut owners = Owners {
+            nodes: SmallVec::new(),
+            marks: self.plan.mark(),
+            extra: self.plan.terms().extra,
+        };
         for dc in &self.datacenters {
             for owner in dc.owners(partition) {
                 owners.nodes.push(owner.id);
@@ -302,7 +308,7 @@ impl Ring {
         owners
     }
 
-    /// A partition's owners in one data center, named by its index in the layout.
+    /// A partition's owners in one data center, named by its [index](Datacenters::index_of).
     pub fn owners_in(&self, dc: usize, partition: Partition) -> impl Iterator<Item = NodeId> {
         self.datacenters[dc].owners(partition).map(|owner| owner.id)
     }
@@ -411,7 +417,7 @@ impl Ring {
     pub fn stand_ins(&self, partition: Partition, copies: usize) -> SmallVec<[NodeId; 2]> {
         let owners = self.owners(partition);
         let is_active = |node| self.number_of(node).is_some();
-        (0..self.datacenters.len())
+        (self.plan.counted())
             .flat_map(|dc| self.fallbacks(dc, partition, &owners, is_active))
             .take(copies.saturating_sub(owners.len()))
             .collect()

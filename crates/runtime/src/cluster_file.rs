@@ -10,15 +10,13 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD as BASE64;
 use cartwheel_causal::Signer;
 use cartwheel_protocol::{DEFAULT_MAX_CART_BYTES, HIGHEST_MAX_CART_BYTES, Reads, quorums};
-use cartwheel_ring::{ClusterHasher, Domain, Layout, SLOTS};
+use cartwheel_ring::{ClusterHasher, Domain, Layout, MAX_DATACENTERS, MAX_REPLICAS, SLOTS};
 use cartwheel_storage::RESTORED_AS;
 use serde::Deserialize;
 
 use crate::files::{IfExists, text_of, write_durably};
 
 const MAX_PARTITIONS: usize = SLOTS as usize;
-const MAX_DATACENTERS: usize = 16;
-const MAX_REPLICAS: usize = 32;
 const MAX_NAME_BYTES: usize = 63;
 const NEW_FOR_SECONDS: u64 = 3600;
 const FROM_FORMAT_1: &str = "it has no hash_key, so it is from Cartwheel 0.1, whose data directories and backups \

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cartwheel_protocol::Destination;
-use cartwheel_ring::{Member, Members, NodeId};
+use cartwheel_ring::{Change, Member, Members, NodeId};
 use cartwheel_transport::{Card, Peers, To};
 use foldhash::HashMap;
 
@@ -61,7 +61,12 @@ impl Directory {
                 revoked_until,
                 ..
             } = &**member;
-            tracing::info!(member = name, dc, ?phase, peer_addr, "heard of a member");
+            match Change::of(member) {
+                Some(Change { verb, step, .. }) => {
+                    tracing::info!(dc, ?verb, ?step, "heard of a change of data centers")
+                }
+                None => tracing::info!(member = name, dc, ?phase, peer_addr, "heard of a member"),
+            }
             let before = self.introduced.insert(id, member.clone());
             // Only a process that is no member takes a removal back, so that it can hand its rows to every owner.
             if before.is_some_and(|before| before.revoked_until > *revoked_until) {

@@ -1,7 +1,7 @@
 //! How everything else in the process reaches the node.
 
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -39,6 +39,7 @@ struct Shared {
     meter: Mutex<Meter>,
     is_name_contested: AtomicBool,
     is_rejected: AtomicBool,
+    replicas: Arc<AtomicUsize>,
     /// As of the end of the driver's last poll.
     pauses: Mutex<PauseDetector>,
     last_pause: watch::Sender<PauseEpoch>,
@@ -155,6 +156,7 @@ impl Handle {
             meter: Mutex::default(),
             is_name_contested: AtomicBool::default(),
             is_rejected: AtomicBool::default(),
+            replicas: Arc::default(),
             pauses: Mutex::new(pauses),
             last_pause: watch::Sender::default(),
             context_keys: ContextKeys::new(cluster.signer()),
@@ -239,6 +241,16 @@ impl Handle {
     /// How many requests wait for the node to take them on. Beyond a bound their senders wait instead.
     pub fn waiting_requests(&self) -> usize {
         MAX_WAITING_REQUESTS - self.0.requests.capacity()
+    }
+
+    /// N, which changes with the data centers.
+    pub fn replicas(&self) -> &Arc<AtomicUsize> {
+        &self.0.replicas
+    }
+
+    pub(crate) fn show_replicas(&self, node: &Node) {
+        let replicas = node.ring().datacenters().terms().replicas;
+        self.0.replicas.store(replicas, Relaxed);
     }
 
     /// Whether requests are waiting for the node to find out if another process holds its name.

@@ -20,7 +20,7 @@ pub struct Status {
     pub vitals: Vitals,
 }
 
-/// What the cluster file fixes.
+/// How many copies there are, and how many a request needs.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Shape {
     pub cluster: String,

@@ -252,6 +252,18 @@ pub struct SignedOrder {
     pub signature: String,
 }
 
+/// The body of a request that a data center be added or retired.
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DatacenterOrder {
+    /// The overview's `next_change`, when the order was signed.
+    pub number: Option<u32>,
+    /// The admission key's, in base64. Without it the node signs the order, if it has that key.
+    pub signature: Option<String>,
+    /// How many nodes a new data center must have to be filled. By default, half as many as the smallest has.
+    pub nodes: Option<u16>,
+}
+
 /// A removal that was taken.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Removed {

@@ -19,6 +19,11 @@ pub struct Overview {
     #[serde(flatten)]
     pub load: Load,
     pub datacenters: Vec<Datacenter>,
+    /// Null unless a data center is being added or retired.
+    pub change: Option<DatacenterChange>,
+    /// The number that the next order to add or retire one must have.
+    #[serde(default)]
+    pub next_change: u32,
     /// The partitions, counted by how many of their owners are up with a working disk: none first, N last.
     pub by_owners_up: Vec<usize>,
     pub work: Vec<Work>,
@@ -52,8 +57,30 @@ pub enum Level {
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct DatacenterChange {
+    pub dc: String,
+    pub stage: Stage,
+    /// How many nodes a new data center must have to be filled.
+    pub nodes: u32,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// Nodes may join it, and own nothing yet.
+    Open,
+    Filling,
+    /// It was being added, and will go once its nodes have.
+    Cancelled,
+    Retiring,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Datacenter {
     pub name: String,
+    /// It has yet to be filled, or is retired.
+    #[serde(default)]
+    pub owns_nothing: bool,
     #[serde(flatten)]
     pub load: Load,
     pub nodes: Vec<Node>,

@@ -128,7 +128,11 @@ impl Feed {
         let mut asked = asked.unwrap_or_default().to_vec();
         asked.retain(|id| !roster.away.contains(id));
 
-        let share = limit * self.handle.cluster().replicas() / asked.len().max(1);
+        let replicas = self
+            .handle
+            .replicas()
+            .load(std::sync::atomic::Ordering::Relaxed);
+        let share = limit * replicas / asked.len().max(1);
         let question = |id| Question {
             from: (cursor.lists.get(id)).map_or(Start::Beginning, |it| Start::After(it.position)),
             shard: cursor.shard,
@@ -169,14 +173,14 @@ impl Feed {
     ) -> Result<bool, Stopped> {
         let (shard, departed) = (cursor.shard, cursor.departed.clone());
         let judge = move |node: &mut Node, _| {
-            let layout = node.layout();
+            let (layout, datacenters) = (node.layout(), node.ring().datacenters());
             // Nothing says any more what those owned, so it may have been anything in their data centers.
             let departures = (departed.iter())
-                .filter_map(|id| layout.dc_index(&node.members().get(*id)?.dc))
+                .filter_map(|id| datacenters.index_of(&node.members().get(*id)?.dc))
                 .counts();
             let is_lost = |partition: Partition| {
                 let (mut has_gap, mut has_list) = (!departed.is_empty(), false);
-                for dc in 0..layout.datacenters.len() {
+                for dc in 0..datacenters.names().len() {
                     let owners = || node.ring().owners_in(dc, partition);
                     let whole = owners().filter(|it| !gaps.contains(it) && !away.contains(it));
                     has_list |= whole.count() > departures.get(&dc).copied().unwrap_or(0);

@@ -119,7 +119,7 @@ fn deal_slots(node: &Node, live: Vec<NodeId>) -> Vec<Master> {
     let dc = node
         .members()
         .get(node.id())
-        .and_then(|me| node.layout().dc_index(&me.dc));
+        .and_then(|me| node.ring().datacenters().index_of(&me.dc));
     let Some(dc) = dc.filter(|_| !masters.is_empty()) else {
         return masters;
     };

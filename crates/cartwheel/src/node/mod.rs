@@ -2,6 +2,7 @@
 
 mod args;
 mod credential;
+mod datacenter;
 mod latest_file;
 mod logging;
 mod no_member;
@@ -44,11 +45,8 @@ pub fn run(args: Args) -> Result<()> {
     let log = logging::start(&args);
     ensure_no_backup(&args.data_dir)?;
     let cluster = load_cluster_file(&args)?;
-    let (name, dc, known) = (&args.name, &args.dc, cluster.datacenters.join(", "));
-    ensure!(
-        cluster.datacenters.contains(dc),
-        "this cluster has no data center {dc}: give --dc one of {known}"
-    );
+    let (name, dc) = (&args.name, &args.dc);
+    datacenter::check(&args, &cluster)?;
     // A node has a few connections for each peer, and one for each client.
     _ = rlimit::increase_nofile_limit(u64::MAX);
 
@@ -265,10 +263,15 @@ async fn serve(
         log.dropped_lines.clone(),
     );
     let feed = cartwheel_api::Feed::start(handle.clone());
+    let dc = args.dc.clone();
     let serving = async move {
         tokio::select! {
+            () = handle.stopping() => return anyhow::Ok(()),
+            known = datacenter::wait_until_known(&handle, &dc) => known?,
+        }
+        tokio::select! {
             () = handle.stopping() => Ok(()),
-            () = can_answer_at_once(&handle) => listeners.serve(handle.clone(), feed, admin).await,
+            () = can_answer_at_once(&handle) => Ok(listeners.serve(handle.clone(), feed, admin).await?),
         }
     };
     driver.run_until(tokio::spawn(serving)).await??;

@@ -5,6 +5,7 @@ mod backup_cut;
 mod backup_in_outage;
 mod commands;
 mod dashboard;
+mod datacenters;
 mod documents;
 mod export_from_disks;
 mod files;

@@ -84,7 +84,7 @@ impl Expiries {
             let owners = local.owners_of(&key);
             let voters = owners
                 .iter()
-                .filter(|owner| !local.is_down(**owner))
+                .filter(|owner| !local.is_down(**owner) && !local.view.is_spare(**owner))
                 .count();
             let (ticket, r) = (own_ticket(local), Some(majority(local, voters)));
             self.sweeps.insert(ticket, key.clone());
@@ -162,7 +162,7 @@ impl Expiries {
 
 /// A quorum, if that is a majority of the owners.
 fn majority(local: &Local, quorum: usize) -> usize {
-    quorum.max(local.settings.layout.replicas() / 2 + 1)
+    quorum.max(local.view.replicas() / 2 + 1)
 }
 
 pub(super) fn own_ticket(local: &mut Local) -> Ticket {

@@ -14,8 +14,9 @@ use crate::{Evidence, Found, Moment, Read, expiry};
 pub(super) fn answer(local: &mut Local, read: &Read) -> Option<Found> {
     let partition = local.partition_of(&read.key);
     let tally = Tally {
-        r: read.r.unwrap_or(local.settings.r),
-        owners: local.settings.layout.replicas(),
+        r: read.r.unwrap_or(local.settings.r)
+            + usize::from(local.view.datacenters().terms().extra.votes),
+        owners: local.view.replicas(),
         is_strict: read.strict,
         trusts_clocks: read.trusts_clocks,
         needs_evidence: read.evidence != Evidence::None,

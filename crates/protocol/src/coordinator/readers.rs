@@ -133,6 +133,8 @@ pub(super) struct Readers {
     /// Who was known to have been removed or replaced when the read began, and which processes were its owners then.
     ousted: u32,
     owners: u64,
+    /// Once these change, no owner votes under them.
+    terms: cartwheel_ring::Terms,
     untaken: Vec<Untaken>,
 }
 
@@ -199,6 +201,7 @@ impl Readers {
             convoy,
             reading: Reading::new(&mut local.turn(), id, read, known_dead, clearance),
             ousted: local.view.ousted(),
+            terms: local.view.datacenters().terms(),
             untaken: Vec::new(),
         }
     }
@@ -223,6 +226,7 @@ impl Readers {
             convoy: convoys.take_alone(local.now, basis.question.clone(), reader),
             reading,
             ousted: local.view.ousted(),
+            terms: local.view.datacenters().terms(),
             untaken,
         }
     }
@@ -244,8 +248,9 @@ impl Readers {
             return Progress::Done;
         }
         // Its votes may be those of the ousted, and the rest of the cluster would now back them.
-        if self.ousted != local.view.ousted()
-            && self.owners != mark_of_owners(local, &self.convoy.route.key)
+        if self.terms != local.view.datacenters().terms()
+            || self.ousted != local.view.ousted()
+                && self.owners != mark_of_owners(local, &self.convoy.route.key)
         {
             self.arrive(local, convoys);
             self.ask_instead(local, convoys, self.convoy.route.clone());

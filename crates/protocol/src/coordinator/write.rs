@@ -165,7 +165,7 @@ impl Writing {
                     Save {
                         claim,
                         delta,
-                        w: route.w,
+                        w: serve::Quorum::new(route.w, route.is_lowered),
                         reported,
                         waited: Duration::ZERO,
                     },

@@ -32,6 +32,8 @@ const WRITE_OVERHEAD_BYTES: usize = 32;
 pub(super) struct Destination {
     pub key: Key,
     pub w: usize,
+    /// The client has asked for fewer than W.
+    pub is_lowered: bool,
 }
 
 /// One client's write, in the terms that carts and objects share.
@@ -149,7 +151,11 @@ impl Writer {
         (writer.report, writer.needs_numbers, writer.value) = (report, needs_numbers, value);
         let w = w.unwrap_or(local.settings.w);
         let waiting = Waiting {
-            destination: Destination { key, w },
+            destination: Destination {
+                key,
+                w,
+                is_lowered: w < local.settings.w,
+            },
             writer,
             since,
         };

@@ -43,7 +43,7 @@ use self::waiting::Waiting;
 use crate::expiry::Asked;
 use crate::local::{Local, ReplyTo};
 use crate::membership::reconciliation::{self, reconcile, redraw_interval};
-use crate::membership::{MAX_UNREACHABLE_NAMED, check_on, greeting, ping, random_members};
+use crate::membership::{MAX_UNREACHABLE_NAMED, Steps, check_on, greeting, ping, random_members};
 use crate::message::{Body, GossipMessage, Greeting, WakeMessage};
 use crate::serve::Concern;
 use crate::time::millis;
@@ -88,6 +88,7 @@ pub(crate) struct Gossip {
     waiting: Waiting,
     unchecked: UncheckedOrders,
     votes: Votes,
+    pub steps: Steps,
     /// When any peer was last heard from, on the driver's clock.
     last_heard: Time,
     /// Records wait here when they come faster than a large ring is worth redrawing.
@@ -117,6 +118,7 @@ impl Gossip {
             waiting: Waiting::default(),
             unchecked: UncheckedOrders::default(),
             votes: Votes::default(),
+            steps: Steps::default(),
             last_heard: local.real_now,
             inbox: Vec::new(),
             rumour: vec![local.me],
@@ -405,6 +407,11 @@ impl Gossip {
                 }
                 reconciliation::answer_records(local, reply_to, records, wanted);
             }
+            GossipMessage::Ready(list) => {
+                if let Some(record) = self.steps.hear(&local.view, from, list) {
+                    self.announce_to_all(local, record);
+                }
+            }
             question @ GossipMessage::Question { .. } => {
                 self.testify(local, reply_to.traffic, &question)
             }
@@ -615,7 +622,7 @@ impl Gossip {
                 || (!record.phase.is_gone() && local.view.present().len() + joiners >= MAX_PRESENT);
             if listed.is_some_and(|listed| listed.covers(&record)) {
                 continue;
-            } else if local.settings.layout.dc_index(&record.dc).is_none()
+            } else if !local.view.admits(&record)
                 || is_full && listed.is_none()
                 || is_made_up(&record)
             {
@@ -784,6 +791,21 @@ impl Gossip {
         Ok(())
     }
 
+    /// For a step of a change of data centers. Nodes that are at different steps may make no quorum together.
+    pub fn announce_to_all(&mut self, local: &mut Local, record: Member) {
+        let (me, records) = (local.me, vec![Arc::new(record)]);
+        self.accept(local, records.clone());
+        let others = Vec::from_iter(local.view.present().iter().copied().filter(|it| *it != me));
+        for node in others {
+            let records = records.clone();
+            local.send(
+                node,
+                Traffic::Gossip,
+                GossipMessage::Records { records, wanted: 0 },
+            );
+        }
+    }
+
     /// Tells several members at once, the one concerned among them, in case this node fails next.
     fn announce(&mut self, local: &mut Local, record: Member) {
         let (id, records) = (record.id(), vec![Arc::new(record)]);
@@ -837,7 +859,7 @@ fn ping_at_random(local: &mut Local, node: NodeId) {
 
 /// Pings one more member of each data center that has fallen silent, until enough have been asked to call it cut off.
 fn ping_witnesses(local: &mut Local) {
-    for dc in 0..local.settings.layout.datacenters.len() {
+    for dc in 0..local.view.count_dcs() {
         if local
             .detector
             .lacks_witnesses(dc, local.view.size_of_dc(dc), local.now)
@@ -868,7 +890,7 @@ fn probe_everybody_if_alone(local: &mut Local) {
             || detector.has_long_been_silent(dc, local.now)
             || dc == local.dc && detector.has_long_had_one_voice(dc, local.now)
     };
-    if !(0..local.settings.layout.datacenters.len()).all(is_silent) {
+    if !(0..local.view.count_dcs()).all(is_silent) {
         return;
     }
     local.peers.probe_members(Concern::Delay);

@@ -3,13 +3,13 @@
 //! A dismissal that carries a genuine order is taken from anybody, even a removed process. One that carries none is dropped.
 //!
 //! The exception is a cluster that [has unsigned orders](crate::Authority::has_unsigned_orders), which joiners and old disks
-//! must still learn. There a node drops a member that it lists once most of the others say so. About any other name, it
+//! must still learn. There a node drops a member that it lists, or changes its data centers, once most of the others say so. About any other name, it
 //! believes those whom it believes about joins.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cartwheel_ring::{Member, NodeId, Orders, Phase};
+use cartwheel_ring::{Change, Member, NodeId, Orders, Phase};
 
 use super::hearing::is_dismissal;
 use super::inquest::{has_suffix, is_revocation_news};
@@ -78,7 +78,7 @@ impl Vetting {
         if is_unsigned {
             if !local.settings.authority.has_unsigned_orders {
                 return None;
-            } else if member.is_none() {
+            } else if member.is_none() && !(local.view.founded && Change::is_named_by(&record)) {
                 return unproven(record);
             } else if !self.do_most_say_so(local, from, &record) {
                 return None;

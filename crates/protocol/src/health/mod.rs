@@ -60,6 +60,11 @@ impl FailureDetector {
         }
     }
 
+    /// There are so many data centers now, and no fewer than before.
+    pub fn make_room(&mut self, datacenters: usize) {
+        self.datacenters.resize(datacenters, Datacenter::new());
+    }
+
     pub fn asked(&mut self, node: NodeId, dc: usize, now: Time) {
         self.datacenters[dc].asked(node, now);
         self.peer(node, dc).asked(now);

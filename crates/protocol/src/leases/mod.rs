@@ -103,7 +103,7 @@ impl Turn<'_> {
     /// How many other owners' votes this node may cast beside its own, in a read of `partition` that has just arrived.
     pub fn leased_votes(&mut self, partition: Partition) -> usize {
         let has_use_for_leases = self.settings.reads == Reads::Local
-            && (2..self.settings.layout.replicas()).contains(&self.settings.r);
+            && (2..self.view.replicas()).contains(&self.settings.r);
         if !has_use_for_leases || self.partitions.of(partition).readiness != Readiness::Quorum {
             return 0;
         }

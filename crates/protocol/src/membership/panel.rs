@@ -5,7 +5,7 @@
 //! only if most of its **panel** has lately agreed with it on who has been ousted. No successor votes until
 //! [`FENCE_DELAY`](crate::timing::identity::FENCE_DELAY) after an ousting, which is longer than such an answer counts.
 //!
-//! The panel is the whole of a small cluster, and a sample of a large one. Each data center has the same weight.
+//! The panel is the whole of a small cluster, and a sample of a large one. Each data center that counts toward N has the same weight.
 
 use std::time::Duration;
 
@@ -45,7 +45,7 @@ struct Seat {
 
 #[derive(Default)]
 pub(crate) struct Panel {
-    /// This node has one.
+    /// This node has one, if its data center counts.
     seats: Vec<Seat>,
     /// Most of the panel has agreed in answer to pings that were sent at this time or later.
     agreed: Option<Time>,
@@ -58,11 +58,11 @@ pub(crate) struct Panel {
 
 impl Panel {
     /// Each node begins with itself, so that they do not all ask the same members.
-    pub fn follow(&mut self, view: &View, me: NodeId, datacenters: usize) {
+    pub fn follow(&mut self, view: &View, me: NodeId) {
         let (before, after) =
             (view.present()).split_at(view.present().partition_point(|it| *it < me));
         let old = std::mem::take(&mut self.seats);
-        for dc in 0..datacenters {
+        for dc in view.datacenters().counted() {
             let seats = view.size_of_dc(dc).min(SEATS_PER_DC);
             let members = after
                 .iter()

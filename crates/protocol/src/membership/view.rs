@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use cartwheel_ring::{Layout, Member, Members, NodeId, Phase, Ring};
+use cartwheel_ring::{Datacenters, Layout, Member, Members, NodeId, Phase, Ring, Role};
 
 use crate::store::Digest;
 use crate::{Map, Time};
@@ -20,6 +20,10 @@ struct Change {
 pub(crate) struct View {
     members: Members,
     ring: Ring,
+    /// It may be new, and this node may have yet to hear of the order that added it.
+    own_dc: String,
+    /// When the node last heard of a step of a change of data centers.
+    pub stepped_at: Option<Time>,
     dcs: Map<NodeId, usize>,
     /// Those that are active or leaving, sorted.
     present: Vec<NodeId>,
@@ -36,11 +40,13 @@ pub(crate) struct View {
 }
 
 impl View {
-    pub fn new(layout: &Layout) -> Self {
+    pub fn new(layout: &Layout, own_dc: &str) -> Self {
         let members = Members::default();
         Self {
             ring: Ring::new(layout, &members),
             members,
+            own_dc: own_dc.to_owned(),
+            stepped_at: None,
             dcs: Map::default(),
             present: Vec::new(),
             dc_sizes: vec![0; layout.datacenters.len()],
@@ -51,6 +57,14 @@ impl View {
         }
     }
 
+    /// Whether the record is a change of data centers, or is of a member in one that is known.
+    pub fn admits(&self, record: &Member) -> bool {
+        match cartwheel_ring::Change::is_named_by(record) {
+            true => cartwheel_ring::Change::of(record).is_some(),
+            false => self.datacenters().knows(&record.dc) || record.dc == self.own_dc,
+        }
+    }
+
     /// Returns the records that were news.
     pub fn merge(
         &mut self,
@@ -58,9 +72,13 @@ impl View {
         records: impl IntoIterator<Item = Arc<Member>>,
     ) -> Vec<Arc<Member>> {
         let mut news = Vec::new();
+        // A data center comes before its members.
+        let mut records = Vec::from_iter(records);
+        records.sort_by_key(|it| !cartwheel_ring::Change::is_named_by(it));
+        let mut new_dcs = Vec::new();
         for record in records {
             let list_before = self.digest();
-            if let Some(dc) = layout.dc_index(&record.dc)
+            if (self.admits(&record) || new_dcs.contains(&record.dc))
                 && self.members.merge(record.clone())
             {
                 let merged = self
@@ -68,8 +86,7 @@ impl View {
                     .get(record.id())
                     .expect("it was just merged")
                     .clone();
-                self.dcs
-                    .insert(merged.id(), layout.dc_index(&merged.dc).unwrap_or(dc));
+                new_dcs.extend(cartwheel_ring::Change::of(&merged).map(|it| it.dc));
                 if self.changes.len() == CHANGES_REMEMBERED {
                     self.changes.pop_front();
                 }
@@ -81,7 +98,18 @@ impl View {
             }
         }
         if !news.is_empty() {
-            self.ring = Ring::new(layout, &self.members);
+            let before = std::mem::replace(&mut self.ring, Ring::new(layout, &self.members));
+            let datacenters = self.ring.datacenters();
+            let place = |record: &Arc<Member>| {
+                let dc = datacenters.index_of(&record.dc).unwrap_or_default();
+                (!cartwheel_ring::Change::is_named_by(record)).then(|| (record.id(), dc))
+            };
+            if datacenters.names() == before.datacenters().names() {
+                self.dcs.extend(news.iter().filter_map(place));
+            } else {
+                self.dcs = self.members.all().filter_map(|(_, it)| place(it)).collect();
+                self.dc_sizes.resize(datacenters.names().len(), 0);
+            }
             self.present = self.members.present().map(|(id, _)| id).collect();
             let all = self.members.all().map(|(_, record)| record);
             // The record of a replaced process can be accepted before its successor's. Until then its votes still count here.
@@ -149,6 +177,29 @@ impl View {
 
     pub fn ring(&self) -> &Ring {
         &self.ring
+    }
+
+    pub fn datacenters(&self) -> &Datacenters {
+        self.ring.datacenters()
+    }
+
+    /// Retired ones included.
+    pub fn count_dcs(&self) -> usize {
+        self.dc_sizes.len()
+    }
+
+    /// N.
+    pub fn replicas(&self) -> usize {
+        self.datacenters().terms().replicas
+    }
+
+    /// N, and the spares.
+    pub fn seats(&self) -> usize {
+        self.datacenters().terms().seats
+    }
+
+    pub fn is_spare(&self, node: NodeId) -> bool {
+        self.datacenters().role(self.dc_of(node)) == Role::Spare
     }
 
     pub fn present(&self) -> &[NodeId] {

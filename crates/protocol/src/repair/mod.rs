@@ -104,9 +104,7 @@ impl Turn<'_> {
     }
 
     fn stand_ins(&self, partition: Partition) -> SmallVec<[NodeId; 2]> {
-        self.view
-            .ring()
-            .stand_ins(partition, self.layout.replicas())
+        self.view.ring().stand_ins(partition, self.view.replicas())
     }
 
     /// Whether this node has left, or has been removed or replaced.

@@ -293,11 +293,32 @@ pub(crate) struct Save {
     /// Only the first home that is sent the delta gets it, since no later one could keep it from being saved.
     pub claim: Option<Claim>,
     pub delta: Delta,
-    pub w: usize,
+    pub w: Quorum,
     /// The fields whose quantities a client is to be told.
     pub reported: SmallVec<[Field; 1]>,
     /// How long homes have had the write already.
     pub waited: Duration,
+}
+
+/// How many nodes a write is to be saved on, and whether that is fewer than the entry's W. It takes one byte.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Quorum(u8);
+
+impl Quorum {
+    const LOWERED: u8 = 0x80;
+
+    pub fn new(w: usize, is_lowered: bool) -> Self {
+        Self(w as u8 | if is_lowered { Self::LOWERED } else { 0 })
+    }
+
+    /// The entry may have yet to hear that a new data center has raised W.
+    pub fn under(self, datacenters: &cartwheel_ring::Datacenters) -> usize {
+        let w = usize::from(self.0 & !Self::LOWERED);
+        match self.0 & Self::LOWERED == 0 && datacenters.have_changed() {
+            true => w.max(datacenters.terms().w),
+            false => w,
+        }
+    }
 }
 
 /// The write is on W disks, and every read that is not degraded will find it.

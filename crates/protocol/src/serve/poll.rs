@@ -27,6 +27,8 @@ pub(crate) struct Poll {
     waiter: Waiter,
     partitions: SmallVec<[Partition; 1]>,
     pub owners: Owners,
+    /// R, as it was under these owners.
+    usual_r: usize,
     holders: Vec<Holder>,
     /// The count of news of holders that it has followed.
     followed: u64,
@@ -36,6 +38,8 @@ pub(crate) struct Poll {
     needed_round: u16,
     is_idle: bool,
     covering: Covering,
+    /// An owner has answered under another ring.
+    pub has_met_another_ring: bool,
     /// The node has yet to hear from some who may hold its partitions. It asks nobody until then.
     awaits_word: bool,
     /// No holder is asked until an owner has voted or is silent, however few they are.
@@ -80,6 +84,7 @@ impl Poll {
             },
             partitions: partitions.into(),
             owners,
+            usual_r: turn.settings.r,
             holders: Vec::new(),
             followed: 0,
             voices: SmallVec::new(),
@@ -87,6 +92,7 @@ impl Poll {
             needed_round: 0,
             is_idle: false,
             covering: Covering::Nothing,
+            has_met_another_ring: false,
             awaits_word: !follow(turn.peers, partitions),
             puts_off_holders: false,
         };
@@ -124,6 +130,16 @@ impl Poll {
                 self.holders.push(holder);
             }
         }
+    }
+
+    /// How many votes make a quorum, for a client that has chosen `r` or has not.
+    pub fn quorum(&self, r: Option<usize>) -> usize {
+        r.unwrap_or(self.usual_r) + usize::from(self.owners.extra.votes)
+    }
+
+    /// Whether the only owner that counts toward N has voted. It needs nobody's word, just as before it had spares.
+    pub fn has_sole_owners_vote(&self, turn: &Turn) -> bool {
+        turn.view.replicas() == 1 && self.voters().any(|it| !turn.view.is_spare(it))
     }
 
     pub fn waiter(&self) -> Waiter {
@@ -193,6 +209,7 @@ impl Poll {
         if readiness >= voice.readiness {
             (voice.readiness, voice.answered) = (readiness, Some((vote.run, round)));
         }
+        self.has_met_another_ring |= vote.owners != digest && self.owners.contains(&from);
         // A change of owners ends a cover, which may not have heard of it.
         self.covering = self.covering.max(if at_most == Readiness::Quorum {
             vote.covering

@@ -99,7 +99,10 @@ impl Cluster {
                 }
                 self.clients.calls[id as usize].obligation = self.obligation(id, host, &request);
                 self.note_cart_write(id, host, &request);
-                self.handle(host, Event::Request(Ticket(id), Box::new(request)));
+                self.handle(
+                    host,
+                    Event::Request(Ticket(id), Box::new(self.as_sent(request))),
+                );
             }
         }
         id

@@ -116,7 +116,8 @@ impl Cluster {
         // Only now, because reseeding opens the node's gate, and the messages that waited there may release rows.
         if self.node_mut(host).counters().rows_released > released {
             // Every partition has the same number.
-            let (n, ring) = (self.layout().replicas(), self.node_mut(host).ring());
+            let ring = self.node_mut(host).ring();
+            let n = ring.datacenters().terms().replicas;
             let owners = ring.owners(Partition(0)).len() + ring.stand_ins(Partition(0), n).len();
             let fewest = &mut self.machines[host].handed_to.next_batch;
             *fewest = Some(fewest.map_or(owners, |fewest| fewest.min(owners)));

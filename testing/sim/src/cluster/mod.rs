@@ -14,6 +14,7 @@ mod announcing;
 mod availability;
 mod clients;
 mod cold_reads;
+mod datacenters;
 mod disk;
 mod driver;
 mod exceptions;
@@ -75,7 +76,8 @@ pub use uplinks::{Uplink, WireCounts};
 use crate::ledger::Ledger;
 use crate::{CounterSums, Tally, millis, seconds};
 
-const DATACENTERS: [&str; 3] = ["a", "b", "c"];
+/// A cluster is founded with at most three.
+const DATACENTERS: [&str; 5] = ["a", "b", "c", "d", "e"];
 /// How long the runtime waits between attempts to open a failed disk.
 const REOPEN_DELAY: Duration = seconds(1);
 
@@ -211,6 +213,7 @@ pub struct Cluster {
     /// If there is a list, a late write is put on it and the run goes on, so that all else is checked too.
     pub(crate) late_writes: Option<Vec<String>>,
     untimely_reverts: untimely_reverts::UntimelyReverts,
+    have_datacenters_changed: bool,
     gossip_bytes: u64,
     messages_sent: MessagesSent,
     work_taken: MessagesSent,
@@ -289,6 +292,7 @@ impl Cluster {
             known_issues: KnownIssues::new(),
             late_writes: None,
             untimely_reverts: Default::default(),
+            have_datacenters_changed: false,
             gossip_bytes: 0,
             messages_sent: MessagesSent::default(),
             work_taken: MessagesSent::default(),

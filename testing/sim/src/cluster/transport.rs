@@ -356,7 +356,7 @@ impl Cluster {
     fn distance(&self, from: Host, to: Host) -> Duration {
         match (self.dc(from), self.dc(to)) {
             (a, b) if a == b => Duration::from_micros(150),
-            (a, b) => self.shape.round_trips[a + b - 1] / 2,
+            (a, b) => self.shape.round_trips[(a + b - 1) % 3] / 2,
         }
     }
 }

@@ -250,7 +250,9 @@ impl Cluster {
         for key in self.ledger.keys() {
             let owners = self.owners(&key);
             let partition = self.layout().partition_of(&key);
-            let stand_ins = first.ring().stand_ins(partition, self.layout().replicas());
+            let stand_ins = first
+                .ring()
+                .stand_ins(partition, first.ring().datacenters().terms().replicas);
             for (host, node) in running() {
                 let is_covered = || {
                     self.stored(owners[0], &key)

@@ -445,7 +445,7 @@ impl CatchUp {
             own: local.partitions.of(partition),
             old_acknowledgements_expired: self.basis.old_acknowledgements_expired,
             awaits_seeds: local.awaits_seeds,
-            replicas: local.settings.layout.replicas(),
+            replicas: local.view.seats(),
             w: local.settings.w,
             copies: (progress.synced_members().map(|(_, it)| it.state))
                 .chain([local.partitions.of(partition)])
@@ -652,7 +652,7 @@ fn consider_inheriting(local: &mut Local, partition: Partition, progress: &Progr
     };
     guide
         .run
-        .take_if(|_| progress.count_guides() >= local.settings.layout.replicas());
+        .take_if(|_| progress.count_guides() >= local.view.seats());
     let named = previous_owners(local, partition, progress);
     let owners = local.view.ring().owners(partition);
     let holds_this_ring = |node: &NodeId| *node == local.me || progress.heard(*node).is_some();

@@ -147,7 +147,7 @@ impl Batches {
 }
 
 /// What writes must have in common to share a delta.
-fn destination(save: &Save) -> (&Key, usize) {
+fn destination(save: &Save) -> (&Key, crate::serve::Quorum) {
     (&save.delta.parcel.key, save.w)
 }
 

@@ -16,11 +16,14 @@ use smallvec::SmallVec;
 use crate::Time;
 use crate::serve::peers::Life;
 use crate::serve::route::{Route, STAND_INS};
-use crate::serve::{Acknowledgement, Audience, Duty, Keeping, Peers, Standing, Turn, Voter};
+use crate::serve::{
+    Acknowledgement, Audience, Duty, Keeping, Peers, Quorum, Standing, Turn, Voter,
+};
 use crate::timing::ACKNOWLEDGEMENT_LIFE;
 use crate::timing::serve::{ASK_AGAIN_AFTER, HUNG_PATIENCE, LONG_ROUND_TRIP, PATIENCE};
 
 pub(super) struct Copies {
+    pub asked: Quorum,
     pub w: usize,
     pub owners: Owners,
     /// The owners come first.
@@ -113,13 +116,14 @@ impl Target {
 }
 
 impl Copies {
-    pub fn new(turn: &Turn, owners: Owners, w: usize) -> Self {
+    pub fn new(turn: &Turn, owners: Owners, asked: Quorum) -> Self {
         let targets = owners
             .iter()
             .map(|it| Target::new(turn.peers, *it))
             .collect();
         Self {
-            w,
+            asked,
+            w: asked.under(turn.view.datacenters()),
             owners,
             targets,
             began: turn.real_now,
@@ -269,8 +273,27 @@ impl Copies {
         early.max(1 + others().filter(counts_with_home).count())
     }
 
+    /// While a data center comes or goes, a full write is on further owners. A spare needs no vote for that: it will have the
+    /// write when it has one.
+    fn has_extra_disks(&self, turn: &Turn, prospect: impl Fn(&Target) -> Option<bool>) -> bool {
+        let is_idle_spare = |it: &&Target| {
+            turn.view.is_spare(it.node)
+                && (it.word.as_ref()).is_some_and(|word| !self.is_from_voter(it.node, word))
+        };
+        let spares = self.targets[..self.owners.len()]
+            .iter()
+            .filter(is_idle_spare);
+        let spares = spares
+            .filter_map(&prospect)
+            .filter(|came_early| self.is_kept || *came_early);
+        let extra = usize::from(self.owners.extra.disks);
+        extra == 0 || self.votes(turn.me, &prospect) + spares.count() >= self.w + extra
+    }
+
     pub fn verdict(&self, turn: &Turn) -> Option<Saved> {
-        if self.votes(turn.me, |it| it.stored) >= self.votes_needed() {
+        if self.has_extra_disks(turn, |it| it.stored)
+            && self.votes(turn.me, |it| it.stored) >= self.votes_needed()
+        {
             return Some(Saved::Full);
         }
         let keeping = self.keeping(turn);
@@ -326,7 +349,7 @@ impl Copies {
             it.stored
                 .or_else(|| (it.standing(turn.peers) <= at_worst).then_some(is_early))
         };
-        self.votes(turn.me, prospect) >= self.votes_needed()
+        self.has_extra_disks(turn, prospect) && self.votes(turn.me, prospect) >= self.votes_needed()
     }
 
     /// Decides whether a write that is not saved yet is short, and adds the nodes that it then needs.

@@ -81,7 +81,11 @@ impl Saving {
         }
         let has_room =
             entry == turn.me || (self.writes.len() < MAX_WRITES && self.bytes < MAX_BYTES);
-        let Some(row) = delta.parcel.open().filter(|_| has_room && w > 0) else {
+        let Some(row) = delta
+            .parcel
+            .open()
+            .filter(|_| has_room && w.under(turn.view.datacenters()) > 0)
+        else {
             turn.counters.requests_turned_down += 1;
             return turn.peers.reply(entry, tag, Reply::Unable);
         };
@@ -280,7 +284,7 @@ impl Write {
         if self.entry.is_some() && !turn.peers.is_list_growing() {
             let owners = turn.view.ring().owners(self.partition);
             if owners != self.copies.owners {
-                self.copies = Copies::new(turn, owners, self.copies.w);
+                self.copies = Copies::new(turn, owners, self.copies.asked);
             }
         }
         self.copies.forget_past_lives(turn.peers);

@@ -23,7 +23,7 @@ use crate::message::Id;
 use crate::readiness::Readiness;
 use crate::serve::{self, Ask, Duty, Peers, Poll, Standing, ToReplica, Turn, Vote, Wake};
 use crate::store::{Digest, Page, PageStart, Parcel};
-use crate::timing::read::{DEGRADE_AFTER, RECHECK, TOKEN_PATIENCE};
+use crate::timing::read::{DEGRADE_AFTER, RECHECK, STEP_PATIENCE, TOKEN_PATIENCE};
 use crate::timing::serve::{ASK_AGAIN_AFTER, LATE_ANSWER};
 use crate::{Found, Moment, Read, Reads, Refusal, Source, Time};
 
@@ -132,10 +132,8 @@ impl Reading {
         };
         // Any node has a clock, though it may have no copy.
         if reading.read.evidence != Evidence::None {
-            reading.witnesses = Witnesses::needing(expiry::clocks_needed(
-                turn.view,
-                turn.settings.layout.replicas(),
-            ));
+            reading.witnesses =
+                Witnesses::needing(expiry::clocks_needed(turn.view, turn.view.replicas()));
             reading.witnessed(turn, turn.me, turn.witness(reading.read.evidence));
         }
         let start = PageStart {
@@ -322,7 +320,7 @@ impl Reading {
             copies: &copies,
             is_degraded: found.degraded,
             misses_an_owner: found.moment.misses_an_owner,
-            is_majority: votes > self.poll.owners.len() / 2,
+            is_majority: votes > self.poll.owners.len().min(turn.view.replicas()) / 2,
             missed_a_holder: turn.settings.reads == Reads::Local && votes < self.poll.owners.len(),
             evidence: self.read.evidence,
             own_clock: turn.own_clock(),
@@ -442,7 +440,9 @@ impl Reading {
     /// What has come so far. It says nothing yet of the replies that are awaited.
     fn tally(&self, turn: &Turn) -> Tally {
         Tally {
-            r: self.read.r.unwrap_or(turn.settings.r),
+            r: self.poll.quorum(self.read.r),
+            has_sole_owners_vote: self.poll.has_sole_owners_vote(turn),
+            awaits_step: self.awaits_step(turn),
             owners: self.poll.owners.len(),
             is_strict: self.read.strict,
             trusts_clocks: self.read.trusts_clocks,
@@ -460,6 +460,15 @@ impl Reading {
             wants_witness: self.wants_clock(turn),
             ..Tally::default()
         }
+    }
+
+    /// Whether this node or an owner may be about to hear of a step of a change of data centers, which the other has taken.
+    fn awaits_step(&self, turn: &Turn) -> bool {
+        let is_recent = |time: Time| turn.now - time < STEP_PATIENCE;
+        self.poll.has_met_another_ring
+            && is_recent(self.began)
+            && (turn.view.datacenters().change().is_some()
+                || turn.view.stepped_at.is_some_and(is_recent))
     }
 
     /// Whether the read goes by the time, and has no two clocks that settle it.
@@ -487,7 +496,7 @@ impl Reading {
         self.has_sought_previous_owners = true;
         let (partition, ring) = (turn.partition_of(&self.read.key), turn.view.ring());
         let depth = turn.settings.layout.replicas_per_dc + PREVIOUS_OWNERS_ASKED;
-        for dc in 0..turn.settings.layout.datacenters.len() {
+        for dc in 0..turn.view.count_dcs() {
             for node in ring.preference_list(dc, partition).take(depth) {
                 if !self.poll.has_turned_to(node) {
                     self.poll.add(node);
@@ -500,7 +509,7 @@ impl Reading {
     fn add_clock(&mut self, turn: &Turn) {
         let standing = |node: &NodeId| turn.peers.standing(*node, Duty::Reading);
         let (partition, ring) = (turn.partition_of(&self.read.key), turn.view.ring());
-        let likely = (0..turn.settings.layout.datacenters.len())
+        let likely = (0..turn.view.count_dcs())
             .flat_map(|dc| ring.preference_list(dc, partition).take(CLOCKS_SOUGHT));
         let is_of_use = |node: &NodeId| {
             standing(node) != Standing::Silent

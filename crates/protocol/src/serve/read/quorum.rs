@@ -33,6 +33,8 @@ pub(crate) struct Tally {
     pub votes: usize,
     /// One of them has lately been taken for a member by another owner.
     pub has_vouched_vote: bool,
+    /// One of them is the only owner that counts toward N.
+    pub has_sole_owners_vote: bool,
     /// The coordinator may be cut off with owners that have been removed or replaced, as `membership/panel.rs` explains.
     pub lacks_backing: bool,
     /// Even so, the votes of all the owners would do, because they are most of the cluster.
@@ -53,6 +55,8 @@ pub(crate) struct Tally {
     pub outlook: Outlook,
     /// It has its votes, and the panel has been asked.
     pub awaits_backing: bool,
+    /// An owner is at another step of a change of data centers, and will not be for long.
+    pub awaits_step: bool,
 }
 
 /// What the rest of the cluster says of a quorum's owners, as `membership/panel.rs` explains.
@@ -81,7 +85,7 @@ fn may_rely_on_clocks(tally: &Tally) -> bool {
 /// knows. Alone, it needs another's recent word, and a strict read relies on no clock to say "recent".
 pub(crate) fn votes_needed(tally: &Tally) -> usize {
     let may_stand_alone = may_rely_on_clocks(tally) && (tally.votes == 0 || tally.has_vouched_vote);
-    if may_stand_alone {
+    if may_stand_alone || tally.has_sole_owners_vote {
         tally.r
     } else {
         tally.r.max(tally.owners.min(2))
@@ -138,7 +142,8 @@ pub(crate) fn can_degrade(tally: &Tally) -> bool {
 
 pub(crate) fn verdict(tally: &Tally) -> Verdict {
     let expects_reply = tally.outlook.expects_reply || tally.awaits_backing;
-    let expects_news = tally.outlook.expects_first_reply || tally.awaits_backing;
+    let expects_news =
+        tally.awaits_step || tally.outlook.expects_first_reply || tally.awaits_backing;
     let is_out_of_time = tally.is_hurried && tally.age >= HURRIED_PATIENCE;
     if has_quorum(tally) {
         let awaits_witness = tally.wants_witness && expects_reply && tally.age < DEGRADE_AFTER;
