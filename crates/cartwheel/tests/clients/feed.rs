@@ -63,10 +63,9 @@ impl Reader {
 }
 
 #[test]
-fn writes_deletes_and_expiries_come_with_their_cause_and_earlier_carts_do_not() -> Result<()> {
+fn writes_deletes_and_expiries_come_with_their_cause() -> Result<()> {
     let mut cluster = three_nodes()?;
     let mut redis = redis(&cluster)?;
-    redis.call("CART.ADD earlier mug 1 W 3")?;
     let mut reader = Reader::begin(&mut cluster, "")?;
     let note = "n".repeat(200_000);
     for command in [
@@ -128,8 +127,9 @@ fn a_cursor_outlasts_a_split_a_power_cut_and_joins_that_its_reader_never_saw() -
 }
 
 #[test]
-fn readers_that_share_the_partitions_get_each_cart_once_between_them() -> Result<()> {
+fn readers_that_share_the_partitions_get_each_later_cart_once_between_them() -> Result<()> {
     let mut cluster = one_node(&[])?;
+    redis(&cluster)?.call("HSET earlier mug 1")?;
     let mut readers = Vec::new();
     for shard in 0..3 {
         readers.push(Reader::begin(
