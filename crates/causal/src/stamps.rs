@@ -24,6 +24,10 @@ const MOST_OF_ONE_BIRTH: usize = 3;
 /// And so many in all. Only a line that expires again and again, while nothing can be destroyed, has several births.
 const MOST_IN_A_LINE: usize = 16;
 
+/// In a row's list of runs or of stamps.
+type Places = SmallVec<[u32; 32]>;
+const NOWHERE: u32 = u32::MAX;
+
 const IS_AMENDED: u64 = 4;
 const HAS_DOTS: u64 = 8;
 const UNSTAMPED: u64 = 0;
@@ -90,6 +94,7 @@ impl Stamps {
         self.0.is_empty()
     }
 
+    #[inline(always)]
     fn push(&mut self, span: Span, stamp: Option<Stamp>) {
         match (self.0.last_mut(), stamp) {
             (Some(last), Some(stamp)) if last.1 == stamp && last.0.bound() == span.first() => {
@@ -187,15 +192,34 @@ impl Row {
         covered
     }
 
-    /// The live runs, in the order of their labels.
-    fn live_by_label(&self) -> SmallVec<[Run; 16]> {
-        let live = self
-            .runs
-            .iter()
-            .filter(|run| self.stage(run.state) == Stage::Live);
-        let mut runs = SmallVec::<[Run; 16]>::from_iter(live.copied());
-        runs.sort_by_key(|run| run.state);
-        runs
+    /// The places of the live runs, in the order of their labels.
+    fn live_by_label(&self) -> Places {
+        let mut starts = Places::from_elem(0, self.labels.len());
+        let starts = &mut starts[..];
+        for run in &self.runs {
+            if let Some(count) = starts.get_mut(run.state as usize) {
+                *count += 1;
+            }
+        }
+        let mut total = 0;
+        for (state, start) in (0..).zip(&mut *starts) {
+            match self.stage(state) {
+                Stage::Live => total += std::mem::replace(start, total),
+                _ => *start = NOWHERE,
+            }
+        }
+        let mut places = Places::from_elem(0, total as usize);
+        let sorted = &mut places[..];
+        for (place, run) in (0..).zip(&self.runs) {
+            if let Some(next) = starts
+                .get_mut(run.state as usize)
+                .filter(|it| **it != NOWHERE)
+            {
+                sorted[*next as usize] = place;
+                *next += 1;
+            }
+        }
+        places
     }
 
     /// The live dots in their order, cut wherever a run or a stamp ends.
@@ -279,43 +303,71 @@ impl Row {
 
     /// This row, which has no stamps yet, with those that [`Self::encode_stamps`] gave. No other form of them is accepted.
     pub(crate) fn with_encoded_stamps(mut self, mut bytes: &[u8]) -> Result<Self, Malformed> {
-        let mut live = self.live_by_label();
-        let mut stamps = Vec::with_capacity(live.len() + bytes.len() / 4);
-        let (mut rest, mut last, mut previous) = (&mut live[..], Stamp::default(), None);
+        let order = self.live_by_label();
+        // For each live run, the entry that has its first dot.
+        let mut firsts = Places::from_elem(NOWHERE, self.runs.len());
+        let firsts = &mut firsts[..];
+        let mut entries = SmallVec::<[Entry; 24]>::with_capacity(bytes.len() / 3);
+        let (mut rest, mut last, mut previous) = (&order[..], Stamp::default(), None);
+        // So many dots of the next run have had their entries.
+        let mut taken = 0;
         while !bytes.is_empty() {
             let (runs, dots, stamp) = take_entry(&mut bytes, &mut last)?;
             if (runs == 0 && dots.is_none()) || previous.replace(stamp) == Some(stamp) {
                 return Err(Malformed);
             }
-            let mut give = |span| stamps.extend(stamp.map(|stamp| (span, stamp)));
-            let whole = rest.split_off_mut(..runs.try_into().or(Err(Malformed))?);
-            whole
-                .ok_or(Malformed)?
-                .iter()
-                .for_each(|run| give(run.span));
+            let number = entries.len() as u32;
+            let mut reach =
+                |place: u32| firsts[place as usize] = number.min(firsts[place as usize]);
+            let whole = rest.split_off(..runs.try_into().or(Err(Malformed))?);
+            for place in whole.ok_or(Malformed)? {
+                reach(*place);
+                taken = 0;
+            }
+            let mut ends_in = NOWHERE;
             if let Some(dots) = dots {
-                let next = rest
-                    .first_mut()
-                    .filter(|it| (1..it.span.units()).contains(&dots));
-                let span = &mut next.ok_or(Malformed)?.span;
-                let end = span.start + dots;
-                give(Span { end, ..*span });
+                ends_in = *rest.first().ok_or(Malformed)?;
+                if !(1..self.runs[ends_in as usize].span.units() - taken).contains(&dots) {
+                    return Err(Malformed);
+                }
+                reach(ends_in);
+                taken += dots;
+            }
+            entries.push(Entry {
+                stamp,
+                ends_in,
+                taken,
+            });
+        }
+        previous.flatten().ok_or(Malformed)?;
+
+        let entries = &entries[..];
+        let mut stamps = Stamps(Vec::with_capacity(
+            order.len() + entries.iter().filter(|it| it.ends_in != NOWHERE).count(),
+        ));
+        for ((place, run), first) in (0..).zip(&self.runs).zip(firsts) {
+            let mut span = run.span;
+            for entry in entries.get(*first as usize..).unwrap_or_default() {
+                if entry.ends_in != place {
+                    stamps.push(span, entry.stamp);
+                    break;
+                }
+                let end = run.span.start + entry.taken;
+                stamps.push(Span { end, ..span }, entry.stamp);
                 span.start = end;
             }
         }
-        stamps.sort_unstable_by_key(|(span, _)| span.first());
-        stamps.dedup_by(|next, last| {
-            let joins = last.1 == next.1 && last.0.bound() == next.0.first();
-            if joins {
-                last.0.end = next.0.end;
-            }
-            joins
-        });
-        self.stamps = Stamps(stamps);
-        matches!(previous, Some(Some(_)))
-            .then_some(self)
-            .ok_or(Malformed)
+        self.stamps = stamps;
+        Ok(self)
     }
+}
+
+/// As it has been decoded.
+struct Entry {
+    stamp: Option<Stamp>,
+    /// The place of the run that it ends inside, if any, and after how many of its dots.
+    ends_in: u32,
+    taken: u64,
 }
 
 struct Piece {
@@ -365,6 +417,7 @@ fn put_entry(
     *last = stamp;
 }
 
+#[inline(always)]
 fn take_entry(
     bytes: &mut &[u8],
     last: &mut Stamp,
@@ -398,6 +451,7 @@ fn put_step(out: &mut Vec<u8>, from: Timestamp, to: Timestamp) {
     put(out, (step << 1 ^ step >> 63).cast_unsigned());
 }
 
+#[inline(always)]
 fn take_step(bytes: &mut &[u8], from: Timestamp) -> Result<Timestamp, Malformed> {
     let step = take(bytes)?;
     Ok(Timestamp(
