@@ -45,21 +45,21 @@ impl Row {
         }
         let packed = self.labels.has(Kind::Tickets).then(|| self.packed());
         let Self { labels, runs, .. } = packed.as_ref().unwrap_or(self);
-        let stamps = (!self.stamps.is_empty()).then(|| self.encode_stamps());
-        let room = labels.encoded().len() + stamps.as_ref().map_or(0, Vec::len);
+        let has_stamps = !self.stamps.is_empty();
+        let room = labels.encoded().len() + self.stamps.room();
         let mut out = Vec::with_capacity(room + 4 * runs.len() + 32);
         put(
             &mut out,
-            (labels.len() as u64) << 1 | u64::from(self.has_notes() || stamps.is_some()),
+            (labels.len() as u64) << 1 | u64::from(self.has_notes() || has_stamps),
         );
         out.extend_from_slice(labels.encoded());
-        if let Some(stamps) = stamps {
+        if has_stamps {
             out.extend(BEFORE_STAMPS);
-            put(
-                &mut out,
-                (stamps.len() as u64) << 1 | u64::from(self.has_notes()),
-            );
-            out.extend(stamps);
+            let start = out.len();
+            self.encode_stamps(&mut out);
+            let length = out.len() - start;
+            put(&mut out, (length as u64) << 1 | u64::from(self.has_notes()));
+            out[start..].rotate_left(length);
         }
         self.encode_notes(&mut out);
         let mut last = NOWHERE;

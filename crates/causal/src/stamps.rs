@@ -66,6 +66,7 @@ struct Cursor<'a>(&'a [(Span, Stamp)]);
 
 impl Cursor<'_> {
     /// Takes off the front of `rest` the dots that have the stamp of its first.
+    #[inline(always)]
     fn split_off(&mut self, rest: &mut Span) -> Option<(Span, Option<Stamp>)> {
         if rest.start == rest.end {
             return None;
@@ -92,6 +93,11 @@ impl Cursor<'_> {
 impl Stamps {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// About how many bytes they take when encoded.
+    pub fn room(&self) -> usize {
+        self.0.first().map_or(0, |_| 12 + 4 * self.0.len())
     }
 
     #[inline(always)]
@@ -234,12 +240,8 @@ impl Row {
             .filter(|run| self.stage(run.state) == Stage::Live)
         {
             while let Some((part, stamp)) = cursor.split_off(&mut span) {
-                let (run, ends_a_run) = (Run { span: part, state }, span.units() == 0);
-                pieces.push(Piece {
-                    run,
-                    stamp,
-                    ends_a_run,
-                });
+                let run = Run { span: part, state };
+                pieces.push(Piece { run, stamp });
             }
         }
         pieces
@@ -279,26 +281,38 @@ impl Row {
         self
     }
 
-    pub(crate) fn encode_stamps(&self) -> Vec<u8> {
-        let mut pieces = self.pieces();
-        pieces.sort_by_key(|it| it.run.state);
-        let needed = pieces
-            .iter()
-            .rposition(|it| it.stamp.is_some())
-            .map_or(0, |it| it + 1);
-        let (mut out, mut last) = (Vec::with_capacity(16 + 4 * needed), Stamp::default());
-        for entry in pieces[..needed].chunk_by(|a, b| a.stamp == b.stamp) {
-            let runs = entry.iter().filter(|it| it.ends_a_run).count() as u64;
-            let part = entry.last().filter(|it| !it.ends_a_run);
-            put_entry(
-                &mut out,
-                &mut last,
-                runs,
-                part.map(|it| it.run.span.units()),
-                entry[0].stamp,
-            );
+    pub(crate) fn encode_stamps(&self, out: &mut Vec<u8>) {
+        // For each run, the first stamp that is not wholly before it.
+        let (stamps, mut next) = (&self.stamps.0[..], 0);
+        let mut firsts = Places::from_elem(0, self.runs.len());
+        let firsts = &mut firsts[..];
+        for (first, run) in firsts.iter_mut().zip(&self.runs) {
+            while stamps
+                .get(next)
+                .is_some_and(|it| it.0.bound() <= run.span.first())
+            {
+                next += 1;
+            }
+            *first = next as u32;
         }
-        out
+        let mut last = Stamp::default();
+        // The entry that has yet to be written.
+        let (mut runs, mut dots, mut open) = (0, None, None);
+        for &place in &self.live_by_label() {
+            let mut rest = self.runs[place as usize].span;
+            let mut cursor = Cursor(&stamps[firsts[place as usize] as usize..]);
+            while let Some((part, stamp)) = cursor.split_off(&mut rest) {
+                if stamp != open && (runs > 0 || dots.is_some()) {
+                    put_entry(out, &mut last, std::mem::take(&mut runs), dots, open);
+                }
+                open = stamp;
+                dots = (rest.start < rest.end).then(|| part.units());
+                runs += u64::from(dots.is_none());
+            }
+        }
+        if open.is_some() {
+            put_entry(out, &mut last, runs, dots, open);
+        }
     }
 
     /// This row, which has no stamps yet, with those that [`Self::encode_stamps`] gave. No other form of them is accepted.
@@ -373,7 +387,6 @@ struct Entry {
 struct Piece {
     run: Run,
     stamp: Option<Stamp>,
-    ends_a_run: bool,
 }
 
 /// Leaves at `most` so many different stamps among some that are in order, by giving the oldest but the first their merge.
@@ -395,6 +408,7 @@ fn form_of(stamp: Stamp, last: Stamp) -> u64 {
     }
 }
 
+#[inline(always)]
 fn put_entry(
     out: &mut Vec<u8>,
     last: &mut Stamp,
