@@ -110,6 +110,46 @@ impl Stamps {
         }
     }
 
+    /// Gives these dots a stamp, whatever they had.
+    fn set(&mut self, mut span: Span, stamp: Stamp) {
+        let from = self.0.partition_point(|it| it.0.bound() < span.first());
+        let touched = self.0[from..]
+            .iter()
+            .take_while(|it| it.0.first() <= span.bound());
+        let touched = from..from + touched.count();
+        let old = &self.0[touched.clone()];
+        let before = old.first().filter(|it| it.0.start < span.start);
+        let mut before = before.map(|it| {
+            (
+                Span {
+                    end: span.start,
+                    ..it.0
+                },
+                it.1,
+            )
+        });
+        let after = old.last().filter(|it| span.end < it.0.end);
+        let mut after = after.map(|it| {
+            (
+                Span {
+                    start: span.end,
+                    ..it.0
+                },
+                it.1,
+            )
+        });
+        if let Some((joined, _)) = before.take_if(|it| it.1 == stamp) {
+            span.start = joined.start;
+        }
+        if let Some((joined, _)) = after.take_if(|it| it.1 == stamp) {
+            span.end = joined.end;
+        }
+        let new = SmallVec::<[_; 3]>::from_iter(
+            [before, Some((span, stamp)), after].into_iter().flatten(),
+        );
+        self.0.splice(touched, new);
+    }
+
     /// Visits each part of `spans`, which come in order, over which neither has a change of stamp.
     fn overlay(
         &self,
@@ -228,21 +268,70 @@ impl Row {
         places
     }
 
-    /// The live dots in their order, cut wherever a run or a stamp ends.
-    fn pieces(&self) -> SmallVec<[Piece; 16]> {
-        let (mut cursor, mut pieces) = (
-            Cursor(&self.stamps.0),
-            SmallVec::with_capacity(self.stamps.0.len()),
-        );
-        for &Run { mut span, state } in self
-            .runs
-            .iter()
-            .filter(|run| self.stage(run.state) == Stage::Live)
-        {
-            while let Some((part, stamp)) = cursor.split_off(&mut span) {
-                let run = Run { span: part, state };
-                pieces.push(Piece { run, stamp });
+    /// Visits the stamped dots in their order, cut wherever a run or a stamp ends, each with the place of its stamp.
+    fn for_each_piece(&self, mut visit: impl FnMut(Run, usize)) {
+        let (stamps, mut next) = (&self.stamps.0, 0);
+        for &Run { span, state } in &self.runs {
+            while let Some((dots, _)) = stamps.get(next).filter(|it| it.0.first() < span.bound()) {
+                if dots.lane == span.lane && span.start < dots.end {
+                    let (start, end) = (span.start.max(dots.start), span.end.min(dots.end));
+                    visit(
+                        Run {
+                            span: Span { start, end, ..span },
+                            state,
+                        },
+                        next,
+                    );
+                    if end < dots.end {
+                        break;
+                    }
+                }
+                next += 1;
             }
+        }
+    }
+
+    /// The pieces of those lines that may have stamps to spare, or an unknown birth to fill in.
+    fn crowded_pieces(&self) -> Vec<(Run, Stamp)> {
+        #[derive(Clone, Copy, Default)]
+        struct Tally {
+            /// The places of its first few different stamps.
+            different: [u32; MOST_OF_ONE_BIRTH],
+            count: u8,
+            is_crowded: bool,
+        }
+        let mut tallies = SmallVec::<[_; 32]>::from_elem(Tally::default(), self.labels.len());
+        let (tallies, stamps, mut is_any) = (&mut tallies[..], &self.stamps.0, false);
+        self.for_each_piece(|run, place| {
+            let (Some(tally), stamp) = (tallies.get_mut(run.state as usize), &stamps[place].1)
+            else {
+                return;
+            };
+            let count = usize::from(tally.count);
+            if tally.different[..count]
+                .iter()
+                .all(|it| stamps[*it as usize].1 != *stamp)
+            {
+                match tally
+                    .different
+                    .get_mut(count)
+                    .filter(|_| stamp.born.is_some())
+                {
+                    Some(free) => (*free, tally.count) = (place as u32, tally.count + 1),
+                    None => (tally.is_crowded, is_any) = (true, true),
+                }
+            }
+        });
+        let mut pieces = Vec::new();
+        if is_any {
+            self.for_each_piece(|run, place| {
+                if tallies
+                    .get(run.state as usize)
+                    .is_some_and(|it| it.is_crowded)
+                {
+                    pieces.push((run, stamps[place].1));
+                }
+            });
         }
         pieces
     }
@@ -254,11 +343,8 @@ impl Row {
         if self.stamps.0.len() <= MOST_OF_ONE_BIRTH {
             return self;
         }
-        let mut pieces = self.pieces();
-        let stamped = pieces
-            .iter_mut()
-            .filter_map(|it| Some((it.run.state, it.stamp.as_mut()?)));
-        let mut stamps = Vec::from_iter(stamped);
+        let mut pieces = self.crowded_pieces();
+        let mut stamps = Vec::from_iter(pieces.iter_mut().map(|(run, it)| (run.state, it)));
         stamps.sort_by_key(|(state, _)| *state);
         let lines = stamps.chunk_by_mut(|a, b| a.0 == b.0);
         for line in lines.filter(|it| it.len() > MOST_OF_ONE_BIRTH) {
@@ -276,8 +362,8 @@ impl Row {
             }
             join_the_middle(line, MOST_IN_A_LINE);
         }
-        self.stamps.0.clear();
-        (pieces.into_iter()).for_each(|it| self.stamps.push(it.run.span, it.stamp));
+        // From the last, so that joining many moves few.
+        (pieces.into_iter().rev()).for_each(|(run, stamp)| self.stamps.set(run.span, stamp));
         self
     }
 
@@ -382,11 +468,6 @@ struct Entry {
     /// The place of the run that it ends inside, if any, and after how many of its dots.
     ends_in: u32,
     taken: u64,
-}
-
-struct Piece {
-    run: Run,
-    stamp: Option<Stamp>,
 }
 
 /// Leaves at `most` so many different stamps among some that are in order, by giving the oldest but the first their merge.
