@@ -24,6 +24,9 @@ const MOST_OF_ONE_BIRTH: usize = 3;
 /// And so many in all. Only a line that expires again and again, while nothing can be destroyed, has several births.
 const MOST_IN_A_LINE: usize = 16;
 
+/// So many are sooner looked up in a row than walked beside it.
+const FEW_RUNS: usize = 4;
+
 /// In a row's list of runs or of stamps.
 type Places = SmallVec<[u32; 32]>;
 const NOWHERE: u32 = u32::MAX;
@@ -216,6 +219,25 @@ impl Row {
     pub fn stamped_as_in(mut self, whole: &Self) -> Self {
         self.stamps = whole.stamps.merge(&Stamps::default(), &self);
         self
+    }
+
+    /// The stamps for `merged`, which is the merge of this row and `other` in all else.
+    pub(crate) fn merged_stamps(&self, other: &Self, merged: &Self) -> Stamps {
+        // The usual delta is an add, which leaves every old stamp as it is.
+        let is_new = |run: &Run| other.stage(run.state) == Stage::Live && !self.has_seen(run.span);
+        if other.runs.len() > FEW_RUNS
+            || self.has_notes()
+            || other.has_notes()
+            || !other.runs.iter().all(is_new)
+        {
+            return self.stamps.merge(&other.stamps, merged);
+        }
+        let mut all = Stamps(Vec::with_capacity(
+            self.stamps.0.len() + other.stamps.0.len(),
+        ));
+        all.0.extend_from_slice(&self.stamps.0);
+        (other.stamps.0.iter()).for_each(|(span, stamp)| all.set(*span, *stamp));
+        all
     }
 
     /// The stamps of the dots `from`, for the dots with the same counters in another lane.
