@@ -12,12 +12,12 @@ an amendment takes along the lines that copied its birth, and a node that is uns
 | Histories | Before | After |
 |---|---|---|
 | One cut: a deadline from before a checkout takes a later add | 50 | 0 |
-| Any two nodes: so it does, although the add's nodes knew of the checkout | 7 | 0 |
-| One owner misses each request: unlike Redis | 1 | 0 |
-| The same, with adds that overlap: a line is lost | 11 | 0 |
-| The same: a line is kept too long | about 110 | about 40, after repair |
+| Any two nodes: so it does, although the add's nodes knew of the checkout | 2 | 0 |
+| One owner misses each request: unlike Redis | 2 | 0 |
+| The same, with adds that overlap: a line is lost | 3 | 0 |
+| The same: a line is kept too long, even after repair | 119 | 40 |
 
-The second and fourth checks were corrected between the two columns, as [the wrong guesses](#wrong-guesses) say. That took away 3 and 6 failures. The tests run 2,000 seeds.
+Both columns have the final checks. The first ones found 7 and 11 in the second and fourth rows, partly [by mistake](#wrong-guesses). The tests run 2,000 seeds.
 
 ## The rules
 

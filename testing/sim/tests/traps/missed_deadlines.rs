@@ -1,12 +1,12 @@
 //! A checkout that could not see a deadline still drops it, also for adds that could not see the checkout.
 
-use cartwheel_checker::{OperationId, Write};
+use cartwheel_checker::{Change, OperationId, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, add, cart, expire, millis, remove, seconds, set};
 
 use crate::amendments::lag;
 use crate::expiry::mug_for;
-use crate::renewals::{clear, heal, renew};
+use crate::renewals::{add_pen_and_renew, clear, heal, renew};
 use crate::{neighbours, nine};
 
 const CHECKOUTS: [fn(OperationId) -> Write; 2] = [clear, |read| remove(read, "mug")];
@@ -131,6 +131,18 @@ fn an_add_through_an_owner_that_missed_a_checkout_takes_no_deadline_that_only_th
     cluster.release();
     heal(&mut cluster);
     assert_eq!(cluster.shows(a, &key), "1 pen");
+}
+
+#[test]
+fn a_request_that_empties_a_cart_and_fills_it_begins_a_new_one_though_the_old_lives_on_elsewhere() {
+    let key = cart("k");
+    let (mut cluster, [large, small]) = mug_and_a_cut(&key, Some(10));
+    add_pen_and_renew(&mut cluster, small, &key, 20);
+    let mut write = clear(cluster.read(large, &key));
+    write.changes.push(Change::Add("hat".into(), 1));
+    cluster.save(large, &key, write);
+    heal(&mut cluster);
+    assert_eq!(cluster.shows(large, &key), "1 hat");
 }
 
 mod known_issues {
