@@ -24,6 +24,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Tickets carry their views](views.md): a decrement is exact until it is older than 32 others, and no removal undoes it.
 - [Expiry](expiry.md): no clock is believed alone, and an expiry is an ordinary write.
 - [Stamps](stamps.md): each line says when it was made and which cart it joined, so expiry needs one row and the time.
+- [Cheaper stamps](cheaper-stamps.md): no sorts, which takes a fifth to a half off decoding, merging and encoding a row.
 - [Missed deadlines](missed-deadlines.md): a checkout drops a renewal that it could not see, so that takes no later add.
 - [Old actors](shedding.md): forgetting old tombstones can lose or revive a write, so rows keep them.
 - [Spent dots](spent-dots.md): contexts leave out what has ended on every owner's disk.
