@@ -113,6 +113,8 @@ impl Acknowledgement {
                 .get(bit as usize / 8)
                 .is_none_or(|byte| byte & 1 << (bit % 8) == 0)
         };
-        bit < FRAMES_DESCRIBED && self.early.as_ref().is_some_and(lacks)
+        // After a cut it has none of them, and describing the rest would take another round trip.
+        (self.early.as_ref())
+            .is_some_and(|it| it.is_empty() || (bit < FRAMES_DESCRIBED && lacks(it)))
     }
 }

@@ -25,6 +25,8 @@ const WEIGHT_OF_DC: usize = 420;
 /// How long a random ping that is not answered in time counts as a sign of a cut.
 const DOUBT_LIFE: Duration = millis(3000);
 const ASK_INTERVAL: Duration = millis(250);
+/// One that has just come back is asked within this time.
+const LOOK_INTERVAL: Duration = millis(2);
 /// A link may pass requests and lose every ping.
 const PATIENCE: Duration = millis(20_000);
 
@@ -41,6 +43,7 @@ struct Seat {
     weight: usize,
     /// When the latest ping was sent that it has answered, and whether it agreed.
     answered: Option<(Time, bool)>,
+    next_ask: Time,
 }
 
 #[derive(Default)]
@@ -76,6 +79,10 @@ impl Panel {
                         .iter()
                         .find(|it| it.node == node)
                         .and_then(|it| it.answered),
+                    next_ask: old
+                        .iter()
+                        .find(|it| it.node == node)
+                        .map_or(Time::default(), |it| it.next_ask),
                 }
             }));
         }
@@ -185,11 +192,17 @@ impl Local {
         if self.now < self.panel.next_ask || self.panel.agreed >= Some(half_spent) {
             return;
         }
-        self.panel.next_ask = self.now + ASK_INTERVAL;
-        let is_due = |seat: &&Seat| {
-            seat.node != self.me && !seat.has_agreed_since(half_spent) && !self.is_down(seat.node)
-        };
-        let due = Vec::from_iter(self.panel.seats.iter().filter(is_due).map(|seat| seat.node));
-        due.into_iter().for_each(|node| ping(self, node));
+        self.panel.next_ask = self.now + LOOK_INTERVAL;
+        for place in 0..self.panel.seats.len() {
+            let seat @ &Seat { node, .. } = &self.panel.seats[place];
+            if self.now >= seat.next_ask
+                && node != self.me
+                && !seat.has_agreed_since(half_spent)
+                && !self.is_down(node)
+            {
+                self.panel.seats[place].next_ask = self.now + ASK_INTERVAL;
+                ping(self, node);
+            }
+        }
     }
 }

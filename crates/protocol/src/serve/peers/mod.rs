@@ -82,6 +82,7 @@ pub(crate) struct Peers {
     survey_rounds: u8,
     rejoins_until: Time,
     next_recall: Time,
+    last_return: Time,
     /// The last of the silent that was called.
     recalled: NodeId,
 }
@@ -190,6 +191,7 @@ impl Peers {
             rejoins_until: now,
             recalled: me,
             next_recall: now,
+            last_return: now,
         }
     }
 
@@ -725,6 +727,10 @@ impl Peers {
             self.silent.remove(&node);
             // All that waits for the others would cross a healed cut at once.
             if !self.is_large() {
+                // Reads take detours for as long as only some links are back.
+                if now - std::mem::replace(&mut self.last_return, now) >= REJOIN {
+                    self.next_recall = now;
+                }
                 self.recall_the_silent();
             } else if self.silent.len() > HANDFUL {
                 self.rejoins_until = now + REJOIN;
