@@ -16,20 +16,29 @@ pub(crate) enum Reach {
 
 #[derive(Default)]
 pub(crate) struct Everywhere {
-    reaches: PartitionMap<Reach>,
+    /// What all have, and what enough have to make W copies with this node's.
+    reaches: PartitionMap<[Reach; 2]>,
     /// The last batch whose changes have been taken into account.
     pub synced: Option<u64>,
 }
 
 impl Everywhere {
-    pub fn set(&mut self, partition: Partition, reach: Reach) {
-        *self.reaches.get_or_insert_with(partition, || reach) = reach;
+    pub fn set(&mut self, partition: Partition, all: Reach, enough: Reach) {
+        *self.reaches.get_or_insert_with(partition, || [all; 2]) = [all, enough];
     }
 
     pub fn through(&self, partition: Partition) -> Option<u64> {
-        match self.reaches.get(partition)? {
+        self.batch(self.reaches.get(partition)?[0])
+    }
+
+    pub fn on_w_through(&self, partition: Partition) -> Option<u64> {
+        self.batch(self.reaches.get(partition)?[1])
+    }
+
+    fn batch(&self, reach: Reach) -> Option<u64> {
+        match reach {
             Reach::Nothing => None,
-            Reach::Through(batch) => Some(*batch),
+            Reach::Through(batch) => Some(batch),
             Reach::All => self.synced,
         }
     }

@@ -126,6 +126,13 @@ impl Keepers {
             .fold(Reach::All, Ord::min)
     }
 
+    /// What so many of the owners have on disk.
+    pub fn kept_by(&self, count: usize) -> Reach {
+        let kept = || self.all.iter().filter(|it| it.is_owner).map(|it| it.kept);
+        let is_common = |reach: &Reach| kept().filter(|it| it >= reach).count() >= count;
+        kept().filter(is_common).max().unwrap_or(Reach::Nothing)
+    }
+
     /// What all have released, but for the rows that some [lack](Self::is_lacked).
     pub fn released(&self) -> Reach {
         (self.all.iter().map(|it| it.released)).fold(Reach::All, Ord::min)

@@ -445,5 +445,5 @@ impl Audience {
 }
 
 fn publish(turn: &mut Turn, partition: Partition, keepers: &Keepers) {
-    (turn.partitions.everywhere).set(partition, keepers.everywhere());
+    (turn.partitions.everywhere).set(partition, keepers.everywhere(), keepers.kept_by(turn.w - 1));
 }

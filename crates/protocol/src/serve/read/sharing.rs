@@ -337,14 +337,19 @@ impl Reading {
             return None;
         }
         let voters = || shown.iter().filter(|it| it.votes);
+        let settled = self.settled_copy(turn, shown).filter(|_| !shares_receipts);
         let has_it_all = |it: &&Shown| {
+            let has_the_rest = |own: &Row| it.node != turn.me && it.row.merge(own).covers(merged);
             (!shares_receipts || it.row.receipts() == merged.receipts())
-                && (!is_in_part || it.row.covers(merged))
+                && (!is_in_part || it.row.covers(merged) || settled.is_some_and(has_the_rest))
         };
         let holders = SmallVec::<[_; 3]>::from_iter(voters().filter(has_it_all).map(|it| it.node));
         let wanted = (turn.settings.w.min(shown.len()))
             .max(2 * usize::from(shares_receipts))
             .min(self.poll.owners.len());
+        if settled.is_some() && holders.len() >= wanted {
+            return None;
+        }
         let sharing = |row: Row, receipts: &Dots| {
             let (key, receipts) = (self.read.key.clone(), self.sharing.receipts.only(receipts));
             let mut parcel = Parcel::of_receipts(key, receipts);
@@ -376,6 +381,15 @@ impl Reading {
                     });
         }
         Some(round)
+    }
+
+    /// This node's own copy, if W owners are known to have it. After a heal, a voter then need not be sent what it lacks of that.
+    fn settled_copy<'a>(&self, turn: &Turn, shown: &'a [Shown]) -> Option<&'a Row> {
+        let own = shown.iter().find(|it| it.node == turn.me && it.votes)?;
+        let is_first = |it: &super::Answered| it.node == turn.me && it.copy == Some(0);
+        let batch = (turn.partitions.everywhere).on_w_through(turn.partition_of(&self.read.key))?;
+        (self.answered.iter().any(is_first) && turn.store.has_had_since(self.own?, batch))
+            .then_some(&own.row)
     }
 
     fn shown(&self) -> SmallVec<[Shown; 3]> {
