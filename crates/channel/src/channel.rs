@@ -248,6 +248,11 @@ impl Channel {
         });
     }
 
+    /// Probes a silent peer at once, whatever the ration.
+    pub fn hail(&mut self, peer: NodeId) {
+        self.change(peer, |peer, _| peer.is_hailed = true);
+    }
+
     /// A peer can acknowledge a request, and die before it replies. So watch it for as long as it owes any reply: it is
     /// then probed, and its verdict stays true.
     pub fn watch(&mut self, peer: NodeId, is_watched: bool) {

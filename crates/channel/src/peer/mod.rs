@@ -37,6 +37,7 @@ pub(crate) struct Peer {
     pub state_sent: u64,
     pub is_watched: bool,
     pub is_called: bool,
+    pub is_hailed: bool,
     /// It has spoken, or been given something new, since it was last probed.
     pub is_wanted: bool,
     /// The last that it was sent is a [step in bulk](crate::Channel::step_in_bulk), and nothing else was out then.
@@ -83,6 +84,7 @@ impl Peer {
             state_sent: 0,
             is_watched: false,
             is_called: false,
+            is_hailed: false,
             is_wanted: false,
             is_in_bulk: false,
             is_in_crowd: false,

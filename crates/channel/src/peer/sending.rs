@@ -50,6 +50,9 @@ impl Peer {
                 self.send_frames(track, flush);
             }
         }
+        if std::mem::take(&mut self.is_hailed) && self.verdict == Verdict::Silent {
+            self.probe(Way::Datagram, flush);
+        }
         for way in self.ways() {
             if let Some(stranger) = self.strangers[way as usize].take() {
                 self.answer_stranger(way, stranger, flush);

@@ -12,7 +12,7 @@ mod roll;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use cartwheel_channel::{Channel, Event, HANDFUL, SMALL_ITEM_BYTES, Track, Verdict};
+use cartwheel_channel::{Channel, Event, HANDFUL, SILENT, SMALL_ITEM_BYTES, Track, Verdict};
 use cartwheel_ring::NodeId;
 
 use self::debts::Debts;
@@ -640,6 +640,10 @@ impl Peers {
     /// To be told of every message, with its round trip if it is a packet that answers one of this node's.
     pub fn note_message(&mut self, from: NodeId, round_trip: Option<Duration>) {
         let now = self.now;
+        let is_back = |it: &Peer| it.link == Standing::Silent && now - it.heard >= SILENT;
+        if !self.is_large() && self.records.get(&from).is_some_and(|it| is_back(it)) {
+            self.channel.hail(from);
+        }
         let peer = self.record(from);
         let quiet_for = now - std::mem::replace(&mut peer.heard, now);
         let was_quiet = quiet_for >= LATE_WORK;
@@ -729,7 +733,7 @@ impl Peers {
             if !self.is_large() {
                 // Reads take detours for as long as only some links are back.
                 if now - std::mem::replace(&mut self.last_return, now) >= REJOIN {
-                    self.next_recall = now;
+                    self.silent.iter().for_each(|it| self.channel.hail(*it));
                 }
                 self.recall_the_silent();
             } else if self.silent.len() > HANDFUL {
