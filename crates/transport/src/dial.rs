@@ -154,6 +154,11 @@ impl Dial {
         }
     }
 
+    /// Whether a message waits, and hellos have long gone unanswered.
+    pub fn is_stuck(&self) -> bool {
+        self.hellos > UNPROMPTED_HELLOS && self.queued_bytes() > 0
+    }
+
     /// Notes that a hello is sent. Returns whether another is to follow even if no further message comes.
     pub fn note_hello(&mut self, now: Instant) -> bool {
         self.next_hello =

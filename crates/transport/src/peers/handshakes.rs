@@ -14,7 +14,7 @@ use super::{Alias, FORGET_AFTER, Peers};
 use crate::allowance::Allowance;
 use crate::control::Dropped;
 use crate::credential::Refusal;
-use crate::dial::LONGEST_PAUSE;
+use crate::dial::{Dial, LONGEST_PAUSE};
 use crate::handshake::Agreement;
 use crate::keys::ClusterKey;
 use crate::link::{Failure, Link};
@@ -42,6 +42,8 @@ pub(super) struct Handshakes {
     second: VecDeque<Queued>,
     allowance: Allowance,
     offers: HashMap<SessionId, Offer>,
+    /// When dials were last hurried.
+    hurried: Option<Instant>,
 }
 
 struct Queued {
@@ -69,6 +71,7 @@ impl Handshakes {
             second: VecDeque::new(),
             allowance,
             offers: HashMap::default(),
+            hurried: None,
         }
     }
 
@@ -327,6 +330,9 @@ impl Peers {
     fn establish(&mut self, now: Instant, agreement: Agreement, round_trip: Duration) {
         let (addr, peer) = (agreement.peer.addr, (self.id_of)(&agreement.peer.name));
         self.control().note_credential(&agreement.credential);
+        if self.dials.get(&addr).is_some_and(Dial::is_stuck) {
+            self.hurry_dials(now);
+        }
         self.reset(addr, Failure::Forgotten);
         self.handshakes
             .offers
@@ -352,6 +358,18 @@ impl Peers {
         self.loaded.push(addr);
         self.links.insert(addr, Box::new(link));
         self.send_waiting(now, addr);
+    }
+
+    /// A cut may have healed. If few links crossed it, they come back together, since reads take detours until they all have.
+    fn hurry_dials(&mut self, now: Instant) {
+        let is_rested = (self.handshakes.hurried).is_none_or(|at| now - at >= 2 * LONGEST_PAUSE);
+        if is_rested && self.dials.len() <= HELLOS_PER_TURN {
+            self.handshakes.hurried = Some(now);
+            for (addr, dial) in self.dials.iter_mut().filter(|(_, it)| it.is_stuck()) {
+                dial.next_hello = now;
+                self.hellos_due.insert((now, *addr));
+            }
+        }
     }
 
     fn send_waiting(&mut self, now: Instant, addr: SocketAddr) {
