@@ -141,7 +141,7 @@ impl Channel {
     pub fn credit(&self, to: NodeId, track: Track) -> usize {
         match self.peers.get(&to) {
             Some(peer) if track == Track::Quick && peer.verdict != Verdict::Prompt => {
-                peer.tracks[track as usize].credit_if_late()
+                peer.tracks[track as usize].credit_if_late(peer.is_mute)
             }
             Some(peer) => peer.tracks[track as usize].credit(),
             None => Credit::new(track).left(),

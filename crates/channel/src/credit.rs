@@ -16,6 +16,8 @@ use crate::timing::QUEUE;
 const LEAST_ON_A_FULL_LINK: usize = 2 * PACKET_ROOM;
 /// A window begins at this part of the widest.
 const FIRST_SHARE: usize = 8;
+/// A peer that has stopped answering altogether gets only this part.
+const MUTE_SHARE: usize = 32;
 
 #[derive(Clone)]
 #[cfg_attr(test, derive(Hash))]
@@ -60,8 +62,9 @@ impl Credit {
     }
 
     /// The same for a peer that is late. All that it is sent may reach it at once when a cut heals, and ahead of what is then of use.
-    pub fn left_if_late(&self) -> usize {
-        (self.window.min(self.widest / FIRST_SHARE)).saturating_sub(self.in_use)
+    pub fn left_if_late(&self, is_mute: bool) -> usize {
+        let share = if is_mute { MUTE_SHARE } else { FIRST_SHARE };
+        (self.window.min(self.widest / share)).saturating_sub(self.in_use)
     }
 
     /// How long these requests take at a window in each round trip.

@@ -158,8 +158,8 @@ impl Outbound {
         self.credit.left()
     }
 
-    pub fn credit_if_late(&self) -> usize {
-        self.credit.left_if_late()
+    pub fn credit_if_late(&self, is_mute: bool) -> usize {
+        self.credit.left_if_late(is_mute)
     }
 
     /// Adds an item to the last frame, or to a new one.

@@ -33,6 +33,8 @@ pub(crate) struct Peer {
     pub tracks: Sparse<Outbound>,
     pub paths: Paths,
     pub verdict: Verdict,
+    /// It is not prompt because it answers nothing, and not for its queue.
+    pub is_mute: bool,
     /// The version of the node's state that was last sent in this session.
     pub state_sent: u64,
     pub is_watched: bool,
@@ -81,6 +83,7 @@ impl Peer {
             tracks: Sparse::default(),
             paths: Paths::default(),
             verdict: Verdict::Prompt,
+            is_mute: false,
             state_sent: 0,
             is_watched: false,
             is_called: false,

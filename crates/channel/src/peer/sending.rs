@@ -32,6 +32,7 @@ pub(crate) struct Flush<'a> {
 impl Peer {
     pub fn flush(&mut self, flush: &mut Flush) {
         let has_come = |deadline: Option<Time>| deadline.is_some_and(|at| at <= flush.now);
+        self.is_mute = has_come(self.paths.deadlines().map(|(late, _)| late));
         let was_silent = self.verdict == Verdict::Silent;
         self.verdict = if has_come(self.silent_at(flush.pace)) {
             Verdict::Silent
