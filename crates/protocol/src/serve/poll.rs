@@ -3,7 +3,7 @@
 //! It must hear R voters, and every holder that was known as it began, or that holder's backer. It asks the fewest prompt
 //! nodes that can give it that, and everybody if those are too few. If a holder is silent it asks every owner, since
 //! one may have fetched what that holds. It heeds the holders that it hears of meanwhile too, since their word may have
-//! been on a slow link.
+//! been on a slow link. But a prompt one that has asked only on its own side of a cut ends as if the heal had come after it.
 //!
 //! A holder may let go of a row between the voters' answers and its own. Every owner has the row by then. So if a holder
 //! has let go of any since it last said what it holds, a voter is asked again, in a new **round**.
@@ -18,6 +18,7 @@ use super::{Duty, Peers, Request, Standing, Tag, ToReplica, Turn, Vote, Voter, W
 use crate::message::Id;
 use crate::pairs::Covering;
 use crate::readiness::Readiness;
+use crate::timing::serve::LATE_ANSWER;
 
 /// In a large cluster, more than so many are asked only once an owner has voted or is silent. A founding leaves that many, and no voter.
 const MOST_HOLDERS_AT_ONCE: usize = 12;
@@ -117,6 +118,12 @@ impl Poll {
         if std::mem::replace(&mut self.followed, news) == news {
             return;
         }
+        let is_prompt = turn.now - self.waiter.since < LATE_ANSWER
+            && self.voices.iter().any(|it| it.node != turn.me)
+            && !self
+                .voices
+                .iter()
+                .any(|it| turn.peers.has_just_returned(it.node));
         for holder in self
             .partitions
             .iter()
@@ -127,7 +134,10 @@ impl Poll {
                 // Its word has come before its record.
                 self.followed = 0;
             } else if !self.holders.iter().any(is_same) && !self.has_turned_to(holder.node) {
-                self.holders.push(holder);
+                match is_prompt && turn.peers.has_just_returned(holder.node) {
+                    true => self.followed = 0,
+                    false => self.holders.push(holder),
+                }
             }
         }
     }
