@@ -12,7 +12,7 @@ use cartwheel_ring::{NodeId, Owners, Partition};
 use smallvec::SmallVec;
 
 use super::peers::{Holder, Life};
-use super::route::{Few, Route};
+use super::route::{Few, Route, STAND_INS};
 use super::{Duty, Peers, Request, Standing, Tag, ToReplica, Turn, Vote, Voter, Waiter};
 
 use crate::message::Id;
@@ -94,7 +94,7 @@ impl Poll {
             is_idle: false,
             covering: Covering::Nothing,
             has_met_another_ring: false,
-            awaits_word: !follow(turn.peers, partitions),
+            awaits_word: !follow(turn, partitions),
             puts_off_holders: false,
         };
         poll.follow_holders(turn);
@@ -103,7 +103,7 @@ impl Poll {
 
     /// Takes on the holders that are now known, unless they have been asked already.
     pub fn follow_holders(&mut self, turn: &mut Turn) {
-        if self.awaits_word && follow(turn.peers, &self.partitions) {
+        if self.awaits_word && follow(turn, &self.partitions) {
             self.awaits_word = false;
             // A holder may have let go since this node looked at its own copy.
             if self.voters().next().is_some() {
@@ -461,10 +461,25 @@ impl Poll {
 }
 
 /// Says whether the holders of all these partitions are known.
-fn follow(peers: &mut Peers, partitions: &[Partition]) -> bool {
+fn follow(turn: &mut Turn, partitions: &[Partition]) -> bool {
+    let view = turn.view;
+    let usual = |partition| {
+        let owners = view.ring().owners(partition);
+        let stand_ins = |it: &NodeId| {
+            view.ring()
+                .neighbours(view.dc_of(*it), *it, &owners)
+                .take(STAND_INS)
+        };
+        Vec::from_iter(
+            owners
+                .iter()
+                .flat_map(stand_ins)
+                .chain(owners.iter().copied()),
+        )
+    };
     partitions
         .iter()
-        .filter(|it| !peers.follow_partition(**it))
+        .filter(|it| !turn.peers.follow_partition(**it, || usual(**it)))
         .count()
         == 0
 }

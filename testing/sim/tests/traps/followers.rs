@@ -31,13 +31,17 @@ fn scene() -> Scene {
     };
     let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
     cluster.run_for(seconds(10));
+    scene_in(cluster, key)
+}
+
+fn scene_in(cluster: Cluster, key: Key) -> Scene {
     let owners = cluster.owners(&key);
     let in_turn = |owner: Host| {
         let (node, dc) = (cluster.node(owner).unwrap(), cluster.dc(owner));
         let host_of = |id| {
             cluster
                 .hosts()
-                .find(|it| cluster.node(*it).unwrap().id() == id)
+                .find(|it| cluster.node(*it).is_some_and(|it| it.id() == id))
                 .unwrap()
         };
         let anchor = [node.id()];
@@ -201,4 +205,26 @@ fn a_first_read_finds_a_write_to_one_stand_in() {
     scene.slow_down(stand_in);
     scene.save_on(&[stand_in], 1);
     assert_eq!(scene.read(3).0, "1 mug");
+}
+
+#[test]
+fn a_first_read_waits_for_a_holder_whose_partner_became_a_stand_in_beyond_a_cut() {
+    let Scene {
+        mut cluster,
+        key,
+        usual,
+        others,
+        reader,
+    } = scene();
+    cluster.cut(&others, &[reader]);
+    cluster.leave(usual[2], usual[0]);
+    cluster.run_for(seconds(20));
+    let mut scene = Scene {
+        reader,
+        ..scene_in(cluster, key)
+    };
+    let newcomer = *scene.usual.iter().find(|it| others.contains(it)).unwrap();
+    scene.slow_down(usual[1]);
+    scene.save_on(&[usual[1], newcomer], 2);
+    assert_eq!(scene.read(2).0, "1 mug");
 }

@@ -91,13 +91,18 @@ impl Peers {
     }
 
     /// Follows all who may hold the partition. Says whether a read that begins now will know of every short write in its reach.
-    pub(in crate::serve) fn follow_partition(&mut self, partition: Partition) -> bool {
+    /// `usual` gives its owners and their stand-ins.
+    pub(in crate::serve) fn follow_partition(
+        &mut self,
+        partition: Partition,
+        usual: impl FnOnce() -> Vec<NodeId>,
+    ) -> bool {
         if self.following.scopes.is_empty() {
             return true;
         }
         self.take_interest(partition);
         self.remind_holders(partition);
-        self.follows_all(partition) || self.lacks_only_one(partition)
+        self.follows_all(partition) || self.lacks_only_one(partition, usual())
     }
 
     /// A holder that has a backer is never asked, and takes minutes to tell a crowd that it has let go. Adds read their lines until then.
@@ -136,9 +141,11 @@ impl Peers {
     }
 
     /// The others must have answered so lately that none can have passed this node over.
-    fn lacks_only_one(&mut self, partition: Partition) -> bool {
+    fn lacks_only_one(&mut self, partition: Partition, usual: Vec<NodeId>) -> bool {
         let lately = self.now.saturating_sub(RECENT_ANSWER);
-        let mut lacking = 0;
+        // One whose new scope has yet to arrive may have the other copy.
+        let is_unheard = |it: &NodeId| *it != self.me && !self.has_in_scope(*it, partition);
+        let mut lacking = usual.into_iter().filter(is_unheard).count();
         for node in self.with_in_scope(partition) {
             let peer = self.record(node);
             if peer.follows != Follows::Yes {
