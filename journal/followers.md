@@ -82,3 +82,9 @@ At 600 nodes its second second had 651,000 packets after those changes, 725,000 
 - At 600 nodes a limping hot cart still reaches 2.2x to 2.8x in its first 5 s, and 7.3x in the next. An owner is awake for 200 ms of each second, and by our estimate needs 150 of them for the packets that 600 entries have sent.
 - Reads that waited through the last stall are answered up to a second later, which also fails the storm of 120.
 - A large founding under load.
+
+## A first read missed a write
+
+Seed 400000000153 found it, at a draft of [later work](reads-through-an-outage.md). A first read need not wait for one of those that it calls, since a short write lies on two.
+But the other was cut off from the reader, which had no scope of its that named the partition, and so did not count it. A read now counts the owners and stand-ins of its own ring too.
+A reader whose ring differs from the writer's could still be misled in this way. We have no run that shows it. Waiting for all would cure that, and cost first reads 1.7 s whenever one of nine nodes has just died.

@@ -1,8 +1,8 @@
 # A heal no longer waits for half the cut's length
 
-*2027-01-08. Status: current.*
+*2027-01-08. Status: current. The runs below used `1289b6fd`, the first of three cures. [Later runs](reads-through-an-outage.md) have the third.*
 
-**Decision.** When a peer is back from silence, each stream's next probe waits for no backlog.
+**Decision.** The time that a peer was silent does not count as a stream's backlog.
 
 ## The problem
 
@@ -35,5 +35,60 @@ The channel's own test shows it with two nodes and no load. This is how long aft
 | Before, s | 0.9 | 1.1 | 8.5 | 1.1 | 16.9 | 46.9 | 137 | 587 |
 | With the cure, s | 0.9 | 1.1 | 1.1 | 1.1 | 1.1 | 1.1 | 1.1 | 1.1 |
 
-That row is for a first cure, in which a [backlog](../crates/channel/src/path.rs) began no earlier than the end of the last silence. Under it, seed 3000000000011 never settled across its slow link.
-So only the first probe after a silence is hurried. The channel's test and that seed both pass, but this form has not been measured on real nodes.
+| Cure | Outcome |
+|---|---|
+| A backlog begins no earlier than the end of the last silence (`1289b6fd`) | The row above. But seed 3000000000011 never settled across its slow link |
+| Only the first probe after a silence is hurried (`d0c8fa65`) | The seed passed. If that one probe was lost, the stall was back |
+| **The silence's length is taken off the [backlog](../crates/channel/src/path.rs)** | Chosen. The seed passes, and so does a test in which streams come back 2.5 s after datagrams |
+
+We inferred these steps from the metrics and the code, and traced no packets. With the cure, all 982 stories and seeds 1 to 200 pass.
+
+## What the cure gains
+
+These are single runs of nine nodes and 603,000 carts, on an idle 32-core AMD EPYC. The outage lasts from 21 s to 81 s.
+
+| Build | Rate for each core | Fault | Read p99 in each 10 s, ms | Worst write p99 |
+|---|--:|---|---|--:|
+| `fc80d465`, the earlier run | 5,000 | Cut | 36, 39, 1,712, 44, 43, 43, 44, 43, **30,278, 25,297, 18,874, 10,158** | 9,568 |
+| With the cure | 5,000 | Cut | 35, 35, 1,679, 48, 44, 46, 44, 47, **133, 167, 37, 41** | 193 |
+| `51679401`, the cure's parent | 11,667 | Cut | 795, 590, 2,736, 91, 100, 80, 77, 155, 44,827, 42,729, 32,375, 22,675 | 31,326 |
+| The same | 11,667 | Kill | 606, 979, 1,065, 8,356, 8,585, 10,551, 11,862, 22,675, 17,564, 9,175, 3,310, 2,998 | 5,046 |
+
+Nothing was wrong or refused. In the third run 12,052 requests went unanswered, and the load fell behind. The others answered everything.
+
+**The limits of 50 and 100 ms are still missed for 20 s after the heal, even at 5,000.** The cure was not run at 11,667. There the limits are missed with no fault at all.
+
+## Stamps cost 18% of the speed
+
+Three saturated nodes ran each build four times. Six such clusters shared the machine, so all figures are about a third lower than for one alone. Each row includes the commits since the row before.
+
+| Build | Adds | Operations per CPU-second, median | Range |
+|---|---|--:|--:|
+| `95a5912a` | | 20,100 | 19,900–20,400 |
+| `026bacc8` | New types | 20,700 | 20,300–20,800 |
+| `7a227d2c` | Pairs | 20,400 | 20,000–20,900 |
+| `b53daddd` | Smaller leaves | 19,700 | 19,300–20,100 |
+| `c7276b6e` | Receipts | 19,600 | 18,900–20,100 |
+| `dabf32b0` | **Stamps, in one commit** | **16,100** | 15,800–16,300 |
+| `bd0c3a26` | Followers | 15,800 | 15,400–16,000 |
+| `fc80d465` | | 16,100 | 15,600–16,400 |
+| `1289b6fd` | The cure | 16,000 | 15,600–16,200 |
+
+So stamps add 11 µs to an operation's 51. One profile of each build shows where about half of that goes. The times include callees, so they may overlap.
+
+| Function | Before stamps, µs an operation | With them |
+|---|--:|--:|
+| `Row::decode` | 2.7 | 5.5, of which `with_encoded_stamps` takes 2.6 |
+| `Row::encode` | 0.8 | 2.2 |
+| `Row::merge` | 3.2 | 4.2 |
+| `Row::thinning_stamps` | 0 | 1.1 |
+| `Engine::commit` | 1.6 | 2.7 |
+
+We tried no cure for this. Leaving stamps encoded until they are needed would be the first to try.
+It probably explains why the healthy read p99 at 11,667 rose from 55 ms to hundreds, since nodes were already 60 to 96% busy. We did not measure that p99 for each commit.
+
+## Wrong guesses
+
+- That the stall was an overload, as the earlier ones were. A profile showed nothing: a cut-off node spent its little time in `epoll_wait` and its beat.
+- That it took many carts. It takes a large state and a long cut. By the probes' timing, cuts of 12, 20 and 45 s hide it.
+- That 5,000 a second leaves a node three quarters idle. With two clusters on the machine, the four healthy nodes that we looked at were 64 to 85% busy.
