@@ -52,7 +52,10 @@ With 2,668 tests, a run with a warm build took 1,341 s. All but one seed had end
 | A test waited 120 s for a removed node to listen, which had exited | The wait ends with the process | Two minutes of four cores |
 | Line tables in three builds of the protocol, and one more program to link for one storm | Dropped | Not measured |
 
-The critical path is now the cut of 600 nodes, at 575 to 615 s after its build. No function of its profile has over 5%, so we left it.
+Two single threads are now the critical path. The cut of 600 nodes takes 575 to 615 s after its build. None of its own functions has over 5% of its profile, so we left it.
+The seed with [a link that stays full](slow-or-cut.md#a-link-that-stays-full) took 775 s in the ordinary profile.
+
+All 27 tests that have a group to themselves then passed once on two cores.
 
 ## Left undone
 

@@ -84,7 +84,7 @@ class Plan:
         yield from first
         if "searches" in self.parts:
             searches = tool("build-searches", f"{compile_simulator} search --test explore")
-            searches.niceness, searches.after = BUILD_NICENESS, first
+            searches.niceness, searches.after = LONGEST_NICENESS, first
             searches.then = lambda output: self.tests(output, {"searches"})
             yield searches
 
