@@ -27,6 +27,8 @@ Both columns have the final checks. The first ones found 7 and 11 in the second 
 3. **A home names one line that its write leaves**, and a replica that has that dead sends its outline. That is 10 bytes in a store to a cart that has lines. Only an add that races with a checkout takes a second round.
 4. **Followers.** A replica that merges an amended birth gives it to the later lines that had copied the old one. A line that comes after the amendment is doubted anyway.
 5. **The clock.** Seed 4000000000252 counted on from the agreed time, which is a lower bound, and only after a second with no pong. A starved node gets pongs that are seconds old. It now counts from its last estimate that a prompt pong bore out.
+6. **A clear ends in its second round what it spared by mistake.** In seed 4500000000103 only one clock had seen a lifetime begin, so the clear's context gave its earliest end, 3 s before the true one.
+   The clear spared it as passed, and it then took a line that the clear had left. Replicas now send outlines from that earliest end on. Never sparing such a lifetime would bring expired lines back.
 
 ## Options
 

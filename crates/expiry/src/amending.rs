@@ -56,11 +56,18 @@ pub fn doubts(copy: &Row, delta: &Row, home: Belief, clock: impl FnOnce() -> Tim
     match own {
         Some(own) if birth.is_none() && made.peek().is_none() => !own.is_blank(),
         _ if others.peek().is_none() && !elsewhere => false,
-        _ if may_have_expired(copy, clock()) => true,
+        _ if may_seem_expired(copy, clock()) => true,
         Some(own) => others.any(|it| it.outlasts(&own)),
         None if made.peek().is_some() => made.any(|(_, it)| it.born != birth),
         None => lines(copy).all(|(span, _)| delta.has_seen(span)),
     }
+}
+
+/// A context takes a lifetime whose beginning is unsure to end at the earliest, so a clear may spare one that still runs.
+fn may_seem_expired(copy: &Row, clock: Timestamp) -> bool {
+    let is_early = |end| end < Deadline::At(later(clock, SKEW));
+    may_have_expired(copy, clock)
+        || Lifetime::all_dated_in(copy).any(|(_, it)| it.earliest_end.is_some_and(is_early))
 }
 
 /// All that expiry needs of a copy: its records, and its lines' dots and stamps under one name.
@@ -119,6 +126,8 @@ pub struct Review<'a> {
     pub renewal: Option<&'a Renewal>,
     /// The dots that it ends before it makes a line.
     pub ends_first: &'a Row,
+    /// The deadlines that it has seen, if it clears the cart. It has spared them if one may have passed.
+    pub cleared: &'a Row,
     /// The merge of the replicas' outlines from before the write, if any had a doubt, and one of the home's from any time.
     pub outlines: Option<(&'a Row, &'a Row)>,
     /// The latest of their clocks.
@@ -169,6 +178,8 @@ impl Review<'_> {
                 || Lifetime::all_in(&others).any(|(_, it)| it.outlasts(&renewal.lifetime));
         } else if !self.delta.has_line(DEADLINE) {
             self.join(&cart, own, &mut correction);
+            let spared = common(&cart.yet_to_pass(), self.cleared);
+            correction.ended = correction.ended.merge(&spared);
         }
         correction
     }

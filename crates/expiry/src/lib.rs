@@ -33,4 +33,4 @@ pub use records::{DEADLINE, Deadline, is_expiry_field, may_have_expired};
 pub use stamping::{Renewal, stamp_at_home, stamp_of_attempt, stamped};
 pub use takings::Taking;
 pub use timeline::{falls_due, unexpired};
-pub use writing::{Moment, complete, delta, ends_first, prepare};
+pub use writing::{Moment, cleared, complete, delta, ends_first, prepare};

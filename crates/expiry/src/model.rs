@@ -12,8 +12,8 @@ use super::stamping::lines;
 use super::tests::context_of;
 use super::timeline::Timeline;
 use super::{
-    Belief, Clocks, Deadline, Moment, Review, complete, delta, doubts, ends_first, outline,
-    prepare, stamp_at_home, stamped, with_followers,
+    Belief, Clocks, Deadline, Moment, Review, cleared, complete, delta, doubts, ends_first,
+    outline, prepare, stamp_at_home, stamped, with_followers,
 };
 
 const SEEDS: u64 = 2000;
@@ -78,6 +78,7 @@ impl World {
             stamp: Some(stamp),
             renewal: None,
             ends_first,
+            cleared: &context.map(|it| cleared(&plan, it)).unwrap_or_default(),
             outlines: is_doubted.then_some(outlines),
             clock: now,
             began: now,

@@ -248,6 +248,11 @@ impl<'a> Timeline<'a> {
         self.spells.last().filter(|it| it.state != State::Over)
     }
 
+    /// The dots of its deadlines, as dead.
+    pub(super) fn yet_to_pass(&self) -> Row {
+        Row::killing(self.coming().into_iter().flat_map(Spell::dots))
+    }
+
     /// Whether a deadline that has yet to pass was given to the cart that a stamp names.
     pub(super) fn would_take(&self, stamp: Stamp) -> bool {
         (self.coming().zip(stamp.born)).is_some_and(|(spell, born)| spell.is_for(born))

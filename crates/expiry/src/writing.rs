@@ -157,6 +157,17 @@ pub fn ends_first(plan: &Plan, context: &Context) -> Row {
     }
 }
 
+/// The dots of the deadlines that a write has seen, as dead, if it clears the cart.
+pub fn cleared(plan: &Plan, context: &Context) -> Row {
+    if !plan.clears() || !context.has_field(DEADLINE) {
+        return Row::default();
+    }
+    (context
+        .dots()
+        .without(&context.without_fields([DEADLINE]).dots()))
+    .seen()
+}
+
 /// Once a write has its dots, makes its deadline name whatever the writer will know to be live.
 pub fn complete(
     plan: &mut Plan,

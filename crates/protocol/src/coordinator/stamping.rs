@@ -22,6 +22,7 @@ pub(super) struct Stamping {
     /// `None` for an object.
     occasion: Option<Occasion>,
     stamped: Option<Stamped>,
+    cleared: Row,
     is_reviewed: bool,
     /// The records that a correction has ended. They are no part of what the client wrote.
     ended: Row,
@@ -46,6 +47,7 @@ impl Stamping {
         }
         Self {
             came,
+            cleared: context.map_or_else(Row::default, |it| expiry::cleared(plan, it)),
             occasion: Some(Occasion {
                 ends_first,
                 lifetime,
@@ -137,6 +139,7 @@ impl Stamping {
             stamp: (self.stamped.as_ref()).and_then(|it| (!it.is_final).then_some(it.stamp)),
             renewal: self.renewal(),
             ends_first: &occasion.ends_first,
+            cleared: &self.cleared,
             outlines: findings
                 .outlines
                 .as_deref()

@@ -6,6 +6,7 @@ use cartwheel_sim::{Cluster, Host, add, cart, expire, millis, remove, seconds, s
 
 use crate::amendments::lag;
 use crate::expiry::mug_for;
+use crate::known_issues::cluster_of;
 use crate::renewals::{add_pen_and_renew, clear, heal, renew};
 use crate::{neighbours, nine};
 
@@ -143,6 +144,26 @@ fn a_request_that_empties_a_cart_and_fills_it_begins_a_new_one_though_the_old_li
     cluster.save(large, &key, write);
     heal(&mut cluster);
     assert_eq!(cluster.shows(large, &key), "1 hat");
+}
+
+/// Only one clock saw the lifetime begin, so for all that the clear's context says, it may be over.
+#[test]
+fn a_clear_drops_a_lifetime_whose_beginning_is_unsure_though_it_leaves_a_line() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster.save(0, &key, add("mug", 1));
+    cluster.run_for(seconds(2));
+    cluster.isolate(&[0]);
+    cluster.run_for(seconds(15));
+    let read = cluster.read_time(0, &key);
+    cluster.mend_all();
+    cluster.save(0, &key, expire(read, Some(seconds(40))));
+    let read = cluster.read(1, &key);
+    cluster.save(1, &key, add("pen", 1));
+    cluster.run_for(seconds(30));
+    cluster.save(1, &key, clear(read));
+    cluster.run_for(seconds(30));
+    assert_eq!(cluster.shows(1, &key), "1 pen", "a saved add is lost");
+    cluster.finish();
 }
 
 mod known_issues {
