@@ -19,7 +19,7 @@ The gains are from single runs of six or nine nodes on that rig, at 2,500 to 3,5
 |---|---|---|
 | Five times a second, all reads went to an owner that was catching up, and then on to the far one | One read in 10 ms asks it as well as a voter | Some 2,700 slow reads in the 2 s after a restart, and then under 40 in any quarter of a second |
 | Each link found the heal by itself, over 400 ms. Meanwhile reads asked holders whose backers were still silent | The first link to return has the others dialled and probed at once, if they are few | All return within 50 ms. Slow reads at the heal fell from 1,100 to 650 |
-| The cut-off side asked its panel only each 250 ms, and only those members that were back | Each seat has its own timer | That side's worst read took 114 ms, from 250 |
+| The cut-off side asked its panel only each 250 ms, and only those members that were back | In a small cluster, each seat has its own timer. Among 30 nodes on links that drop 70%, that left no write saved, from three | That side's worst read took 114 ms, from 250 |
 | An acknowledgement describes 256 frames, so the rest of those lost took another round trip | One that has none beyond its count lacks them all | One round of resends, from two |
 | The replay window of 128 datagrams dropped parts of a burst. The link was then taken for full, and got no repeats for 10 s | A window of 1,024 | No link was taken for full after a heal in six runs. Two were in the run before |
 | A copy that differed had both halves written back, in a second round trip | A reader's own copy counts as shared if another owner has pulled it | Not seen apart from the noise |

@@ -192,7 +192,13 @@ impl Local {
         if self.now < self.panel.next_ask || self.panel.agreed >= Some(half_spent) {
             return;
         }
-        self.panel.next_ask = self.now + LOOK_INTERVAL;
+        // Behind a full link the members of a large cluster come and go, and pinging each would keep it full.
+        let pause = if self.peers.is_large() {
+            ASK_INTERVAL
+        } else {
+            LOOK_INTERVAL
+        };
+        self.panel.next_ask = self.now + pause;
         for place in 0..self.panel.seats.len() {
             let seat @ &Seat { node, .. } = &self.panel.seats[place];
             if self.now >= seat.next_ask
