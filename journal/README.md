@@ -135,6 +135,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Machines and releases](machines.md): one command runs a node on each core, and a test runs a cluster from the package.
 - [Rotating the context key](context-key-rotation.md): it changes with the secret, and old contexts work until it is retired.
 - [Operating the cluster](operating.md): any node gathers the whole cluster's state on demand, and nothing is sent while nobody looks.
+- [Small switches](switches.md): why each that belongs to no larger design is off by default.
 - [Routine work asks about one node's partitions](routine-work.md), and never waits for the whole cluster to settle.
 
 ## Testing

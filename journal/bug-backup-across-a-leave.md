@@ -1,6 +1,6 @@
 # A backup lost the rows of nodes that left meanwhile
 
-*2027-01-06. Status: fixed, and the fix since replaced by [one cut](backup-cut.md). Found by an independent tester of the operator's tools.*
+*2027-01-06. Status: fixed, and the fix since replaced by [one cut](backup-cut.md). Found by a separate check of the operator's tools.*
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A backup lost the lines of guests who logged in meanwhile
 
-*2027-01-06. Status: fixed, and the fix since replaced by [one cut](backup-cut.md). Found by an independent tester of the operator's tools.*
+*2027-01-06. Status: fixed, and the fix since replaced by [one cut](backup-cut.md). Found by a separate check of the operator's tools.*
 
 ## How it showed
 
@@ -31,5 +31,5 @@ The admin API has one more request, and a backup's JSON has more members.
 
 ## Independent attack
 
-A second tester found [a late copy that was restored](bug-late-copy-is-restored.md), and [holds that did not end](bug-backups-stop-merges.md). Both are fixed.
+A second check found [a late copy that was restored](bug-late-copy-is-restored.md), and [holds that did not end](bug-backups-stop-merges.md). Both are fixed.
 It also found that a node which had missed the backup's start could report an earlier backup's hold, and so was not named. Its word no longer counts: `a_node_that_missed_the_start_has_held_nothing_back`.

@@ -1,6 +1,6 @@
 # Two backups at once, or a bad name, stopped every merge
 
-*2027-01-06. Status: fixed, and the fix since replaced by [one cut](backup-cut.md). Found by an independent tester, in an attack on [the hold for merges](bug-backup-loses-a-merge.md).*
+*2027-01-06. Status: fixed, and the fix since replaced by [one cut](backup-cut.md). Found by a separate check, in an attack on [the hold for merges](bug-backup-loses-a-merge.md).*
 
 ## How it showed
 

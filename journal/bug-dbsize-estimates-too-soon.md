@@ -1,6 +1,6 @@
 # `DBSIZE` estimated far below its limit
 
-*2027-01-06. Status: fixed. Found by an independent tester of the clients.*
+*2027-01-06. Status: fixed. Found by a separate check of the clients.*
 
 ## How it showed
 

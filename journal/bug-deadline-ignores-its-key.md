@@ -1,6 +1,6 @@
 # The retry of a deadline deleted a later add
 
-*2027-01-06. Status: fixed. Found by an independent tester of the clients.*
+*2027-01-06. Status: fixed. Found by a separate check of the clients.*
 
 ## How it showed
 

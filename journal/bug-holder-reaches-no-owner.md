@@ -4,7 +4,7 @@
 
 ## How it showed
 
-An independent tester of retries found it with the recorder (`run 60 420147 all,hot`), which cuts random pairs of nodes, and then cut it down to this. Two of nine nodes, which do not own a cart, reach each other.
+A separate check of retries found it with the recorder (`run 60 420147 all,hot`), which cuts random pairs of nodes, and then cut it down to this. Two of nine nodes, which do not own a cart, reach each other.
 One of them also reaches a third, which reaches everybody else. An add is saved on the two, degraded. Strict reads through the third then answer without it and are not degraded, for as long as the cut lasts.
 Twenty seconds were tried, and four reads of four missed it. It showed after the heal. With one link from a holder to an owner, all four were right. Earlier builds do the same.
 
@@ -36,7 +36,7 @@ within its 2 s, in every cut that leaves it no owner. That was not tried. And no
 
 ## Independent attack
 
-A second tester and the check of the promises both found a wider case, which earlier builds have too. If the holders reach one owner and that reaches no other, the mark counts as confirmed, and nobody looks for a bridge.
+A second check and the check of the promises both found a wider case, which earlier builds have too. If the holders reach one owner and that reaches no other, the mark counts as confirmed, and nobody looks for a bridge.
 Strict reads missed 58 of 58 such adds for as long as the cut lasted. **No fix has been tried.** That owner could look for a bridge itself, but then every owner in a data center that is cut off would, which needs the storms' verdict.
 
 - `a_read_finds_a_holder_whose_only_owner_reaches_no_other`, which is expected to fail

@@ -1,6 +1,6 @@
 # An import deleted a key because of a change in another Redis database
 
-*2027-01-06. Status: fixed. Found by an independent tester of the clients, by reading.*
+*2027-01-06. Status: fixed. Found by a separate check of the clients, by reading.*
 
 ## How it showed
 

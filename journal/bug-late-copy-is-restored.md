@@ -1,6 +1,6 @@
 # A copy that its backup had given up on lost merged lines
 
-*2027-01-06. Status: fixed, and the fix since replaced by [one cut](backup-cut.md). Found by an independent tester, in an attack on [the hold for merges](bug-backup-loses-a-merge.md).*
+*2027-01-06. Status: fixed, and the fix since replaced by [one cut](backup-cut.md). Found by a separate check, in an attack on [the hold for merges](bug-backup-loses-a-merge.md).*
 
 ## How it showed
 
@@ -25,5 +25,5 @@ A copy no longer counts if its node dies before the last copy is made.
 
 ## Independent attack
 
-A third tester found two new bugs, which are fixed. A backup never ended if one volume's syncs took over 350 ms, since each poll began a new sync and gave it up: `a_backup_ends_though_every_sync_of_one_volume_is_slow`.
+A third check found two new bugs, which are fixed. A backup never ended if one volume's syncs took over 350 ms, since each poll began a new sync and gave it up: `a_backup_ends_though_every_sync_of_one_volume_is_slow`.
 And an earlier build's command never counts, so none of its copies could be restored. A copy now gets the file only if the command asks for that: `a_copy_that_no_command_means_to_count_is_restored`.

@@ -39,7 +39,7 @@ Those extra seconds are what keeps a slow link from refusing writes.
 
 **The attempt.** A slow link, it was thought, goes on delivering something. So a node that had heard nothing from anyone for 8.8 s no longer added the round trips. The test above passed, and so did one run of `refusals` with that seed.
 
-**What it broke.** An independent tester gave all the links of one of three real nodes a steady round trip of 3 to 6 s, and sent two adds a second through it. Then came a short cut, or a `kill -9` and an immediate start of both peers.
+**What it broke.** A separate check gave all the links of one of three real nodes a steady round trip of 3 to 6 s, and sent two adds a second through it. Then came a short cut, or a `kill -9` and an immediate start of both peers.
 Adds were refused that had all been saved before, some of them sent 9 s after the fault had ended, with both peers up.
 
 | Round trip | Fault | Refused with the fix | Without it |
@@ -53,9 +53,9 @@ Adds were refused that had all been saved before, some of them sent 9 s after th
 
 The first refusal came 8.8 s after the fault began, even if it lasted only 4 s. Probably nothing is delivered while the transport shakes hands again, which takes round trips too. That was inferred, and not traced.
 
-**Other thresholds.** The tester tried two in place of 8.8 s. 10.2 s kept the tests of a lone node passing and cured the first and fifth rows, but not the second or third.
+**Other thresholds.** The check tried two in place of 8.8 s. 10.2 s kept the tests of a lone node passing and cured the first and fifth rows, but not the second or third.
 11.5 s cured those too, but neither row with a round trip of 6 s, and it failed the test that the fix was for. To count a handshake's packets as having heard from a peer has not been tried.
 
 **Why it was undone.** The old bug makes a refusal a few seconds late. The new one refused writes that could be saved, which is worse. It had also needed a weaker definition of *unreachable* in [the evidence](../docs/guarantees.md), which is as it was again.
 
-With the fix undone, all six rows were run again, and no add was refused. `a_short_cut_of_slow_links_refuses_no_write` passes, and fails with that fix, which is now a planted bug. The simulator has no handshakes, so its cut is longer than the tester's, to make the same silence.
+With the fix undone, all six rows were run again, and no add was refused. `a_short_cut_of_slow_links_refuses_no_write` passes, and fails with that fix, which is now a planted bug. The simulator has no handshakes, so its cut is longer than the check's, to make the same silence.

@@ -82,7 +82,7 @@ The rewritten tests of 4 and 5 ask for all that the old ones did. The two fixes 
 
 ## Two more ways
 
-*2027-01-06. Found by an independent tester of the core, on real processes.* In both, every write had the context of a read that showed the deadline.
+*2027-01-06. Found by a separate check of the core, on real processes.* In both, every write had the context of a read that showed the deadline.
 
 ### A cut, and then an empty disk: fixed for edits
 

@@ -1,6 +1,6 @@
 # A lone node hid its holes after a lost table, and in a backup
 
-*2027-01-06. Status: fixed. Found by an independent tester of the operator's tools.*
+*2027-01-06. Status: fixed. Found by a separate check of the operator's tools.*
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A lone node still hid its holes
 
-*2027-01-06. Status: replaced by [a rule for every N](holes.md). This fixed it for N = 1, with one case [left](#what-is-left), and [lesser ones](#the-attack-on-this-fix). Found by an independent tester who attacked [the last fix](bug-lone-node-hides-its-holes.md).*
+*2027-01-06. Status: replaced by [a rule for every N](holes.md). This fixed it for N = 1, with one case [left](#what-is-left), and [lesser ones](#the-attack-on-this-fix). Found by a separate check of [the last fix](bug-lone-node-hides-its-holes.md).*
 
 ## How it showed
 
@@ -46,7 +46,7 @@ then keep the other owners from catching up until an operator acts.
 
 ## The attack on this fix
 
-An independent tester tried 175 kill points, 330 random damages, and 44 faults with N = 3, and got no wrong answer on a supported path. There were four finds, all on a lone node. Two are fixed:
+A separate check tried 175 kill points, 330 random damages, and 44 faults with N = 3, and got no wrong answer on a supported path. There were four finds, all on a lone node. Two are fixed:
 
 - **A kill while an original was being deleted** left half of it, which passed for one that lacks tables, so reads were refused. It is now renamed to `db-*.deleted` first, and the next start clears that away.
   That costs one rename and one sync. The test is `an_original_loses_its_name_before_any_of_its_files`.

@@ -1,6 +1,6 @@
 # A merge ignored a huge negative number, and drops a line that was lowered to zero
 
-*2027-01-06. Status: fixed, the second by [tickets that carry their views](views.md). Found by an independent tester of the clients.*
+*2027-01-06. Status: fixed, the second by [tickets that carry their views](views.md). Found by a separate check of the clients.*
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An edit with an old context brought back a deadline that had been dropped
 
-*2027-01-06. Status: fixed, and superseded by [stamps](stamps.md). Found by an independent tester of the clients.*
+*2027-01-06. Status: fixed, and superseded by [stamps](stamps.md). Found by a separate check of the clients.*
 
 ## How it showed
 
@@ -37,7 +37,7 @@ A few bytes in a cart that is cleared with a context while any cart has a deadli
 
 ## Independent attack
 
-The first fix dated an emptying only if a look that was not degraded saw the idle deadline. A second tester lost the pen in four more ways: with the renewal or the clear on the small side of a cut, and twice after a merge. All four are mended.
+The first fix dated an emptying only if a look that was not degraded saw the idle deadline. A second check lost the pen in four more ways: with the renewal or the clear on the small side of a cut, and twice after a merge. All four are mended.
 Its 107,000 steps against an exact model, with no cut, found nothing else.
 
 A third lost the pen with one slow clock of two, and after a merge of a line at 0. Both are mended. It also found a new bug: to save bytes, the cart had counted as emptied throughout, from the context's read until the look.
@@ -48,7 +48,7 @@ A fifth found that a deadline in the old format, whose end stands in for when it
 
 ## Attempts that failed
 
-Recording an emptying at both times when two clocks differ. A fourth tester showed that a fast clock then dates every later deadline in the future, where no true emptying overtakes it, and so lost saved adds.
+Recording an emptying at both times when two clocks differ. A fourth check showed that a fast clock then dates every later deadline in the future, where no true emptying overtakes it, and so lost saved adds.
 It was undone, and `an_emptying_beside_a_fast_clock_keeps_no_later_one_from_ending_a_deadline` guards against it.
 
 On paper: having the edit's sighting cover only the lines that its context had seen. Those prove that the cart was never empty. But the updated context has the lamp and the old deadline, so a second edit would have revived it.

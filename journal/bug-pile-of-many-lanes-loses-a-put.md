@@ -4,7 +4,7 @@
 
 ## How it showed
 
-The README said that a put in a pile could be lost "if dozens more followed it". An independent tester of the causal rows showed with real processes that this holds only for a pile with one or two issuers. After nine restarts it took seven
+The README said that a put in a pile could be lost "if dozens more followed it". A separate check of the causal rows showed with real processes that this holds only for a pile with one or two issuers. After nine restarts it took seven
 later puts, and after 66 it took one. The saved put was missing from strict reads of every owner, and two rounds of repair left the data centers disagreeing. Nothing was lost without the revert.
 
 ## Cause
@@ -22,7 +22,7 @@ Each lane was given a least share, whatever the total. These are for a pile of 3
 | 1 | 541 bytes, 10 µs | 1,161 bytes, 34 µs |
 | 32 | 2,333 bytes, 31 µs | 15,483 bytes, 187 µs |
 
-A share of one passes the test, but keeps a put only until the next in its lane, so it would cure neither case that the tester saw. A share of 32 would make "dozens" true. But then every restart adds 32 runs to every busy pile, with or without
+A share of one passes the test, but keeps a put only until the next in its lane, so it would cure neither case that the check saw. A share of 32 would make "dozens" true. But then every restart adds 32 runs to every busy pile, with or without
 a revert, and `a_pile_of_several_lanes_keeps_64_hashes_of_the_newest_of_each` fails. Neither was kept. Favouring the lanes that are in use would take a time in each label, which is a new format, and was not tried.
 
 ## Tests

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-An independent tester of retries found it with the recorder, in mode `hot,retries` with seed 530001. Every disk but `east-1`'s took 0.7 s over an fsync. All twenty findings were of one request, to the hot cart `c524-1`.
+A separate check of retries found it with the recorder, in mode `hot,retries` with seed 530001. Every disk but `east-1`'s took 0.7 s over an fsync. All twenty findings were of one request, to the hot cart `c524-1`.
 
 1. `31.622` removed 29 lines, set 21 and added one. It got no answer. Of the three owners, only `east-1` had time to store it.
 2. The read `53.561` showed all of it, and was not degraded.

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-An independent tester of retries found it with the recorder, in mode `hot,retries` with seed 530001. Every disk but `east-1`'s took 3 s over an fsync.
+A separate check of retries found it with the recorder, in mode `hot,retries` with seed 530001. Every disk but `east-1`'s took 3 s over an fsync.
 
 1. `21.112`, a keyed put to the object `o520-4`, got no answer. Of the three owners, only `east-1` could have stored it.
 2. A read of all three owners showed it, and was not degraded.

@@ -41,4 +41,4 @@ its disk in the model of its health, and a way to find that it has recovered. Th
 
 The first part: the changed test had come to ask for readiness and the status before its 100 requests were waiting. It asks after them again. In three runs 99 objects were cold, and over 800 requests waited.
 
-The refund: an independent tester found no storm of hedges in 11 runs of 300 reads. With one hung disk, the reads took 0.5 s, against 19 s without the fix.
+The refund: a separate check found no storm of hedges in 11 runs of 300 reads. With one hung disk, the reads took 0.5 s, against 19 s without the fix.

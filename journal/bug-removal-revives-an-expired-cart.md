@@ -1,6 +1,6 @@
 # A removal just after the deadline brought the cart back
 
-*2027-01-06. Status: fixed. Found by an independent tester of the core.*
+*2027-01-06. Status: fixed. Found by a separate check of the core.*
 
 ## How it showed
 

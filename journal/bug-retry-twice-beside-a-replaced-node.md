@@ -27,7 +27,7 @@ Where a small side has two of a key's three owners, its records are delivered to
 
 ## An attempt from before the cut was known
 
-*Added 2027-01-06.* An independent tester of the fix above found this. An attempt that is saved before its side knows of the cut has a settled record. If it was on only two owners, and both were replaced,
+*Added 2027-01-06.* A separate check of the fix above found this. An attempt that is saved before its side knows of the cut has a settled record. If it was on only two owners, and both were replaced,
 its dots reached the new owners before its record. They came from the replaced processes, and more often from the fallback that had stood in for the third owner. Reads counted both attempts after 21 heals of 32, in up to 31 reads that were 10 ms apart.
 
 Such a record was already kept dormant on the two owners. Now the fallback keeps it so too. A node wakes a partition's dormant records as *unsettled* before it hands off any of its rows,

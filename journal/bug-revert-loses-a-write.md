@@ -159,7 +159,7 @@ The values themselves are still on the disks, so no proof says that this must be
 
 ## An attack on the last three fixes
 
-An independent tester attacked the hashes in a pile, [the sparing of a lowering under its old dots](bug-removal-undoes-a-decrement.md#independent-attack) and [the meeting of two tokens](bug-merged-tokens-lose-a-removal.md#independent-attack),
+A separate check attacked the hashes in a pile, [the sparing of a lowering under its old dots](bug-removal-undoes-a-decrement.md#independent-attack) and [the meeting of two tokens](bug-merged-tokens-lose-a-removal.md#independent-attack),
 and found no regression. Real processes took 24,803 puts, with up to 1,071 siblings, under faults. And 150,000 random histories in which issuers share dots all converged.
 
 It found three other bugs, each of which needs a revert together with the witness: [a decrement is undone](bug-moved-units-come-back.md), [a pile with many issuers loses a put](bug-pile-of-many-lanes-loses-a-put.md), and

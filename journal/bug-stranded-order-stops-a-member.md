@@ -30,11 +30,11 @@ None yet.
 **The attempt.** The member list keeps the address of a process that was replaced, so that members can call on it. A node dropped any refusal that came under that name from that address, unless its list had the name there again.
 West-1 then outlived the refusal in the story above, took a write, and was handed the original's.
 
-**What it broke.** An independent tester had east-1 replaced at a new address, and west-1 cut off and removed. The new east-1 was then restarted at the old address, and the cut healed with central-1 down.
+**What it broke.** A separate check had east-1 replaced at a new address, and west-1 cut off and removed. The new east-1 was then restarted at the old address, and the cut healed with central-1 down.
 A removed node gets no gossip, so west-1 never learned that the name had moved back, and it dropped the refusals of a real member. In four runs of four it was still running 60 s after the heal, having logged 12 to 78 of them.
 It showed a cleared item, as `degraded`, and confirmed adds with `w=1`. Without the fix it exited with code 3, after 6.4 s in one run and 15 s in another.
 
-**What it missed.** The same tester still had a stranded order stop a member:
+**What it missed.** The same check still had a stranded order stop a member:
 
 - if that member had been cut off too, and had not heard of the replacement. It stopped in four runs of four if it met the original first, and in two of eight if everything healed at once.
 - if the name had been replaced four times, in three runs of three. The fix looked at the last three processes of a name (`REPLACED_TOLD`), and held with three replacements. No other limit was tried, since none would help with the rest.

@@ -1,6 +1,6 @@
 # Records of very wide writes stalled a node
 
-*2027-01-06. Status: fixed. Found by an independent tester, in an attack on [recent records](bug-settled-twin-travels-alone.md).*
+*2027-01-06. Status: fixed. Found by a separate check, in an attack on [recent records](bug-settled-twin-travels-alone.md).*
 
 ## How it showed
 

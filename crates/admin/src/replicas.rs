@@ -30,7 +30,7 @@ const SMALL_COPY_BYTES: usize = 32 << 10;
 #[into_params(parameter_in = Query)]
 pub(crate) struct Scope {
     // Gains a look at a fallback's copy, with no other node asked (not measured). Off because owners are what one
-    // compares. Turn it on to see what one node holds. It has no journal entry.
+    // compares. Turn it on to see what one node holds. See journal/switches.md.
     /// Show only this node's copy, even if it is a fallback's.
     #[serde(default)]
     local: bool,

@@ -45,8 +45,8 @@ pub struct Options {
     pub tokens_file: Option<PathBuf>,
 
     // Gains a node that needs no tokens; any gain in speed was not measured. Off because whoever can connect can then
-    // read every cart and remove members. Turn it on only where the network itself admits nobody else. It has no
-    // journal entry of its own; journal/strangers.md has the limits that such a node goes without.
+    // read every cart and remove members. Turn it on only where the network itself admits nobody else. See
+    // journal/switches.md.
     /// Listen beyond loopback with no tokens: whoever can connect can do anything
     #[arg(long, conflicts_with = "tokens_file")]
     pub allow_unauthenticated: bool,

@@ -36,7 +36,7 @@ pub struct Connection {
     #[arg(long, global = true, env = "CARTWHEEL_TLS_CA", value_name = "FILE")]
     tls_ca: Option<PathBuf>,
     // Gains output that a program can parse; there is nothing to measure. Off because people read tables. Turn it on in
-    // scripts. It has no journal entry.
+    // scripts. See journal/switches.md.
     /// Print JSON, for scripts
     #[arg(long, global = true)]
     pub json: bool,

@@ -319,7 +319,7 @@ enum ObjectAction {
     Get {
         key: String,
         // Gains the exact bytes; there is nothing to measure. Off because it cannot show siblings. Turn it on to save a
-        // value to a file. It has no journal entry.
+        // value to a file. See journal/switches.md.
         /// Write the bytes of its one version, and fail if it has more or none
         #[arg(long)]
         raw: bool,
@@ -330,7 +330,7 @@ enum ObjectAction {
         /// [default: standard input]
         value: Option<String>,
         // Saves the read before the put (not measured). Off because the old versions then stay as siblings. Turn it on
-        // for a new key, or to make siblings on purpose. It has no journal entry.
+        // for a new key, or to make siblings on purpose. See journal/switches.md.
         /// Do not read first: put a sibling beside whatever is there
         #[arg(long)]
         blind: bool,

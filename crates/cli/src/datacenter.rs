@@ -40,7 +40,7 @@ struct Order {
     #[command(flatten)]
     signer: Signer,
     // Gains a run with no terminal; there is nothing to measure. Off because a wrong name retires a healthy data center.
-    // Turn it on in scripts. It has no journal entry.
+    // Turn it on in scripts. See journal/switches.md.
     /// Do not ask first
     #[arg(short, long)]
     yes: bool,

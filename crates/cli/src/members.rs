@@ -105,7 +105,7 @@ pub struct Dismiss {
     #[arg(long)]
     dry_run: bool,
     // Gains a run with no terminal; there is nothing to measure. Off because a wrong name takes out a healthy node.
-    // Turn it on in scripts. It has no journal entry.
+    // Turn it on in scripts. See journal/switches.md.
     /// Do not ask first
     #[arg(short, long)]
     yes: bool,

@@ -19,7 +19,7 @@ const EARLY_LOOKS: usize = 2;
 #[derive(clap::Args)]
 pub struct Repair {
     // Gains a command that returns at once (not measured). Off because success then means only that the order was
-    // taken. Turn it on in a script that goes on to `status --wait`. It has no journal entry.
+    // taken. Turn it on in a script that goes on to `status --wait`. See journal/switches.md.
     /// Only start it
     #[arg(long)]
     no_wait: bool,

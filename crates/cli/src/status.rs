@@ -22,7 +22,7 @@ const STRICTNESS: Duration = Duration::from_secs(10);
 #[derive(clap::Args)]
 pub struct Status {
     // `--all` and `--machines` change only the table, so there is nothing to measure. They are off because the
-    // cluster's size picks the view that fits a screen. Turn one on for the other view. They have no journal entry.
+    // cluster's size picks the view that fits a screen. Turn one on for the other view. See journal/switches.md.
     /// List every node, however many there are
     #[arg(long)]
     all: bool,
@@ -30,7 +30,7 @@ pub struct Status {
     #[arg(long, conflicts_with = "all")]
     machines: bool,
     // Gains a safe moment for the next step; there is nothing to measure. Off because a sick cluster's status is wanted
-    // at once. Turn it on between the steps of a rolling restart. See journal/operating.md.
+    // at once. Turn it on to wait for a founding or a repair to end. See journal/operating.md.
     /// First wait until every node is up and settled
     #[arg(long)]
     wait: bool,

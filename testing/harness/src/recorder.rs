@@ -59,7 +59,7 @@ pub struct Workload {
     #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
     pub redis: f64,
     // Gains fewer writes whose outcome is unknown (not measured). Off because real clients give up. Turn it on to check
-    // what slow writes do in the end. It has no journal entry.
+    // what slow writes do in the end. See journal/switches.md.
     /// Have them wait for every write that they will not send again, even a Redis command that reads first
     #[arg(long)]
     pub patient: bool,

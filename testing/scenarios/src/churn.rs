@@ -57,7 +57,7 @@ pub struct Args {
     #[arg(long, default_value_t = 3)]
     rounds: usize,
     // Gains a shorter run (not measured). Off because the burst is the hardest part. Turn it on to study steady churn
-    // alone. It has no journal entry.
+    // alone. See journal/switches.md.
     /// Leave the burst out
     #[arg(long)]
     no_burst: bool,

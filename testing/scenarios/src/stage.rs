@@ -54,7 +54,7 @@ pub struct Stage {
     load_cores: Option<String>,
 
     // Gains a run with more nodes than cores (not measured). Off because nodes that share cores disturb the timings.
-    // Turn it on when only counts matter. It has no journal entry.
+    // Turn it on when only counts matter. See journal/switches.md.
     /// Let everything run on any core
     #[arg(long, conflicts_with = "node_cores")]
     unpinned: bool,

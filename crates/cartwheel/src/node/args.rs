@@ -63,8 +63,8 @@ pub struct Args {
     #[arg(long, value_name = "FORMAT", default_value = "text")]
     pub log_format: LogFormat,
     // Gains that a launcher which dies leaves no nodes behind; there is nothing to measure. Off because a service's
-    // standard input is closed from the start. Turn it on when another program starts the node and holds that pipe. It
-    // has no journal entry.
+    // standard input is closed from the start. Turn it on when another program starts the node and holds that pipe. See
+    // journal/switches.md.
     /// Stop when standard input is closed, so as not to outlive whoever started the node
     #[arg(long)]
     pub stop_with_stdin: bool,

@@ -54,7 +54,7 @@ pub struct RedisOptions {
     prefix: Vec<String>,
     // Gains an exact copy, without the keys that Redis has dropped since an earlier import; there is nothing to
     // measure. Off because it also deletes carts that only Cartwheel ever had. Turn it on to repeat an import before
-    // any shopper writes to Cartwheel. It has no journal entry of its own; journal/import.md has the design.
+    // any shopper writes to Cartwheel. See journal/switches.md and journal/import.md.
     /// Delete the keys that Cartwheel has and Redis lacks. Only keys with one of the prefixes, if any are given
     #[arg(long)]
     delete_extra: bool,
