@@ -326,7 +326,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A replaced process that was given an order never stops](bug-order-to-a-replaced-process.md) (fixed): it now forgets an order that the members will not take.
 - [An order that only a replaced process has can stop the member that it names](bug-stranded-order-stops-a-member.md) (fixed): the order is now signed, and passed on. An earlier fix let a removed node go on serving, and was undone.
 - [A thief could join under made-up names](bug-thief-joins-under-made-up-names.md) (fixed): a name with a suffix is never a member.
-- [A cluster with a data center drained is not settled under keyed writes](bug-drained-cluster-does-not-settle.md) (open): after a restart, no record counts as safe for an hour.
+- [A cluster with a data center drained is not settled under keyed writes](bug-drained-cluster-does-not-settle.md) (fixed): after a restart, no record counted as safe for an hour.
 - [A starved node may never catch up](bug-slow-node-never-catches-up.md) (open).
 - [A large row on a slow link holds up the repair of other keys](bug-large-row-holds-its-stream.md) (open): they share one ordered stream.
 - [Ctrl-C could fail an import that it was meant to finish](bug-ctrl-c-fails-an-import.md) (fixed): the signal interrupted a read from Redis.

@@ -1,6 +1,6 @@
 # A cluster with a data center drained is not settled under keyed writes
 
-*2027-01-06. Status: open. Found by two separate checks of the operator's tools.*
+*2027-01-06. Status: fixed by [receipts](receipts.md), with which its test passes. Found by two separate checks of the operator's tools.*
 
 ## How it showed
 

@@ -50,5 +50,5 @@ A stand-in that is down holds up the release of hints and the end of a leave, as
 
 ## Second opinion on the changed tests
 
-By reading, from somebody who did not write them: they are as strict. The traps ask for more copies, and so does the ledger. The verdict allows a row on more nodes, but only on the stand-ins that must now have it.
+From a separate reading: they are as strict. The traps ask for more copies, and so does the ledger. The verdict allows a row on more nodes, but only on the stand-ins that must now have it.
 The operator joins a node only while a leaver waits and fewer than W members stay, where no correct cluster could settle. No limit or seed has changed.

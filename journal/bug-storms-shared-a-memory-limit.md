@@ -24,4 +24,4 @@ None.
 
 ## Second opinion on the changed tests
 
-By reading, from somebody who did not write them: they are as strict. Each storm keeps its limits, and a child that fails or runs no test fails its parent.
+From a separate reading: they are as strict. Each storm keeps its limits, and a child that fails or runs no test fails its parent.

@@ -24,4 +24,4 @@ None.
 
 ## Second opinion on the changed test
 
-By reading, from somebody who did not write it: it is as strict. It injects no fault, and the wait only makes sure of the twelve distinct copies that its assertions assume.
+From a separate reading: it is as strict. It injects no fault, and the wait only makes sure of the twelve distinct copies that its assertions assume.

@@ -35,4 +35,4 @@ A client that shares one connection between its callers is not told to repeat a 
 
 ## Second opinion on the changed test
 
-By reading, from somebody who did not write it: `a_redis_read_that_would_be_degraded_fails_unless_its_connection_said_readonly` is as strict. Every command must still get `-TRYAGAIN`, and the new test covers pipelines that mix reads and writes.
+From a separate reading: `a_redis_read_that_would_be_degraded_fails_unless_its_connection_said_readonly` is as strict. Every command must still get `-TRYAGAIN`, and the new test covers pipelines that mix reads and writes.

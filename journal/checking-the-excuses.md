@@ -6,7 +6,7 @@
 has seeds in which carts are full. Where an excuse is still wider than [the contract](starting-design.md), the difference is a
 [known defect](../docs/known-issues.md#refusals-and-delays).
 
-When the contract dropped some of its rules, the tests of those rules were replaced. Someone who had not written the changes then read every changed
+When the contract dropped some of its rules, the tests of those rules were replaced. A separate review then read every changed
 test and judge since `0442714`, and attacked the running program.
 
 ## What was too loose

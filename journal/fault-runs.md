@@ -89,7 +89,7 @@ no run refused, lost or misreported anything.
 ## An independent recorder
 
 The simulator and the harness share a checker, and so they share its blind spots. After the fixes that followed version
-0.1, someone who had written none of the store wrote a second recorder and checker from the promises alone. **It found
+0.1, a second recorder and checker were written apart from the store, from the promises alone. **It found
 no wrong answer in 748,000 operations, but it did find late and refused ones.**
 
 It was a few hundred lines of Python, and was not kept. Every item, assigned value and object version that it writes is
@@ -167,5 +167,5 @@ which are still open.
 
 ## Second opinion on changes to the recorder
 
-By reading, from somebody who did not write them: the mode `unreadable`, `--whole-machine` and the stories only add checks, and the other modes draw their faults as before.
+From a separate reading: the mode `unreadable`, `--whole-machine` and the stories only add checks, and the other modes draw their faults as before.
 Orders now also go through nodes with wrong clocks, and each sabotage must break its own promise, which are both stricter. `--w 2` keeps R = 1 a sabotage. The stories were read only in part.
