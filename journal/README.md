@@ -316,7 +316,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Large writes hung when TCP failed and UDP worked](bug-large-writes-hang-without-tcp.md) (fixed).
 - [Two backups at once, or a bad name, stopped every merge](bug-backups-stop-merges.md) (fixed): no attempt begins twice.
 - [Records of very wide writes stalled a node](bug-wide-records-stall-a-node.md) (fixed): they are not kept as recent.
-- [Replies from a link that was slow can delay a resend by four seconds](bug-queued-replies-delay-a-resend.md) (open): each is taken for the latest news.
+- [Replies from a link that was slow can delay a resend by four seconds](bug-queued-replies-delay-a-resend.md) (superseded): each was taken for the latest news.
 - [Membership got stuck](bug-membership-gets-stuck.md) (fixed, except that the member list fills after eight years).
 - [A cluster was not Settled while retries kept racing](bug-racing-retries-never-settle.md) (fixed): a record that every owner has is not delivered, twins or not.
 - [A replaced node started again with a retired secret](bug-retired-secret.md) (fixed): each run of a node begins with the secrets that were read last.

@@ -1,6 +1,6 @@
 # Replies from a link that was slow can delay a resend by four seconds
 
-*2027-01-06. Status: open. Found by random search.*
+*2027-01-06. Status: superseded by [homes and holders](homes-and-holders.md), since which no request is resent. Found by random search.*
 
 ## How it showed
 
