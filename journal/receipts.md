@@ -50,3 +50,4 @@ So writes to many carts still miss the target of 80%. Each costs every owner two
 ## Wrong guesses
 
 - That a read need share nothing while its context has room. The size check relied on the sharing: a full cart would have refused the retry of a write that only stand-ins had. No story noticed, and one does now.
+- That the actor for old records was fresh. It was made of the node's run, which is zero until the first disk is open, so every node had the same. An add that went through both sides of a cut, just before an upgrade, then counted twice: 5 of 5. It now comes from the node's seed.

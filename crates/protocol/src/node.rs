@@ -77,7 +77,7 @@ impl Node {
         let mut local = Local::new(settings, seed, now);
         let disk = local
             .store
-            .recovery(local.settings.cache_bytes, local.run)
+            .recovery(local.settings.cache_bytes, crate::message::Id(seed))
             .run(disk);
         local.open_disk(disk);
         let mut node = Self {

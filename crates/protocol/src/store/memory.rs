@@ -65,8 +65,14 @@ impl Memory {
     /// Syncs a batch, whose commit has this name.
     pub fn sync(&self, store: &mut Store, name: u64) -> Commit {
         store.force_batch();
+        self.apply(store.take_batch(|| name).unwrap().edits);
+        store.batch_synced();
+        store.head().unwrap()
+    }
+
+    pub fn apply(&self, edits: Vec<Edit>) {
         let mut entries = self.0.lock().unwrap();
-        for edit in store.take_batch(|| name).unwrap().edits {
+        for edit in edits {
             match edit {
                 Edit::Put { key, value } => _ = entries.insert(key.into(), value),
                 Edit::Delete { key } => _ = entries.remove(&key[..]),
@@ -75,7 +81,5 @@ impl Memory {
                 }
             }
         }
-        store.batch_synced();
-        store.head().unwrap()
     }
 }

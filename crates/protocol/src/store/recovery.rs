@@ -94,7 +94,8 @@ impl Stored {
 }
 
 impl Store {
-    /// `run` is the life of the disk that the node has now, or had last.
+    /// `run` is the life of the disk that the node has now, or had last. Before the first it must be as random, since an actor
+    /// is made of it.
     pub fn recovery(&self, cache_bytes: usize, run: Id) -> Recovery {
         let earlier = self.recoveries.replace(self.recoveries.get() + 1);
         Recovery {

@@ -1,12 +1,13 @@
 use std::collections::BTreeSet;
 
 use cartwheel_causal::{Actor, Allocation, Timestamp};
-use cartwheel_ring::Space;
+use cartwheel_ring::{Member, Space};
 
 use super::*;
 use crate::idempotency::KeyedRequest;
 use crate::store::memory::Memory;
 use crate::store::{Digest, Parcel};
+use crate::{Node, Settings};
 
 fn cart() -> Key {
     Key::new(Space::Cart, b"k").unwrap()
@@ -144,12 +145,12 @@ fn a_receipt_among_others_takes_under_26_bytes() {
 }
 
 /// As format 5 left it after so many adds.
-fn old_disk(adds: u32) -> Memory {
+fn old_disk(issuer: u64, adds: u32) -> Memory {
     let disk = Memory::default();
     let mut store = disk.open();
     let span = Span {
         end: adds.into(),
-        ..attempt(0, 0, 0).dot.span()
+        ..attempt(issuer, 0, 0).dot.span()
     };
     keep(
         &mut store,
@@ -157,7 +158,7 @@ fn old_disk(adds: u32) -> Memory {
     );
     disk.sync(&mut store, 0);
     for request in 0..adds {
-        let allocation = attempt(0, request.into(), request).allocation;
+        let allocation = attempt(issuer, request.into(), request).allocation;
         let records = vec![(store.nameless(&cart()), id(request), Digest(7), allocation)];
         let entry = [&b"i\0\0\0\0\0\0"[..], &id(request)].concat();
         disk.entries()
@@ -169,7 +170,7 @@ fn old_disk(adds: u32) -> Memory {
 #[test]
 fn old_records_are_known_while_they_are_turned_and_then_travel_with_their_row() {
     const ADDS: u32 = 2000;
-    let disk = old_disk(ADDS);
+    let disk = old_disk(0, ADDS);
     let has_old_records = || disk.entries().keys().any(|it| it[0] == layout::OLD_RECORDS);
     let mut upgraded = disk.open();
     disk.sync(&mut upgraded, 1);
@@ -191,4 +192,19 @@ fn old_records_are_known_while_they_are_turned_and_then_travel_with_their_row() 
         keep(&mut empty, &delta(&attempt(1, request.into(), request)));
     }
     assert_eq!(mugs(&mut empty), ADDS.into());
+}
+
+/// If two nodes gave their old records the same dots, neither would ask for the other's.
+#[test]
+fn twins_that_first_meet_after_an_upgrade_count_once() {
+    let [mut east, mut west] = [0, 1].map(|issuer| {
+        let (disk, me) = (old_disk(issuer, 1), Member::new("node", "east"));
+        let settings = Settings::new(me, Memory::default().open().layout.clone());
+        let seed = fastrand::Rng::with_seed(issuer).u64(..);
+        let mut node = Node::new(settings, Box::new(disk.clone()), seed, Time::default());
+        disk.apply(node.take_batch().unwrap().edits);
+        disk.open()
+    });
+    while !pull_page(&mut east, &mut west) {}
+    assert_eq!(mugs(&mut east), 1);
 }
