@@ -52,6 +52,8 @@ pub(crate) struct Cursor {
     pub(super) lists: BTreeMap<NodeId, Progress>,
     /// The members that have gone with their lists since the reader last caught up.
     pub(super) departed: Vec<NodeId>,
+    /// The members that have become known to it since then.
+    pub(super) arrived: Vec<NodeId>,
     /// Which members the next page begins with, if there are too many to ask at once.
     pub(super) turn: u16,
 }
@@ -62,8 +64,28 @@ impl Cursor {
             shard,
             lists: BTreeMap::new(),
             departed: Vec::new(),
+            arrived: Vec::new(),
             turn: 0,
         }
+    }
+
+    /// A newcomer lists only what has changed since it came. The rest is in the lists of the older members of its data center.
+    /// These are the newcomers with no such members, or with one whose list is not whole.
+    pub(super) fn newcomers_without_a_past<Dc: Ord>(
+        &self,
+        members: impl Iterator<Item = (NodeId, Dc)>,
+        is_whole: impl Fn(&NodeId) -> bool,
+    ) -> Vec<NodeId> {
+        let is_new = |id| !self.lists.contains_key(&id) || self.arrived.contains(&id);
+        let (new, old): (Vec<_>, Vec<_>) = members.partition(|it| is_new(it.0));
+        let mut has_past = BTreeMap::new();
+        for (id, dc) in old {
+            *has_past.entry(dc).or_insert(true) &= is_whole(&id);
+        }
+        let without = new
+            .into_iter()
+            .filter(|it| has_past.get(&it.1) != Some(&true));
+        without.map(|it| it.0).collect()
     }
 
     pub fn encode(&self, cluster: &str) -> String {
@@ -83,4 +105,35 @@ impl Cursor {
 fn check(cluster: &str, bytes: &[u8]) -> [u8; CHECK_BYTES] {
     let hash = blake3::hash(&[cluster.as_bytes(), bytes].concat());
     *hash.as_bytes().first_chunk().expect("a hash is longer")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_newcomers_list_does_not_stand_for_lost_ones_from_before_it_came() {
+        let [founder, joiner, pioneer] = [1, 2, 3].map(NodeId);
+        let members = [(founder, "east"), (joiner, "east"), (pioneer, "south")];
+        let progress = Progress {
+            position: Position {
+                place: 0,
+                name: 0,
+                taken: 0,
+            },
+            standing: Standing::Behind,
+            has_gap: false,
+        };
+        let doubted = |cursor: &Cursor, is_whole| {
+            cursor.newcomers_without_a_past(members.into_iter(), |_| is_whole)
+        };
+        let mut cursor = Cursor::new(Shard { number: 0, of: 1 });
+        cursor.lists.insert(founder, progress);
+        assert_eq!(doubted(&cursor, true), [pioneer]);
+        assert_eq!(doubted(&cursor, false), [joiner, pioneer]);
+        cursor.lists.insert(joiner, progress);
+        assert_eq!(doubted(&cursor, false), [pioneer]);
+        cursor.arrived.push(joiner);
+        assert_eq!(doubted(&cursor, false), [joiner, pioneer]);
+    }
 }

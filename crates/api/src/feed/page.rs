@@ -169,10 +169,14 @@ impl Feed {
         &self,
         cursor: &Cursor,
         gaps: BTreeSet<NodeId>,
-        away: BTreeSet<NodeId>,
+        mut away: BTreeSet<NodeId>,
     ) -> Result<bool, Stopped> {
-        let (shard, departed) = (cursor.shard, cursor.departed.clone());
+        let cursor = cursor.clone();
         let judge = move |node: &mut Node, _| {
+            let members = node.members().present().map(|(id, it)| (id, &it.dc));
+            let is_whole = |id: &NodeId| !gaps.contains(id) && !away.contains(id);
+            away.extend(cursor.newcomers_without_a_past(members, is_whole));
+            let (shard, departed) = (cursor.shard, cursor.departed);
             let (layout, datacenters) = (node.layout(), node.ring().datacenters());
             // Nothing says any more what those owned, so it may have been anything in their data centers.
             let departures = (departed.iter())
@@ -251,7 +255,9 @@ impl Gathered<'_> {
                 standing,
                 has_gap: answer.has_gap || cursor.lists.get(member).is_some_and(|it| it.has_gap),
             };
-            cursor.lists.insert(*member, progress);
+            if cursor.lists.insert(*member, progress).is_none() {
+                cursor.arrived.push(*member);
+            }
         }
         let is_drained =
             |id| (cursor.lists.get(id)).is_some_and(|it| it.standing != Standing::Behind);
@@ -260,6 +266,7 @@ impl Gathered<'_> {
             && !self.answers.is_empty();
         if is_caught_up {
             cursor.departed.clear();
+            cursor.arrived.clear();
             cursor.lists.values_mut().for_each(|it| it.has_gap = false);
         }
         Page {
