@@ -42,3 +42,8 @@ Where the second run has next to no wait, the client's map had probably left the
 
 - That a `MOVED` is free. It uses one of a command's attempts: go-redis spent three on the dead node, got it on the fourth, and gave it to the program.
 - That the OpenAPI document could be mended for Go. OpenAPI Generator calls its receiver `r`, as our read quorum is called, and no extension renames a parameter. Its flags do. oapi-codegen 2.9 needs none.
+
+## The attack
+
+A detour ended when its first command came again, so a new command could overtake the second. Over six changes of the map, ioredis pushed 0, 1, 2, 3 and twice read 0, 2, 1, 3.
+It now lasts until all have come again, or for its second.

@@ -4,7 +4,7 @@
 //! on each connection for each change. The command has not run, and its client sends it again.
 //!
 //! - It is given only to a command that came by itself, since some clients fail a pipeline that has one.
-//! - Commands for the same slot that are already on their way get it too, or they would overtake the first.
+//! - Commands for the same slot get it too until all those before them have come again, or they would overtake one.
 //! - One connection at a time does that for a slot, so a command that a pool sends again elsewhere is served.
 
 use std::hash::BuildHasher;
@@ -80,7 +80,7 @@ struct Detour {
     slot: u16,
     to: Arc<str>,
     ends: Instant,
-    /// The hashes of those that were redirected, and how many of them the client may know that of.
+    /// The hashes of those that have yet to come again, and how many of them the client may know that of.
     commands: Vec<u64>,
     answered: usize,
 }
@@ -120,8 +120,11 @@ impl<'a> Redirects<'a> {
         }
         let slot = slot.filter(|slot| *slot == detour.slot)?;
         let command = foldhash::fast::FixedState::default().hash_one(words);
-        if detour.commands[..detour.answered].contains(&command) {
-            self.detour = None;
+        let known = &detour.commands[..detour.answered];
+        if let Some(place) = known.iter().position(|it| *it == command) {
+            // Any before it have gone another way.
+            detour.answered -= detour.commands.drain(..=place).count();
+            self.detour.take_if(|it| it.commands.is_empty());
             return None;
         }
         if detour.commands.len() < MAX_REMEMBERED {
@@ -172,6 +175,16 @@ mod tests {
         assert!(is_moved(7, "DEL", First) && is_moved(7, "DEL", Later));
         assert!(!is_moved(8, "GET", Later));
         assert!(!is_moved(7, "HGETALL", First) && !is_moved(7, "DEL", Later));
+    }
+
+    #[test]
+    fn a_new_command_does_not_slip_between_two_that_come_again() {
+        let (news, now) = (News::default(), Instant::now());
+        let [mut client] = after_a_change(&news);
+        let sent = ["GET", "DEL", "GET", "SET", "DEL", "SET"].into_iter();
+        let served = sent.filter(|it| client.judge(Some(7), it, Alone, now).is_none());
+        assert_eq!(Vec::from_iter(served), ["GET", "DEL", "SET"]);
+        assert!(!client.has_news());
     }
 
     #[test]
