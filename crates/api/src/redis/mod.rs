@@ -62,6 +62,7 @@ pub use pauses::{Backlog, PauseWatch};
 pub use redirects::{News, Redirects};
 pub use scripts::Scripts;
 pub use shared_map::SharedMap;
+pub(crate) use spanning::Gates;
 
 use crate::check::Wrong;
 

@@ -3,9 +3,13 @@
 //! No write spans two rows. So a transaction is split into one for each key. All are first *rehearsed* against a read, which finds
 //! out nearly every reason to apply none. Then the watched keys are written one by one, each guarded at its turn, and then the others.
 
+use std::time::Duration;
+
 use cartwheel_commands::{Command, Job, Protocol, Reply, Step, View};
 use cartwheel_ring::Key;
 use futures_util::future::join_all;
+use tokio::sync::{Mutex, MutexGuard};
+use tokio::time::timeout;
 
 use super::attempt::Attempt;
 use super::execution::Execution;
@@ -21,6 +25,33 @@ use crate::store::Failure;
 pub const MAX_KEYS: usize = 16;
 /// The replies of each of several keys are kept with no permit.
 const MAX_PART_BYTES: usize = 256 << 10;
+
+const GATES: usize = 1024;
+/// A transaction that has waited so long is answered as if a watched key had changed, and its client tries again.
+const PATIENCE_AT_A_GATE: Duration = Duration::from_secs(1);
+
+/// Lets a node run one transaction at a time of those that write several watched keys in a slot.
+/// Otherwise one could pass its rehearsal between another's writes, and be stopped only at its second key.
+pub struct Gates(Vec<Mutex<()>>);
+
+impl Default for Gates {
+    fn default() -> Self {
+        Self((0..GATES).map(|_| Mutex::new(())).collect())
+    }
+}
+
+impl Gates {
+    async fn enter(&self, parts: &[Part]) -> Result<Option<MutexGuard<'_, ()>>, Failure> {
+        let mut guarded = parts
+            .iter()
+            .filter(|it| it.guard.is_some() && it.may_write());
+        let Some(slot) = guarded.nth(1).map(|it| it.key.slot()) else {
+            return Ok(None);
+        };
+        let entered = timeout(PATIENCE_AT_A_GATE, self.0[usize::from(slot) % GATES].lock());
+        entered.await.map(Some).or(Err(Failure::WatchedKeyChanged))
+    }
+}
 
 pub enum Spanning {
     Watch(Vec<Watched>),
@@ -92,6 +123,7 @@ impl Exec {
             [only] => only.apply(execution).await?,
             several => {
                 execution.wait_until_first().await;
+                let _gate = execution.environment.store.gates.enter(several).await?;
                 let rehearsals = join_all(several.iter_mut().map(|it| it.rehearse(execution)));
                 rehearsals.await.into_iter().collect::<Result<(), _>>()?;
                 apply_all(several, execution).await?;
@@ -153,11 +185,9 @@ impl Exec {
 }
 
 async fn apply_all(parts: &mut [Part], execution: Execution<'_>) -> Result<(), Failure> {
-    let writes = parts
-        .iter_mut()
-        .filter(|it| it.job.commands()[0].may_write());
+    let writes = parts.iter_mut().filter(|it| it.may_write());
     let mut writes = Vec::from_iter(writes);
-    // Of two transactions that watch the same keys, the first key then stops one.
+    // Of two transactions that saw the same keys alike, the first key then stops one.
     writes.sort_by_key(|it| (it.guard.is_none(), it.guard.map(|_| it.key.clone())));
     let guarded = writes.partition_point(|it| it.guard.is_some());
     // What is moved from one key to another is then not lost if the other is full.
@@ -176,6 +206,10 @@ async fn apply_all(parts: &mut [Part], execution: Execution<'_>) -> Result<(), F
 }
 
 impl Part {
+    fn may_write(&self) -> bool {
+        self.job.commands()[0].may_write()
+    }
+
     fn only_takes(&self) -> bool {
         let mut steps = self.job.commands()[0].steps.iter();
         steps.all(|it| it.is_removal() || it.shows_contents() || matches!(it, Step::Lower { .. }))

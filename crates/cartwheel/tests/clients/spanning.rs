@@ -123,3 +123,34 @@ fn in_a_cut_off_data_center_what_depends_on_a_read_fails_and_changes_nothing() -
     assert_eq!(values, "[1 $-1]");
     Ok(())
 }
+
+#[test]
+fn racing_transactions_on_two_watched_keys_apply_whole_or_not_at_all_through_one_node() -> Result<()>
+{
+    let cluster = one_node(&[])?;
+    let race = |mut redis: Redis| -> Result<()> {
+        for _ in 0..100 {
+            redis.call("WATCH {ada}:cart {ada}:wishes")?;
+            let both = [
+                "MULTI",
+                "HINCRBY {ada}:cart mug 1",
+                "HINCRBY {ada}:wishes mug 1",
+                "EXEC",
+            ];
+            let reply = redis.pipeline(&both)?[3].to_string();
+            ensure!(!reply.starts_with("-UNCONFIRMED some of"), "{reply}");
+        }
+        Ok(())
+    };
+    thread::scope(|scope| {
+        for _ in 0..6 {
+            let redis = redis(&cluster).unwrap();
+            scope.spawn(move || race(redis).unwrap());
+        }
+    });
+    let mut redis = redis(&cluster)?;
+    let mugs = redis.say("HGET {ada}:cart mug")?;
+    assert!(mugs.parse::<u32>()? > 0);
+    assert_eq!(redis.say("HGET {ada}:wishes mug")?, mugs);
+    Ok(())
+}
