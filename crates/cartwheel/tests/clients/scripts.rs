@@ -26,6 +26,14 @@ fn values_are_converted_as_on_redis() -> Result<()> {
         "redis.call('set', KEYS[1], 1799074650123) return {redis.call('get', KEYS[1]), #redis.call('time')}",
         "return {pcall(redis.call, 'hget', KEYS[1], 'mug')}",
         "return redis.call('type', KEYS[1]).ok",
+        "local all = {} for from = -9, 7 do for _, it in ipairs({'', 'b', '.', 'ab', 'x', '(a)b', '%.', '^a', 'b$', '[1]', 'x-', 1}) do \
+           table.insert(all, {{('ab.ab1'):find(it, from)}, {string.find('ab.ab1', it, from, true)}}) end end return all",
+        "local a, b = {'pen', 'hat', 'mug'}, {1, 3, 2} table.sort(a) table.sort(b, function(x, y) return x > y end) return {a, b}",
+        "return {bit.tobit(2^32 + 5), bit.bnot(0), bit.band(-1, 255, 60), bit.bor(2^31, ARGV[1]), bit.bxor(5, 3), bit.bswap(255)}",
+        "return {bit.lshift(1, 63), bit.rshift(-1, 28), bit.arshift(-256, 4), bit.rol(-2, 1), bit.ror(1, 1), bit.tohex(-2), bit.tohex(171, -4)}",
+        "local it = struct.pack('dLc0>hxsB', 7, 3, 'mug', -2, 'pen', 9) return {redis.sha1hex(it), struct.size('>IHc3'), struct.unpack('dLc0>hxsB', it)}",
+        "local it = cmsgpack.pack({1, -200, 2^40, 1.5, 0.1, {}, {mug = true}}, 'pen') return {redis.sha1hex(it), cmsgpack.unpack(it)}",
+        "return cmsgpack.unpack(cmsgpack.pack(string.char(255))):byte()",
     ] {
         let expected = eval(&mut real, script, "1 k 3")?;
         assert_eq!(eval(&mut ours, script, "1 k 3")?, expected, "{script}");
@@ -57,6 +65,30 @@ fn a_script_that_fails_changes_nothing_and_leaves_the_node_serving() -> Result<(
         (
             "return ('a'):rep(200):find(('.-'):rep(30) .. 'b')",
             "may run for at most",
+        ),
+        // Each of the next four would overrun the time in one call.
+        (
+            "assert(('a'):rep(1e6):find(('a'):rep(2e5) .. 'b', 1, true), 'not found')",
+            "not found",
+        ),
+        (
+            "local t, s = {}, ('a'):rep(2e6) local two = {s .. 1, s .. 2} for n = 1, 1e5 do t[n] = two[n % 2 + 1] end table.sort(t)",
+            "may run for at most",
+        ),
+        (
+            "return ('a'):rep(2e6):match('[' .. ('b'):rep(1e6) .. 'a]*')",
+            "too long",
+        ),
+        ("return ('a'):rep(6e6):split(('a'):rep(2e6) .. 'b')", "-ERR"),
+        ("local t = {} t[1] = t cmsgpack.pack(t)", "too deep"),
+        (
+            "local t = {} for _ = 1, 60 do t = {t, t} end cmsgpack.pack(t)",
+            "-ERR",
+        ),
+        ("cmsgpack.unpack(string.char(145):rep(1e5))", "depth"),
+        (
+            "cmsgpack.unpack(string.char(221, 255, 255, 255, 255))",
+            "-ERR",
         ),
         ("return ('a'):rep(1e8)", "memory"),
         ("local function f() return 1 + f() end f()", "-ERR"),

@@ -1,5 +1,4 @@
 -- Gives all the names that a script can see.
-local host = ...
 
 local function is_error(reply)
   return type(reply) == "table" and type(rawget(reply, "err")) == "string"
@@ -26,14 +25,11 @@ local function caught(is_ok, first, ...)
   return is_ok, first, ...
 end
 
--- This could loop for minutes with no look at the clock.
-local tables = table.clone(table)
-tables.move = nil
-
 local names = {
   KEYS = host.keys, ARGV = host.args, redis = redis,
   cjson = { encode = host.encode, decode = host.decode, null = host.null },
-  math = math, string = string, table = tables,
+  cmsgpack = { pack = host.pack, unpack = host.unpack },
+  bit = bit, math = math, string = string, struct = struct, table = table,
   assert = assert, error = error, getmetatable = getmetatable, ipairs = ipairs, next = next, pairs = pairs,
   rawequal = rawequal, rawget = rawget, rawset = rawset, select = select, setmetatable = setmetatable,
   tonumber = tonumber, tostring = tostring, type = type, unpack = unpack,

@@ -5,10 +5,12 @@ use std::sync::LazyLock;
 use cartwheel_commands::{Protocol, Reply, Script, ScriptError, Step, Stepper};
 use cartwheel_runtime::clock;
 use mlua::chunk::{ChunkMode, Compiler};
-use mlua::{BString, Function, Lua, LuaOptions, MultiValue, StdLib, Table, Value, VmState};
+use mlua::{
+    BString, Function, Lua, LuaOptions, LuaString, MultiValue, StdLib, Table, Value, VmState,
+};
 
 use super::limits::{Budget, MAX_MEMORY_BYTES, refuse};
-use super::{json, sha1_hex, values};
+use super::{json, msgpack, sha1_hex, values};
 use crate::check::{Checker, Wrong};
 use crate::redis::commands::{Args, Command, Spec, Work, is};
 use crate::redis::{syntax, unsupported};
@@ -16,8 +18,14 @@ use crate::redis::{syntax, unsupported};
 #[cfg(panic = "abort")]
 compile_error!("any error in a script would abort the node: build with `panic = \"unwind\"`");
 
-static ENVIRONMENT: LazyLock<Vec<u8>> =
-    LazyLock::new(|| compile(include_bytes!("environment.luau")).expect("it is our own"));
+static ENVIRONMENT: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let source = concat!(
+        include_str!("interruptible.luau"),
+        include_str!("libraries.luau"),
+        include_str!("environment.luau"),
+    );
+    compile(source.as_bytes()).expect("it is our own")
+});
 
 pub fn compile(source: &[u8]) -> Result<Vec<u8>, String> {
     let compiled = Compiler::new().compile(source);
@@ -82,7 +90,7 @@ fn execute(
     call: impl FnMut(&Lua, MultiValue) -> mlua::Result<Value>,
     reply: &mut Reply,
 ) -> mlua::Result<Result<(), ScriptError>> {
-    let libraries = StdLib::MATH | StdLib::STRING | StdLib::TABLE;
+    let libraries = StdLib::BIT | StdLib::MATH | StdLib::STRING | StdLib::TABLE;
     let (lua, timer) = (Lua::new_with(libraries, LuaOptions::new())?, budget.timer);
     lua.set_memory_limit(MAX_MEMORY_BYTES)?;
     lua.set_interrupt(move |_| timer.check().map(|()| VmState::Continue));
@@ -97,6 +105,9 @@ fn execute(
     )?;
     host.set("encode", lua.create_function(json::encode)?)?;
     host.set("decode", lua.create_function(json::decode)?)?;
+    host.set("pack", lua.create_function(msgpack::pack)?)?;
+    host.set("unpack", lua.create_function(msgpack::unpack)?)?;
+    host.set("find", lua.create_function(find)?)?;
     host.set("null", Value::NULL)?;
     let load = |compiled| lua.load(compiled).set_mode(ChunkMode::Binary);
     let (is_ok, result): (bool, Value) = lua.scope(|scope| {
@@ -115,6 +126,16 @@ fn execute(
         Value::String(it) => ScriptError(format!("ERR {:.500}", it.to_string_lossy())),
         _ => ScriptError("ERR the script raised an error".into()),
     }))
+}
+
+/// How many bytes come before the needle. It takes linear time.
+fn find(
+    _: &Lua,
+    (text, needle, skipped): (LuaString, LuaString, usize),
+) -> mlua::Result<Option<usize>> {
+    let (text, needle) = (text.as_bytes(), needle.as_bytes());
+    let search = |rest| Some(skipped + memchr::memmem::find(rest, &needle)?);
+    Ok(text.get(skipped..).and_then(search))
 }
 
 fn explain(error: &mlua::Error) -> ScriptError {

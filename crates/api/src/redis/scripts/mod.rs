@@ -6,6 +6,7 @@
 mod json;
 mod limits;
 mod lua;
+mod msgpack;
 mod values;
 
 use std::collections::VecDeque;
