@@ -40,3 +40,11 @@ The first build lost its word of the reader when all nodes restarted, so a later
 - A leaver's list goes with it. A reader that is behind while a node leaves in every data center gets 410, even if their partitions differ, since nothing records what they owned.
 - An expiry's contents are one copy's, or the merge of those on one page. Copies that differ when the sweep destroys them can each lack a line.
 - A reader that is far behind may get a cart once from each owner, if their clocks differ by more than a page.
+
+## The attack
+
+**A joiner's list passed for a whole one**, though it begins at the join. After a join and the loss of every older list, 20 of 41 readers of one partition each got 200 and not 410.
+A newcomer now counts only while the older lists of its data center are whole, until the reader has caught up.
+
+A cursor gave the last state of 1,039 carts through restarts, an old disk, a wiped data center and three leaves.
+A page fails whole if one of its carts cannot be read. To pass over that cart, the cursor would have to carry its name.

@@ -33,3 +33,14 @@ at the first error in a callback. So any failed script could have killed a relea
 What unwinding costs in speed was not measured. The alternative is to build Luau with `longjmp`, which only a `CXXFLAGS` in the builder's environment can ask for.
 
 The comparison with Redis found that `DEL k k` in a transaction gave two replies. A cut showed that a script ran on a degraded read, since it did not count as showing its key.
+
+## The attack
+
+**A watch on two keys did not stop half a transaction.** Six clients moved units between two watched keys, with no fault. Of 395 transactions that wrote, 44 wrote one key, and 1,000 units became 1,010.
+Writing the keys in one order had been thought enough, but a client can watch between another's two writes. A node now runs one such transaction at a time for each slot, which is where cluster clients send them all.
+Other nodes' transactions, and plain writes, still get between. To stop them a home would have to hold one key's turn while it writes another.
+
+**Some library calls never looked at the clock.** A plain `string.find` in 1 MB took 2.3 s, and a repeated set over 100 kB took 1.5 s. Both grow with the square.
+The first now takes linear time, the second has a bound, and `table.sort` compares in Lua. Only a process for each script could stop every such call, and that was not tried.
+
+Races on one key lost none of 3,264 updates through two nodes. Scripts that used up their memory before calling the host caused no panic.
