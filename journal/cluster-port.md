@@ -47,3 +47,5 @@ Where the second run has next to no wait, the client's map had probably left the
 
 A detour ended when its first command came again, so a new command could overtake the second. Over six changes of the map, ioredis pushed 0, 1, 2, 3 and twice read 0, 2, 1, 3.
 It now lasts until all have come again, or for its second.
+Twelve further changes still gave two swaps, so that was not the only way. A client that learns a new map also sends a key's next command to another node, while the last is under way.
+Whole pipelines and transactions kept their order.
