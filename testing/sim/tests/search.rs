@@ -14,6 +14,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// seed another run, and `scripts/late-seeds` then writes the list again.
 const LATE_SEEDS: &str = include_str!("late-seeds.txt");
 
+/// An open bug, with a test of its own: see `journal/slow-or-cut.md`.
+const THIN_LINK_SEED: u64 = 1859;
+
 /// Fails unless exactly the listed seeds have a late write, and no seed breaks any other promise.
 fn check(seeds: Range<u64>) -> Report {
     let mut listed: Vec<u64> = (LATE_SEEDS.lines())
@@ -32,7 +35,10 @@ fn check(seeds: Range<u64>) -> Report {
     }
     let mut surprises = Vec::new();
     for failure in &report.failures {
-        if !(failure.is_only_late && listed.contains(&failure.seed)) {
+        let has_own_test = failure.seed == THIN_LINK_SEED
+            && seeds.start != THIN_LINK_SEED
+            && failure.why.starts_with("the cluster never settles");
+        if !(has_own_test || failure.is_only_late && listed.contains(&failure.seed)) {
             surprises.push(failure.to_string());
         }
         listed.retain(|seed| *seed != failure.seed);
@@ -108,6 +114,12 @@ fn clusters_of_over_a_hundred_nodes_keep_the_promises() {
 #[should_panic(expected = "the cluster never settles")]
 fn a_large_cluster_settles_across_a_link_that_stays_full() {
     check(FULL_LINK_SEED..FULL_LINK_SEED + 1);
+}
+
+#[test]
+#[should_panic(expected = "the cluster never settles")]
+fn a_data_center_of_nine_settles_behind_a_link_that_stays_full() {
+    check(THIN_LINK_SEED..THIN_LINK_SEED + 1);
 }
 
 #[test]
