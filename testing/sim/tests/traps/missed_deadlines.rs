@@ -174,4 +174,47 @@ mod known_issues {
     fn a_first_deadline_from_before_a_cut_was_noticed_takes_no_add_after_a_checkout() {
         keeps_an_add_after_a_checkout(None, 0, CHECKOUTS[1], false);
     }
+
+    /// The renewal is dated by the later of two clocks, so the pen passes for a line from before it.
+    #[test]
+    #[should_panic = "a saved add is lost"]
+    fn a_renewal_that_a_checkout_missed_takes_no_add_that_follows_it_at_once() {
+        for ahead in (10..150).step_by(3) {
+            let key = cart("k");
+            let (mut cluster, [a, _, c]) = nine(&key);
+            cluster.set_wall_clock(a, ahead);
+            cluster.run_for(seconds(2));
+            mug_for(seconds(25), &mut cluster, a, &key);
+            cluster.run_for(seconds(1));
+            let [d, e] = neighbours(&cluster, c);
+            cluster.isolate(&[c, d, e]);
+            let read = cluster.read(c, &key);
+            cluster.save(c, &key, clear(read));
+            cluster.run_for(seconds(2));
+            renew(&mut cluster, a, &key, 25);
+            cluster.save(a, &key, add("pen", 1));
+            heal(&mut cluster);
+            assert_eq!(cluster.shows(a, &key), "1 pen", "a saved add is lost");
+        }
+    }
+
+    /// Nothing fails, and the cart is never empty. The clear passes for a checkout that has missed the renewal.
+    #[test]
+    #[should_panic = "the hat has outlived its cart"]
+    fn a_removal_after_a_renewal_that_a_clear_missed_brings_no_line_back() {
+        let key = cart("k");
+        let (mut cluster, [a, ..]) = nine(&key);
+        mug_for(seconds(5), &mut cluster, a, &key);
+        let old = cluster.read(a, &key);
+        cluster.save(a, &key, add("pen", 1));
+        renew(&mut cluster, a, &key, 2);
+        cluster.run_for(millis(300));
+        cluster.save(a, &key, add("hat", 1));
+        cluster.save(a, &key, clear(old));
+        let read = cluster.read(a, &key);
+        cluster.run_for(seconds(2));
+        cluster.save(a, &key, remove(read, "pen"));
+        let shown = cluster.shows(a, &key);
+        assert_eq!(shown, "nothing", "the hat has outlived its cart");
+    }
 }
