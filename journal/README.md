@@ -162,7 +162,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Checking what the tests excuse](checking-the-excuses.md): a review found one excuse with no end, and a limit that random search never reached.
 - [The tests that changed with the data path](review-of-changed-tests.md): a review of which are less strict, and whether the design allows it.
 - [The tests that changed for format 6](review-of-tests-for-format-6.md): which are less strict, and why nine planted bugs were no longer caught.
-- [The last tests that changed for 0.2](review-of-tests-for-0-2.md): two planted bugs prove less, and two bugs in deadlines that a checkout missed.
+- [The last tests that changed for 0.2](review-of-tests-for-0-2.md): the search and two planted bugs prove less, and two bugs in deadlines that a checkout missed.
 - [Bugs](bugs.md): every bug found, and the method that found it.
 
 ## Speed and scale

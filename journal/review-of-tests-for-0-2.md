@@ -2,7 +2,7 @@
 
 *2027-01-08. Status: current.*
 
-A model that wrote none of them read the changed tests of expiry, of slow links and of storms. **No story is looser. Two planted bugs prove less than they did.** Trying to break the changes found two bugs in expiry, and none in reads.
+A model that wrote none of them read the changed tests of expiry, of slow links and of storms. **No story is looser. The random search is, and two planted bugs prove less than they did.** Trying to break the changes found two bugs in expiry, and none in reads.
 
 ## Expiry (`49512b2f`, `5058b730`, `2f533cdf`)
 
@@ -26,6 +26,15 @@ A model that wrote none of them read the changed tests of expiry, of slow links 
 | Three planted bugs that were listed as uncaught have traps | Stricter, though one takes out two rules |
 
 We did not run the planted bugs or the storm. `a-read-takes-its-own-copy-for-settled`, which is new, also takes out two rules.
+
+## The search (`7fca5e10`)
+
+Neither test was wrong. Both changes record failures of the store that are not fixed. We read them, and ran no seed.
+
+| Change | Verdict |
+|---|---|
+| Seed 1859 had to pass, and is now expected never to settle | **Looser.** The excuse is for that seed and that message, and its own test fails if it passes. But its history goes unchecked, and it passed two builds earlier, so it may be a regression |
+| 20 seeds may have a late write, where 15 might, and 7 in `2250c305` | **Looser**, under the same rule: a listed seed must be late, and break nothing else. Five of the 15 remain. Three seeds now have a write of over 28 s, where one had. Chance could explain 15 to 20, and nobody has shown that it does |
 
 ## Two bugs
 
