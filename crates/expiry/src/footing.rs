@@ -87,9 +87,8 @@ impl Lifetime {
 
     /// A string's deadline never is, since a login must end.
     pub fn is_orphan(&self, row: &Row) -> bool {
-        let given = self.born_before.max(self.given.unwrap_or_default());
         self.is_shaken(row)
-            && lines(row).all(|(_, it)| given < it.made)
+            && lines(row).all(|(_, it)| self.born_before <= it.made)
             && self.covered.without(&row.dead()).is_empty()
             && !row.has_line(STRING_FIELD)
     }

@@ -166,6 +166,28 @@ fn a_clear_drops_a_lifetime_whose_beginning_is_unsure_though_it_leaves_a_line() 
     cluster.finish();
 }
 
+/// By the later of the renewal's two clocks, the pen would pass for a line from before it.
+#[test]
+fn a_renewal_that_a_checkout_missed_takes_no_add_that_follows_it_at_once() {
+    for ahead in (10..150).step_by(3) {
+        let key = cart("k");
+        let (mut cluster, [a, _, c]) = nine(&key);
+        cluster.set_wall_clock(a, ahead);
+        cluster.run_for(seconds(2));
+        mug_for(seconds(25), &mut cluster, a, &key);
+        cluster.run_for(seconds(1));
+        let [d, e] = neighbours(&cluster, c);
+        cluster.isolate(&[c, d, e]);
+        let read = cluster.read(c, &key);
+        cluster.save(c, &key, clear(read));
+        cluster.run_for(seconds(2));
+        renew(&mut cluster, a, &key, 25);
+        cluster.save(a, &key, add("pen", 1));
+        heal(&mut cluster);
+        assert_eq!(cluster.shows(a, &key), "1 pen", "a saved add is lost");
+    }
+}
+
 mod known_issues {
     use super::*;
 
@@ -173,29 +195,6 @@ mod known_issues {
     #[should_panic = "a saved add is lost"]
     fn a_first_deadline_from_before_a_cut_was_noticed_takes_no_add_after_a_checkout() {
         keeps_an_add_after_a_checkout(None, 0, CHECKOUTS[1], false);
-    }
-
-    /// The renewal is dated by the later of two clocks, so the pen passes for a line from before it.
-    #[test]
-    #[should_panic = "a saved add is lost"]
-    fn a_renewal_that_a_checkout_missed_takes_no_add_that_follows_it_at_once() {
-        for ahead in (10..150).step_by(3) {
-            let key = cart("k");
-            let (mut cluster, [a, _, c]) = nine(&key);
-            cluster.set_wall_clock(a, ahead);
-            cluster.run_for(seconds(2));
-            mug_for(seconds(25), &mut cluster, a, &key);
-            cluster.run_for(seconds(1));
-            let [d, e] = neighbours(&cluster, c);
-            cluster.isolate(&[c, d, e]);
-            let read = cluster.read(c, &key);
-            cluster.save(c, &key, clear(read));
-            cluster.run_for(seconds(2));
-            renew(&mut cluster, a, &key, 25);
-            cluster.save(a, &key, add("pen", 1));
-            heal(&mut cluster);
-            assert_eq!(cluster.shows(a, &key), "1 pen", "a saved add is lost");
-        }
     }
 
     /// Nothing fails, and the cart is never empty. The clear passes for a checkout that has missed the renewal.
