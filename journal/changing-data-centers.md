@@ -56,3 +56,10 @@ It has one change at a time, and no holders, joins or lost disks. Stories cover 
 - That a read may look R up when it ends. If R has fallen meanwhile, its two old votes would do. It now keeps its R, and begins again after a step.
 - That an empty or filling data center is harmless. In the panel that tells a node whether it is cut off, its one dead node would have weighed as much as a whole data center.
 - The simulator held every write to the founding W. It then called a lone node's refusal a fault, after W had risen to two. Each write is now held to its entry's W.
+
+## What a tester found
+
+- **A lone node goes by the W that it knows.** A disk from before the growth is just that of a cluster with one copy, whose nodes rightly save alone. An empty one could refuse writes until it has met a seed, but then a new cluster of one copy would not take writes at once. So this stays open.
+- **`can-stop` let the only owner go** while a second data center was filled, because a spare voted and R was 1. A spare makes no quorum alone, so 4 strict reads in 12 then failed. It now asks for two voters, or the only owner.
+- The runbook said that a retiring data center's dead nodes hold nothing up. They count as one, so from four, with one more node down, the order waits. That is right: the two could make a quorum.
+- With disks put back in mid-change, 42 simulated runs of 45 passed. In the rest, degraded reads lacked writes. The checker knows only the founding N, so it took W = 3 of four owners for all of them.

@@ -176,8 +176,13 @@ fn judge(
                 .iter()
                 .all(|it| staying(it).is_none_or(|it| !it.stores));
         let storing = (voters.iter()).filter(|it| staying(it).is_some_and(|it| it.stores));
-        degraded += usize::from(storing.count() < w);
-        if voters.len() < r && !is_covered {
+        degraded += usize::from(storing.count() < w + usize::from(owners.extra.disks));
+        // Whatever R is, one voter makes a quorum only if it is the only owner that counts toward N.
+        let counts = |id: &NodeId| {
+            (members.get(*id)).is_some_and(|it| ring.datacenters().role_of(&it.dc) == Role::Counted)
+        };
+        let has_sole_owner = ring.datacenters().terms().replicas == 1 && voters.iter().any(counts);
+        if voters.len() < r.max(2) && !has_sole_owner && !is_covered {
             unreadable += 1;
             missed.extend(idle);
         }
@@ -236,7 +241,7 @@ fn is_most_of(ring: &Ring, members: &Members, includes: impl Fn(&NodeId) -> bool
 
 #[cfg(test)]
 mod tests {
-    use cartwheel_ring::{ClusterHasher, Member};
+    use cartwheel_ring::{Change, ClusterHasher, Member, Step, Verb};
 
     use super::*;
 
@@ -245,8 +250,12 @@ mod tests {
 
     impl Cluster {
         fn new() -> Self {
+            Self::of(&["a", "b", "c"], None)
+        }
+
+        fn of(founded: &[&str], filling: Option<&str>) -> Self {
             let layout = Layout {
-                datacenters: ["a", "b", "c"].map(String::from).into(),
+                datacenters: founded.iter().map(ToString::to_string).collect(),
                 replicas_per_dc: 1,
                 partitions: 64,
                 hasher: ClusterHasher::new([0; 16]),
@@ -257,8 +266,17 @@ mod tests {
                     ..Member::new(&format!("{dc}{n}"), &dc)
                 })
             };
+            let change = filling.map(|dc| Change {
+                number: 1,
+                verb: Verb::Add,
+                dc: dc.into(),
+                step: Step::First,
+                nodes: 4,
+            });
             let members: Members = (layout.datacenters.iter().cloned())
+                .chain(filling.map(String::from))
                 .flat_map(nodes_in)
+                .chain(change.map(|it| it.record(None)))
                 .collect();
             let ring = Ring::new(&layout, &members);
             let duties = |id| Duties {
@@ -269,7 +287,7 @@ mod tests {
                     .collect(),
                 covers: Vec::new(),
             };
-            let replies = members.all().map(|(id, _)| (id, duties(id))).collect();
+            let replies = members.present().map(|(id, _)| (id, duties(id))).collect();
             Self(layout, Roll { members, replies })
         }
 
@@ -330,5 +348,13 @@ mod tests {
         assert!(cluster.ask("a-machine0").reasons[0].contains("more than half"));
         (cluster.1.replies.values_mut()).for_each(|it| it.stores = false);
         assert!(cluster.ask("a0").reasons[0].starts_with("Writes need 2 nodes"));
+    }
+
+    #[test]
+    fn the_only_owner_is_needed_while_a_second_data_center_is_filled() {
+        let Cluster(layout, roll) = Cluster::of(&["a"], Some("b"));
+        let ask = |name| judge(&layout, (1, 1), &roll, &[NodeId::of(name)].into());
+        assert!(!ask("a0").can_stop);
+        assert!(ask("b0").can_stop && ask("b0").degraded_partitions > 0);
     }
 }
