@@ -76,9 +76,9 @@ impl Shop {
     }
 
     /// Returns the coverage of the backup `taken`.
-    fn back_up_all_but(&self, absent: &str) -> Result<Value> {
+    fn back_up_all_but(&self, absent: &str, slow: Option<&String>) -> Result<Value> {
         let folder = self.vault.path().join("taken");
-        Ok(back_up_all_but(&self.cluster, &folder, &[absent], || ())?.0)
+        Ok(back_up_all_but(&self.cluster, &folder, &[absent], slow, || ())?.0)
     }
 
     fn copy_of(&self, node: &str) -> PathBuf {
@@ -228,7 +228,7 @@ fn a_copy_ends_at_its_cut_whatever_happens_before_it_is_made() -> Result<()> {
 fn a_node_that_hears_of_the_cut_late_makes_no_copy_and_fails_nothing() -> Result<()> {
     let shop = Shop::open()?;
     shop.delay_orders_to(&["west-1".into()], 900)?;
-    let coverage = shop.back_up_all_but("west-1")?;
+    let coverage = shop.back_up_all_but("west-1", None)?;
     assert_eq!(coverage["covers"], "writes_not_degraded");
     assert_eq!(coverage["missing"], json!(["west-1"]));
 
@@ -259,7 +259,7 @@ fn a_backup_succeeds_with_one_owner_dead_and_another_slow() -> Result<()> {
             }
             anyhow::Ok(())
         });
-        let backup = shop.back_up_all_but(&owners[0]);
+        let backup = shop.back_up_all_but(&owners[0], Some(&owners[1]));
         is_over.store(true, Relaxed);
         shopper.join().expect("the shopper panicked").and(backup)
     })?;
@@ -426,7 +426,7 @@ fn a_node_whose_disk_hangs_counts_as_missing() -> Result<()> {
     shop.cluster.hang_syncs(&hung)?;
     shop.cluster.client(&hung).add(&key, "mug", 1)?.json()?;
 
-    let coverage = shop.back_up_all_but(&hung)?;
+    let coverage = shop.back_up_all_but(&hung, None)?;
     assert_eq!(coverage["covers"], "writes_not_degraded");
     assert_eq!(coverage["missing"], json!([hung]));
     shop.cluster.mend_disk(&hung)?;

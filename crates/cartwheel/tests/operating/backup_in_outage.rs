@@ -76,7 +76,9 @@ fn back_up(
     ledger: &Ledger,
 ) -> Result<(Value, Vec<Saved>)> {
     let (coverage, mut claimed) =
-        back_up_all_but(cluster, &vault.join("outage"), dead, || ledger.saved())?;
+        back_up_all_but(cluster, &vault.join("outage"), dead, None, || {
+            ledger.saved()
+        })?;
     let count = |list: &str| coverage[list].as_array().map_or(0, Vec::len);
     claimed.retain(|saved| count("missing") + count("in_doubt") < 2 || !saved.is_degraded);
     ensure!(claimed.len() >= 300);

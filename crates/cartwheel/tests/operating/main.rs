@@ -94,11 +94,12 @@ impl Run for Command {
 /// Takes the backup that will lie in `folder`, and returns its coverage, and what `before` said just before it began.
 ///
 /// Any node may be late for a cut, and then rightly makes no copy. Only a backup that lacks a node beyond the `absent` for
-/// that reason is taken again.
+/// that reason is taken again. A node that is meant to be `slow` has no such excuse: the command must wait for it.
 fn back_up_all_but<T>(
     cluster: &Cluster,
     folder: &Path,
     absent: &[&str],
+    slow: Option<&String>,
     before: impl Fn() -> T,
 ) -> Result<(Value, T)> {
     let name = folder.file_name().context("no name")?.display();
@@ -109,6 +110,7 @@ fn back_up_all_but<T>(
         let coverage = &said["coverage"];
         ensure!(output.status.success() == (coverage["covers"] != "some_writes"));
         let was_late = |name: &String| said["copies"][name].to_string().contains("answer in time");
+        ensure!(!slow.is_some_and(was_late), "{said}");
         if !cluster.names_except(absent).iter().any(was_late) {
             ensure!(coverage["missing"] == Value::from(absent), "{said}");
             return Ok((coverage.clone(), noted));
