@@ -57,7 +57,7 @@ It has one change at a time, and no holders, joins or lost disks. Stories cover 
 - That an empty or filling data center is harmless. In the panel that tells a node whether it is cut off, its one dead node would have weighed as much as a whole data center.
 - The simulator held every write to the founding W. It then called a lone node's refusal a fault, after W had risen to two. Each write is now held to its entry's W.
 
-## What a tester found
+## The attack
 
 - **A lone node goes by the W that it knows.** A disk from before the growth is just that of a cluster with one copy, whose nodes rightly save alone. An empty one could refuse writes until it has met a seed, but then a new cluster of one copy would not take writes at once. So this stays open.
 - **`can-stop` let the only owner go** while a second data center was filled, because a spare voted and R was 1. A spare makes no quorum alone, so 4 strict reads in 12 then failed. It now asks for two voters, or the only owner.

@@ -60,3 +60,15 @@ Of 192 runs, with one clock 0 to 900 ms ahead and 0 to 800 ms before the add, 6 
 
 - That `HDEL` drops no missed deadline. The simulator ignores a write's `reads_first`, so our removal had removed nothing.
 - That lowering the last line to 0 is a checkout. The field stays, as on Redis.
+
+## Operating, and the suite's schedule
+
+A model that wrote none of these read them.
+
+| Change | Verdict |
+|---|---|
+| `e4a7acec`, `9c7a1d42`: a public helper, and a `Host` in raw requests | As strict |
+| `f96f08b9`: the simulator takes N from a node's ring | The same figure until data centers change, and the stories then assert it. The checker still knows only the founding N |
+| `55cb409a`: offload stays on after `EINVAL` | As strict, for the new rule. Nothing now tests that `EIO` turns it off |
+| `0ae9b700`: a backup is taken up to five times if a node was late | Stricter on moves and on who is missing. No check of contents is repeated. It would have hidden a command that only sometimes waits for the slow owner, so that owner now has no excuse |
+| `0fdd234b`: the schedule, and fixed seeds | Every test still runs, with assertions, on as many inputs. They are the same inputs each time, so new ones need `TEST_SEED` |
