@@ -23,6 +23,19 @@ The reserve is given up only to open the disk, not as soon as the volume is full
 
 A full node that restarts cannot fetch what it has missed, so it does not vote in those partitions. Letting it fetch could spend the reserve without bound.
 
+## Room for a compaction
+
+At first a thirty-second of the tables' size was kept free, on the guess that a compaction rewrites a small share of them. It can rewrite most of the first GiB. So a compaction could fail before the disk was full, and with it a commit that had to wait for one, as commits do when cores are short.
+`it_says_that_it_is_full_before_a_commit_fails` showed that, run three at a time on two cores of a busy machine:
+
+| Kept free besides | Failures | Tables on 16 MiB, when full |
+|---|---|---|
+| Nothing | 12 of 43 | 7.1 MB |
+| **The tables' size, up to 1 GiB** | 0 of 209 | 4.7 MB |
+
+What a running compaction has written counts towards that room, or each one would make a nearly full disk full for a while. The price is that a volume under 2 GiB holds less than half its size.
+A larger reserve was not tried, since compaction cannot use what the file holds.
+
 ## Cost
 
 Nodes of 30 million keys took 231 to 440 MB in all. What the cache's extra lookups cost a cold read has not been measured by itself.

@@ -13,11 +13,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
 use crate::files::parent_of;
+use crate::tables::Tables;
 
 /// For RocksDB's own files, and the growth of the log.
 const LEAST_BYTES: u64 = 4 << 20;
-/// For tombstones and compactions: this share of the tables, up to what one compaction needs.
+/// For tombstones: this share of the tables, up to what one compaction needs.
 const TABLE_BYTES_PER_BYTE: u64 = 16;
+/// About the most that one compaction writes. Tables that are smaller in all may be rewritten whole.
 const MOST_FOR_TABLES: u64 = 1 << 30;
 const STEP_BYTES: u64 = 1 << 20;
 
@@ -47,19 +49,29 @@ impl Reserve {
     }
 
     /// Judges whether the disk is full, and holds up to half of what room there is.
-    pub fn tend(&self, unflushed_bytes: u64, table_bytes: u64) -> io::Result<()> {
+    pub fn tend(&self, unflushed_bytes: u64, tables: &Tables) -> io::Result<()> {
+        let table_bytes = tables.bytes();
         let for_tables = (table_bytes / TABLE_BYTES_PER_BYTE).min(MOST_FOR_TABLES);
         let wanted = LEAST_BYTES + unflushed_bytes + for_tables;
         let held = fs::metadata(&self.file).map_or(0, |it| 512 * it.blocks());
-        let volume = statvfs(parent_of(&self.file))?;
-        let room = held + volume.f_bavail * volume.f_frsize;
+        let measure = || statvfs(parent_of(&self.file)).map(|it| held + it.f_bavail * it.f_frsize);
+        let mut room = measure()?;
 
         // It takes more room to stop being full, or each compaction would change that twice.
-        let is_full = room < wanted / 2 * if self.is_full() { 4 } else { 3 };
+        let mut needed = wanted / 2 * if self.is_full() { 4 } else { 3 };
+        // A compaction that does not fit takes the log's room as it fails, and commits end up waiting for it in vain.
+        let for_compaction = table_bytes.min(MOST_FOR_TABLES);
+        if room < needed + for_compaction {
+            // One that is under way has some of its room already. It may begin or end while that is measured.
+            let taken = tables.passing_bytes();
+            room = measure()?;
+            needed += for_compaction.saturating_sub(taken.max(tables.passing_bytes()));
+        }
+        let is_full = room < needed;
         match (self.is_full.swap(is_full, Relaxed), is_full) {
             (false, true) => tracing::error!(
                 "the disk is full, so this node stores no writes: free {} MiB, or add nodes",
-                (2 * wanted - room).div_ceil(1 << 20)
+                (2 * wanted + for_compaction - room).div_ceil(1 << 20)
             ),
             (true, false) => tracing::info!("the disk has room again"),
             _ => {}

@@ -209,7 +209,7 @@ impl Storage {
     }
 
     fn tend_reserve_of(&self, engine: &Engine) -> std::io::Result<()> {
-        (self.0.reserve).tend(engine.most_unflushed_bytes(), engine.tables().bytes())
+        (self.0.reserve).tend(engine.most_unflushed_bytes(), engine.tables())
     }
 
     /// For how long every attempt to open the disk has found that a file cannot be read.

@@ -149,6 +149,14 @@ impl Tables {
         self.property("rocksdb.live-sst-files-size")
     }
 
+    /// The room that compaction has taken for now: tables that are not in use yet, or not deleted yet.
+    pub fn passing_bytes(&self) -> u64 {
+        let tables = files::list(self.db.path(), is_table).unwrap_or_default();
+        let found = tables.iter().filter_map(|table| table.metadata().ok());
+        let bytes: u64 = found.map(|table| table.len()).sum();
+        bytes.saturating_sub(self.bytes())
+    }
+
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, DiskError> {
         self.get_with(&self.waiting, key).map_err(classify)
     }

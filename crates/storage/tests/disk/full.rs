@@ -162,3 +162,19 @@ fn it_says_that_it_is_full_before_a_commit_fails() {
     }
     assert!(storage.stats().table_bytes > 2 << 20);
 }
+
+#[test]
+fn it_is_full_once_a_compaction_would_not_fit() {
+    let Some(disk) = small_disk("full::it_is_full_once_a_compaction_would_not_fit") else {
+        return;
+    };
+    let storage = open_with_buffer(&disk.join("node"), 64 << 10);
+    let noise = || (0..1024).map(|_| rand::random::<u8>()).collect();
+    let entries: Vec<_> = (0..3_500).map(|n| (key(n), noise())).collect();
+    storage.import(&entries).unwrap();
+    storage.tend_reserve();
+    assert!(!storage.is_full() && storage.stats().table_bytes > 3 << 20);
+    fill(&disk, 3 << 20);
+    storage.tend_reserve();
+    assert!(storage.is_full());
+}
