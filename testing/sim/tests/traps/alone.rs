@@ -16,17 +16,28 @@ fn cluster_of(nodes_per_dc: usize) -> Cluster {
 #[test]
 fn a_node_that_was_idle_while_it_was_cut_off_refuses_its_first_write_in_time() {
     for nodes_per_dc in [10, 1, 3, 40] {
-        let (key, mut cluster) = (cart("k"), cluster_of(nodes_per_dc));
-        cluster.isolate(&[LONER]);
-        cluster.run_for(seconds(10));
-        let write = cluster.begin(LONER, &key, add("mug", 1));
-        cluster.run_for(seconds(2));
-        assert_eq!(
-            cluster.says(write),
-            "refused",
-            "its client has had to send it again"
-        );
+        write_after_an_idle_cut(cluster_of(nodes_per_dc));
     }
+}
+
+/// Just after a founding, a node finds every member silent even if it does not set out to.
+#[test]
+fn a_node_that_is_cut_off_from_a_calm_cluster_refuses_its_first_write_in_time() {
+    let mut cluster = cluster_of(20);
+    cluster.run_for(seconds(30));
+    write_after_an_idle_cut(cluster);
+}
+
+fn write_after_an_idle_cut(mut cluster: Cluster) {
+    cluster.isolate(&[LONER]);
+    cluster.run_for(seconds(10));
+    let write = cluster.begin(LONER, &cart("k"), add("mug", 1));
+    cluster.run_for(seconds(2));
+    assert_eq!(
+        cluster.says(write),
+        "refused",
+        "its client has had to send it again"
+    );
 }
 
 /// It hears one peer, and this write needs three.

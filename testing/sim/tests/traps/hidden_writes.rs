@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, SlowLink, add, cart, millis, remove, seconds};
+use cartwheel_sim::{Cluster, Host, Shape, SlowLink, add, cart, millis, remove, seconds};
 
 use crate::known_issues::{
     A, B, C, answer_to, cluster_of, in_the_end, on_every_owner, read_strictly,
@@ -64,8 +64,22 @@ fn a_cart_that_is_deleted_through_the_only_node_that_reaches_a_data_center_stays
 
 #[test]
 fn a_strict_read_finds_a_degraded_write_from_behind_a_link_that_has_long_been_slow() {
-    let key = cart("k");
-    let (mut cluster, [a, _, c]) = nine(&key);
+    read_from_behind_a_slow_link(3);
+}
+
+/// It does not time its links while a ping is unanswered, so only a slow pong can have them timed.
+#[test]
+fn a_large_cluster_finds_a_degraded_write_from_behind_a_link_that_has_long_been_slow() {
+    (9..12).for_each(read_from_behind_a_slow_link);
+}
+
+fn read_from_behind_a_slow_link(nodes_per_dc: usize) {
+    let shape = Shape {
+        nodes_per_dc,
+        ..Shape::default()
+    };
+    let (key, mut cluster) = (cart("k"), Cluster::settled(shape, 0));
+    let [a, _, c] = cluster.owners(&key).try_into().unwrap();
     let (side, others): (Vec<_>, Vec<_>) = cluster
         .hosts()
         .partition(|it| cluster.dc(*it) == cluster.dc(c));

@@ -144,13 +144,33 @@ fn read_replaced_owners_across_a_heal(seed: u64) {
 /// Nobody has used the small side, so only its own pings can tell it that it is one.
 #[test]
 fn a_member_that_is_cut_off_with_two_removed_owners_flags_its_reads_from_the_first_write_on() {
-    (0..3).for_each(read_beside_removed_owners);
+    (0..3).for_each(|reader| read_beside_removed_owners(cluster_of(3), reader));
 }
 
-fn read_beside_removed_owners(reader: usize) {
-    let (key, mut cluster) = (cart("k"), cluster_of(3));
+/// A small cluster calls every member after one lost ping, and so finds the third owner down. A large one has only the lost ping.
+#[test]
+fn a_small_side_of_a_large_cluster_flags_its_reads_of_removed_owners() {
+    for nodes_per_dc in 9..15 {
+        let mut cluster = cluster_of(nodes_per_dc);
+        cluster.run_for(seconds(3));
+        // A node's first read of a partition would be flagged without that doubt.
+        let key = cart("k");
+        cluster.read(beside_the_second_owner(&cluster, &key), &key);
+        cluster.run_for(seconds(1));
+        read_beside_removed_owners(cluster, 0);
+    }
+}
+
+fn beside_the_second_owner(cluster: &Cluster, key: &Key) -> Host {
+    let owner = cluster.owners(key)[1];
+    let is_neighbour = |it: &Host| *it != owner && cluster.dc(*it) == cluster.dc(owner);
+    cluster.hosts().find(is_neighbour).unwrap()
+}
+
+fn read_beside_removed_owners(mut cluster: Cluster, reader: usize) {
+    let key = cart("k");
     let [a, b, c] = cluster.owners(&key).try_into().unwrap();
-    let [member, _] = neighbours(&cluster, b);
+    let member = beside_the_second_owner(&cluster, &key);
     cluster.save(b, &key, on_every_owner("pen"));
     cluster.isolate(&[a, c, member]);
     [a, c]

@@ -10,9 +10,13 @@ use cartwheel_sim::{Cluster, Host, Item, Kind, Shape, add, cart, millis, seconds
 
 /// A cluster whose data centers are large enough to be found down as a whole, and the hosts of the last one.
 fn twenty_four() -> (Cluster, Vec<Host>) {
+    with_data_centers_of(8)
+}
+
+fn with_data_centers_of(nodes_per_dc: usize) -> (Cluster, Vec<Host>) {
     let mut cluster = Cluster::settled(
         Shape {
-            nodes_per_dc: 8,
+            nodes_per_dc,
             partitions: 64,
             ..Shape::default()
         },
@@ -29,7 +33,16 @@ fn twenty_four() -> (Cluster, Vec<Host>) {
 
 #[test]
 fn idle_nodes_find_within_five_seconds_that_a_data_center_is_cut_off() {
-    let (mut cluster, away) = twenty_four();
+    find_a_cut_while_idle(twenty_four());
+}
+
+/// It does not call every member after one lost ping, as a small one does.
+#[test]
+fn an_idle_large_cluster_finds_within_five_seconds_that_a_data_center_is_cut_off() {
+    find_a_cut_while_idle(with_data_centers_of(16));
+}
+
+fn find_a_cut_while_idle((mut cluster, away): (Cluster, Vec<Host>)) {
     cluster.isolate(&away);
     // The silence begins with the first ping that happens to go there.
     let asked = Rc::new(RefCell::new(BTreeSet::new()));

@@ -193,8 +193,19 @@ fn race_attempts(lead: u64) {
 /// must not repeat the mug's death without the pen. The replica's disk is then lost, so the request would stay half done.
 #[test]
 fn a_request_with_two_changes_is_not_seen_in_part() {
+    read_a_swap_that_one_replica_has(|_| ());
+}
+
+/// The replica knows that the others have its copy as it was before the request, which says nothing of the request.
+#[test]
+fn a_request_that_follows_the_last_pull_is_not_seen_in_part() {
+    read_a_swap_that_one_replica_has(|cluster| cluster.run_for(seconds(10)));
+}
+
+fn read_a_swap_that_one_replica_has(before_the_swap: fn(&mut Cluster)) {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     cluster.save(A, &key, on_every_owner("mug"));
+    before_the_swap(&mut cluster);
     let seen = cluster.read(A, &key);
     let mut swap = remove(seen, "mug");
     swap.changes.push(Change::Add("pen".into(), 1));
