@@ -13,6 +13,8 @@ from pathlib import Path
 
 BINARY = os.path.abspath(os.environ.get("CARTWHEEL", "target/release/cartwheel"))
 DCS = ("east", "central", "west")
+# The last has addresses, but is in no cluster file.
+SITES = (*DCS, "north")
 # Round trips in ms.
 REGIONAL = {("east", "central"): 12, ("central", "west"): 20, ("east", "west"): 28}
 
@@ -41,7 +43,7 @@ def nft(script):
 class Node:
     def __init__(self, cluster, dc, index):
         self.cluster, self.dc, self.name = cluster, dc, f"{dc}-{index}"
-        self.ip = f"127.0.{DCS.index(dc) + 1}.{index}"
+        self.ip = f"127.0.{SITES.index(dc) + 1}.{index}"
         self.disk = cluster.root / self.name
         self.process = None
 
@@ -168,8 +170,8 @@ class Cluster:
         wait_for("every node settled", lambda: all(map(settled, self.up())), seconds)
 
     def cut(self, dc, both_ways=True):
-        inside = DCS.index(dc) + 1
-        for outside in {1, 2, 3} - {inside}:
+        inside = SITES.index(dc) + 1
+        for outside in {1, 2, 3, 4} - {inside}:
             for a, b in [(inside, outside), (outside, inside)][:1 + both_ways]:
                 nft(f"add rule ip rig cuts ip saddr 127.0.{a}.0/24 ip daddr 127.0.{b}.0/24 drop")
 
