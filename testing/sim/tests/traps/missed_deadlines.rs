@@ -191,6 +191,24 @@ fn a_renewal_that_a_checkout_missed_takes_no_add_that_follows_it_at_once() {
 mod known_issues {
     use super::*;
 
+    /// The cart is never empty, and both its lines have expired before the mug is removed.
+    #[test]
+    #[should_panic = "an expired line is back"]
+    fn a_removal_after_a_first_deadline_from_an_outage_brings_no_line_back() {
+        let key = cart("k");
+        let (mut cluster, [large, _]) = mug_and_a_cut(&key, None);
+        notice_the_cut(&mut cluster, large, &key);
+        renew(&mut cluster, large, &key, 20);
+        cluster.mend_all();
+        cluster.run_for(seconds(10));
+        cluster.save(large, &key, add("pen", 1));
+        let read = cluster.read(large, &key);
+        cluster.run_for(seconds(11));
+        cluster.save(large, &key, remove(read, "mug"));
+        let shown = cluster.shows(large, &key);
+        assert_eq!(shown, "nothing", "an expired line is back");
+    }
+
     #[test]
     #[should_panic = "a saved add is lost"]
     fn a_first_deadline_from_before_a_cut_was_noticed_takes_no_add_after_a_checkout() {
