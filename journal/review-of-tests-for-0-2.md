@@ -2,7 +2,7 @@
 
 *2027-01-08. Status: current.*
 
-A model that wrote none of them read the changed tests of expiry, of slow links and of storms. **No story is looser. The random search is, and two planted bugs prove less than they did.** Trying to break the changes found two bugs in expiry, and none in reads.
+A model that wrote none of them read the changed tests of expiry, of slow links and of storms. **None of those stories is looser. The random search is, and two planted bugs prove less than they did.** Trying to break the changes found two bugs in expiry, and none in reads.
 
 ## Expiry (`49512b2f`, `5058b730`, `2f533cdf`)
 
@@ -72,3 +72,17 @@ A model that wrote none of these read them.
 | `55cb409a`: offload stays on after `EINVAL` | As strict, for the new rule. Nothing now tests that `EIO` turns it off |
 | `0ae9b700`: a backup is taken up to five times if a node was late | Stricter on moves and on who is missing. No check of contents is repeated. It would have hidden a command that only sometimes waits for the slow owner, so that owner now has no excuse |
 | `0fdd234b`: the schedule, and fixed seeds | Every test still runs, with assertions, on as many inputs. They are the same inputs each time, so new ones need `TEST_SEED` |
+
+## Retries, contexts and the replay window (`c3a682a6`, `166e3b7c`, `a9ca9790`)
+
+Another model, which wrote none of these either, read them later. **One story was looser.** It ran no planted bug.
+
+| Change | Verdict |
+|---|---|
+| `a_read_that_gives_up_its_second_round_…` demanded 900 pens, and now 600 at the same point | **Looser.** A degraded read was to have every write of the nodes that answered, and this one drops 300. The old demand is back as an expected failure, with [a known issue](../docs/known-issues.md#a-degraded-read-can-leave-out-an-owner-that-answered). The story's second read is a gain |
+| The search no longer excuses seed 4500000000165, whose expected failure is gone | Stricter. Two stories have its rules |
+| `an_add_is_told_its_quantity_while_one_owner_is_down_…` must now pass | Stricter |
+| An edit that shows before its cause moved to "What no store can do" | Right, since every copy of the cause is out of reach |
+| An add to text moved there too | Right in a split, where a removal of the text may be out of reach. Nothing shows that an add must outrun text which is in reach. The move also dropped the number that an add to a string gets, which still happens, and has its entry again |
+| `166e3b7c` gave two fixtures a new field | As strict |
+| The replay window's test moved from 128 serials to 1,024 | Stricter. It still tries both sides of the edge, and now the reuse of a place in the ring |

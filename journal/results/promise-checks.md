@@ -1054,3 +1054,65 @@ In `races`, a degraded read [counted a retry twice](../uncompared-copies.md). It
 | `slow` † | 841036 | 40 reads, one of them `strict`, missed degraded writes. Four nils and a late write | The 40 fit a known issue: links of 0.1 Mbit/s were full |
 
 Not run at `44caabeb`: `moves`, `overload`, `calm`, `unreadable`, the sabotages, and the other stories. No run was large enough to divide a Merkle tree's leaves.
+
+## `ceaa9b79`
+
+Missed deadlines, uncompared copies, rolling upgrades and changes of data centers are new. In this check and the next three, the dev build ran three checks at once on six cores, which other work shared.
+Each is `testing/recorder/all` with the modes in the order of their seeds. **No run of the four lost a saved write**, sabotage apart, and every forgery was caught.
+
+The load average was 103 to 182. **Failed: 5 avoidable findings** among 112,000 writes and 123,000 reads, **and a new bug in expiry.**
+
+| Run | Seed | Findings |
+|---|--:|---|
+| `outages-datacenters`, `story-races`, `features`, `retries`, `outages-pairs`, `all,hot`, `story-renewals`, `story-merges`, `story-emptied`, `sequences` | The rest of 951001 to 951015 | None |
+| `upgrade` | 951002 | A write took 2.3 s |
+| `sequences` | 951003 | **`DEL` found lines in a cart that had expired**, once in 25,092 answers |
+| `links` | 951006 | An `HINCRBY` got nil |
+| `story-replies` | 951013 | No verdict: its clients began before their lock was made, which is mended. 37 adds to text or strings were not refused |
+| `churn` | 951014 | Three writes took up to 2.6 s, as three nodes joined and one was killed |
+
+**The new bug.** A first deadline that is given while an owner is away [is never sure](../missed-deadlines.md#the-rules), so it drops once the lines that it saw are gone. The rule does not ask whether the cart was ever empty, or whether the deadline has passed.
+On three nodes with one killed, we sent `HINCRBY k pen 1`, and 4 s later `EXPIRE k 100`, `HINCRBY k cup 1` and `HDEL k pen`. `TTL` then answered -1, where `2250c305` answers 99.
+When the pen was removed after the deadline, with an older context, the expired cup came back in 8 carts of 8, and in none at `2250c305`. A read in between prevented that.
+We first suspected the racing retries in that history, but they made no difference. It is [not fixed](../../docs/known-issues.md#a-cart-can-lose-a-deadline-that-it-got-in-an-outage): the same rule cures a lost add.
+
+## `bec82156`
+
+The load average was 29 to 69. **Failed: 59 avoidable findings** among 159,000 writes and 178,000 reads. A further fix came after 13 of 24 runs had begun, and the rest were not started.
+
+| Run | Seed | Findings |
+|---|--:|---|
+| `upgrade`, `outages-datacenters`, `sequences`, `features`, `outages-pairs`, `story-races`, `undead`, `story-renewals` | The rest of 952001 to 952013 | None |
+| `links,long` | 952006 | In three carts, a request seemed to show in part 20 times, and a retried add after its removal 17 times. Four nils, and two late writes |
+| `retries`, `disks`, `crashes` | 952007, 952009, 952012 | One write each took up to 2.4 s |
+| `all,hot` | 952011 | 13 writes were late, as two cuts began |
+
+We traced one read of each of the three carts. It showed no value of the request, which had been saved beyond the split. An edit that built on it had crossed over and removed a line, and the recorder took that for a part of the request.
+That is [an edit before its cause](../bug-edit-shows-before-its-cause.md). Here and below, the late writes and the nils resemble known issues, but were not traced.
+
+## `ec254605`
+
+This has the last fix to the protocol. The load average was 237 to 342. **Failed: 28 avoidable findings** among 75,000 writes and 89,000 reads, **and three other runs.**
+
+| Run | Seed | Checked | Findings |
+|---|--:|---|---|
+| `upgrade` | 953001 | 49,384 writes, 58,204 reads | Six writes took up to 2.5 s. One cart had 14 findings like those of `links,long` above, and the one that we traced had that cause |
+| `sequences` | 953002 | 20,685 answers, 985 expiries | None |
+| `features` | 953003 | 11,270 requests, 186 logins | None |
+| `story-renewals` | 953004 | 650 renewals, 149 carts left to expire | None |
+| `story-emptied` | 953005 | 20 carts | None |
+| `outages-datacenters` | 953006 | 16,137 saved attempts, 16,932 reads | None |
+| `outages-pairs` | 953007 | 11,032 saved attempts, 7,416 reads | None |
+| `sequences` | 953008 | 22,187 answers, 1,088 expiries | **An expired line came back.** Its history is that of the new bug |
+| `types` | 953009 | 29,874 requests | None |
+| `links,long` | 953010 | 10,127 writes, 13,052 reads | None |
+| `story-merges` | 953011 | 300 logins | None |
+| `story-races` | 953012 | 960 adds with racing attempts | None |
+| `crashes` | 953013 | 15,796 writes, 18,071 reads | Eight nils, during a kill, a pause and a step of three clocks, or just after |
+| `features-machine` | 953014 | 14,004 requests, 310 logins | Two merges kept a removed line. In the history that was printed, the removal had [emptied the guest beyond a cut](../emptied-guests.md) |
+| `story-replies` | 953015 | 14,569 replies | 97 adds to text or strings were not refused. The 20 that were printed came in a split or at its heal, and 8 of them got a number |
+| `outages-turns` | 953016 | 689 checkouts, 6,766 races | None |
+| `sabotage-fsync` | 953017 | 6,990 writes | It broke D1, as it must |
+| `story-copies` | 953018 | 4 exports, 2 backups | None |
+
+`outages` does not judge delays. In `datacenters`, 2,501 more writes got no answer, which counts those that were sent to dead nodes.
