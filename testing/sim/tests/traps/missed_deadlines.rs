@@ -149,8 +149,21 @@ fn a_request_that_empties_a_cart_and_fills_it_begins_a_new_one_though_the_old_li
 /// Only one clock saw the lifetime begin, so for all that the clear's context says, it may be over.
 #[test]
 fn a_clear_drops_a_lifetime_whose_beginning_is_unsure_though_it_leaves_a_line() {
+    clear_under_an_unsure_lifetime(false);
+}
+
+#[test]
+fn a_clear_drops_a_renewal_whose_beginning_is_unsure_though_it_leaves_a_line() {
+    clear_under_an_unsure_lifetime(true);
+}
+
+fn clear_under_an_unsure_lifetime(is_renewal: bool) {
     let (key, mut cluster) = (cart("k"), cluster_of(1));
     cluster.save(0, &key, add("mug", 1));
+    if is_renewal {
+        let read = cluster.read_time(0, &key);
+        cluster.save(0, &key, expire(read, Some(seconds(1000))));
+    }
     cluster.run_for(seconds(2));
     cluster.isolate(&[0]);
     cluster.run_for(seconds(15));
