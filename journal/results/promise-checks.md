@@ -1116,3 +1116,18 @@ This has the last fix to the protocol. The load average was 237 to 342. **Failed
 | `story-copies` | 953018 | 4 exports, 2 backups | None |
 
 `outages` does not judge delays. In `datacenters`, 2,501 more writes got no answer, which counts those that were sent to dead nodes.
+
+## `28f1cf07`
+
+A disk now counts as full sooner. The load average was 32 to 84. **Failed: six late writes, and two other runs.**
+
+| Run | Seed | Checked | Findings |
+|---|--:|---|---|
+| `outages-full` | 954001 | 20,223 saved attempts, 20,237 reads | None |
+| `all` | 954002 | 16,227 writes, 18,411 reads | Six writes took up to 3.5 s |
+| `sabotage-fsync` | 954003 | 7,653 writes | It broke D1, as it must |
+| `story-replies` | 954004 | 16,005 replies | 61 adds to text or strings were not refused |
+| `outages-turns` | 954005 | 611 checkouts, 6,067 races | None |
+| `sequences` | 954006 | 24,009 answers, 1,177 expiries | **A cart lost its deadline**, by the new bug. And an add outlived its cart. It came 0.3 s after a clock in its data center had jumped, which fits [a stated limit](../../docs/concepts.md#expiry) |
+
+Not run at any of these four commits: `slow`, `leases`, `moves`, `overload`, `calm`, `unreadable`, the other two sabotages, and the other stories. No run used the feed, scripts or `WATCH`.
