@@ -13,6 +13,7 @@ in bold. No benchmark below gave a wrong answer or lost a saved write, but for t
 
 | What | Result | Commit | Details |
 |---|---|---|---|
+| A data center cut off or killed for 60 s | At 1,500 operations a second a node, **one run in three** kept every limit. At 11,667, read p99 **21 s** | `a7ae858e` | [Through an outage](through-an-outage.md) |
 | The holiday workload with local reads, which were then the default | 31,075 operations per server CPU-second (23,875–31,635); read p99 4.2 to 4.7 ms, write p99 72 to 73 ms. In alternate runs `e889645` did 22,379 (21,226–22,753), with 49 to 52 ms and 35 to 36 ms | `ccc02c7` | Four runs each of the README's command, on an idle 32-core machine |
 | 600 nodes with local reads, through a power cut and a split | Nothing lost, wrong or refused; worst read p99 **77 and 61 ms** in two runs, and **229 and 126 ms** for the hot cart | `c52b871`, `c7ffe71` | [Fleet](fleet.md#600-nodes-with-local-reads) |
 | A million simulated clusters with faults, half of them with leases | No write lost or doubled, and no wrong answer; **28 runs failed** other checks | `c7ffe71` | [Simulation](simulation.md) |

@@ -1,0 +1,56 @@
+# The rate through an outage
+
+*2027-01-08.* We looked for the highest rate at which every limit holds through a data center's outage and rejoin. The target is 11,667 operations a second a node.
+
+**No rate that we tried passed every time.** At 1,500, the lowest, one of three runs passed both faults. No run had a wrong, refused or unanswered request.
+
+## Method
+
+Nine nodes of a release build, each pinned to one core, ran [the holiday workload](../../docs/results.md#method) on a virtual machine with 32 AMD EPYC cores that ran nothing else. The load had the other cores:
+
+```sh
+cartwheel bench --driver pipelined --json --rate $((9 * RATE)) --carts 603000 --threads 12 --warm-up 10 --seconds 120
+```
+
+From second 21 to second 81 the middle data center is out. In a *cut*, nftables drops its packets while it goes on serving. In a *kill*, its nodes are killed and then restarted. Each has a new cluster.
+
+To pass, read p99 must be within 50 ms and write p99 within 100 ms, in every data center and every 10 s. The cut-off side's first 10 s has a limit of 2 s, and is left out of the worst figures but not out of the series.
+The host has other tenants. *Wait* is how long the machine's cores waited for the host's, in all.
+
+## The search, on `ceaa9b79`
+
+Times are in ms, and runs are in order.
+
+| Rate | Fault | Worst read p99 | Worst write p99 | Wait, s | Read p99 in each 10 s |
+|--:|---|--:|--:|--:|---|
+| 2,500 | Cut | **56** | 64 | 7.2 | 30 31 1622 41 40 41 40 40 56 34 40 32 |
+| 1,500 | Cut | 47 | 45 | 8.7 | 29 29 1622 38 38 39 39 39 47 30 30 29 |
+| 2,000 | Cut | 50 | 49 | 14.3 | 30 30 1606 39 39 39 39 39 50 30 32 32 |
+| 2,000 | Kill | **69** | **102** | 8.4 | 29 29 42 41 40 41 41 41 46 33 31 69 |
+| 1,500 | Kill | 41 | 49 | 0.5 | 28 29 41 40 40 40 40 40 41 28 28 29 |
+
+## `a7ae858e` and `207d5b7c` in turn
+
+The older commit ran only the cut, for want of time. Each commit's load came from its own `cartwheel bench`.
+
+| Run | Commit | Rate | Fault | Worst read p99 | Worst write p99 | Wait, s | Read p99 in each 10 s |
+|--:|---|--:|---|--:|--:|--:|---|
+| 1 | `207d5b7c` | 1,500 | Cut | **95** | 78 | 0.5 | 34 35 63 53 54 48 57 51 95 49 49 48 |
+| 1 | `a7ae858e` | 1,500 | Cut | 49 | 59 | 1.5 for both | 29 29 1597 38 39 39 38 38 49 29 29 28 |
+| 1 | `a7ae858e` | 1,500 | Kill | 45 | 61 | | 29 29 41 40 40 40 40 40 45 29 29 29 |
+| 2 | `207d5b7c` | 1,500 | Cut | **74** | 50 | 0.5 | 39 37 62 51 52 49 50 50 74 51 51 48 |
+| 2 | `a7ae858e` | 1,500 | Cut | 49 | **167** | 69.6 for both | 28 29 1606 40 38 38 39 39 49 31 32 34 |
+| 2 | `a7ae858e` | 1,500 | Kill | 42 | 54 | | 28 28 40 39 40 40 40 40 42 29 29 29 |
+| 3 | `207d5b7c` | 1,500 | Cut | **71** | 55 | 1.0 | 39 34 63 52 49 54 54 48 71 51 50 49 |
+| 3 | `a7ae858e` | 1,500 | Cut | **51** | 46 | 17.5 for all three | 29 29 1622 38 39 39 39 39 51 28 29 29 |
+| 3 | `a7ae858e` | 1,500 | Kill | 48 | 61 | | 29 29 41 40 41 40 40 41 48 29 29 29 |
+| 3 | `a7ae858e` | 11,667 | Cut | **20,709** | **12,976** | | 211 133 2056 367 120 93 82 158 2073 1647 15466 20709 |
+
+## What the runs show
+
+- At 1,500, the heal leaves reads no slack: 47 to 51 ms in four cuts, against about 39 during the outage.
+- The write p99 of 167 ms came in the run with by far the longest wait. That may be its cause, but we did not show it, so it counts as a miss.
+- Reads at the heal are faster than on `207d5b7c`. As the cut begins they are slower: 1.6 s, against 63 ms.
+- At 11,667 the cluster fell behind the load, and reads were still getting slower when the run ended, 39 s after the heal.
+
+We tried no rate under 1,500, and no kill at 11,667.
