@@ -35,6 +35,7 @@ mod identity;
 
 mod item;
 mod leases;
+mod level;
 mod listing;
 mod local;
 
@@ -74,6 +75,7 @@ pub use expiry::{
 };
 pub use gossip::RollCall;
 pub use identity::{Departure, PauseDetector, PauseEpoch};
+pub use level::Level;
 pub use listing::{List, Listed, ListedKey, Place};
 pub use meanings::Meaning;
 pub use membership::{Authority, Notary, WrongChange};

@@ -27,10 +27,10 @@ use crate::serve::{CopyNews, Item, Reply, Request, ToReplica};
 use crate::steps::Steps;
 use crate::store::{Commit, Digest, Lens, Parcel, Print};
 
-pub const WIRE_VERSION: u8 = 11;
-/// The oldest [`WIRE_VERSION`] that this build speaks, as it does until an upgrade is finished. From version 12 on it must be that of
+pub const WIRE_VERSION: u8 = 12;
+/// The oldest [`WIRE_VERSION`] that this build speaks, as it does until an upgrade is finished. It must be that of
 /// the release before: see "Changing a message or a stored form" in `CONTRIBUTING.md`.
-pub const OLDEST_PEER_VERSION: u8 = WIRE_VERSION;
+pub const OLDEST_PEER_VERSION: u8 = 11;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Message {

@@ -432,6 +432,11 @@ impl Node {
         self.local.settings.seeds = seeds;
     }
 
+    /// The driver calls this once the disk has the level's label, and before it hands over any message of that level.
+    pub fn raise_level(&mut self, level: crate::Level) {
+        self.local.settings.level = level.max(self.local.settings.level);
+    }
+
     /// How much of its time the node has lately had nothing to do, from 0 to 1. Background work leaves clients some of that.
     pub fn set_idle_share(&mut self, share: f64) {
         self.local.pacer.set_idle_share(share);

@@ -8,7 +8,7 @@ pub use cartwheel_ring::quorums;
 use cartwheel_ring::{Awaits, Layout, Member};
 use serde::{Deserialize, Serialize};
 
-use crate::{Authority, Voucher};
+use crate::{Authority, Level, Voucher};
 
 /// See [`Settings::max_cart_bytes`].
 pub const DEFAULT_MAX_CART_BYTES: usize = 1 << 20;
@@ -23,6 +23,8 @@ pub struct Settings {
     /// A disk that was last used in another cluster has been restored from that cluster's backup.
     pub cluster_id: String,
     pub authority: Authority,
+    /// The one in force. It [rises](crate::Node::raise_level) when an upgrade is finished.
+    pub level: Level,
     /// The default quorums, each in `1..=N`. Once the data centers change, they follow from the member list.
     pub r: usize,
     pub w: usize,
@@ -76,6 +78,7 @@ impl Settings {
             layout,
             cluster_id: String::new(),
             authority: Authority::default(),
+            level: Level::NEWEST,
             r,
             w,
             reads: Reads::default(),

@@ -39,6 +39,11 @@ impl Level {
         self.in_force.load(SeqCst)
     }
 
+    /// Which forms may be made now.
+    pub fn of_protocol(&self) -> cartwheel_protocol::Level {
+        cartwheel_protocol::Level::of_wire_version(self.in_force())
+    }
+
     pub fn newest(&self) -> u8 {
         let Formats { last, .. } = self.storage.options().formats;
         last + LEVEL_OF_FORMAT_0

@@ -1,0 +1,23 @@
+//! Which release's messages and stored forms a node may make.
+
+use crate::WIRE_VERSION;
+
+/// A node reads the forms of every level, and makes only those of the one in force, which every member can read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Level {
+    /// Release 0.2.0: wire version 11 and disk format 6.
+    V11,
+    /// Wire version 12 and disk format 7.
+    V12,
+}
+
+impl Level {
+    pub const NEWEST: Self = Self::of_wire_version(WIRE_VERSION);
+
+    pub const fn of_wire_version(version: u8) -> Self {
+        match version {
+            ..=11 => Self::V11,
+            12.. => Self::V12,
+        }
+    }
+}
