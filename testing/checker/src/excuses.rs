@@ -30,6 +30,8 @@ pub(crate) struct Excuses<'h> {
 
 struct Loss<'h> {
     at: Time,
+    /// The disk could take writes until then.
+    until: Time,
     node: &'h str,
     since: Time,
 }
@@ -38,7 +40,8 @@ impl<'h> Excuses<'h> {
     pub fn new(history: &'h History) -> Self {
         let mut losses: Vec<_> = (history.faults.iter())
             .filter_map(|fault| match &fault.kind {
-                FaultKind::DiskLost { node, since } => Some(Loss {
+                FaultKind::DiskLost { node, since, until } => Some(Loss {
+                    until: until.unwrap_or(fault.start),
                     at: fault.start,
                     node,
                     since: *since,
@@ -133,7 +136,7 @@ impl<'h> Excuses<'h> {
         let mut marks = repaired.iter().filter(|&&mark| mark >= end).peekable();
         let mut on_all_owners = false;
         let (mut holders, mut owners) = (Vec::new(), Vec::new());
-        for loss in self.losses.iter().filter(|loss| loss.at >= start) {
+        for loss in self.losses.iter().filter(|loss| loss.until >= start) {
             while marks.next_if(|&&mark| mark < loss.at).is_some() {
                 on_all_owners = true;
                 owners.clear();

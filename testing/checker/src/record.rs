@@ -242,6 +242,9 @@ pub enum FaultKind {
     DiskLost {
         node: String,
         since: Time,
+        /// A node that is removed while it runs loses as well what it takes until this time.
+        #[serde(default)]
+        until: Option<Time>,
     },
     /// What `from` sent to `to` was dropped, all of it or enough to miss a deadline.
     Cut {

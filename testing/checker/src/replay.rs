@@ -98,6 +98,8 @@ pub(crate) struct Replay<'s> {
     /// When each line was last shown in full, and whether it has been reported.
     last_shown: Vec<Time>,
     reported: HashSet<(LineId, bool)>,
+    /// The lines that have been reported only as read stale, which they may have seemed because of a later add.
+    called_stale: HashSet<LineId>,
     findings: Findings,
 }
 
@@ -121,6 +123,7 @@ impl<'s> Replay<'s> {
             wanted: wanted_contexts(story),
             last_shown: vec![0; lines],
             reported: HashSet::default(),
+            called_stale: HashSet::default(),
             findings: Findings::default(),
         };
         for (at, event) in replay.events() {
@@ -590,7 +593,8 @@ impl<'s> Replay<'s> {
             Viewer::Read(id) => (Some(id), "the read"),
             Viewer::FinalCopy(node) => (None, node),
         };
-        if !self.reported.insert((id, short)) {
+        let is_gone_for_good = short && operation.is_none() && self.called_stale.remove(&id);
+        if !self.reported.insert((id, short)) && !is_gone_for_good {
             return;
         }
         let name = self.story.names[id];
@@ -633,6 +637,9 @@ impl<'s> Replay<'s> {
             }
             AnomalyKind::Revived
         };
+        if kind == AnomalyKind::StaleRead {
+            self.called_stale.insert(id);
+        }
         let key = self.story.key.clone();
         self.findings.anomalies.push(Anomaly {
             kind,

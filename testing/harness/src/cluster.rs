@@ -416,6 +416,21 @@ impl Cluster {
         self.wait_for_exit(name)
     }
 
+    /// Waits for the exit of a running node whose [removal](Self::note_removal) has been ordered. It may save writes until it hears of that.
+    pub fn expect_removal(&mut self, name: &str) -> Result<ExitStatus> {
+        let status = self.expect_departure(name)?;
+        let until = self
+            .faults
+            .iter_mut()
+            .rev()
+            .find_map(|it| match &mut it.kind {
+                FaultKind::DiskLost { node, until, .. } if node == name => Some(until),
+                _ => None,
+            });
+        *until.expect("the removal has been noted") = Some(now());
+        Ok(status)
+    }
+
     /// Takes a dead node off the ring.
     pub fn remove(&mut self, name: &str) -> Result<()> {
         self.note_disk_lost(name, 0);
@@ -553,6 +568,7 @@ impl Cluster {
         let kind = FaultKind::DiskLost {
             node: name.into(),
             since,
+            until: None,
         };
         self.faults.push(Fault {
             start: now(),

@@ -279,10 +279,18 @@ fn parse_fault(line: &str, known: &[String]) -> Result<(Stretch, Vec<FaultKind>)
             from: nodes.clone(),
             to: list(word()?)?,
         }],
-        "disk-lost" => each(|node| FaultKind::DiskLost { node, since: 0 }),
+        "disk-lost" => each(|node| FaultKind::DiskLost {
+            node,
+            since: 0,
+            until: None,
+        }),
         "replaced" => [
             each(FaultKind::Replaced),
-            each(|node| FaultKind::DiskLost { node, since: 0 }),
+            each(|node| FaultKind::DiskLost {
+                node,
+                since: 0,
+                until: None,
+            }),
         ]
         .concat(),
         "joining" => each(FaultKind::Joining),

@@ -41,7 +41,7 @@ fn nodes_that_lack_the_key_follow_only_signed_orders_under_load() -> Result<()> 
     assert_eq!(cluster.expect_departure("east-2")?.code(), Some(0));
     cluster.note_removal("west-2");
     run(&cluster, "remove west-2 --yes --admission-key hidden")?;
-    assert_eq!(cluster.expect_departure("west-2")?.code(), Some(3));
+    assert_eq!(cluster.expect_removal("west-2")?.code(), Some(3));
     expect_promises_kept(&mut cluster, recorder).map(drop)
 }
 

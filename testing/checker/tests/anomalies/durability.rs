@@ -57,3 +57,34 @@ fn owners_must_agree_even_about_unconfirmed_writes() {
     s.send(None, &[add("mug", 1)], Outcome::Unanswered);
     assert_eq!(s.if_left(&["mug", "mug", ""]), [Diverged]);
 }
+
+#[test]
+fn a_node_that_is_removed_while_it_runs_is_one_lost_disk_until_it_exits() {
+    let left_empty = |wait, loses_another| {
+        let mut s = cart();
+        s.fault(FaultKind::DiskLost {
+            node: "a".into(),
+            since: 0,
+            until: Some(s.now() + 5_000_000_000),
+        });
+        s.wait(wait);
+        s.blind(add("mug", 1));
+        if loses_another {
+            s.lose_disk("b", 0);
+        }
+        s.if_left(&[""])
+    };
+    assert_eq!(left_empty(1, true), []);
+    assert_eq!(left_empty(1, false), [LostWrite]);
+    assert_eq!(left_empty(6, true), [LostWrite]);
+}
+
+#[test]
+fn a_later_add_does_not_make_a_lost_one_pass_for_a_stale_read() {
+    let mut s = cart();
+    s.blind(add("mug", 3));
+    s.read("");
+    s.blind(add("mug", 1));
+    assert!(s.if_left(&["mug=1"]).contains(&LostWrite));
+    assert_eq!(s.if_left(&["mug=4"]), [StaleRead]);
+}

@@ -203,6 +203,7 @@ impl Script {
         self.fault(FaultKind::DiskLost {
             node: node.into(),
             since,
+            until: None,
         });
     }
 

@@ -819,6 +819,7 @@ impl Toy {
             let kind = FaultKind::DiskLost {
                 node: owner.to_string(),
                 since: 0,
+                until: None,
             };
             self.history.faults.push(Fault {
                 start: now,

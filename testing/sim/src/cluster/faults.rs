@@ -342,6 +342,7 @@ impl Cluster {
         let fault = self.begin_fault(FaultKind::DiskLost {
             node: self.name(host).into(),
             since,
+            until: None,
         });
         self.history.faults[fault].end = self.stamp() + super::REOPEN_DELAY.as_nanos() as u64;
         self.ledger.disk_lost(host, &disk);

@@ -192,6 +192,7 @@ impl Cluster {
         let fault = self.begin_fault(FaultKind::DiskLost {
             node: self.name(host).into(),
             since: 0,
+            until: None,
         });
         self.end_fault(Some(fault));
         self.faults.count(how);
