@@ -232,6 +232,14 @@ pub(crate) fn judge(overview: &Overview) -> Health {
         };
         findings.push((level, reason.into()));
     }
+    let mut vitals = overview
+        .nodes()
+        .filter_map(|it| it.vitals.as_ref())
+        .peekable();
+    if vitals.peek().is_some() && vitals.all(|it| it.founded && it.awaits_finish) {
+        let reason = "Every node that replied runs the new release, but some of its fixes wait for `cartwheel upgrade finish`.";
+        findings.push((level, reason.into()));
+    }
     Health {
         level,
         reasons: findings.into_iter().map(|(_, reason)| reason).collect(),

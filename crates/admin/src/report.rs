@@ -52,6 +52,7 @@ impl Admin {
     pub(crate) fn vitals(&self, status: &Status, counters: &Counters) -> Vitals {
         Vitals {
             version: env!("CARGO_PKG_VERSION").into(),
+            awaits_finish: self.handle.level().in_force() < self.handle.level().newest(),
             uptime_seconds: self.started.elapsed().as_secs(),
             clock: cartwheel_runtime::clock::timestamp().0,
             founded: status.founded,

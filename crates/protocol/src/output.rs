@@ -27,6 +27,8 @@ pub enum Output {
     /// The node is part of a founded cluster. Remember that somewhere other than its disk, for
     /// [`Settings::expects_new_cluster`](crate::Settings::expects_new_cluster).
     Founded,
+    /// The node has just founded a cluster, which so has no earlier release to go back to.
+    NewCluster,
     /// Keep this in place of the last, for [`Settings::voucher`](crate::Settings::voucher), before acting on any later output or batch.
     Voucher(Option<Voucher>),
     /// The node has left or been removed, has handed everything over, and may exit.

@@ -1,8 +1,8 @@
 //! Which release's messages and stored forms a node uses, while its cluster goes from one release to the next.
 //!
 //! A *level* is a wire version together with its disk format. A build reads every level from its oldest to its newest, and writes
-//! only the one *in force*. That begins as the oldest, and is kept as the format of the data directory. It rises when an operator
-//! finishes an upgrade, or when a message of a later level shows that one has.
+//! only the one *in force*. That begins as the oldest, and is kept as the format of the data directory. It rises when a cluster is
+//! founded or an operator finishes an upgrade, or when a message of a later level shows that either has happened.
 //!
 //! The directory is relabelled before anything of the later level is sent or taken. So a build that can open a directory can
 //! read all that is in it.
@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 
 use cartwheel_protocol::{OLDEST_PEER_VERSION, WIRE_VERSION};
 use cartwheel_storage::{FORMATS, Formats, Storage};
-use cartwheel_transport::WireVersion;
+use cartwheel_transport::{Peers, WireVersion};
 
 /// Each level has a format of its own, even if it changes only messages.
 const LEVEL_OF_FORMAT_0: u8 = 5;
@@ -68,6 +68,15 @@ impl Level {
             }
         }
         Ok(())
+    }
+
+    /// A new cluster has the newest level, unless that would shut out one of its founders.
+    pub(crate) fn begin_cluster(&self, peers: &Peers) {
+        if peers.all_work_with(WireVersion::only(self.newest()))
+            && let Err(error) = self.raise_to(self.newest())
+        {
+            tracing::error!(%error, "cannot give the new cluster this release's level");
+        }
     }
 
     /// Every message but an aside goes behind the level in force at its sender. This gives the rest, if the node may take it.

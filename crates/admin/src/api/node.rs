@@ -55,6 +55,9 @@ pub struct Member {
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Vitals {
     pub version: String,
+    /// Its release has a later level than the one in force.
+    #[serde(default)]
+    pub awaits_finish: bool,
     pub uptime_seconds: u64,
     /// Its wall clock, in milliseconds since 1970.
     #[serde(default)]

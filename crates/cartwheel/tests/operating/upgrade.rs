@@ -34,14 +34,11 @@ impl Fleet {
             binary: installed.clone(),
             ..spec(1)
         })?;
-        let mut fleet = Self {
+        Ok(Self {
             cluster,
             installed,
             _folder: folder,
-        };
-        // A new cluster begins at its build's oldest level.
-        fleet.upgrade("finish", Run::text)?;
-        Ok(fleet)
+        })
     }
 
     fn install(&mut self, name: &str, build: Build) -> Result<()> {
@@ -88,6 +85,23 @@ fn level(cluster: &Cluster, name: &str) -> Result<f64> {
 }
 
 #[test]
+fn a_new_cluster_has_the_newest_level() -> Result<()> {
+    let cluster = Cluster::start(spec(1))?;
+    for name in cluster.names() {
+        assert_eq!(
+            level(&cluster, &name)?,
+            f64::from(cartwheel_protocol::WIRE_VERSION)
+        );
+    }
+    assert!(
+        !cartwheel(&cluster, "status --wait")
+            .text()?
+            .contains("upgrade")
+    );
+    Ok(())
+}
+
+#[test]
 fn a_cluster_under_load_rolls_forward_and_back_and_forward_for_good() -> Result<()> {
     let mut fleet = Fleet::on_the_old_build()?;
     let old_level = level(&fleet.cluster, "east-1")?;
@@ -119,6 +133,10 @@ fn a_cluster_under_load_rolls_forward_and_back_and_forward_for_good() -> Result<
         }
     }
     expect_in(&fleet.upgrade("status", Run::text)?, "can still go back");
+    expect_in(
+        &cartwheel(&fleet.cluster, "status --wait").text()?,
+        "upgrade finish",
+    );
 
     // A member that misses the order learns of it from the others' messages.
     fleet.cluster.cut_off(&["west-1"])?;

@@ -721,6 +721,7 @@ impl Gossip {
             // A member that holds its name was in a cluster before this node founded one.
             local.is_founding =
                 (local.view.members().all()).all(|(_, it)| it.incarnation.term == 0);
+            (local.outputs).extend(local.is_founding.then_some(Output::NewCluster));
             // A new cluster has removed nobody.
             self.inquest = None;
             self.become_known(local);

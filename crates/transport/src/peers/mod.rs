@@ -429,6 +429,11 @@ impl Peers {
         }
     }
 
+    /// Whether every peer that has a link could keep it under this version.
+    pub fn all_work_with(&self, wire: WireVersion) -> bool {
+        (self.links.values()).all(|link| wire.works_with(link.agreement.wire))
+    }
+
     /// Drops the datagrams that are waiting, unopened.
     pub fn discard_datagrams(&mut self) {
         let control = self.control().clone();

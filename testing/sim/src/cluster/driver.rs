@@ -103,6 +103,7 @@ impl Cluster {
                 Output::Abandoned(ticket) => self.abandoned(ticket),
                 Output::DiskFailed(_) => self.unmount(host),
                 Output::Founded => self.machines[host].has_founding_note = true,
+                Output::NewCluster => {}
                 Output::Voucher(voucher) => self.machines[host].voucher = voucher,
                 Output::Left => has_left = true,
                 Output::Replaced => is_replaced = true,
