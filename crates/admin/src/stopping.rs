@@ -32,6 +32,9 @@ pub(crate) struct Duties {
     stores: bool,
     votes: Vec<u16>,
     covers: Vec<u16>,
+    /// See [`Node::owners_that_lack_writes`].
+    #[serde(default)]
+    owes: BTreeSet<(NodeId, Option<NodeId>)>,
 }
 
 impl Duties {
@@ -43,6 +46,7 @@ impl Duties {
             stores: status.disk_works && !status.disk_is_full,
             votes: node.voting_partitions().map(|it| it.0).collect(),
             covers: covers.map(|it| it.0).collect(),
+            owes: node.owners_that_lack_writes(),
         }
     }
 }
@@ -203,7 +207,21 @@ fn judge(
             layout.partitions
         ));
     }
-    let storing = (replies.keys()).filter(|it| staying(it).is_some_and(|it| it.stores));
+    // Reads find a degraded write only on its holders and their backer. An owner that is down or full cannot be waited for.
+    let stores = |id: &NodeId| staying(id).is_some_and(|it| it.stores);
+    let debts = (stopping.iter().filter_map(|it| replies.get(it))).flat_map(|it| &it.owes);
+    let lacking: BTreeSet<NodeId> = debts
+        .filter(|(owner, backer)| stores(owner) && backer.as_ref().and_then(staying).is_none())
+        .map(|(owner, _)| *owner)
+        .collect();
+    if !lacking.is_empty() {
+        reasons.push(format!(
+            "Reads could miss degraded writes that have yet to reach {}.",
+            some_of(&names(&lacking))
+        ));
+    }
+    missed.extend(lacking);
+    let storing = replies.keys().filter(|it| stores(it));
     if let left = storing.count()
         && left < w
     {
@@ -286,6 +304,7 @@ mod tests {
                     .filter(|it| ring.owners(Partition(*it)).contains(&id))
                     .collect(),
                 covers: Vec::new(),
+                owes: BTreeSet::new(),
             };
             let replies = members.present().map(|(id, _)| (id, duties(id))).collect();
             Self(layout, Roll { members, replies })
@@ -334,6 +353,20 @@ mod tests {
         let answer = cluster.ask("a0");
         assert!(answer.can_stop && answer.degraded_partitions > 0);
         assert!(!cluster.ask("b0").can_stop);
+    }
+
+    #[test]
+    fn a_holder_waits_for_the_owners_that_are_up_unless_its_backer_stays() {
+        let mut cluster = Cluster::new();
+        cluster.duties("a1").owes = [(NodeId::of("b0"), Some(NodeId::of("a0")))].into();
+        assert!(cluster.ask("a1").can_stop);
+        let answer = cluster.ask("a-machine0");
+        assert!(answer.reasons[0].ends_with("yet to reach b0.") && !answer.is_final);
+
+        cluster.duties("a1").owes = [(NodeId::of("b0"), None)].into();
+        assert!(!cluster.ask("a1").can_stop);
+        cluster.1.replies.remove(&NodeId::of("b0"));
+        assert!(cluster.ask("a1").can_stop);
     }
 
     #[test]

@@ -88,7 +88,10 @@ impl Node {
                 // Only syncs with voters count, and those have what the previous owners had.
                 let within = local.now - local.view.stepped_at.unwrap_or(local.now);
                 let awaited = self.settle(local.real_now, within);
-                awaited.is_some_and(|it| it.keys().all(|peer| self.local.view.is_spare(*peer)))
+                // With one copy left, a node that is still catching up would vote at once.
+                votes
+                    && awaited
+                        .is_some_and(|it| it.keys().all(|peer| self.local.view.is_spare(*peer)))
             }
             _ => true,
         }

@@ -1,5 +1,7 @@
 //! Between pulls and the rest of the node: what they may touch, and what follows from them.
 
+use std::collections::BTreeSet;
+
 use cartwheel_ring::{NodeId, Partition};
 
 use super::Node;
@@ -8,6 +10,19 @@ use crate::local::Local;
 use crate::repair::{Load, Repair, RepairItem, Turn};
 
 impl Node {
+    /// Each owner that may lack a degraded write which this node holds, with the voter that backs that write, if one does.
+    pub fn owners_that_lack_writes(&self) -> BTreeSet<(NodeId, Option<NodeId>)> {
+        let mut lacking = BTreeSet::new();
+        for (partition, batch, backer) in self.serve.holdings().short_writes() {
+            for &owner in self.ring().owners(partition).iter() {
+                if owner != self.id() && self.repair.is_awaited(owner, partition, batch) {
+                    lacking.insert((owner, backer.map(|it| it.node)));
+                }
+            }
+        }
+        lacking
+    }
+
     pub(super) fn receive_repair(&mut self, from: NodeId, item: RepairItem, bytes: usize) {
         if let RepairItem::Walk(..) | RepairItem::Walked(..) = item {
             self.background.note_walk(self.local.now);

@@ -133,6 +133,10 @@ impl Keepers {
         kept().filter(is_common).max().unwrap_or(Reach::Nothing)
     }
 
+    pub fn is_kept_by(&self, node: NodeId, batch: u64) -> bool {
+        (self.all.iter()).any(|it| it.node == node && it.kept >= Reach::Through(batch))
+    }
+
     /// What all have released, but for the rows that some [lack](Self::is_lacked).
     pub fn released(&self) -> Reach {
         (self.all.iter().map(|it| it.released)).fold(Reach::All, Ord::min)

@@ -360,6 +360,11 @@ impl Repair {
         self.source.has_surveyed_at(now)
     }
 
+    /// Whether `node` has yet to confirm that its disk has what this one had of the partition in that batch.
+    pub fn is_awaited(&self, node: NodeId, partition: Partition, batch: u64) -> bool {
+        (self.source.keepers(partition)).is_none_or(|(it, _)| !it.is_kept_by(node, batch))
+    }
+
     /// The keepers that may lack a row of a stray which was here at some time, once for each stray.
     pub fn lacking(&self, view: &View, partitions: &PartitionStates, time: Time) -> Vec<NodeId> {
         let is_current = self

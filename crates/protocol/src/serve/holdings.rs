@@ -36,7 +36,7 @@ const REST_PER_PARTITION: Duration = Duration::from_micros(25);
 const STATE_BURST_BYTES: usize = 512 << 10;
 
 #[derive(Default)]
-pub(super) struct Holdings {
+pub(crate) struct Holdings {
     /// The life of the disk, whether the node has the use of it, and whether it is full.
     run: Option<(Id, [bool; 2])>,
     episodes: Vec<Episode>,
@@ -222,6 +222,13 @@ impl Holdings {
 
     pub fn partitions(&self) -> usize {
         self.all_partitions().len()
+    }
+
+    /// The partitions that may have short writes, each with the batch that has the last, and any voter that has them all.
+    pub fn short_writes(&self) -> impl Iterator<Item = (Partition, u64, Option<Voter>)> {
+        self.episodes.iter().flat_map(|episode| {
+            (episode.short.iter()).map(|(partition, batch)| (*partition, *batch, episode.backer))
+        })
     }
 
     /// Ends the episodes that are over.
@@ -413,5 +420,11 @@ impl Holdings {
 
     fn note_on_disk(&self, turn: &mut Turn) {
         turn.store.put_held_partitions(self.all_partitions());
+    }
+}
+
+impl super::Serve {
+    pub fn holdings(&self) -> &Holdings {
+        &self.holdings
     }
 }

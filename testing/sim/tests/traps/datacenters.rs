@@ -335,6 +335,25 @@ fn the_last_two_owners_sync_before_the_third_is_retired() {
 }
 
 #[test]
+fn the_last_owner_catches_up_before_the_second_is_retired() {
+    let (mut cluster, key) = (founded(2, Shape::default(), 0), cart("ada"));
+    let stayer = cluster.owners(&key)[0];
+    let old = cluster.snapshot(stayer);
+    cluster.save(A, &key, add("mug", 1));
+    cluster.settle();
+    cluster.hold(move |item| item.to == stayer && item.carries_rows());
+    cluster.roll_back(old);
+    cluster.start(stayer);
+    cluster.run_for(seconds(5));
+    cluster.change_datacenters(Retire, 1, A).unwrap();
+    cluster.run_for(seconds(20));
+    assert!(cluster.stored(stayer, &key).is_empty());
+    assert_eq!(cluster.step_at(A), Step::Second);
+    cluster.finish();
+    assert_eq!(cluster.terms_at(A).replicas, 1);
+}
+
+#[test]
 fn a_data_center_that_is_down_can_be_retired() {
     for datacenters in [2, 3] {
         let (mut cluster, key) = (founded(datacenters, Shape::default(), 0), cart("ada"));

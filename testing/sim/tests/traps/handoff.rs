@@ -553,3 +553,25 @@ fn hints_in_nearly_every_partition_are_handed_off_within_three_minutes() {
         assert_eq!(holders, owners, "hints are left");
     }
 }
+
+#[test]
+fn a_holder_names_the_owners_that_lack_its_degraded_write() {
+    let (mut cluster, key) = (Cluster::settled(Shape::default(), 0), cart("ada"));
+    let holder = cluster.owners(&key)[0];
+    let side = Vec::from_iter(
+        cluster
+            .hosts()
+            .filter(|it| cluster.dc(*it) == cluster.dc(holder)),
+    );
+    let lacking = |it: &Cluster| it.node(holder).unwrap().owners_that_lack_writes().len();
+    cluster.isolate(&side);
+    assert_eq!(lacking(&cluster), 0);
+    cluster.save(holder, &key, add("mug", 1));
+    cluster.heal();
+    assert_eq!(lacking(&cluster), 2);
+    assert!(cluster.run_until(seconds(60), |it| lacking(it) == 0));
+    for owner in cluster.owners(&key) {
+        assert!(!cluster.stored(owner, &key).is_empty());
+    }
+    cluster.finish();
+}
