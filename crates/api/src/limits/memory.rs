@@ -1,10 +1,10 @@
 //! The budget for the requests and replies of authenticated clients.
 //!
-//! Every connection has a small allowance, so ordinary requests never wait. More comes from three pools, and
+//! Every connection has a small allowance, so ordinary requests never wait. More comes from four pools, and
 //! the order in which they may be waited for rules out deadlock:
 //!
 //! ```text
-//! Common ──▶ Requests ──▶ Replies        whoever holds one waits only for those to its right
+//! Common ──▶ Requests ──▶ Transactions ──▶ Replies        whoever holds one waits only for those to its right
 //! ```
 //!
 //! A reply that is ready to be sent waits only for its client, so its memory does not count in that order.
@@ -34,14 +34,21 @@ const SPARE_SHARES: usize = 16;
 pub enum Pool {
     /// Half of it: deep pipelines, and whatever is of middling size while there is plenty of room.
     Common,
-    /// A quarter: large requests, from their first byte until they are answered.
+    /// Three sixteenths: large requests, from their first byte until they are answered.
     Requests,
+    /// A sixteenth: the replies that a transaction on several keys keeps while it reads and writes the others.
+    Transactions,
     /// A quarter: large replies, from before they are read until the client has taken them.
     Replies,
 }
 
 impl Pool {
-    pub const ALL: [Self; 3] = [Self::Common, Self::Requests, Self::Replies];
+    pub const ALL: [Self; 4] = [
+        Self::Common,
+        Self::Requests,
+        Self::Transactions,
+        Self::Replies,
+    ];
 }
 
 /// The pools.
@@ -56,8 +63,8 @@ pub struct Budget {
 
 impl Budget {
     pub fn new(bytes: usize) -> Self {
-        let pools =
-            [bytes / 2, bytes / 4, bytes / 4].map(|capacity| Accounts::new(capacity).into());
+        let pools = [bytes / 2, bytes / 16 * 3, bytes / 16, bytes / 4]
+            .map(|capacity| Accounts::new(capacity).into());
         Self {
             pools,
             second_chance: Notify::new(),
@@ -89,7 +96,7 @@ impl Budget {
 
     pub fn read(&self, pool: Pool) -> PoolReading {
         let (name, pool) = (
-            ["common", "requests", "replies"][pool as usize],
+            ["common", "requests", "transactions", "replies"][pool as usize],
             self.pool(pool),
         );
         PoolReading {

@@ -39,7 +39,7 @@ use self::memory::Budget;
 pub use self::memory::{ALLOWANCE_BYTES, MemoryPermit, Pool};
 use self::meters::{Buffers, Rejections};
 pub use self::meters::{Meters, PoolReading, Reading, Rejection};
-use self::queue::Lines;
+pub use self::queue::Lines;
 use self::reads::SizeHints;
 pub use self::reads::{
     ReplyMemory, SMALL_ROW_BYTES, memory_to_read, read_together, read_within_budget,
@@ -52,7 +52,7 @@ pub struct Limits {
     budget: Budget,
     buffers: Buffers,
     connections: Connections,
-    lines: Lines,
+    lines: Lines<{ queue::PLACES_IN_LINE }>,
     rejections: Rejections,
     replaced_versions: AtomicU64,
     /// What Redis connections remember of their writes, and how much they may beyond a little each.

@@ -8,35 +8,30 @@ use std::sync::{Arc, Mutex};
 
 use cartwheel_protocol::{Reply, Request};
 use cartwheel_runtime::{Handle, Room, Stopped, clock};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{Client, Credential};
 
 /// Also how many commands a pipeline gets to start when its turn comes.
-const PLACES_IN_LINE: usize = 64;
+pub(super) const PLACES_IN_LINE: usize = 64;
 
 /// The free places of each credential that has requests waiting.
 #[derive(Default)]
-pub struct Lines(Mutex<BTreeMap<Credential, Arc<Semaphore>>>);
+pub struct Lines<const PLACES: usize>(Mutex<BTreeMap<Credential, Arc<Semaphore>>>);
 
-impl Lines {
-    /// Runs `wait` while it holds so many of the credential's places.
-    async fn stand<T>(
-        &self,
-        credential: Credential,
-        places: usize,
-        wait: impl Future<Output = T>,
-    ) -> T {
+impl<const PLACES: usize> Lines<PLACES> {
+    /// Waits for so many of the credential's places.
+    pub async fn take_places(&self, credential: Credential, places: usize) -> OwnedSemaphorePermit {
         let line = {
             let mut lines = self.0.lock().unwrap();
             lines.retain(|_, line| Arc::strong_count(line) > 1);
             lines
                 .entry(credential)
-                .or_insert_with(|| Semaphore::new(PLACES_IN_LINE).into())
+                .or_insert_with(|| Semaphore::new(PLACES).into())
                 .clone()
         };
-        let _places = line.acquire_many(places as u32).await;
-        wait.await
+        let places = line.acquire_many_owned(places as u32).await;
+        places.expect("it is never closed")
     }
 }
 
@@ -60,9 +55,8 @@ impl Client {
     }
 
     async fn wait_for_rooms<'a>(&self, handle: &'a Handle, count: usize) -> Vec<Room<'a>> {
-        self.limits
-            .lines
-            .stand(self.credential(), count, handle.rooms(count))
-            .await
+        let lines = &self.limits.lines;
+        let _places = lines.take_places(self.credential(), count).await;
+        handle.rooms(count).await
     }
 }

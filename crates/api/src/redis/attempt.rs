@@ -80,7 +80,10 @@ impl<'a> Attempt<'a> {
         let snapshot = self.read_in_order(None).await?;
         self.check_guard(&snapshot.found)?;
         Ok(
-            match self.work_out(&snapshot.found, max_reply_bytes).await? {
+            match self
+                .work_out(&snapshot.found, max_reply_bytes, false)
+                .await?
+            {
                 Ok(Outcome { answers, .. }) => Ran {
                     answers,
                     ..Ran::default()
@@ -92,7 +95,7 @@ impl<'a> Attempt<'a> {
 
     /// Runs a job against an earlier read, which `began` then. What has been written since stays.
     pub async fn run_on(self, found: Found, began: Instant) -> Result<Ran, Halt> {
-        let Ok(outcome) = self.work_out(&found, SMALL_ROW_BYTES).await? else {
+        let Ok(outcome) = self.work_out(&found, SMALL_ROW_BYTES, false).await? else {
             return Ok(self.too_large());
         };
         let snapshot = Snapshot {
@@ -147,7 +150,11 @@ impl<'a> Attempt<'a> {
                 return Err(failure.into());
             }
             let max_bytes = 2 * room.unwrap_or(SMALL_ROW_BYTES).max(snapshot.found.bytes());
-            match self.work_out(&snapshot.found, max_bytes).await? {
+            let holds_the_key = place.times_overtaken > 0;
+            match self
+                .work_out(&snapshot.found, max_bytes, holds_the_key)
+                .await?
+            {
                 Ok(outcome) => match self.write(snapshot, outcome, began, place).await? {
                     Break(ran) => return Ok(ran),
                     Continue(snapshot) => {
@@ -294,6 +301,7 @@ impl<'a> Attempt<'a> {
         self,
         found: &Found,
         max_reply_bytes: usize,
+        holds_the_key: bool,
     ) -> Result<Result<Outcome, ReplyTooLarge>, Failure> {
         if self.job.commands()[0].has_a_script() {
             let (store, job, found) = (
@@ -302,7 +310,13 @@ impl<'a> Attempt<'a> {
                 found.clone(),
             );
             let run = move |lua: &Interpreter| job.run_with(basis_of(&found, max_reply_bytes), lua);
-            let running = Box::pin(store.scripts.run(&store.checker, run));
+            let credential = self.execution.environment.client.credential();
+            let running = Box::pin(store.scripts.run(
+                &store.checker,
+                credential,
+                holds_the_key,
+                run,
+            ));
             return running.await;
         }
         let scheduler = &self.execution.environment.client.limits.scheduler;

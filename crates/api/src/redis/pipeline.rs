@@ -296,11 +296,15 @@ impl<'a> Pipeline<'a> {
                     for turn in &turns {
                         turn.come().await;
                     }
+                    let mut permit = MemoryPermit::empty(execution.environment.client);
                     let outcome = match execution.environment.ensure_in_time() {
-                        Ok(()) => spanning.run(execution, freshness, &mut reply).await,
+                        Ok(()) => {
+                            spanning
+                                .run(execution, freshness, &mut reply, &mut permit)
+                                .await
+                        }
                         failure => failure,
                     };
-                    let mut permit = MemoryPermit::empty(execution.environment.client);
                     permit.resize(reply.bytes.len().saturating_sub(READ_BYTES));
                     (
                         answered(outcome, reply),
@@ -313,7 +317,10 @@ impl<'a> Pipeline<'a> {
                     scripts, checker, ..
                 } = execution.environment.store;
                 let permit = execution.reserve(MAX_RESULT_BYTES).await;
-                let outcome = scripts.run_keyless(checker, script, &mut reply).await;
+                let credential = execution.environment.client.credential();
+                let outcome = scripts
+                    .run_keyless(checker, credential, script, &mut reply)
+                    .await;
                 (answered(outcome, reply), Some(permit))
             }),
             Work::Merge(merge) => self.run(execution, async move {

@@ -18,12 +18,12 @@ use super::jobs::reply_of_one;
 use super::rename::Rename;
 use super::replies;
 use super::watch::{Version, Watched};
-use crate::limits::ReplyMemory;
+use crate::limits::{MemoryPermit, Pool, ReplyMemory};
 use crate::store::Failure;
 
 /// The most keys that a transaction may name, and that a connection may watch.
 pub const MAX_KEYS: usize = 16;
-/// The replies of each of several keys are kept with no permit.
+/// The most that is kept of the replies of each of several keys. It is reserved before the rehearsal.
 const MAX_PART_BYTES: usize = 256 << 10;
 
 const GATES: usize = 1024;
@@ -93,6 +93,7 @@ impl Spanning {
         execution: Execution<'_>,
         freshness: Freshness,
         reply: &mut Reply,
+        permit: &mut MemoryPermit,
     ) -> Result<(), Failure> {
         match self {
             Self::Watch(watched) => {
@@ -102,7 +103,7 @@ impl Spanning {
                 reply.status("OK");
             }
             Self::Rename(rename) => rename.run(execution, freshness, reply).await?,
-            Self::Exec(exec) => match exec.run(execution, freshness, reply).await {
+            Self::Exec(exec) => match exec.run(execution, freshness, reply, permit).await {
                 Err(Failure::WatchedKeyChanged) => _ = reply.no_array(),
                 outcome => outcome?,
             },
@@ -117,15 +118,19 @@ impl Exec {
         execution: Execution<'_>,
         freshness: Freshness,
         reply: &mut Reply,
+        permit: &mut MemoryPermit,
     ) -> Result<(), Failure> {
         let mut parts = self.take_parts(freshness, reply.protocol)?;
         match &mut parts[..] {
-            [only] => only.apply(execution).await?,
+            [only] => only.apply_alone(execution, permit).await?,
             several => {
                 execution.wait_until_first().await;
+                let room = several.iter().filter(|it| it.shows_contents()).count() * MAX_PART_BYTES;
+                *permit = MemoryPermit::reserve(execution.client(), Pool::Transactions, room).await;
                 let _gate = execution.environment.store.gates.enter(several).await?;
                 let rehearsals = join_all(several.iter_mut().map(|it| it.rehearse(execution)));
                 rehearsals.await.into_iter().collect::<Result<(), _>>()?;
+                permit.resize(several.iter().map(|it| it.reply.len()).sum());
                 apply_all(several, execution).await?;
             }
         }
@@ -210,6 +215,11 @@ impl Part {
         self.job.commands()[0].may_write()
     }
 
+    fn shows_contents(&self) -> bool {
+        let mut steps = self.job.commands()[0].steps.iter();
+        steps.any(|it| it.shows_contents() && !matches!(it, Step::Show(View::Exists)))
+    }
+
     fn only_takes(&self) -> bool {
         let mut steps = self.job.commands()[0].steps.iter();
         steps.all(|it| it.is_removal() || it.shows_contents() || matches!(it, Step::Lower { .. }))
@@ -229,6 +239,19 @@ impl Part {
 
     async fn apply(&mut self, execution: Execution<'_>) -> Result<(), Failure> {
         let ran = self.attempt(execution).run().await;
+        self.keep(reply_of_one(ran)?)
+    }
+
+    /// With no other key to read, it may keep its read's memory for the reply.
+    async fn apply_alone(
+        &mut self,
+        execution: Execution<'_>,
+        permit: &mut MemoryPermit,
+    ) -> Result<(), Failure> {
+        let mut ran = self.attempt(execution).run().await;
+        if let Some(held) = ran.as_mut().ok().and_then(|it| it.permit.take()) {
+            *permit = held;
+        }
         self.keep(reply_of_one(ran)?)
     }
 

@@ -4,13 +4,13 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use cartwheel_commands::Step;
+use cartwheel_commands::{Edit, ListEdit, Step};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::check::{MAX_CHANGES, MAX_REQUEST_BYTES};
 
 pub const MAX_SOURCE_BYTES: usize = 32 << 10;
-pub const MAX_MEMORY_BYTES: usize = 16 << 20;
+const MAX_MEMORY_BYTES: usize = 16 << 20;
 pub const MAX_RESULT_BYTES: usize = 2 << 20;
 /// For tables within tables, in a result or in JSON.
 pub const MAX_DEPTH: usize = 64;
@@ -21,6 +21,8 @@ pub struct Budget {
     pub timer: Timer,
     changes: AtomicUsize,
     bytes: AtomicUsize,
+    /// What steps have copied from the key into its changes, which lie outside the interpreter.
+    copied: AtomicUsize,
 }
 
 #[derive(Clone, Copy)]
@@ -39,6 +41,7 @@ impl Budget {
             },
             changes: AtomicUsize::new(0),
             bytes: AtomicUsize::new(0),
+            copied: AtomicUsize::new(0),
         }
     }
 
@@ -50,12 +53,32 @@ impl Budget {
         self.check()
     }
 
+    /// A rotation writes the element that it answers with. Every other step that adds an element brings its own.
+    pub fn spend_on_copy(&self, step: &Step, reply: &[u8]) -> mlua::Result<()> {
+        if matches!(step, Step::Edit(Edit::List(ListEdit::Rotate { .. }))) {
+            self.copied.fetch_add(reply.len(), Relaxed);
+        }
+        self.check()
+    }
+
+    /// What the interpreter may have. It would take 0 for no limit.
+    pub fn memory(&self) -> usize {
+        MAX_MEMORY_BYTES
+            .saturating_sub(self.copied.load(Relaxed))
+            .max(1)
+    }
+
     /// Once it has failed it always does, so a script gains nothing by catching the error.
     pub fn check(&self) -> mlua::Result<()> {
         if self.changes.load(Relaxed) > MAX_CHANGES || self.bytes.load(Relaxed) > MAX_REQUEST_BYTES
         {
             return refuse(format!(
                 "a script may make at most {MAX_CHANGES} changes, of {MAX_REQUEST_BYTES} bytes"
+            ));
+        }
+        if self.copied.load(Relaxed) > MAX_MEMORY_BYTES {
+            return refuse(format!(
+                "a script may use at most {MAX_MEMORY_BYTES} bytes of memory"
             ));
         }
         self.timer.check()

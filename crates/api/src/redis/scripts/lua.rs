@@ -9,7 +9,7 @@ use mlua::{
     BString, Function, Lua, LuaOptions, LuaString, MultiValue, StdLib, Table, Value, VmState,
 };
 
-use super::limits::{Budget, MAX_MEMORY_BYTES, refuse};
+use super::limits::{Budget, refuse};
 use super::{json, msgpack, sha1_hex, values};
 use crate::check::{Checker, Wrong};
 use crate::redis::commands::{Args, Command, Spec, Work, is};
@@ -44,6 +44,8 @@ pub fn run(
             "NOSCRIPT No matching script. Please use EVAL.".into(),
         ));
     };
+    // Compiling cannot be interrupted, and a transaction may have a thousand scripts.
+    budget.check().map_err(|error| explain(&error))?;
     let program = compile(source).map_err(|why| ScriptError(format!("ERR {why}")))?;
     let call = |lua: &Lua, words: MultiValue| {
         let (words, mut own) = (values::words(words)?, Reply::new(Protocol::Resp2));
@@ -58,6 +60,8 @@ pub fn run(
                 Ok(step) => {
                     budget.spend_on(&step)?;
                     own.bytes = stepper(&step).or(refuse("a command's reply is too large"))?;
+                    budget.spend_on_copy(&step, &own.bytes)?;
+                    lua.set_memory_limit(budget.memory())?;
                 }
                 Err(wrong) => _ = own.error("ERR", wrong),
             },
@@ -92,7 +96,7 @@ fn execute(
 ) -> mlua::Result<Result<(), ScriptError>> {
     let libraries = StdLib::BIT | StdLib::MATH | StdLib::STRING | StdLib::TABLE;
     let (lua, timer) = (Lua::new_with(libraries, LuaOptions::new())?, budget.timer);
-    lua.set_memory_limit(MAX_MEMORY_BYTES)?;
+    lua.set_memory_limit(budget.memory())?;
     lua.set_interrupt(move |_| timer.check().map(|()| VmState::Continue));
     let host = lua.create_table()?;
     for (name, words) in [("keys", &script.keys), ("args", &script.args)] {

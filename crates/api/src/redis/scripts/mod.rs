@@ -7,32 +7,39 @@ mod json;
 mod limits;
 mod lua;
 mod msgpack;
+mod slots;
 mod values;
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
+use std::thread;
 
 use bytes::Bytes;
 use cartwheel_commands::{Interpreter, Reply, ReplyTooLarge, Script, Step};
 use foldhash::HashMap;
 use sha1::{Digest, Sha1};
-use tokio::sync::Semaphore;
+use tokio::sync::oneshot;
 
 use self::limits::{Budget, MAX_SOURCE_BYTES};
+use self::slots::Slots;
 use super::commands::{Args, Parsed, Work, bad_argument, is, step, unknown_subcommand};
 use super::syntax;
 use crate::check::{Checker, Wrong};
+use crate::limits::Credential;
 use crate::store::Failure;
 
 /// The oldest are forgotten, and their clients send them again after `NOSCRIPT`.
 const MAX_KEPT: usize = 500;
-/// Further ones wait.
-const RUNNING_AT_ONCE: usize = 4;
+/// The compiler recurses over a tree that can gain a level with every two bytes of source. Only pages that it touches take memory.
+const STACK_BYTES: usize = MAX_SOURCE_BYTES * 2048;
 
 /// A node's scripts.
+#[derive(Default)]
 pub struct Scripts {
     kept: Mutex<Kept>,
-    running: Arc<Semaphore>,
+    slots: Slots,
+    /// For scripts that were overtaken. Their keys are held for them only briefly, so they wait behind no first run.
+    slots_of_holders: Slots,
 }
 
 #[derive(Default)]
@@ -40,15 +47,6 @@ struct Kept {
     /// By SHA-1, in lower-case hexadecimal.
     sources: HashMap<Vec<u8>, Bytes>,
     order: VecDeque<Vec<u8>>,
-}
-
-impl Default for Scripts {
-    fn default() -> Self {
-        Self {
-            kept: Mutex::default(),
-            running: Arc::new(Semaphore::new(RUNNING_AT_ONCE)),
-        }
-    }
 }
 
 impl Scripts {
@@ -67,7 +65,7 @@ impl Scripts {
         match args {
             [what, source] if is(what, "load") => {
                 if source.len() <= MAX_SOURCE_BYTES {
-                    lua::compile(source).map_err(Wrong::Syntax)?;
+                    check_syntax(source).map_err(Wrong::Syntax)?;
                 }
                 reply.bulk(self.keep(source)?);
             }
@@ -115,24 +113,35 @@ impl Scripts {
     pub(super) async fn run<T: Send + 'static>(
         &self,
         checker: &Checker,
+        credential: Credential,
+        holds_a_key: bool,
         work: impl FnOnce(&Interpreter) -> T + Send + 'static,
     ) -> Result<T, Failure> {
-        let (turn, checker) = (self.running.clone().acquire_owned().await, checker.clone());
-        let running = tokio::task::spawn_blocking(move || {
-            let (_turn, budget) = (turn, Budget::new());
-            work(&|script, stepper, reply| lua::run(script, &checker, &budget, stepper, reply))
+        let slots = match holds_a_key {
+            true => &self.slots_of_holders,
+            false => &self.slots,
+        };
+        let (slot, checker) = (slots.take(credential).await, checker.clone());
+        let (done, outcome) = oneshot::channel();
+        let running = roomy_thread().spawn(move || {
+            let (_slot, budget) = (slot, Budget::new());
+            _ = done.send(work(&|script, stepper, reply| {
+                lua::run(script, &checker, &budget, stepper, reply)
+            }));
         });
-        running.await.or(Err(Failure::TurnedAway))
+        running.or(Err(Failure::TurnedAway))?;
+        outcome.await.or(Err(Failure::TurnedAway))
     }
 
     pub(super) async fn run_keyless(
         &self,
         checker: &Checker,
+        credential: Credential,
         script: Script,
         reply: &mut Reply,
     ) -> Result<(), Failure> {
         let mut answer = Reply::new(reply.protocol);
-        let running = self.run(checker, move |interpreter| {
+        let running = self.run(checker, credential, false, move |interpreter| {
             // It has no key to take a step on.
             if let Err(error) = interpreter(&script, &mut |_| Err(ReplyTooLarge), &mut answer) {
                 answer.bytes.clear();
@@ -146,6 +155,20 @@ impl Scripts {
 }
 
 pub(super) use self::limits::MAX_RESULT_BYTES;
+
+fn roomy_thread() -> thread::Builder {
+    thread::Builder::new()
+        .name("script".into())
+        .stack_size(STACK_BYTES)
+}
+
+fn check_syntax(source: &[u8]) -> Result<(), String> {
+    thread::scope(|scope| {
+        let compiling = roomy_thread().spawn_scoped(scope, || lua::compile(source).map(drop));
+        let compiling = compiling.map_err(|error| format!("cannot compile now: {error}"))?;
+        compiling.join().expect("a panic ends the process")
+    })
+}
 
 fn call(source: Option<Bytes>, args: Args) -> Parsed {
     let (keys, rest) = match cartwheel_causal::whole_number(args[0]).map(usize::try_from) {
@@ -166,4 +189,19 @@ fn call(source: Option<Bytes>, args: Args) -> Parsed {
 
 fn sha1_hex(bytes: &[u8]) -> String {
     format!("{:x}", Sha1::digest(bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn one_credential_cannot_take_every_slot() {
+        let slots = Slots::default();
+        let take = |credential| slots.take(credential).now_or_never();
+        let taken = Vec::from_iter(std::iter::from_fn(|| take(Credential::ANYONE)));
+        assert!(taken.len() > 1 && take(Credential::STRANGERS).is_some());
+    }
 }
