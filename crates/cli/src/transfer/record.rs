@@ -97,7 +97,7 @@ impl Contents {
             && self.details_as_text().eq(wanted.details_as_text())
     }
 
-    /// Whether it has a line, a unit or a member that `earlier` lacks.
+    /// Whether it has a line, a unit, a string, a member or an element that `earlier` lacks.
     pub fn has_gained_on(&self, earlier: &Self) -> bool {
         let number = |blob: &Blob| str::from_utf8(&blob.0).ok()?.parse::<i64>().ok();
         let is_gain = |(field, new): (&Blob, &Blob)| {
@@ -106,11 +106,34 @@ impl Contents {
                 None => new != old,
             })
         };
-        let elements = BTreeSet::from_iter(&earlier.list);
+        let mut surplus = BTreeMap::<_, i64>::new();
+        for (list, sign) in [(&self.list, 1), (&earlier.list, -1)] {
+            list.iter()
+                .for_each(|it| *surplus.entry(it).or_default() += sign);
+        }
         self.fields.iter().any(is_gain)
             || !self.set.is_subset(&earlier.set)
             || (self.sorted_set.keys()).any(|it| !earlier.sorted_set.contains_key(it))
-            || self.list.iter().any(|it| !elements.contains(it))
+            || surplus.values().any(|it| *it > 0)
+            || (self.string.is_some() && self.string != earlier.string)
+    }
+
+    /// What to export of a key that held this, and then `later`.
+    ///
+    /// A lower quantity, other details or another score may have been renamed onto the key, so they are taken.
+    /// With no gain, a line that is gone stays, since it may have moved to a key that was read before.
+    pub fn revised_by(&self, later: &Self) -> Self {
+        if later.has_gained_on(self) {
+            return later.clone();
+        }
+        let mut revised = self.clone();
+        revised.fields.extend(later.fields.clone());
+        revised.details.extend(later.details.clone());
+        revised.sorted_set.extend(later.sorted_set.clone());
+        if !revised.matches(self) {
+            revised.expires_at = later.expires_at;
+        }
+        revised
     }
 
     fn details_as_text(&self) -> impl Iterator<Item = (&String, &str)> {

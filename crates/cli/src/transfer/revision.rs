@@ -1,7 +1,7 @@
 //! An export's second pass, which finds the lines that have moved behind the first.
 //!
 //! A line that moves is in its new cart before it leaves the old. So if the first pass has missed it in both, the new cart has it
-//! before the second begins. That pass therefore takes the keys that are new or have gained something, and drops nothing.
+//! before the second begins. That pass therefore takes the keys that are new or have gained something, and values that have changed, and drops nothing.
 
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
@@ -48,8 +48,11 @@ pub fn revise(
             let new = present.get(&old.name).copied();
             let is_same = new.is_some_and(|it| it.contents.matches(&old.contents));
             revision.changed += usize::from(!is_same);
-            let grown = new.filter(|it| it.contents.has_gained_on(&old.contents));
-            write(grown.unwrap_or(old))?;
+            let revised = new.map(|it| Record {
+                name: old.name.clone(),
+                contents: old.contents.revised_by(&it.contents),
+            });
+            write(revised.as_ref().unwrap_or(old))?;
         }
         seen.extend(names.iter().map(hash));
         revision.records += batch.len();
@@ -77,4 +80,37 @@ pub fn revise(
         }
     }
     Ok(revision)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_was_renamed_onto_a_key_is_taken_and_what_has_left_it_stays() {
+        let contents = |json: &str| {
+            let line = format!(r#"{{"cart":"ada",{json}}}"#);
+            serde_json::from_str::<Record>(&line).unwrap().contents
+        };
+        for (first, second, expected) in [
+            (r#""string":"5""#, r#""string":"2""#, None),
+            (r#""list":["a"]"#, r#""list":["a","a"]"#, None),
+            (
+                r#""sorted_set":[["a",5]]"#,
+                r#""sorted_set":[["a",2]]"#,
+                None,
+            ),
+            (
+                r#""fields":{"mug":"5","pen":"1"}"#,
+                r#""fields":{"mug":"2"}"#,
+                Some(r#""fields":{"mug":"2","pen":"1"}"#),
+            ),
+        ] {
+            let revised = contents(first).revised_by(&contents(second));
+            assert!(
+                revised.matches(&contents(expected.unwrap_or(second))),
+                "{second}"
+            );
+        }
+    }
 }
