@@ -1,6 +1,6 @@
 //! The table of commands. It drives both the parser and `COMMAND`, by which clients learn where the keys are.
 
-use cartwheel_commands::{Pattern, Reply, Script, Step, View};
+use cartwheel_commands::{Pattern, Reply, Step, View};
 use cartwheel_protocol::Request;
 use cartwheel_ring::{Key, Space};
 
@@ -9,6 +9,7 @@ use super::cluster::Question;
 use super::freshness::Freshness;
 use super::keys::{self, Counting};
 use super::scan::{self, Survey};
+use super::scripts::Keyless;
 use super::spanning::Spanning;
 use super::{
     deadlines, hashes, lists, own, quote, rename, sets, sorted_sets, strings, syntax, watch,
@@ -49,7 +50,7 @@ pub enum Work {
     /// `MGET`.
     Strings(Vec<Key>, Freshness),
     Spanning(Spanning, Freshness),
-    KeylessScript(Script),
+    KeylessScript(Keyless),
     Merge(Merge),
     Survey(Survey),
     Cluster(Question),

@@ -185,6 +185,7 @@ impl<'a> Session<'a> {
                 }
                 Ok(Some(work))
             }
+            Some(Command::Session(Chore::Script)) => self.shared.store.scripts.manage(args, reply),
             Some(Command::Session(chore)) => self.answer(chore, args, reply).map(|()| None),
             None => {
                 // The commands that follow were meant to be all or nothing, and a token may come into force.
@@ -349,8 +350,9 @@ impl<'a> Session<'a> {
                 self.watched = Vec::new();
                 reply.status("OK");
             }
-            (Chore::Script, _) => self.shared.store.scripts.manage(args, reply)?,
-            (Chore::Eval | Chore::EvalSha, _) => unreachable!("it has become work for the node"),
+            (Chore::Script | Chore::Eval | Chore::EvalSha, _) => {
+                unreachable!("it has become work for the node")
+            }
             (Chore::Hello, _) => self.hello(args, reply)?,
             (Chore::Client, _) => self.client(args, reply)?,
             (Chore::Command, _) => commands::describe(args, reply)?,

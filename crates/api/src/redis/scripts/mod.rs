@@ -49,6 +49,12 @@ struct Kept {
     order: VecDeque<Vec<u8>>,
 }
 
+/// What needs a script's thread, and no key.
+pub enum Keyless {
+    Run(Script),
+    Load(Bytes),
+}
+
 impl Scripts {
     pub(super) fn eval(&self, args: Args) -> Parsed {
         let hash = self.keep(args[0])?;
@@ -59,15 +65,15 @@ impl Scripts {
         call(self.find(args[0]), &args[1..])
     }
 
-    /// Answers `SCRIPT`.
-    pub(super) fn manage(&self, args: Args, reply: &mut Reply) -> Result<(), Wrong> {
+    /// Answers `SCRIPT`, or gives the work that will.
+    pub(super) fn manage(&self, args: Args, reply: &mut Reply) -> Result<Option<Work>, Wrong> {
         let is_mode = |it: &&[u8]| is(it, "sync") || is(it, "async");
         match args {
             [what, source] if is(what, "load") => {
-                if source.len() <= MAX_SOURCE_BYTES {
-                    check_syntax(source).map_err(Wrong::Syntax)?;
-                }
-                reply.bulk(self.keep(source)?);
+                // It is kept at once, for an `EVALSHA` in the same pipeline.
+                self.keep(source)?;
+                let load = Keyless::Load(Bytes::copy_from_slice(source));
+                return Ok(Some(Work::KeylessScript(load)));
             }
             [what, hashes @ ..] if is(what, "exists") && !hashes.is_empty() => {
                 reply.array(hashes.len());
@@ -81,7 +87,7 @@ impl Scripts {
             }
             _ => return unknown_subcommand(args[0], "SCRIPT", "LOAD, EXISTS and FLUSH"),
         }
-        Ok(())
+        Ok(None)
     }
 
     fn keep(&self, source: &[u8]) -> Result<Vec<u8>, Wrong> {
@@ -102,6 +108,12 @@ impl Scripts {
             sources.remove(&oldest);
         }
         Ok(hash)
+    }
+
+    fn forget(&self, hash: &[u8]) {
+        let Kept { sources, order } = &mut *self.kept.lock().unwrap();
+        sources.remove(hash);
+        order.retain(|it| it != hash);
     }
 
     fn find(&self, hash: &[u8]) -> Option<Bytes> {
@@ -137,9 +149,24 @@ impl Scripts {
         &self,
         checker: &Checker,
         credential: Credential,
-        script: Script,
+        work: Keyless,
         reply: &mut Reply,
     ) -> Result<(), Failure> {
+        let script = match work {
+            Keyless::Run(script) => script,
+            Keyless::Load(source) => {
+                let hash = sha1_hex(&source);
+                let compile = move |_: &Interpreter| lua::compile(&source);
+                match self.run(checker, credential, false, compile).await? {
+                    Ok(_) => reply.bulk(hash),
+                    Err(why) => {
+                        self.forget(hash.as_bytes());
+                        reply.error("ERR", why)
+                    }
+                };
+                return Ok(());
+            }
+        };
         let mut answer = Reply::new(reply.protocol);
         let running = self.run(checker, credential, false, move |interpreter| {
             // It has no key to take a step on.
@@ -162,14 +189,6 @@ fn roomy_thread() -> thread::Builder {
         .stack_size(STACK_BYTES)
 }
 
-fn check_syntax(source: &[u8]) -> Result<(), String> {
-    thread::scope(|scope| {
-        let compiling = roomy_thread().spawn_scoped(scope, || lua::compile(source).map(drop));
-        let compiling = compiling.map_err(|error| format!("cannot compile now: {error}"))?;
-        compiling.join().expect("a panic ends the process")
-    })
-}
-
 fn call(source: Option<Bytes>, args: Args) -> Parsed {
     let (keys, rest) = match cartwheel_causal::whole_number(args[0]).map(usize::try_from) {
         None => return bad_argument(cartwheel_commands::NOT_AN_INTEGER),
@@ -183,7 +202,7 @@ fn call(source: Option<Bytes>, args: Args) -> Parsed {
     let script = Script { source, keys, args };
     match first {
         Some(key) => step(&key, Step::Script(Box::new(script))),
-        None => Ok(Work::KeylessScript(script)),
+        None => Ok(Work::KeylessScript(Keyless::Run(script))),
     }
 }
 
