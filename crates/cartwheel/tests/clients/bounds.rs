@@ -232,6 +232,36 @@ fn clients_that_do_not_read_stay_within_the_budget_and_starve_nobody() -> Result
 }
 
 #[test]
+fn the_replies_of_transactions_that_span_or_watch_keys_stay_within_the_budget() -> Result<()> {
+    let reads = String::from_iter((0..16).map(|key| format!("GET {{ada}}:{key}\r\n")));
+    for transaction in [
+        format!("MULTI\r\n{reads}EXEC\r\n"),
+        format!(
+            "WATCH {{ada}}:0\r\nMULTI\r\n{}EXEC\r\n",
+            "GET {ada}:0\r\n".repeat(16)
+        ),
+    ] {
+        let cluster = one_node(&["--client-buffer-mib=32", "--client-timeout=600"])?;
+        let (node, mut client) = (cluster.node(NODE), cluster.client(NODE));
+        for key in 0..16 {
+            redis(&cluster)?.call(&format!("SET {{ada}}:{key} {}", "x".repeat(250_000)))?;
+        }
+        let before = peak_memory_mib(node.pid().unwrap())?;
+        let deaf = (0..100).map(|_| connect(node.redis_addr));
+        let deaf = deaf.collect::<Result<Vec<_>>>()?;
+        for mut socket in &deaf {
+            socket.write_all(transaction.repeat(8).as_bytes())?;
+        }
+        wait_for_metric(&mut client, REJECTED, &["holding_memory"], |it| it > 0.0)?;
+        let growth = peak_memory_mib(node.pid().unwrap())?.saturating_sub(before);
+        assert!(growth < 100, "a budget of 32 MiB took {growth}");
+        drop(deaf);
+        wait_for_metric(&mut client, BUFFERED, &[], |bytes| bytes == 0.0)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn replies_larger_than_the_budget_are_served_one_at_a_time_and_in_order() -> Result<()> {
     let cluster = one_node(&["--client-buffer-mib=32"])?;
     // Nearly the largest cart there can be. Reading it takes three times the part of the budget that is for replies.

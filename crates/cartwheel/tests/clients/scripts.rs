@@ -4,7 +4,7 @@ use anyhow::Result;
 
 use crate::resp::{Redis, frame};
 use crate::versus_redis::real_redis_in_mode;
-use crate::{assert_has, one_node, redis};
+use crate::{assert_has, one_node, peak_memory_mib, redis};
 
 pub fn eval(redis: &mut Redis, script: &str, rest: &str) -> Result<String> {
     let words = ["EVAL", script].into_iter().chain(rest.split(' '));
@@ -132,4 +132,50 @@ fn a_script_that_fails_changes_nothing_and_leaves_the_node_serving() -> Result<(
     }
     assert_has(redis.say("SCRIPT LOAD )")?, "-ERR Error compiling");
     cluster.check_alive()
+}
+
+/// The parser limits the chain within each pair of brackets, but not their sum.
+#[test]
+fn the_deepest_script_that_fits_leaves_the_node_serving() -> Result<()> {
+    let mut cluster = one_node(&[])?;
+    let mut redis = redis(&cluster)?;
+    for link in [" or a", "+a", "<a", ".b", "()", "''", "{}", ":b''"] {
+        let group = link.repeat(450) + ")";
+        let groups = 32_700 / (group.len() + 1);
+        let (open, close) = ("(".repeat(groups), group.repeat(groups));
+        let script = format!("local a = ARGV[1] return {open}a{close}");
+        eval(&mut redis, &script, "0 1")?;
+        redis.send(&frame([&b"SCRIPT"[..], b"LOAD", script.as_bytes()]))?;
+        redis.receive()?;
+        assert_eq!(redis.say("PING")?, "+PONG", "{link}");
+    }
+    cluster.check_alive()
+}
+
+#[test]
+fn what_a_script_copies_within_its_key_counts_as_its_memory() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let (mut redis, pid) = (redis(&cluster)?, cluster.node(crate::NODE).pid().unwrap());
+    redis.call(&format!("RPUSH k {}", "x".repeat(1_000_000)))?;
+    let before = peak_memory_mib(pid)?;
+    let script = "for _ = 1, 1000 do redis.call('rpoplpush', KEYS[1], KEYS[1]) end";
+    assert_has(eval(&mut redis, script, "1 k")?, "memory");
+    let growth = peak_memory_mib(pid)?.saturating_sub(before);
+    assert!(growth < 64, "it took {growth} MiB");
+    Ok(())
+}
+
+#[test]
+fn a_script_can_be_run_in_the_pipeline_that_loads_it() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let mut redis = redis(&cluster)?;
+    let hash = eval(&mut redis, "return redis.sha1hex('return(7)')", "0")?;
+    let commands = ["SCRIPT LOAD return(7)".into(), format!("EVALSHA {hash} 0")];
+    let replies = redis.pipeline(&commands)?;
+    assert_eq!([0, 1].map(|at| replies[at].to_string()), [&hash, ":7"]);
+
+    let hash = eval(&mut redis, "return redis.sha1hex(')')", "0")?;
+    assert_has(redis.say("SCRIPT LOAD )")?, "-ERR Error compiling");
+    assert_eq!(redis.say(&format!("SCRIPT EXISTS {hash}"))?, "[:0]");
+    Ok(())
 }
