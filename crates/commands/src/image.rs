@@ -5,7 +5,8 @@ use cartwheel_causal::{Field, KeyType, Row, Value};
 use cartwheel_expiry::Deadline;
 use serde::{Deserialize, Serialize};
 
-use crate::{Contents, elements, fields, members, numbered_position, scored_members, stored_score};
+use crate::lists::placed_elements;
+use crate::{Contents, fields, members, positions, scored_members, stored_score};
 
 /// All that a key shows, as assignments.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -31,8 +32,9 @@ impl Image {
         all.extend(
             (string.flatten()).map(|it| (fields::STRING.into(), fields::stored_string(&it))),
         );
-        let list = elements(shown).into_iter().zip(0..);
-        all.extend(list.map(|(it, place)| (numbered_position(place), fields::stored_string(it))));
+        let list = placed_elements(shown);
+        let values = list.iter().map(|it| fields::stored_string(it.1));
+        all.extend(positions::for_copy(&list).into_iter().zip(values));
         all.extend((members(shown).into_iter()).map(|it| (fields::member(it), Bytes::new())));
         let scored = scored_members(shown).into_iter();
         all.extend(scored.map(|(it, score)| (fields::scored_member(it), stored_score(score))));

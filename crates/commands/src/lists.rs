@@ -71,7 +71,7 @@ pub fn elements(key: &impl Contents) -> Vec<&[u8]> {
 }
 
 /// Each position, and its element.
-fn placed_elements(key: &impl Contents) -> Vec<(&[u8], &[u8])> {
+pub(crate) fn placed_elements(key: &impl Contents) -> Vec<(&[u8], &[u8])> {
     let lines = key.lines_under(&[ELEMENTS]);
     Vec::from_iter(lines.map(|(position, value)| (position, string_in(value).unwrap_or_default())))
 }

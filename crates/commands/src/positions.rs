@@ -8,6 +8,8 @@
 //! pushes that did not see each other are in the order of their clocks. An insertion takes the shortest place between its
 //! neighbours. The tag is random, so that no two writes take one position.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use cartwheel_causal::{ELEMENTS, Field, field_under};
 
 use crate::End;
@@ -47,12 +49,25 @@ pub(crate) fn between(left: &[u8], mut right: &[u8], random: u64) -> Field {
     }
 }
 
-/// A position that is the same for every writer, for copying a list. It is between those of pushes to the left and to the right.
+/// A position that is the same for every writer, for importing a list. It is between those of pushes to the left and to the right.
 pub fn numbered_position(number: u32) -> Field {
     tagged(
         field_under(ELEMENTS, &(MIDDLE + u64::from(number)).to_be_bytes()),
         0,
     )
+}
+
+/// The positions for a copy of a list, given its positions and values. Two copies of one list get the same, so they merge into one.
+/// Copies of different lists share none, so no element hides another.
+pub(crate) fn for_copy(list: &[(&[u8], &[u8])]) -> Vec<Field> {
+    let untagged = tagged(Field::new(), 0);
+    if !list.iter().any(|it| it.0.ends_with(&untagged)) {
+        return Vec::from_iter(list.iter().map(|it| Field::from(it.0)));
+    }
+    // Any imported list has those positions. This one goes to places of its own, which are still before those of pushes.
+    let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(list);
+    let places = (MIDDLE + (hash >> 8)..).take(list.len());
+    Vec::from_iter(places.map(|it| tagged(field_under(ELEMENTS, &it.to_be_bytes()), hash)))
 }
 
 /// A position never ends in 0, so there is always room before it.

@@ -6,7 +6,9 @@ use std::ops::Range;
 
 use bigdecimal::BigDecimal;
 use bytes::Bytes;
-use cartwheel_causal::{Field, Line, SCORE_INCREMENTS, SCORED_MEMBERS, Value, increments_of};
+use cartwheel_causal::{
+    Field, Line, SCORE_INCREMENTS, SCORED_MEMBERS, Timestamp, Value, increments_of,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::draft::Draft;
@@ -16,9 +18,11 @@ use crate::numbers::{decimal_of, nearest_float};
 use crate::{Contents, End, Pop, Protocol, Reply, fields};
 
 /// One of these is stored in front of a score, which is thus never taken for a quantity. A score is **kept** by a `ZADD NX` that
-/// finds its member. That write outlives a concurrent removal, but yields to a score that was **given**.
+/// finds its member, and cannot tell when that got its score. It yields to any that was **given**.
 const GIVEN: u8 = b'g';
 const KEPT: u8 = b'k';
+/// A score that seems to have been given further in the future had a wrong clock, whose time is not passed on.
+const MOST_MILLIS_AHEAD: u64 = 60_000;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum SortedView {
@@ -342,17 +346,38 @@ impl SortedEdit {
     }
 }
 
+/// The time of the score that the read shows.
+fn time_given(key: &Draft, member: &[u8]) -> Option<Timestamp> {
+    let assignments = key.line_as_read(member)?.assignments.into_iter();
+    let given = assignments.filter(|it| it.value.first() == Some(&GIVEN));
+    let time = given.map(|it| it.timestamp).max()?;
+    (time.0 <= key.millis().unsigned_abs() + MOST_MILLIS_AHEAD).then_some(time)
+}
+
 fn give(key: &mut Draft, member: &Field, score: f64) {
     // In this order the key is never empty, and so keeps its deadline.
     key.assign(member, &stored_score(score));
+    // A concurrent `keep` may write the old score again, with its time.
+    if let Some(old) = time_given(key, member).filter(|it| it.0 >= key.millis().unsigned_abs()) {
+        key.rank(member, Timestamp(old.0 + 1));
+    }
     key.remove_increments(member);
 }
 
+/// Writes a member's score again, so that it outlives a concurrent removal. Among concurrent scores it stays where it was.
 fn keep(key: &mut Draft, member: &Field) {
-    key.assign(
-        member,
-        &tagged(KEPT, key.value(member).map_or(0.0, assigned_in)),
-    );
+    if key.has_assigned(member) {
+        return;
+    }
+    let is_given = matches!(key.value(member), Some(Value::Bytes([GIVEN, ..])));
+    let score = key.value(member).map_or(0.0, assigned_in);
+    match time_given(key, member).filter(|_| is_given) {
+        Some(time) => {
+            key.assign(member, &stored_score(score));
+            key.rank(member, time);
+        }
+        None => key.assign(member, &tagged(KEPT, score)),
+    }
 }
 
 /// Adds what it takes to make the score `new`. That is the client's amount, but for the rounding that Redis would have done.

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use cartwheel_causal::{Actor, Allocation, Context, Plan, Row, Timestamp};
+use cartwheel_causal::{Actor, Allocation, Change, Context, Plan, Row, Timestamp};
 use cartwheel_commands::{
-    Basis, Command, Contents, Edit, End, Footing, Job, ListEdit, NewDeadline, ScoreConditions,
-    SetEdit, SetString, SortedEdit, Step, StringEdit, elements, fields, members, scored_members,
+    Basis, Command, Contents, Edit, End, Footing, Image, Job, ListEdit, NewDeadline,
+    ScoreConditions, SetEdit, SetString, SortedEdit, Step, StringEdit, elements, fields, members,
+    numbered_position, scored_members,
 };
 use cartwheel_expiry::Moment;
 use fastrand::Rng;
@@ -22,6 +23,10 @@ fn run(row: &mut Row, node: usize, time: usize, step: Step) -> Row {
         max_reply_bytes: usize::MAX,
     };
     let plan = Plan::of(Job::of(Command::of(step)).run(basis).unwrap().changes);
+    write(row, node, timestamp, &plan)
+}
+
+fn write(row: &mut Row, node: usize, timestamp: Timestamp, plan: &Plan) -> Row {
     let (needs, actor) = (
         Vec::from_iter(plan.needs()),
         Actor::from_random((node as u64 + 1) << 32),
@@ -273,5 +278,63 @@ fn a_removal_lasts_though_it_found_nothing_after_one_that_was_never_saved() {
         run(&mut lost, 0, 2, remove.clone());
         let retry = run(&mut lost, 0, 3, remove);
         assert!(!saved.merge(&retry).has_contents(), "{saved:?}");
+    }
+}
+
+#[test]
+fn adds_with_nx_on_both_sides_leave_the_latest_score() {
+    // The last is by a clock that is behind the one that gave the first score.
+    for time_of_five in [20, 10, 5] {
+        let mut east = Row::default();
+        let mut west = run(&mut east, 0, 10, zadd(1.0, false));
+        run(&mut east, 0, time_of_five, zadd(5.0, false));
+        for time in [30, 40] {
+            run(&mut east, 0, time, zadd(9.0, true));
+            run(&mut west, 1, time + 1, zadd(9.0, true));
+            assert_eq!(score(&east.merge(&west)), Some(5.0));
+        }
+    }
+}
+
+#[test]
+fn an_add_with_nx_moves_no_score_ahead_of_a_concurrent_one_or_behind_it() {
+    for keeper in [0, 1] {
+        let mut sides = <[Row; 2]>::default();
+        run(&mut sides[0], 0, 1, zadd(2.0, false));
+        run(&mut sides[1], 1, 2, zadd(5.0, false));
+        run(&mut sides[keeper], keeper, 3, zadd(9.0, true));
+        assert_eq!(score(&sides[0].merge(&sides[1])), Some(5.0));
+    }
+}
+
+#[test]
+fn two_renames_onto_one_key_leave_both_lists_and_no_list_twice() {
+    let pushed = |node, values: &[u8]| {
+        let mut row = Row::default();
+        for value in values {
+            run(&mut row, node, 1, push(End::Right, *value));
+        }
+        row
+    };
+    let imported = |node, values: &[u8]| {
+        let sets = values.iter().zip(0..).map(|(value, place)| Change::Set {
+            field: numbered_position(place),
+            value: fields::stored_string(&[*value]),
+        });
+        write(&mut Row::default(), node, Timestamp(1), &Plan::of(sets))
+    };
+    let renamed = |node, source: &Row| {
+        let step = Step::Become {
+            image: Image::of(source),
+            only_if_absent: false,
+        };
+        run(&mut Row::default(), node, 2, step)
+    };
+    for make in [pushed, imported] {
+        let (long, short) = (make(0, &[1, 2, 3]), make(1, &[9]));
+        let merged = |other| elements(&renamed(0, &long).merge(&renamed(1, other))).concat();
+        assert_eq!(merged(&long), [1, 2, 3]);
+        let both = merged(&short).into_iter().partition(|it| *it < 9);
+        assert_eq!(both, (vec![1, 2, 3], vec![9]));
     }
 }

@@ -174,6 +174,7 @@ impl Edit {
             Change::Add { field, .. } | Change::Lower { field, .. } => field.len(),
             Change::Set { field, value } => field.len() + value.len(),
             Change::Graft(graft) => graft.cart_bytes_at_most(),
+            Change::Rank { field, .. } => field.len(),
             Change::Remove { .. } | Change::Clear | Change::Stamp(_) => 0,
         };
         match self {

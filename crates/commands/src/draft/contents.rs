@@ -4,7 +4,8 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use cartwheel_causal::{
-    Change, ELEMENTS, Field, KeyType, MEMBERS, SCORED_MEMBERS, STRING_INCREMENTS, Value,
+    Change, ELEMENTS, Field, KeyType, Line, MEMBERS, SCORED_MEMBERS, STRING_INCREMENTS, Timestamp,
+    Value,
 };
 use fastrand::Rng;
 use itertools::{EitherOrBoth, Itertools};
@@ -26,6 +27,21 @@ impl Draft<'_> {
     /// Whether the read is good enough to tell what an increment has led to.
     pub(crate) fn knows_totals(&self) -> bool {
         self.footing >= Footing::Voter
+    }
+
+    /// A line as it was before any of the commands.
+    pub(crate) fn line_as_read(&self, field: &[u8]) -> Option<Line<'_>> {
+        self.read.line(field)
+    }
+
+    pub(crate) fn has_assigned(&self, field: &[u8]) -> bool {
+        self.plan.assigned(field).is_some()
+    }
+
+    /// Call after assigning the field.
+    pub(crate) fn rank(&mut self, field: &Field, time: Timestamp) {
+        let field = field.clone();
+        self.record(Change::Rank { field, time });
     }
 
     /// Says how many of the fields were there.
