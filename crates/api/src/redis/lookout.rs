@@ -22,37 +22,76 @@ const GONE_AFTER: Duration = Duration::from_secs(1);
 /// Each change is announced once more, for a client that asked a node which had yet to hear of it. Lettuce heeds one `MOVED` in 30 s.
 const REMINDER: Duration = Duration::from_secs(35);
 
-/// The watched members that answer, this node first.
-#[derive(PartialEq)]
-struct Picture(Vec<Arc<Member>>);
+/// A leaver sends nobody to its neighbour until that has had this long to hear of the leave.
+const NOTICE: Duration = Duration::from_millis(300);
+/// A command that a leaver has sent on has arrived by then.
+const LAST_ARRIVAL: Duration = Duration::from_secs(1);
+
+/// The nearest members of this data center that answer.
+struct Picture {
+    /// This node and those after it.
+    watched: Vec<Arc<Member>>,
+    /// The one before it is leaving, and so sends commands here.
+    takes_refugees: bool,
+}
 
 /// Runs until the node stops. It sends nothing unless a cluster client is connected.
 pub async fn keep_lookout(handle: Handle, news: Arc<News>) -> Result<(), Stopped> {
-    let (mut last, mut reminder) = (None, None);
+    let (mut last, mut reminder, mut quiet_until) = (None, None, Instant::now());
+    let mut was_leaving = false;
     for look in 0.. {
         let pings = news.has_audience() && look % LOOKS_PER_PING == 0;
         let picture = handle.with_node(move |node, now| {
-            let mut members = watched(node);
-            for other in members.iter().skip(1).filter(|_| pings) {
-                node.hail(now, other.id());
+            let all = data_center(node);
+            let mut answers = |member: &Arc<Member>| {
+                if pings && member.id() != node.id() {
+                    node.hail(now, member.id());
+                }
+                node.silence_of(member.id()) < GONE_AFTER
+            };
+            let watched = Vec::from_iter(
+                all.iter()
+                    .take(1 + WATCHED)
+                    .filter(|it| answers(it))
+                    .cloned(),
+            );
+            let mut before = all.iter().skip(1).rev().take(WATCHED);
+            let takes_refugees = before.clone().any(is_leaving)
+                && before.find(|it| answers(it)).is_some_and(is_leaving);
+            Picture {
+                watched,
+                takes_refugees,
             }
-            members.retain(|it| node.silence_of(it.id()) < GONE_AFTER);
-            Picture(members)
         });
         let (picture, now) = (picture.await?, Instant::now());
-        if last.as_ref() != Some(&picture) {
-            news.announce(picture.refuge());
+        let leaves = picture.watched.first().is_some_and(is_leaving);
+        if std::mem::replace(&mut was_leaving, leaves) != leaves {
+            quiet_until = now + NOTICE;
+        } else if picture.takes_refugees && !leaves {
+            // Redisson takes a second `MOVED` to one address for a loop. The leaver tells the clients meanwhile.
+            quiet_until = now + LAST_ARRIVAL;
+        }
+        let refuge = picture.refuge().filter(|_| now >= quiet_until);
+        let state = Some((picture.watched, refuge.clone()));
+        if last != state {
+            news.announce(refuge);
             reminder = news.has_audience().then_some(now + REMINDER);
         } else if reminder.take_if(|at| *at <= now).is_some() {
-            news.announce(picture.refuge());
+            news.announce(refuge);
         }
-        last = Some(picture);
+        last = state;
+        news.forget_old_detours(now);
         tokio::time::sleep(LOOK).await;
     }
     Ok(())
 }
 
-fn watched(node: &Node) -> Vec<Arc<Member>> {
+fn is_leaving(member: &Arc<Member>) -> bool {
+    member.phase != Phase::Active
+}
+
+/// Its members that speak the Redis protocol, in a circle that begins with this node.
+fn data_center(node: &Node) -> Vec<Arc<Member>> {
     let Some(me) = node.members().get(node.id()) else {
         return Vec::new();
     };
@@ -61,14 +100,14 @@ fn watched(node: &Node) -> Vec<Arc<Member>> {
         present.filter(|(id, it)| *id != node.id() && it.dc == me.dc && it.redis_addr.is_some()),
     );
     others.sort_unstable_by_key(|(id, _)| id.0.wrapping_sub(node.id().0));
-    let nearest = others.into_iter().take(WATCHED).map(|(_, it)| it);
-    [me].into_iter().chain(nearest).cloned().collect()
+    let others = others.into_iter().map(|(_, it)| it);
+    [me].into_iter().chain(others).cloned().collect()
 }
 
 impl Picture {
     /// Where a redirected command is to go: back here, since the client surely knows this node, unless it is leaving.
     fn refuge(&self) -> Option<String> {
-        let staying = self.0.iter().find(|it| it.phase == Phase::Active)?;
+        let staying = self.watched.iter().find(|it| !is_leaving(it))?;
         let address = RedisAddress::of(staying)?.cluster;
         split(&address).map(|(host, port)| format!("{host}:{port}"))
     }

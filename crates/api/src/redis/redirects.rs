@@ -5,12 +5,13 @@
 //!
 //! - It is given only to a command that came by itself, since some clients fail a pipeline that has one.
 //! - Commands for the same slot get it too until all those before them have come again, or they would overtake one.
-//! - One connection at a time does that for a slot, so a command that a pool sends again elsewhere is served.
+//! - Of the commands for that slot that come together, all get it or none, since they may be a pipeline.
+//! - One connection at a time does that for a slot. A command that a pool sends again on another is served, and has come again.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -25,14 +26,16 @@ const MAX_REMEMBERED: usize = 1024;
 pub struct News {
     edition: AtomicU64,
     audience: AtomicUsize,
+    /// Some connection's detour may still await a command.
+    has_detours: AtomicBool,
     board: Mutex<Board>,
 }
 
 #[derive(Default)]
 struct Board {
     refuge: Option<Arc<str>>,
-    /// When each slot last had a detour.
-    detours: HashMap<u16, Instant>,
+    /// When each slot's last detour began, and what it awaits while it lasts.
+    detours: HashMap<u16, (Instant, Weak<Mutex<Awaited>>)>,
 }
 
 impl News {
@@ -45,20 +48,44 @@ impl News {
         self.audience.load(Relaxed) > 0
     }
 
+    /// Call now and then.
+    pub(super) fn forget_old_detours(&self, now: Instant) {
+        let detours = &mut self.board.lock().unwrap().detours;
+        detours.retain(|_, (began, _)| now < *began + 2 * DETOUR);
+        self.has_detours.store(!detours.is_empty(), Relaxed);
+    }
+
     fn begin_detour(&self, slot: u16, now: Instant) -> Option<Detour> {
         let Board { refuge, detours } = &mut *self.board.lock().unwrap();
-        if (detours.get(&slot)).is_some_and(|began| now < *began + 2 * DETOUR) {
+        if (detours.get(&slot)).is_some_and(|(began, _)| now < *began + 2 * DETOUR) {
             return None;
         }
-        detours.insert(slot, now);
+        let (to, awaited) = (refuge.clone()?, Arc::default());
+        detours.insert(slot, (now, Arc::downgrade(&awaited)));
+        self.has_detours.store(true, Relaxed);
         Some(Detour {
             slot,
-            to: refuge.clone()?,
+            to,
             ends: now + DETOUR,
-            commands: Vec::new(),
-            answered: 0,
+            awaited,
+            moves_burst: None,
         })
     }
+
+    /// A command is served by a connection that has no detour for its slot.
+    fn note_served(&self, slot: u16, words: impl Hash) {
+        let detours = &self.board.lock().unwrap().detours;
+        if let Some(awaited) = detours.get(&slot).and_then(|(_, it)| it.upgrade()) {
+            let (awaited, command) = (&mut awaited.lock().unwrap(), hash_of(words));
+            if let Some(place) = awaited.iter().position(|it| *it == command) {
+                awaited.remove(place);
+            }
+        }
+    }
+}
+
+fn hash_of(words: impl Hash) -> u64 {
+    foldhash::fast::FixedState::default().hash_one(words)
 }
 
 /// How a command came in.
@@ -80,9 +107,32 @@ struct Detour {
     slot: u16,
     to: Arc<str>,
     ends: Instant,
-    /// The hashes of those that have yet to come again, and how many of them the client may know that of.
-    commands: Vec<u64>,
-    answered: usize,
+    awaited: Arc<Mutex<Awaited>>,
+    /// What became of the first command for the slot, among those that are coming in together.
+    moves_burst: Option<bool>,
+}
+
+/// The hashes of the commands that have yet to come again, in their order.
+type Awaited = Vec<u64>;
+
+impl Detour {
+    fn is_over(&self, now: Instant) -> bool {
+        self.moves_burst != Some(true)
+            && (self.ends <= now || self.awaited.lock().unwrap().is_empty())
+    }
+
+    fn moves(&mut self, command: u64) -> bool {
+        let awaited = &mut self.awaited.lock().unwrap();
+        let place = awaited.iter().position(|it| *it == command);
+        let moves = *self.moves_burst.get_or_insert(place.is_none());
+        match (moves, place) {
+            (true, _) if awaited.len() < MAX_REMEMBERED => awaited.push(command),
+            // Any before it have gone to another node.
+            (false, Some(place)) => _ = awaited.drain(..=place),
+            _ => {}
+        }
+        moves
+    }
 }
 
 impl<'a> Redirects<'a> {
@@ -97,40 +147,38 @@ impl<'a> Redirects<'a> {
 
     #[inline]
     pub fn has_news(&self) -> bool {
-        self.detour.is_some() || self.told != self.news.edition.load(Relaxed)
+        self.detour.is_some()
+            || self.news.has_detours.load(Relaxed)
+            || self.told != self.news.edition.load(Relaxed)
     }
 
     /// The rest of the `MOVED` error, if this command is to get one. `slot` is `None` if it has no key.
     pub fn judge(
         &mut self,
         slot: Option<u16>,
-        words: impl std::hash::Hash,
+        words: impl Hash,
         arrival: Arrival,
         now: Instant,
     ) -> Option<String> {
-        self.detour.take_if(|it| it.ends <= now);
-        let edition = self.news.edition.load(Relaxed);
-        if self.detour.is_none() && self.told != edition && arrival == Arrival::Alone {
-            self.detour = Some(Box::new(self.news.begin_detour(slot?, now)?));
-            self.told = edition;
+        if let Some(detour) = self.detour.as_mut().filter(|_| arrival != Arrival::Later) {
+            detour.moves_burst = None;
         }
-        let detour = self.detour.as_mut()?;
-        if arrival != Arrival::Later {
-            detour.answered = detour.commands.len();
+        self.detour.take_if(|it| it.is_over(now));
+        let (slot, edition) = (slot?, self.news.edition.load(Relaxed));
+        if self.detour.is_none()
+            && self.told != edition
+            && arrival == Arrival::Alone
+            && let Some(detour) = self.news.begin_detour(slot, now)
+        {
+            (self.detour, self.told) = (Some(Box::new(detour)), edition);
         }
-        let slot = slot.filter(|slot| *slot == detour.slot)?;
-        let command = foldhash::fast::FixedState::default().hash_one(words);
-        let known = &detour.commands[..detour.answered];
-        if let Some(place) = known.iter().position(|it| *it == command) {
-            // Any before it have gone another way.
-            detour.answered -= detour.commands.drain(..=place).count();
-            self.detour.take_if(|it| it.commands.is_empty());
+        let Some(detour) = self.detour.as_mut().filter(|it| it.slot == slot) else {
+            self.news.note_served(slot, words);
             return None;
-        }
-        if detour.commands.len() < MAX_REMEMBERED {
-            detour.commands.push(command);
-        }
-        Some(format!("{slot} {}", detour.to))
+        };
+        let moved = (detour.moves(hash_of(words))).then(|| format!("{slot} {}", detour.to));
+        self.detour.take_if(|it| it.is_over(now));
+        moved
     }
 }
 
@@ -162,6 +210,7 @@ mod tests {
         assert_eq!(send(None, "PING", Alone), None);
         assert_eq!(send(Some(7), "GET", Alone).unwrap(), "7 east-1:16379");
         assert_eq!(send(Some(7), "GET", Alone), None);
+        news.forget_old_detours(now + 2 * DETOUR);
         assert!(!client.has_news());
     }
 
@@ -184,6 +233,7 @@ mod tests {
         let sent = ["GET", "DEL", "GET", "SET", "DEL", "SET"].into_iter();
         let served = sent.filter(|it| client.judge(Some(7), it, Alone, now).is_none());
         assert_eq!(Vec::from_iter(served), ["GET", "DEL", "SET"]);
+        news.forget_old_detours(now + 2 * DETOUR);
         assert!(!client.has_news());
     }
 
@@ -194,5 +244,36 @@ mod tests {
         assert!(first.judge(Some(7), "GET", Alone, now).is_some());
         assert!(second.judge(Some(7), "GET", Alone, now).is_none());
         assert!(first.judge(Some(7), "SET", Alone, now + DETOUR).is_none());
+    }
+
+    #[test]
+    fn a_pipelines_commands_for_one_slot_are_all_redirected_or_all_served() {
+        for (before, pipeline, gap) in [
+            (&["HSET"][..], ["DEL", "HSET"], Duration::ZERO),
+            (
+                &["HINCRBY", "HGETALL"],
+                ["HINCRBY", "EXPIRE"],
+                Duration::ZERO,
+            ),
+            (&["HGETALL"], ["DEL", "HSET"], DETOUR),
+        ] {
+            let (news, now) = (News::default(), Instant::now());
+            let [mut client] = after_a_change(&news);
+            for words in before {
+                assert!(client.judge(Some(7), words, Alone, now).is_some());
+            }
+            let first = client.judge(Some(7), pipeline[0], First, now);
+            assert_eq!(client.judge(Some(7), pipeline[1], Later, now + gap), first);
+        }
+    }
+
+    #[test]
+    fn a_pipeline_is_served_once_a_pool_has_sent_the_redirected_command_again() {
+        let (news, now) = (News::default(), Instant::now());
+        let [mut first] = after_a_change(&news);
+        assert!(first.judge(Some(7), "GET", Alone, now).is_some());
+        let mut second = Redirects::new(&news);
+        assert!(second.has_news() && second.judge(Some(7), "GET", Alone, now).is_none());
+        assert_eq!(first.judge(Some(7), "SET", First, now), None);
     }
 }
