@@ -210,6 +210,7 @@ mod tests {
         assert_eq!(send(None, "PING", Alone), None);
         assert_eq!(send(Some(7), "GET", Alone).unwrap(), "7 east-1:16379");
         assert_eq!(send(Some(7), "GET", Alone), None);
+        assert!(client.detour.is_none() && client.told == news.edition.load(Relaxed));
         news.forget_old_detours(now + 2 * DETOUR);
         assert!(!client.has_news());
     }
@@ -233,6 +234,7 @@ mod tests {
         let sent = ["GET", "DEL", "GET", "SET", "DEL", "SET"].into_iter();
         let served = sent.filter(|it| client.judge(Some(7), it, Alone, now).is_none());
         assert_eq!(Vec::from_iter(served), ["GET", "DEL", "SET"]);
+        assert!(client.detour.is_none() && client.told == news.edition.load(Relaxed));
         news.forget_old_detours(now + 2 * DETOUR);
         assert!(!client.has_news());
     }
