@@ -220,6 +220,9 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A backup missed rows that were being handed off](bug-backup-misses-moving-rows.md) (fixed): nodes keep them until the copies are made.
 - [A backup lacked rows that a voter had yet to sync](bug-backup-before-sync.md) (fixed): a node now syncs what it has before it makes its copy.
 - [A restore checked no file](bug-restore-checks-nothing.md) (fixed): backup and restore now read every checksum.
+- [`ZADD NX` undid a saved score](bug-zadd-nx-undoes-a-score.md) (fixed).
+- [Two renames onto one list gave one's head and the other's tail](bug-renamed-lists-hide-elements.md) (fixed).
+- [`MOVED` reordered a pipeline, and reached the program](bug-moved-reorders-a-pipeline.md) (fixed).
 
 ### Security
 
