@@ -4,7 +4,7 @@
 //! guest's owners, and that cart is read from a majority, so of two attempts one sees the other. With fewer in reach the merge is
 //! degraded, and moves what it can see. Either way it leaves [a record](Moves), by which the store corrects it.
 
-use cartwheel_causal::{Attempt, Change, KeyType, Moves, Row, Step, Terms};
+use cartwheel_causal::{Attempt, Change, KeyType, Moves, Receiver, Row, Step, Terms};
 use cartwheel_protocol::{Edit, Evidence, Found, Read, Refusal, Reply, Request, Source, Write};
 use cartwheel_ring::Key;
 use cartwheel_runtime::clock;
@@ -136,7 +136,11 @@ impl Merge {
             merged.degraded |= saved.degraded;
         }
         if !planned.clearing.is_empty() {
-            let write = write(&self.guest, planned.clearing);
+            let mut write = write(&self.guest, planned.clearing);
+            // A later edit of the guest's cart spares the shopper's lines only if it meets the move.
+            if !merged.degraded {
+                write.w = self.w.map(|w| w.max(majority(store)));
+            }
             let mut saved = store.write(client, write).await?;
             saved.delta = saved.delta.hiding_moves().into_owned();
             own_writes.remember(&self.guest, &mut saved);
@@ -169,7 +173,12 @@ impl Merge {
             let now = moment
                 .clocks
                 .map_or_else(clock::timestamp, |clocks| clocks.latest);
-            match attempt.next(&stored, moment.hidden(), now) {
+            let receiver = carts.shopper.as_ref().map(|it| Receiver {
+                shown: (*it.decoded).clone(),
+                expired: it.moment.hidden().clone(),
+                is_degraded: it.degraded,
+            });
+            match attempt.next_into(&receiver.unwrap_or_default(), &stored, moment.hidden(), now) {
                 Step::Yield => return Err(Inexact::Contested.into()),
                 Step::Claim(claim) => {
                     claims = claims.merge(&claim);

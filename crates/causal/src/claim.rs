@@ -19,6 +19,10 @@
 //! Attempts on two sides of a split see none of each other's claims, and both go ahead. Otherwise every read must include all
 //! that was saved before it. `tests/merges.rs` tries every order of these steps, and `tests/split_merges.rs` adds the splits.
 
+mod receiver;
+
+pub use receiver::Receiver;
+
 use crate::encoding::{Malformed, put, take};
 use crate::labels::Kind;
 use crate::moves::{Move, Moves, among, meet};
@@ -47,6 +51,8 @@ pub struct Attempt {
     /// The dot for its next claim.
     next_dot: Span,
     held: Option<Held>,
+    /// The dots of the lines that the receiving cart had removed, at the last read.
+    spurned: Row,
     /// Its driver sets this once any of its reads or writes has been degraded.
     pub is_degraded: bool,
     pub terms: Terms,
@@ -125,6 +131,8 @@ struct Claim {
     brought: Row,
     /// Those that are dead in it, because a twin or a larger `set` is brought instead.
     dropped: Row,
+    /// Tells the attempts with one idempotency key from others. It is 0 for those with none.
+    request: u64,
 }
 
 impl Attempt {
@@ -145,6 +153,7 @@ impl Attempt {
             receipt: idempotency_key.map(receipt),
             next_dot: first_dot(random),
             held: None,
+            spurned: Row::default(),
             is_degraded: false,
             terms: Terms::default(),
         }
@@ -170,6 +179,17 @@ impl Attempt {
     /// `guest` must have been read after the attempt's last claim was saved. `hidden` has the expired dots, which the
     /// read shows as superseded. A renewal can bring those back, so they are left alone. Moved lines must not be hidden in it.
     pub fn next(&mut self, guest: &Row, hidden: &Row, now: Timestamp) -> Step {
+        self.next_into(&Receiver::default(), guest, hidden, now)
+    }
+
+    /// The same for a cart that is not new. It must have been read once the attempt [had claimed](Self::has_claimed).
+    pub fn next_into(
+        &mut self,
+        cart: &Receiver,
+        guest: &Row,
+        hidden: &Row,
+        now: Timestamp,
+    ) -> Step {
         let (stored, guest) = (guest, &guest.merge(&Moves::of(guest).closing()));
         let all = Vec::from_iter(claims_in(guest));
         let (ours, rivals): (Vec<_>, Vec<_>) =
@@ -188,8 +208,13 @@ impl Attempt {
         }
         let standing = match held.map(|held| held.standing) {
             Some(Standing::Proposed(ballot)) => Standing::Accepted(ballot),
-            Some(_) => return self.moving(stored, lines, &ours, hidden, now),
-            None if lines.runs.is_empty() => return self.moving(stored, lines, &ours, hidden, now),
+            Some(_) => {
+                return (self.renewing(cart, lines, &ours))
+                    .unwrap_or_else(|| self.moving(cart, stored, lines, &ours, hidden, now));
+            }
+            None if lines.runs.is_empty() => {
+                return self.moving(cart, stored, lines, &ours, hidden, now);
+            }
             None if ours.len() >= MOST_CLAIMS => Standing::Firm,
             None => {
                 let highest = all.iter().filter_map(|it| it.standing.ballot()).max();
@@ -232,7 +257,12 @@ impl Attempt {
             dots: Row::killing(lines.live_spans()),
             brought: Row::killing(graft.live_spans()),
             dropped: graft.dead(),
+            request: self.request(),
         }
+    }
+
+    fn request(&self) -> u64 {
+        self.receipt.map_or(0, |it| it.lane.0)
     }
 
     fn claiming(&mut self, lines: &Row, replaced: &[&Entry], standing: Standing) -> Step {
@@ -265,6 +295,7 @@ impl Attempt {
 
     fn moving(
         &self,
+        cart: &Receiver,
         stored: &Row,
         lines: &Row,
         ours: &[&Entry],
@@ -291,11 +322,13 @@ impl Attempt {
         for Entry { dot, claim, .. } in ours.iter().filter(|it| gone.covers(&it.claim.dots)) {
             // If a twin that it dropped has been moved, then that is what ended the twin that it brought.
             if !meet(&claim.dropped, &dead) && !stored.was_emptied_of(&claim.dots) {
-                graft.push(claim.brought.without(&brought).without(&dead));
+                let surplus = claim.brought.without(&brought).without(&dead);
+                graft.push(surplus.without(&self.not_followed(claim, stored)));
             }
             clearing.extend([Row::killing([*dot]), claim.dots.without(&moved)]);
         }
-        if !dots.is_empty() {
+        let lines = &lines.before(&self.staying(cart, lines));
+        if !lines.runs.is_empty() {
             let record =
                 Move::new(&self.guest, &self.shopper, lines, &earlier, now).dropping_only(&dropped);
             // The lines go with it, since a copy that lacked one would take it for removed.
@@ -386,7 +419,7 @@ fn hash<const BYTES: usize>(purpose: &str, parts: &[&[u8]]) -> [u8; BYTES] {
     hash
 }
 
-/// `claim = tag ballot? cart (length row){3}`. A firm one has no ballot.
+/// `claim = tag ballot? cart (length row){3} request:8?`. A firm one has no ballot. Version 0.2.0 writes no request, and ignores one.
 impl Claim {
     fn encode(&self, standing: Standing) -> Vec<u8> {
         let mut out = vec![match standing {
@@ -402,6 +435,7 @@ impl Claim {
             put(&mut out, row.len() as u64);
             out.extend(row);
         }
+        out.extend(self.request.to_le_bytes());
         out
     }
 
@@ -422,6 +456,7 @@ impl Claim {
             dots: row()?,
             brought: row()?,
             dropped: row()?,
+            request: rest.first_chunk().map_or(0, |it| u64::from_le_bytes(*it)),
         };
         Ok((claim, standing))
     }

@@ -6,7 +6,7 @@ mod cart;
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use cartwheel_causal::{Attempt, Change, Moves, Row, Span, Step, Timestamp, Value};
+use cartwheel_causal::{Attempt, Change, Moves, Receiver, Row, Span, Step, Timestamp, Value};
 
 use self::cart::{Cart, add, remove, set};
 
@@ -14,6 +14,13 @@ const GUEST: &[u8] = b"guest";
 const NOW: Timestamp = Timestamp(1);
 const ADA: usize = 0;
 const BOB: usize = 1;
+
+fn read(cart: &Row) -> Receiver {
+    Receiver {
+        shown: cart.hiding_moves().into_owned(),
+        ..Receiver::default()
+    }
+}
 
 /// What an attempt does next.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -79,7 +86,10 @@ impl World {
         let login = &mut self.logins[login];
         let (guest, shopper) = (&mut self.guest, &mut self.shoppers[login.shopper]);
         login.next = match &login.next {
-            Next::Read => match login.attempt.next(guest, &Row::default(), NOW) {
+            Next::Read => match login
+                .attempt
+                .next_into(&read(shopper), guest, &Row::default(), NOW)
+            {
                 Step::Claim(claim) => Next::Claim(claim),
                 Step::Move { graft, clearing } => Next::Graft(graft, clearing),
                 Step::Yield => Next::Withdraw,
@@ -527,6 +537,72 @@ fn a_clear_takes_nothing_back_from_a_merge_that_has_left_its_claim() {
     world.merge_halfway(ADA);
     world.write(2, &[Change::Clear]);
     assert_eq!(world.retried().moved("mug"), 2);
+}
+
+/// The mugs were in both carts, and the shopper has removed hers.
+fn with_the_copy_removed() -> World {
+    let mut world = World::with_guest(&[add("mug", 2), add("pen", 1)]);
+    world.merge_halfway(ADA);
+    let ada = &mut world.shoppers[ADA];
+    *ada = ada.merge(&Cart::default().write(3, ada, &[remove("mug")]));
+    world
+}
+
+#[test]
+fn a_new_merge_brings_a_line_whose_first_copy_was_removed() {
+    let mut world = with_the_copy_removed();
+    world.merge(ADA, Some(b"again"));
+    assert_eq!([world.moved("mug"), world.moved("pen")], [2, 1]);
+    assert_eq!(world.guest.hiding_moves().lines().count(), 0);
+}
+
+#[test]
+fn a_retry_leaves_a_line_whose_first_copy_was_removed() {
+    let mut world = with_the_copy_removed();
+    world.merge(ADA, None);
+    assert_eq!([world.moved("mug"), world.moved("pen")], [0, 1]);
+    assert_eq!(
+        Vec::from_iter(world.guest.hiding_moves().items()),
+        [(&b"mug"[..], 2)]
+    );
+}
+
+#[test]
+fn another_merge_does_not_follow_the_removal_of_a_line_that_was_in_both_carts() {
+    let mut world = World::with_guest(&[add("mug", 2), add("pen", 1)]);
+    world.merge_halfway(ADA);
+    world.write(2, &[remove("mug")]);
+    world.merge(ADA, Some(b"another"));
+    assert_eq!(world.moved("mug"), 2);
+}
+
+#[test]
+fn max_does_not_rely_on_a_line_that_may_have_left_the_receiving_cart() {
+    for is_degraded in [false, true] {
+        let mut other = World::with_guest(&[add("pen", 9), add("mug", 2)]);
+        if !is_degraded {
+            other.merge_halfway(BOB);
+        }
+        let cart = Receiver {
+            is_degraded,
+            ..read(&other.guest)
+        };
+        let mut guest = World::with_guest(&[add("mug", 2), add("tea", 1)]).guest;
+        let mut attempt = Attempt::new(&[ADA as u8], GUEST, None, 7 << 40);
+        attempt.terms.takes_larger = true;
+        let clearing = loop {
+            match attempt.next_into(&cart, &guest, &Row::default(), NOW) {
+                Step::Claim(claim) => guest = guest.merge(&claim),
+                Step::Move { clearing, .. } => break clearing,
+                Step::Yield => panic!("there is no rival"),
+            }
+        };
+        let guest = guest.merge(&clearing);
+        assert_eq!(
+            Vec::from_iter(guest.hiding_moves().items()),
+            [(&b"mug"[..], 2)]
+        );
+    }
 }
 
 /// An open bug.

@@ -1,0 +1,144 @@
+//! A line leaves the guest's cart only if the receiving cart has it. In doubt it stays.
+//!
+//! A merge that stops halfway leaves a line in both carts, and the shopper may remove either copy. No later merge may then take the other.
+
+use super::{Attempt, Claim, Entry, Step, claims_in, replaced};
+use crate::graft::{derived_actor, images_among};
+use crate::labels::Label;
+use crate::moves::{among, meet};
+use crate::{Row, Span, details_of, is_item};
+
+/// What a read has shown of the receiving cart.
+#[derive(Debug, Clone, Default)]
+pub struct Receiver {
+    pub shown: Row,
+    /// The dots that it shows as superseded because they have expired.
+    pub expired: Row,
+    pub is_degraded: bool,
+}
+
+impl Receiver {
+    /// Whether it has had some of these dots and removed them, and shows none. Those that it has moved on were not removed.
+    fn has_removed(&self, key: &[u8], sent: &Row) -> bool {
+        let dots = Row::killing(sent.live_spans());
+        let had = among(&self.shown, &dots);
+        // A move that has been closed leaves the dots of its graft dead.
+        let onward = Row::killing(sent.graft(key).live_spans());
+        !had.has_contents()
+            && (!had.dead().is_empty() || meet(&dots, &self.expired))
+            && !meet(&onward, &self.shown)
+    }
+}
+
+impl Attempt {
+    /// The items whose graft would bring nothing, since the cart has removed those very dots.
+    fn spurned<'a>(&self, cart: &Receiver, lines: &'a Row) -> Vec<&'a [u8]> {
+        let sent = self
+            .terms
+            .fit(&lines.graft(&self.guest), lines, &cart.shown);
+        let ended = among(&sent, &cart.shown.ended());
+        let is_spurned = |item: &&[u8]| {
+            ended.has_line(item)
+                && cart.has_removed(&self.shopper, &sent.only_fields([*item].into_iter()))
+        };
+        items(lines).filter(is_spurned).collect()
+    }
+
+    /// The dots that stay with the guest: those of spurned lines, and of those for which the terms count on a line of the
+    /// receiving cart that may have gone, or be on its way out.
+    pub(super) fn staying(&self, cart: &Receiver, lines: &Row) -> Row {
+        let mut staying = self.spurned(cart, lines);
+        if self.terms.depend_on_the_shopper() {
+            let mut doubtful = cart.shown.before(&lines.graft(&self.guest));
+            if !cart.is_degraded {
+                let claimed = claims_in(&cart.shown).map(|it| it.claim.dots);
+                doubtful = among(&doubtful, &Row::merge_all(&mut Vec::from_iter(claimed)));
+            }
+            let is_fitted =
+                |item: &&[u8]| self.terms.takes_larger || self.terms.plain.contains(*item);
+            staying.extend(
+                items(lines)
+                    .filter(is_fitted)
+                    .filter(|it| doubtful.has_line(it)),
+            );
+        }
+        Row::killing(with_details(lines, &staying).live_spans())
+    }
+
+    /// Gives spurned lines new dots in the guest's cart, so that they can move again. A retry does not, since the shopper may have bought them.
+    pub(super) fn renewing(
+        &mut self,
+        cart: &Receiver,
+        lines: &Row,
+        ours: &[&Entry],
+    ) -> Option<Step> {
+        let mut spurned = self.spurned(cart, lines);
+        let own = self.held.as_ref()?.dot;
+        for earlier in ours
+            .iter()
+            .filter(|it| it.dot != own && it.claim.request == self.request())
+        {
+            let retried = among(lines, &earlier.claim.dots);
+            spurned.retain(|item| !retried.has_line(item));
+        }
+        if spurned.is_empty() || self.is_degraded {
+            return None;
+        }
+        let old = with_details(lines, &spurned);
+        let dots = Row::killing(old.live_spans());
+        // Another merge may have finished between the two reads. Only a later read of the guest's cart tells.
+        if std::mem::replace(&mut self.spurned, dots.clone()) != dots {
+            return Some(Step::Claim(Row::default()));
+        }
+        // A graft would turn a plain field's number into units.
+        let is_plain = |label: &Label| self.terms.plain.contains(label.field);
+        let (mut plain, mut parts) = (Vec::new(), vec![dots]);
+        for (label, span) in old.live_runs().filter(|it| is_plain(&it.0)) {
+            if let Some(assignment) = label.assignment() {
+                let lane = derived_actor(AGAIN, &self.guest, span.lane.0, None).lane(0);
+                parts.push(Row::assigning(
+                    label.field,
+                    assignment,
+                    Span { lane, ..span },
+                ));
+                plain.push(span);
+            }
+        }
+        parts.push(old.before(&Row::killing(plain)).graft(AGAIN.as_bytes()));
+        Some(Step::Claim(Row::merge_all(&mut parts)))
+    }
+
+    /// What an earlier claim brought, and this attempt leaves to the shopper although it has ended in the guest's cart. Only the retry
+    /// of a whole merge follows a removal. Any merge follows a new quantity that it brings itself.
+    pub(super) fn not_followed(&self, claim: &Claim, guest: &Row) -> Row {
+        let is_retry = claim.request == self.request() && self.terms.items.is_none();
+        if is_retry && !guest.dead().covers(&claim.dots) {
+            return Row::default();
+        }
+        let own = guest.only_fields(
+            guest
+                .lines()
+                .map(|it| it.field)
+                .filter(|it| self.terms.include(it)),
+        );
+        let ended = among(&claim.dots, &guest.ended()).without(&replaced(&own));
+        Row::killing(images_among(&self.guest, &ended, &claim.brought))
+    }
+}
+
+/// The source of a line's new dots.
+const AGAIN: &str = "cartwheel again";
+
+fn items(lines: &Row) -> impl Iterator<Item = &[u8]> {
+    lines.lines().map(|it| it.field).filter(|it| is_item(it))
+}
+
+fn with_details(lines: &Row, items: &[&[u8]]) -> Row {
+    let details = Vec::from_iter(items.iter().map(|it| details_of(it)));
+    lines.only_fields(
+        items
+            .iter()
+            .copied()
+            .chain(details.iter().map(|it| &it[..])),
+    )
+}
