@@ -1,0 +1,33 @@
+# A move could leave a line in neither cart
+
+*2027-01-09. Status: fixed. Found by independent testing by a model, of carts and of suspected losses.*
+
+## How it showed
+
+1. A save-for-later stopped halfway, at a kill or a client's reset, and the shopper removed one of the two copies. Her next save took the other: 17 of 17.
+2. After such a stop, a move back with `max` and the first move's retry emptied both lists: 9 of 9.
+3. A login with `max` or `plain` on the small side of a cut emptied both carts, if the shopper's had been checked out or had expired on the large: 10 of 10.
+
+## Cause
+
+A merge cleared its source whatever its graft had brought. In 1 the graft had dots that the receiving cart had already removed, or a merge of other `items` settled a claim that was not its own.
+In 2 and 3 the terms sent nothing, since they counted on a line that was on its way out, or gone.
+
+## Fix
+
+A line leaves its source only if this request knows that the receiving cart has it (`causal/src/claim/receiver.rs`).
+
+- A new merge gives a line whose first copy was removed new dots, and moves those. A retry leaves it in the source, since the shopper may have bought the first copy.
+- Only the retry of a whole merge follows a removal from the source. So a claim now ends with 8 bytes for its request. Version 0.2.0 never reads past a claim's third row, so this needs no level.
+- With `max` or `plain`, a line stays if the receiving cart's own is under a claim, or was seen by a degraded read.
+
+To refuse those merges would have been simpler, but fails logins in every split.
+
+## Cost
+
+A line may stay in both carts until it is moved again. Giving new dots takes a few more rounds. A merge that is not degraded saves its last write on a majority, even with `w=1`.
+
+## Tests
+
+`a_new_merge_brings_a_line_whose_first_copy_was_removed`, `a_retry_leaves_a_line_whose_first_copy_was_removed`,
+`another_merge_does_not_follow_the_removal_of_a_line_that_was_in_both_carts` and `max_does_not_rely_on_a_line_that_may_have_left_the_receiving_cart`.
