@@ -21,6 +21,7 @@ mod redis;
 mod store;
 mod tls_stream;
 mod tls_thread;
+mod turns;
 
 use cartwheel_commands::fields;
 

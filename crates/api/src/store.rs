@@ -50,6 +50,8 @@ pub enum Failure {
         "an earlier write of this connection may be out of reach, so nothing was written; try again shortly"
     )]
     MayLackOwnWrite,
+    #[error("other writes to this key kept coming first, so nothing was written; try again")]
+    Overtaken,
     #[error(
         "the write was saved, but so long after the old deadline that the key may have expired first; read it to find out"
     )]

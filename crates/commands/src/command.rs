@@ -86,6 +86,12 @@ impl Command {
         self.may_write() && !(self.adds().next().is_some() && self.steps.iter().all(is_harmless))
     }
 
+    /// Whether it writes on the strength of what it has read, so that it would be wrong if it were merged with a write that it has missed.
+    pub fn needs_its_turn(&self) -> bool {
+        self.may_overtake()
+            && (self.shows_contents() || self.steps.iter().any(Step::is_conditional))
+    }
+
     /// With a worse read than this it fails whole, and changes nothing.
     pub fn needs(&self) -> Footing {
         let all = |is: fn(&Step) -> bool| {

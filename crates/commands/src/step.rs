@@ -138,6 +138,23 @@ impl Step {
         ) || self.is_edit_that(Edit::shows_contents)
     }
 
+    /// Whether it is `NX` or `XX`, on a key or a field.
+    pub fn is_conditional(&self) -> bool {
+        matches!(
+            self,
+            Self::SetIfAbsent { .. }
+                | Self::SetStringIfAbsent(_)
+                | Self::SetString(SetString {
+                    only_if_exists: Some(_),
+                    ..
+                })
+                | Self::Become {
+                    only_if_absent: true,
+                    ..
+                }
+        )
+    }
+
     /// Whether it does the same to any key that exists. After a blind write, it is then blind too.
     pub fn is_plain_expire(&self) -> bool {
         matches!(self, Self::Expire { conditions, .. } if *conditions == Conditions::default())

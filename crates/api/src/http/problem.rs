@@ -94,6 +94,7 @@ impl From<Failure> for Problem {
             | Failure::MayBeStale
             | Failure::Backlogged
             | Failure::MayLackOwnWrite
+            | Failure::Overtaken
             | Failure::TurnedAway
             | Failure::AmidUnsavedWrites
             | Failure::ReadStopped => StatusCode::SERVICE_UNAVAILABLE,

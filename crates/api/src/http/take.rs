@@ -1,4 +1,4 @@
-//! `/v1/carts/KEY/take`: a checkout. It reads the cart, and in [its turn](InTurn) removes what it read and records that as a [`Taking`].
+//! `/v1/carts/KEY/take`: a checkout. It reads the cart, and in [its turn](node::InTurn) removes what it read and records that as a [`Taking`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,9 +8,7 @@ use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use cartwheel_causal::{Change, Context, Dot, Row};
 use cartwheel_expiry::{DEADLINE, Taking, is_expiry_field};
-use cartwheel_protocol::{
-    self as node, Edit, Evidence, Found, InTurn, Read, Refusal, Reply, Write,
-};
+use cartwheel_protocol::{self as node, Edit, Evidence, Found, Read, Refusal, Reply, Write};
 use cartwheel_ring::Key;
 use cartwheel_runtime::clock;
 use serde::{Deserialize, Serialize};
@@ -23,6 +21,7 @@ use super::{Cart, Problem, Reservation};
 use crate::check::{self, Wrong};
 use crate::listener::Shared;
 use crate::store::{self, Failure, Store};
+use crate::turns::{Need, Place};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields, expecting = "an object")]
@@ -95,16 +94,27 @@ async fn take(
     w: Option<usize>,
     request: &[u8; 16],
 ) -> Result<(Found, String), Failure> {
-    let (client, job, mut times_overtaken) = (reservation.client(), rand::random(), 0);
+    let client = reservation.client();
+    let mut place = Place::new(match read.strict {
+        true => Need::Required,
+        false => Need::Preferred,
+    });
     let mut found = reservation.read(store, read.clone()).await?;
     loop {
         client.ensure_present(&found.decoded)?;
         let (lines, write) = removal(read.key.clone(), &found, request);
-        let turn = (found.basis.clone()).map(|basis| InTurn {
-            job,
-            times_overtaken,
-            basis,
-        });
+        let turn = place.turn(&found);
+        match place.is_given_up() {
+            Ok(is_out_of_turn) => found.degraded |= is_out_of_turn,
+            Err(failure) => {
+                let pass = Write {
+                    turn,
+                    ..Write::of(read.key, Edit::Cart(Vec::new()))
+                };
+                _ = client.call(&store.handle, node::Request::Write(pass)).await;
+                return Err(failure);
+            }
+        }
         let write = Write {
             w,
             turn,
@@ -130,7 +140,7 @@ async fn take(
                 return Ok((found, store.receipt(&read.key, &saved).0));
             }
         }
-        times_overtaken = times_overtaken.saturating_add(1);
+        place.note_overtaken();
     }
 }
 

@@ -6,9 +6,7 @@ use std::time::Instant;
 use cartwheel_commands::{
     Answer, Basis, Command, Footing, Interpreter, Job, Kind, Outcome, Reply, ReplyTooLarge, Run,
 };
-use cartwheel_protocol::{
-    self as node, Edit, Found, InTurn, Read, Refusal, Request, Source, Write,
-};
+use cartwheel_protocol::{self as node, Edit, Found, Read, Refusal, Request, Source, Write};
 use cartwheel_ring::Key;
 use cartwheel_runtime::clock;
 use tokio::task::yield_now;
@@ -20,6 +18,7 @@ use super::watch::Version;
 use crate::lifetime::check_renewal;
 use crate::limits::{MemoryPermit, Rejection, SMALL_ROW_BYTES};
 use crate::store::{self, Failure};
+use crate::turns::{Need, Place};
 
 /// A transaction's reply is made whole before its write, and may repeat a cart many times.
 pub const MAX_REPLY_BYTES: usize = 64 << 20;
@@ -46,13 +45,6 @@ impl<T: Into<Failure>> From<T> for Halt {
     fn from(failure: T) -> Self {
         Self::Failed(freshness::explain(failure.into()))
     }
-}
-
-/// A job's place in the line at its key's home.
-#[derive(Clone, Copy, Default)]
-struct Place {
-    job: u64,
-    times_overtaken: u8,
 }
 
 /// One try at a job's read and write.
@@ -132,10 +124,11 @@ impl<'a> Attempt<'a> {
     pub async fn edit(self) -> Result<Ran, Halt> {
         // The read's memory is for the first reply too, so a reply that is larger asks for a larger read.
         let (mut room, mut newer, mut began) = (None, None, Instant::now());
-        let mut place = Place {
-            job: rand::random(),
-            times_overtaken: 0,
-        };
+        let needs_its_turn = self.job.commands().iter().any(Command::needs_its_turn);
+        let mut place = Place::new(match needs_its_turn || self.guard.is_some() {
+            true => Need::Required,
+            false => Need::None,
+        });
         loop {
             let snapshot = match newer.take() {
                 Some(snapshot) => snapshot,
@@ -144,10 +137,10 @@ impl<'a> Attempt<'a> {
                     self.read_in_order(room).await?
                 }
             };
-            if let Err(failure) = self.check_guard(&snapshot.found) {
+            if let Err(failure) = self.check_guard(&snapshot.found).and(place.is_given_up()) {
                 // This ends its turn.
                 _ = Box::pin(self.write(snapshot, Outcome::default(), began, place)).await;
-                return Err(failure.into());
+                return Err(self.halt(failure));
             }
             let max_bytes = 2 * room.unwrap_or(SMALL_ROW_BYTES).max(snapshot.found.bytes());
             let holds_the_key = place.times_overtaken > 0;
@@ -159,7 +152,7 @@ impl<'a> Attempt<'a> {
                     Break(ran) => return Ok(ran),
                     Continue(snapshot) => {
                         newer = snapshot;
-                        place.times_overtaken += 1;
+                        place.note_overtaken();
                         continue;
                     }
                 },
@@ -199,7 +192,7 @@ impl<'a> Attempt<'a> {
     fn halt(self, failure: Failure) -> Halt {
         let is_for_some = match failure {
             Failure::Refused(refusal) => refusal.is_client_error(),
-            Failure::Backlogged => true,
+            Failure::Backlogged | Failure::Overtaken => true,
             _ => false,
         };
         match is_for_some && self.is_several() {
@@ -339,10 +332,7 @@ impl<'a> Attempt<'a> {
         Snapshot { found, permit }: Snapshot,
         outcome: Outcome,
         began: Instant,
-        Place {
-            job,
-            times_overtaken,
-        }: Place,
+        place: Place,
     ) -> Result<ControlFlow<Ran, Option<Snapshot>>, Halt> {
         let Outcome {
             changes,
@@ -350,13 +340,9 @@ impl<'a> Attempt<'a> {
             replaced_versions,
         } = outcome;
         let client = self.execution.environment.client;
-        let turn = found.basis.clone().map(|basis| InTurn {
-            job,
-            times_overtaken,
-            basis,
-        });
+        let turn = place.turn(&found);
         let mut unsaved = None;
-        if changes.is_empty() && times_overtaken > 0 && turn.is_some() {
+        if changes.is_empty() && place.times_overtaken > 0 && turn.is_some() {
             let pass = Write {
                 turn,
                 ..Write::of(self.key.clone(), Edit::Cart(changes))

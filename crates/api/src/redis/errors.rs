@@ -73,6 +73,7 @@ fn code_of(failure: &Failure) -> &'static str {
         | Failure::CannotList
         | Failure::Backlogged
         | Failure::MayLackOwnWrite
+        | Failure::Overtaken
         | Failure::ReadStopped => LOUD_UNAVAILABLE,
         Failure::Refused(Refusal::OnlyAString) => "WRONGTYPE",
     }

@@ -31,6 +31,18 @@ pub struct InTurn {
     pub basis: Basis,
 }
 
+impl InTurn {
+    /// A write that says it has been overtaken so often is merged as it is, out of turn.
+    pub const MOST_HOLDS: u8 = 3;
+    /// One that must keep its turn is worked out so often at most.
+    const MOST_TRIES: u8 = 12;
+
+    /// The `times_overtaken` for a write that would be wrong out of turn. `None` once it should give up.
+    pub fn insisting(times_overtaken: u8) -> Option<u8> {
+        (times_overtaken < Self::MOST_TRIES).then_some(times_overtaken.min(Self::MOST_HOLDS - 1))
+    }
+}
+
 impl fmt::Debug for Basis {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Basis").finish_non_exhaustive()

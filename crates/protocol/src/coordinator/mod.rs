@@ -223,7 +223,7 @@ impl Coordinator {
     /// Whatever happens may send some on their way.
     fn start_convoys(&mut self, local: &mut Local) {
         while let Some(readers) = self.desk.overtaken.pop() {
-            self.begin(local, |_, _| UnderWay::Read(readers.into()));
+            self.begin(local, |_, id| UnderWay::Read(readers.under(id).into()));
         }
         let desk = &mut self.desk;
         desk.recounts.begin_reads(local, &mut desk.read_convoys);

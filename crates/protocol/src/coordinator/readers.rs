@@ -3,7 +3,7 @@
 use std::mem::take;
 
 use cartwheel_causal::{PageCursor, Row};
-use cartwheel_ring::Key;
+use cartwheel_ring::{Key, NodeId};
 use smallvec::SmallVec;
 
 use super::basis::{Basis, Finished};
@@ -212,10 +212,10 @@ impl Readers {
         convoys: &mut ReadConvoys,
         ticket: Ticket,
         Basis(basis): &Basis,
-        page: crate::store::Page,
+        (home, page): (NodeId, crate::store::Page),
         untaken: Vec<Untaken>,
     ) -> Self {
-        let reading = basis.reading.resumed(basis.was_degraded, page);
+        let reading = basis.reading.resumed(basis.was_degraded, home, page);
         let reader = Reader {
             asker: Asker::Client(ticket),
             after: Row::default(),
@@ -229,6 +229,12 @@ impl Readers {
             terms: local.view.datacenters().terms(),
             untaken,
         }
+    }
+
+    /// Gives one that was made [again](Self::again) its id.
+    pub fn under(mut self, id: Id) -> Self {
+        self.reading.go_on_as(id);
+        self
     }
 
     pub fn advance(&mut self, local: &mut Local, desk: &mut Desk) -> Progress {

@@ -104,7 +104,7 @@ impl Writing {
                     &mut desk.read_convoys,
                     *ticket,
                     basis,
-                    page,
+                    (home, page),
                     untaken,
                 ));
                 return Progress::Done;

@@ -153,9 +153,9 @@ impl Serve {
     /// Does once what all the events of a turn can share.
     pub fn end_turn(&mut self, turn: &mut Turn) {
         self.follow_disk(turn);
-        // A delta is merged as the node takes its own `Store`, and this is called again after that.
+        // A delta is merged or parked as the node takes its own `Store`, and this is called again after that.
         if self.batches.is_empty() && turn.peers.is_quiet() {
-            for (asker, step) in self.turns.take_next(turn, &self.numbering) {
+            for (asker, step) in self.turns.take_next(turn, &self.numbering, &self.replica) {
                 self.take_step(turn, asker, step);
             }
         }

@@ -156,6 +156,11 @@ impl Poll {
         self.waiter
     }
 
+    /// Has further replies come under another id.
+    pub fn go_on_as(&mut self, id: Id) {
+        self.waiter.id = id;
+    }
+
     pub fn has_holders(&self) -> bool {
         !self.holders.is_empty()
     }

@@ -98,6 +98,8 @@ struct Shop {
     calls: Vec<Call>,
     /// The call that each request is for.
     asked: BTreeMap<u64, usize>,
+    /// The requests that are for no call.
+    clicks: HashSet<u64>,
 }
 
 impl Call {
@@ -124,7 +126,10 @@ impl Call {
         let text =
             |it: cartwheel_commands::Answer| String::from_utf8(it.reply.ok().unwrap()).unwrap();
         self.replies = outcome.answers.into_iter().map(text).collect();
-        let times_overtaken = self.times_read;
+        let times_overtaken = match job.commands().iter().any(Command::needs_its_turn) {
+            true => InTurn::insisting(self.times_read).expect("it is refused"),
+            false => self.times_read,
+        };
         self.times_read += 1;
         (times_overtaken > 0 || !outcome.changes.is_empty()).then(|| Write {
             context: Some(found.context()),
@@ -158,6 +163,7 @@ impl Shop {
             entries: Vec::new(),
             calls: Vec::new(),
             asked: BTreeMap::new(),
+            clicks: HashSet::new(),
         };
         shop.turn_to("k");
         shop
@@ -207,6 +213,9 @@ impl Shop {
         let until = self.cluster.now() + time;
         while self.cluster.step(until) {
             while let Some((ticket, reply)) = self.cluster.take_unrecorded() {
+                if self.clicks.remove(&ticket) {
+                    continue;
+                }
                 let number = self.asked.remove(&ticket).unwrap();
                 let call = &mut self.calls[number];
                 let write = match (reply, &call.orders[..]) {
@@ -249,6 +258,17 @@ impl Shop {
                 self.calls
             );
         }
+    }
+
+    /// Saves one attempt at an add that has an idempotency key.
+    fn click(&mut self, host: Host) {
+        let add = Job::of(Command::of(Add(0).step())).as_adds().unwrap().0;
+        let write = Write {
+            idempotency_key: Some("click".into()),
+            ..Write::of(self.key.clone(), Edit::Cart(add))
+        };
+        let ticket = self.cluster.begin_unrecorded(host, Request::Write(write));
+        self.clicks.insert(ticket);
     }
 
     /// Delays all that an entry sends and gets by so many milliseconds.
@@ -620,4 +640,95 @@ fn an_edit_that_starts_over_with_dots_in_hand_leaves_no_gap() {
         panic!("the cart was not read");
     };
     assert_eq!(found.decoded.gaps(), 0, "{:?}", found.decoded);
+}
+
+/// The add comes each time between the home's word that the edit is overtaken and its next request for dots.
+#[test]
+fn an_edit_that_loses_its_turn_as_it_asks_for_dots_is_counted() {
+    let mut shop = Shop::new();
+    let slow = shop.entries[1];
+    shop.send(1, &[Set(0, 5)]);
+    for _ in 0..4 {
+        (shop.cluster)
+            .hold(move |item| item.from == slow && item.is(cartwheel_protocol::Kind::Number));
+        shop.run_for(millis(50));
+        shop.send(2, &[Add(1)]);
+        shop.run_for(millis(550));
+        assert_eq!(shop.asked.len(), 1, "only the edit waits");
+        shop.cluster.release();
+    }
+    shop.wait();
+    assert_eq!(shop.cluster.counters().get("turns_lost"), 1);
+}
+
+/// The home must read the row from its device again before it can merge the first checkout.
+#[test]
+fn a_turn_lasts_until_the_home_has_merged_its_delta() {
+    let mut shop = Shop::of(Shape {
+        cache_bytes: 0,
+        ..Shape::default()
+    });
+    let home = shop.entries[0];
+    shop.cluster.isolate(&shop.entries.clone());
+    shop.click(home);
+    shop.run_for(seconds(5));
+    shop.cluster.slow_reads(home, millis(5));
+    shop.send(1, &[Get(0), Delete]);
+    shop.send(2, &[Get(0), Delete]);
+    shop.wait();
+    let orders = shop.calls.iter().map(|it| &it.ended.as_ref().unwrap().1[1]);
+    assert_eq!(
+        orders.filter(|it| *it == ":1\r\n").count(),
+        1,
+        "{:?}",
+        shop.calls
+    );
+    assert_eq!(shop.cluster.counters().get("turns_lost"), 0);
+}
+
+/// The checkout's read has the first attempt, and its home only the second.
+#[test]
+fn a_checkout_that_is_overtaken_by_the_retry_of_an_add_gets_it_once() {
+    let mut shop = Shop::new();
+    let (home, entry) = (shop.entries[0], shop.entries[1]);
+    let near = shop.entries.clone();
+    let far = shop.cluster.hosts().find(|it| !near.contains(it)).unwrap();
+    shop.cluster.hold(move |item| {
+        (item.to == home && item.from != home && item.may_bring_write())
+            || (item.from == home && !near.contains(&item.to) && item.may_bring_write())
+            || (item.from == entry && item.saves_at_home())
+    });
+    shop.click(far);
+    shop.run_for(millis(100));
+    shop.send(1, &[Get(0), Delete]);
+    shop.run_for(millis(80));
+    shop.click(home);
+    shop.run_for(millis(50));
+    for item in shop.cluster.take_held() {
+        if item.saves_at_home() {
+            shop.cluster.deliver(item);
+        }
+    }
+    shop.run_for(millis(100));
+    shop.cluster.release();
+    shop.wait();
+    assert!(shop.cluster.counters().get("edits_overtaken") > 0);
+    assert_eq!(shop.calls[0].ended.as_ref().unwrap().1[0], "$1\r\n1\r\n");
+}
+
+#[test]
+fn an_edit_that_needs_its_turn_keeps_it_however_many_holds_lapse() {
+    let mut shop = Shop::new();
+    let slow = shop.entries[1];
+    shop.send(1, &[SetIfAbsent(0, 100)]);
+    for order in [Add(1), Add(1), Add(1), Add(1), SetIfAbsent(0, 200)] {
+        (shop.cluster).hold(move |item| item.from == slow && item.saves_at_home());
+        shop.run_for(millis(50));
+        shop.send(2, &[order]);
+        shop.run_for(millis(550));
+        assert_eq!(shop.asked.len(), 1, "only the edit waits");
+        shop.cluster.release();
+    }
+    shop.assert_one_redis();
+    assert_eq!(shop.cluster.counters().get("turns_lost"), 0);
 }

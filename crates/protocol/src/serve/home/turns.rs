@@ -5,6 +5,8 @@
 //! entry, which works the edit out again. Either way the edit **holds** the key until its delta comes, and other deltas wait. So an
 //! edit that meets no other costs no message, and one that does is worked out twice.
 //!
+//! A turn ends only once the home has merged its delta, which may have to wait for the device.
+//!
 //! A hold lapses if its entry is slow. That breaks no turn: the edit joins the line again, is judged like any other, and is given
 //! longer the next time. A line may be of any length, since a connection has only one job in it.
 
@@ -19,15 +21,16 @@ use super::Numbering;
 use super::offers::Asker;
 use crate::expiry::shown_expiries;
 use crate::message::Id;
+use crate::serve::replica::Replica;
 use crate::serve::{Claim, Number, Reply, Save, Standing, Turn, Wake};
-use crate::store::{self, Page, PageStart, StoreUnavailable};
-use crate::timing::serve::{LATE_WORK, OWNERS_PATIENCE};
-use crate::{Map, Time};
+use crate::store::{self, Digest, Page, PageStart, StoreUnavailable};
+use crate::timing::serve::{LATE_WORK, OWNERS_PATIENCE, TURNS_PATIENCE};
+use crate::{InTurn, Map, Time};
 
 /// A job's first hold lapses when its entry has owed the next step for this long. Each further one is longer by as much.
 const FIRST_HOLD: Duration = LATE_WORK;
 /// A job that has let so many lapse is merged as it is, so that a slow entry's writes end too.
-const MOST_HOLDS: u8 = 3;
+const MOST_HOLDS: u8 = InTurn::MOST_HOLDS;
 /// With so many waiting at all keys together, further requests are merged as they come.
 const MAX_WAITING: usize = 1 << 14;
 
@@ -61,6 +64,8 @@ struct Holder {
     /// Its latest request.
     asker: Asker,
     job: Id,
+    /// The hash of this node's copy as the hold began, if that could be read.
+    copy: Option<Digest>,
     /// Since when the next step has been up to the entry, and how long that may take.
     since: Time,
     patience: Duration,
@@ -104,7 +109,7 @@ impl Turns {
         step: Step,
     ) -> Option<Step> {
         let has_room = self.waiting < MAX_WAITING;
-        let Some(&Claim { job, .. }) = step.claim() else {
+        let Some(claim) = step.claim() else {
             return match self.lines.get_mut(step.key()) {
                 Some(_) if step.only_saves_an_expiry() => Some(step),
                 Some(_) if !has_room => Some(step.out_of_turn(turn)),
@@ -124,7 +129,10 @@ impl Turns {
         }
         let line = self.lines.entry(step.key().clone()).or_default();
         self.due.push(step.key().clone());
-        if let Some(holder) = line.holder.take_if(|it| it.is(entry, job)) {
+        // A holder that has not taken in this node's copy is judged anew.
+        if let Some(holder) = line.holder.take_if(|it| it.is(entry, claim.job))
+            && (holder.copy).is_some_and(|copy| claim.copies.contains(&copy))
+        {
             line.holder = matches!(step, Step::Number(_)).then_some(Holder {
                 asker,
                 since: turn.now,
@@ -158,8 +166,13 @@ impl Turns {
     }
 
     /// The requests whose turn has come, of which one for each key is an edit at most. Every delta that has been let through
-    /// must have been merged.
-    pub fn take_next(&mut self, turn: &mut Turn, numbering: &Numbering) -> Vec<(Asker, Step)> {
+    /// must have been merged or parked.
+    pub fn take_next(
+        &mut self,
+        turn: &mut Turn,
+        numbering: &Numbering,
+        replica: &Replica,
+    ) -> Vec<(Asker, Step)> {
         let mut due = std::mem::take(&mut self.due);
         if self.wake.is_due(turn.now, false) {
             due = self.lines.keys().cloned().collect();
@@ -172,8 +185,8 @@ impl Turns {
                 continue;
             };
             let waited = line.len();
-            let look_again =
-                (line.held_until(turn, numbering)).or_else(|| line.advance(turn, &key, &mut next));
+            let look_again = (line.held_until(turn, numbering))
+                .or_else(|| line.advance(turn, &key, replica.unmerged_since(&key), &mut next));
             self.waiting -= waited - line.len();
             match look_again {
                 Some(at) => self.wake.by(at),
@@ -223,8 +236,12 @@ impl Line {
         &mut self,
         turn: &mut Turn,
         key: &Key,
+        unmerged_since: Option<Time>,
         next: &mut Vec<(Asker, Step)>,
     ) -> Option<Time> {
+        if unmerged_since.is_some_and(|since| turn.now - since < TURNS_PATIENCE) {
+            return Some(turn.now);
+        }
         if !self.others.is_empty() {
             next.append(&mut self.others);
             return None;
@@ -238,13 +255,16 @@ impl Line {
         let claim = (self.edits.front()?.1.claim()).expect("only edits are in line");
         let (job, holds) = (claim.job, claim.times_overtaken);
         let cold = (self.cold).get_or_insert_with(|| store::Hold::new(Urgency::Client));
-        let newer = turn.attempt(cold, |turn| newer_copy(turn, key, claim));
+        let newer = turn.attempt(cold, |turn| compare_copy(turn, key, claim));
         if newer.is_err() && turn.store.is_open() && !turn.store.is_slow(turn.now) {
             return Some(turn.now);
         }
         self.cold = None;
         let (asker @ (entry, tag), step) = self.edits.pop_front()?;
-        let step = match newer {
+        // A copy that lacks the last turn's delta is no measure.
+        let newer = unmerged_since.map_or(newer, |_| Err(StoreUnavailable));
+        let copy = newer.as_ref().ok().map(|(digest, _)| *digest);
+        let step = match newer.map(|(_, page)| page) {
             Ok(Some(page)) if holds < MOST_HOLDS => {
                 turn.counters.edits_overtaken += 1;
                 turn.peers.reply(entry, tag, Reply::Again(page));
@@ -256,6 +276,7 @@ impl Line {
         self.holder = (!matches!(step, Some(Step::Save(_)))).then_some(Holder {
             asker,
             job,
+            copy,
             since: turn.now,
             patience: FIRST_HOLD * (u32::from(holds.min(MOST_HOLDS - 1)) + 1),
             began: turn.now,
@@ -265,14 +286,19 @@ impl Line {
     }
 }
 
-/// This node's copy, if it may have something that the edit's read lacked.
-fn newer_copy(turn: &mut Turn, key: &Key, claim: &Claim) -> Result<Option<Page>, StoreUnavailable> {
+/// The hash of this node's copy, and the copy too if it may have something that the edit's read lacked.
+fn compare_copy(
+    turn: &mut Turn,
+    key: &Key,
+    claim: &Claim,
+) -> Result<(Digest, Option<Page>), StoreUnavailable> {
     let start = PageStart {
         from: Dot::FIRST,
         unwanted: &Row::default(),
     };
-    match claim.copies.contains(&turn.store.digest(key)?) {
-        true => Ok(None),
-        false => turn.store.page(key, start).map(Some),
+    let digest = turn.store.digest(key)?;
+    match claim.copies.contains(&digest) {
+        true => Ok((digest, None)),
+        false => Ok((digest, Some(turn.store.page(key, start)?))),
     }
 }

@@ -87,8 +87,8 @@ pub(crate) struct Reading {
     sharing: Sharing,
     /// Once it has ended, for its caller to see to.
     pub repair: Option<Box<Repair>>,
-    /// It has ended once, degraded or not, and is only to take in a later copy.
-    resumed: Option<bool>,
+    /// It has ended once, and is only to take in a later copy. The writes in that are on their way to the other owners.
+    is_resumed: bool,
 }
 
 impl Reading {
@@ -128,7 +128,7 @@ impl Reading {
             clearance: clearance.map(Box::new),
             repair: None,
             sharing: Sharing::default(),
-            resumed: None,
+            is_resumed: false,
         };
         // Any node has a clock, though it may have no copy.
         if reading.read.evidence != Evidence::None {
@@ -200,21 +200,33 @@ impl Reading {
     }
 
     /// This read, which has ended, with the copy that its edit's home has now. That has every write that has had its turn since.
-    pub fn resumed(&self, was_degraded: bool, page: Page) -> Self {
+    pub fn resumed(&self, was_degraded: bool, home: NodeId, page: Page) -> Self {
+        let rows = (self.copies.iter()).filter_map(|it| Row::decode(&it.row).ok());
+        let earlier = Arc::new(rows.fold(Row::default(), |all, it| all.merge(&it)));
         let mut reading = Self {
-            resumed: Some(was_degraded),
-            answered: SmallVec::new(),
+            is_resumed: true,
+            merged: Some(earlier.clone()),
             ..self.clone()
         };
-        for page in std::mem::take(&mut reading.copies)
-            .into_iter()
-            .chain([page])
-        {
-            if reading.make_room_for(&page) {
-                reading.add_copy(page);
-            }
-        }
+        let later = match reading.make_room_for(&page) {
+            true => Row::decode(&page.row).unwrap_or_default(),
+            false => return reading,
+        };
+        let answer = Answered {
+            node: home,
+            copy: reading.add_copy(page),
+            hints: None,
+        };
+        // A degraded read never leaves out the first.
+        reading.answered.retain(|it| it.node != home);
+        reading.answered.insert(0, answer);
+        (reading.sharing).resume(was_degraded, earlier.receipts(), later.receipts());
         reading
+    }
+
+    /// Has further replies come under another id.
+    pub fn go_on_as(&mut self, id: Id) {
+        self.poll.go_on_as(id);
     }
 
     /// The hashes of the copies that it has found.
@@ -337,13 +349,7 @@ impl Reading {
         support: Support,
         wake: &mut Wake,
     ) -> Option<Result<Found, Refusal>> {
-        if let Some(degraded) = self.resumed {
-            let found = self.finish(turn, degraded);
-            let are_whole = degraded && !found.passed_over_an_owner;
-            let voters = self.poll.voters().filter(|_| are_whole).collect();
-            return Some(Ok(Found { voters, ..found }));
-        }
-        if self.sharing.has_begun() {
+        if self.is_resumed || self.sharing.has_begun() {
             return self.conclude(turn, wake);
         }
         self.poll.follow_holders(turn);
@@ -612,7 +618,7 @@ impl Reading {
                 receipts: self.sharing.receipts.clone(),
             };
             let behind = behind
-                .filter(|node| self.poll.owners.contains(node))
+                .filter(|node| self.poll.owners.contains(node) && !self.is_resumed)
                 .collect();
             self.repair = Some(Box::new(Repair { parcel, behind }));
         }

@@ -91,6 +91,24 @@ impl Sharing {
         self.round.is_some()
     }
 
+    /// For a read that has ended with the `earlier` receipts, and takes in a copy with the `later`. It goes through its further
+    /// rounds again if those may be twins.
+    pub fn resume(&mut self, is_degraded: bool, earlier: &Dots, later: &Dots) {
+        let has_compared = self.compared().finds_all_twins(earlier, later);
+        (self.is_degraded, self.round) = (is_degraded, None);
+        self.stage = match has_compared {
+            true => Stage::Sharing,
+            false => Stage::Polling,
+        };
+    }
+
+    fn compared(&self) -> Compared<'_> {
+        Compared {
+            at_hand: self.receipts.dots(),
+            by_replica: self.compared.as_deref(),
+        }
+    }
+
     pub fn take_receipts(&mut self, page: &mut Page) {
         if !page.receipts.is_empty() {
             self.exposed = self.exposed.or(&page.receipts.dots());
@@ -229,7 +247,8 @@ impl Reading {
         let shown = self.shown();
         let held = SmallVec::<[_; 3]>::from_iter(shown.iter().map(Shown::held));
         let differences = Differences::between(&held, may_be_cut_off);
-        let is_in_part = !self.sharing.is_degraded && self.is_in_part(turn, &merged, &shown);
+        let is_in_part =
+            !self.sharing.is_degraded && !self.is_resumed && self.is_in_part(turn, &merged, &shown);
         let (mut stage, mut round) = (self.sharing.stage, None);
         while round.is_none() {
             (stage, round) = match stage {
@@ -419,10 +438,7 @@ impl Reading {
             let answer = self.answered.iter().position(|it| it.copy == Some(*place));
             answer.unwrap_or(usize::MAX)
         });
-        let compared = Compared {
-            at_hand: self.sharing.receipts.dots(),
-            by_replica: self.sharing.compared.as_deref(),
-        };
+        let compared = self.sharing.compared();
         let (mut kept, mut has_left_out) = (Row::default(), false);
         for place in places {
             let row = Row::decode(&self.copies[place].row).unwrap_or_default();

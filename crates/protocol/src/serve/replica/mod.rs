@@ -12,6 +12,7 @@ use self::confirming::Confirming;
 use super::holdings::Holdings;
 use super::{CopyNews, Reply, Tag, ToReplica, Turn};
 use crate::store::{Hold, StoreUnavailable};
+use crate::{Map, Time};
 
 /// A request that finds no room to wait in is turned down.
 const MAX_PARKED: usize = 1 << 16;
@@ -22,6 +23,8 @@ pub(super) struct Replica {
     /// The requests that wait for the device, oldest first.
     parked: Vec<Job>,
     parked_bytes: usize,
+    /// The keys of this node's own deltas among those, and when the oldest for each came.
+    unmerged: Map<Key, Time>,
     confirming: Confirming,
     pub ragged_keys: Vec<Key>,
 }
@@ -31,6 +34,7 @@ struct Job {
     tag: Tag,
     request: ToReplica,
     hold: Hold,
+    came: Time,
 }
 
 impl Job {
@@ -57,14 +61,14 @@ impl Replica {
             tag,
             request,
             hold: Hold::new(Urgency::Client),
+            came: turn.now,
         };
         if self.run(turn, holdings, &mut job) {
             return;
         }
         if self.parked.len() < MAX_PARKED && self.parked_bytes < MAX_PARKED_BYTES {
             turn.counters.requests_parked += u64::from(job.hold.is_waiting());
-            self.parked_bytes += job.bytes();
-            self.parked.push(job);
+            self.park(turn.me, job);
         } else {
             turn.counters.requests_not_parked += 1;
             turn_down(turn, &job);
@@ -72,13 +76,29 @@ impl Replica {
     }
 
     pub fn resume(&mut self, turn: &mut Turn, holdings: &mut Holdings) {
-        let mut parked = std::mem::take(&mut self.parked);
-        parked.retain_mut(|job| {
-            let is_done = self.run(turn, holdings, job);
-            self.parked_bytes -= if is_done { job.bytes() } else { 0 };
-            !is_done
-        });
-        self.parked = parked;
+        self.parked_bytes = 0;
+        self.unmerged.clear();
+        for mut job in std::mem::take(&mut self.parked) {
+            if !self.run(turn, holdings, &mut job) {
+                self.park(turn.me, job);
+            }
+        }
+    }
+
+    fn park(&mut self, me: NodeId, job: Job) {
+        if let ToReplica::Store(store) = &job.request
+            && job.from == me
+        {
+            let key = store.delta.parcel.key.clone();
+            self.unmerged.entry(key).or_insert(job.came);
+        }
+        self.parked_bytes += job.bytes();
+        self.parked.push(job);
+    }
+
+    /// Since when this node's copy has lacked a delta that it is itself the home of.
+    pub fn unmerged_since(&self, key: &Key) -> Option<Time> {
+        self.unmerged.get(key).copied()
     }
 
     /// Says whether the job is done with. It may be run again, as `store/cold.rs` explains.
@@ -88,6 +108,7 @@ impl Replica {
             tag,
             ref request,
             ref mut hold,
+            ..
         } = job;
         let outcome = turn.attempt(hold, |turn| {
             let reply = match request {
