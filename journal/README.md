@@ -239,6 +239,9 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Wrong answers
 
+- [A script lost confirmed updates](bug-script-goes-out-of-turn.md) (fixed): an edit that depends on its read is never merged out of turn.
+- [At a heal, two strict checkouts both got the cart](bug-turn-ends-before-its-merge.md) (fixed): a turn lasts until its delta is merged.
+- [A strict checkout got a retried add twice](bug-overtaken-edit-gets-twins.md) (fixed): an overtaken edit compares receipts.
 - [A read can miss a degraded write](bug-reads-miss-degraded-writes.md) (fixed).
 - [A degraded Redis read answered anyway](bug-redis-reads-were-stale-in-silence.md) (fixed): it now waits, and then fails with `-TRYAGAIN`.
 - [A suspended machine read stale data](bug-suspended-machine-reads-stale.md) (fixed): quorum reads are now the default.
