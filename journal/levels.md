@@ -33,7 +33,7 @@ That is why `--without` can be offered, which a cluster needs if one of its node
 The relabelling waits for two syncs on the node's own thread, once for each release. To do it elsewhere, the node would have to drop or keep every message meanwhile, and a frame that a working stream loses is slow to be sent again.
 A node that cannot relabel hears no peer until it can.
 
-A new cluster begins at the older level too. A node cannot be sure that it is founding one, and a wrong guess would finish somebody's upgrade.
+A new cluster begins at the newest level, or it would have the bugs that this cures. A wrong guess would finish somebody's upgrade, so a node rises only as it founds a cluster in which no member has ever held its name.
 
 ## Testing with one build
 
@@ -45,4 +45,4 @@ The finish was refused once, just after a node had been wiped. It was obeyed whi
 
 ## Left for later releases
 
-The protocol is not told the level, since nothing in it has two forms yet. A directory that is two levels behind is relabelled as it is opened, as formats 4 and 5 are now. Its node would then raise its peers, so the runbook says to skip no release.
+A directory that is two levels behind is relabelled as it is opened, as formats 4 and 5 are now. Its node would then raise its peers, so the runbook says to skip no release.

@@ -32,6 +32,9 @@ pub(crate) struct Duties {
     stores: bool,
     votes: Vec<u16>,
     covers: Vec<u16>,
+    /// See [`Node::partitions_in_care`].
+    #[serde(default)]
+    takes_care_of: Vec<u16>,
     /// See [`Node::owners_that_lack_writes`].
     #[serde(default)]
     owes: BTreeSet<(NodeId, Option<NodeId>)>,
@@ -46,6 +49,7 @@ impl Duties {
             stores: status.disk_works && !status.disk_is_full,
             votes: node.voting_partitions().map(|it| it.0).collect(),
             covers: covers.map(|it| it.0).collect(),
+            takes_care_of: node.partitions_in_care().map(|it| it.0).collect(),
             owes: node.owners_that_lack_writes(),
         }
     }
@@ -165,9 +169,20 @@ fn judge(
         })
     };
     let (mut unreadable, mut degraded, mut missed) = (0, 0, BTreeSet::new());
+    let mut all_caretakers = BTreeMap::<u16, Vec<NodeId>>::new();
+    for (id, duties) in replies {
+        for partition in &duties.takes_care_of {
+            all_caretakers.entry(*partition).or_default().push(*id);
+        }
+    }
     for partition in layout.all_partitions() {
         let owners = ring.owners(partition);
-        if !owners.iter().any(|it| stopping.contains(it)) {
+        let mut caretakers = all_caretakers.remove(&partition.0).unwrap_or_default();
+        if !owners
+            .iter()
+            .chain(&caretakers)
+            .any(|it| stopping.contains(it))
+        {
             continue;
         }
         let others = owners.iter().filter(|it| !stopping.contains(it));
@@ -186,7 +201,8 @@ fn judge(
             (members.get(*id)).is_some_and(|it| ring.datacenters().role_of(&it.dc) == Role::Counted)
         };
         let has_sole_owner = ring.datacenters().terms().replicas == 1 && voters.iter().any(counts);
-        if voters.len() < r.max(2) && !has_sole_owner && !is_covered {
+        caretakers.retain(|it| does(it, |it| &it.takes_care_of, partition));
+        if voters.len() + caretakers.len() < r.max(2) && !has_sole_owner && !is_covered {
             unreadable += 1;
             missed.extend(idle);
         }
@@ -304,6 +320,7 @@ mod tests {
                     .filter(|it| ring.owners(Partition(*it)).contains(&id))
                     .collect(),
                 covers: Vec::new(),
+                takes_care_of: Vec::new(),
                 owes: BTreeSet::new(),
             };
             let replies = members.present().map(|(id, _)| (id, duties(id))).collect();
@@ -318,6 +335,18 @@ mod tests {
             let stopping = nodes_called(&self.1.members, names).unwrap();
             judge(&self.0, (2, 2), &self.1, &stopping)
         }
+    }
+
+    #[test]
+    fn a_previous_owner_is_needed_while_it_makes_up_the_quorum() {
+        let mut cluster = Cluster::new();
+        for (newcomer, caretaker) in [("a0", "a1"), ("b0", "b2")] {
+            cluster.duties(caretaker).takes_care_of =
+                std::mem::take(&mut cluster.duties(newcomer).votes);
+        }
+        assert!(cluster.ask("a1").can_stop && cluster.ask("c0").can_stop);
+        let answer = cluster.ask("a1,b2");
+        assert!(!answer.can_stop && !answer.is_final);
     }
 
     #[test]

@@ -186,6 +186,8 @@ counters! {
     caught_up_from_a_cover,
     /// Reads that one owner answered alone, since it had every write and no other was prompt
     covered_reads,
+    /// Reads that counted a previous owner's vote, since its successor was still moving in
+    reads_with_caretakers,
     /// Times that late replies slowed the background work
     pace_cuts,
     /// Changes to the member list

@@ -369,8 +369,18 @@ impl Local {
             self.follow_datacenters(ring_before.datacenters());
         }
         if !news.is_empty() && self.store.is_open() {
-            self.partitions
-                .follow(&self.view, self.dc, self.me, &mut self.store);
+            let lost_votes =
+                (self.partitions).follow(&self.view, self.dc, self.me, &mut self.store);
+            // Under other terms a write need not count on the same seats.
+            if ring_before.datacenters() != self.view.datacenters()
+                || !self.view.is_present(self.me)
+            {
+                self.partitions.caretaking = Default::default();
+            } else if self.settings.level >= crate::Level::V12 {
+                for partition in lost_votes {
+                    (self.partitions.caretaking).begin(partition, ring_before.owners(partition));
+                }
+            }
             self.counters.previous_owner_lists_overflowed +=
                 self.partitions
                     .note_previous_owners(&ring_before, &self.view, self.me);

@@ -141,6 +141,8 @@ impl Kind {
             | Self::Glance
             | Self::Borrow
             | Self::Lend
+            | Self::Relieve
+            | Self::Relieved
             | Self::Compare
             | Self::Compared => &[],
         }

@@ -134,6 +134,8 @@ message_kinds! {
         Body::Background(RepairMessage::Lend { .. }) => Lend: "lend",
         Body::Background(RepairMessage::Compare { .. }) => Compare: "compare",
         Body::Background(RepairMessage::Compared { .. }) => Compared: "compared",
+        Body::Background(RepairMessage::Relieve { .. }) => Relieve: "relieve",
+        Body::Background(RepairMessage::Relieved { .. }) => Relieved: "relieved",
     }
 }
 
@@ -314,15 +316,22 @@ pub(crate) enum RepairMessage {
         /// The last commit in the sender's log. A whole sync makes it the asker's cursor.
         head: Option<Commit>,
     },
+    /// "I am ready to vote in these partitions, so take care of them no longer."
+    Relieve {
+        members: Digest,
+        steps: Steps,
+    },
+    /// It repeats the request.
+    Relieved {
+        members: Digest,
+        steps: Steps,
+    },
 }
 
 impl RepairMessage {
-    /// Nothing waits for the others, so they may be lost.
+    /// The others may be lost: nothing waits for them, or they are sent again.
     pub fn is_on_channel(&self) -> bool {
-        !matches!(
-            self,
-            Self::Glance { .. } | Self::Borrow { .. } | Self::Lend { .. }
-        )
+        matches!(self, Self::Compare { .. } | Self::Compared { .. })
     }
 
     pub fn is_reply(&self) -> bool {

@@ -411,6 +411,11 @@ impl Node {
         self.layout().all_partitions().filter(votes)
     }
 
+    /// Those that it owns no longer, and in which it counts toward a read quorum until its successor does.
+    pub fn partitions_in_care(&self) -> impl Iterator<Item = Partition> {
+        self.local.partitions.caretaking.partitions()
+    }
+
     /// The last batch of which every other owner, as a voter, has all of the partition on disk. `None` unless this node votes.
     pub fn everywhere_through(&self, partition: Partition) -> Option<u64> {
         self.local.partitions.everywhere_through(partition)
@@ -589,7 +594,7 @@ impl Node {
             }
             body => body,
         };
-        if self.is_read_too_soon(&body) {
+        if self.is_read_too_soon(&body) || self.is_sync_too_soon(from.node, &body) {
             return self.hold_message(from, body);
         }
         if let Body::Serve(serve::Item::Request(_, serve::Request::Replica(ToReplica::Ask(ask)))) =

@@ -174,8 +174,8 @@ pub(crate) mod read {
     /// Once all have replied: how long to keep asking for a token's write, or for an owner to become ready.
     pub const TOKEN_PATIENCE: Duration = millis(120);
     pub const READINESS_PATIENCE: Duration = millis(400);
-    /// How long it waits for the news of a change of data centers to spread, which concerns every key at once.
-    pub const STEP_PATIENCE: Duration = millis(1500);
+    /// How long it waits for the news of a change of owners to spread.
+    pub const RING_PATIENCE: Duration = millis(1500);
     /// How long a degraded read waits for the replicas that have answered it to compare their receipts, if they
     /// seem to be down or a write is waiting for it.
     pub const SHARING_PATIENCE: Duration = millis(150);

@@ -132,6 +132,14 @@ impl Background {
             RepairMessage::Glance { members, shared } => {
                 self.repair.glanced(local, from.node, members, shared)
             }
+            RepairMessage::Relieve { members, ref steps } => {
+                (steps.partitions()).for_each(|it| local.partitions.caretaking.end(it));
+                let steps = steps.clone();
+                local.answer(from, RepairMessage::Relieved { members, steps });
+            }
+            RepairMessage::Relieved { members, ref steps } => {
+                (self.catch_up).note_relieved(local, from.node, members, steps)
+            }
             _ => debug_assert!(request.is_reply()),
         }
         Ok(())

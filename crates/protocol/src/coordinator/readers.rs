@@ -132,6 +132,8 @@ pub(super) struct Readers {
     pub reading: Reading,
     /// Who was known to have been removed or replaced when the read began, and which processes were its owners then.
     ousted: u32,
+    /// The member list under which its owners were last checked.
+    members: crate::store::Digest,
     owners: u64,
     /// Once these change, no owner votes under them.
     terms: cartwheel_ring::Terms,
@@ -201,6 +203,7 @@ impl Readers {
             convoy,
             reading: Reading::new(&mut local.turn(), id, read, known_dead, clearance),
             ousted: local.view.ousted(),
+            members: local.view.digest(),
             terms: local.view.datacenters().terms(),
             untaken: Vec::new(),
         }
@@ -226,6 +229,7 @@ impl Readers {
             convoy: convoys.take_alone(local.now, basis.question.clone(), reader),
             reading,
             ousted: local.view.ousted(),
+            members: local.view.digest(),
             terms: local.view.datacenters().terms(),
             untaken,
         }
@@ -253,8 +257,12 @@ impl Readers {
             }
             return Progress::Done;
         }
-        // Its votes may be those of the ousted, and the rest of the cluster would now back them.
+        // Its votes may be those of the ousted, and the rest of the cluster would now back them. And owners that follow
+        // a new ring will never vote under the old one. A read with no copy, as in a founding, would only ask ever more nodes.
+        let has_news = self.reading.has_copy()
+            && std::mem::replace(&mut self.members, local.view.digest()) != self.members;
         if self.terms != local.view.datacenters().terms()
+            || has_news && *self.reading.subject().0 != local.owners_of(&self.convoy.route.key)
             || self.ousted != local.view.ousted()
                 && self.owners != mark_of_owners(local, &self.convoy.route.key)
         {

@@ -19,7 +19,7 @@ pub(crate) struct Findings<'a> {
     pub misses_an_owner: bool,
     /// Enough owners have voted that the read has seen every write that was not degraded.
     pub is_majority: bool,
-    /// Some owner that has not voted may answer later reads alone, under a lease.
+    /// Some owner that has not voted may answer later reads without these voters: it has a lease, or they are only a cover.
     pub missed_a_holder: bool,
     pub evidence: Evidence,
     pub clocks: Option<Clocks>,

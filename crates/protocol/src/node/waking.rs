@@ -11,7 +11,7 @@ use crate::coordinator::Coordinator;
 use crate::identity::{Claim, Envelope, Finding, Gate, Judgement, Verdict, WakeCheck};
 use crate::local::ReplyTo;
 use crate::membership::random_members;
-use crate::message::{Body, GossipMessage, WakeMessage};
+use crate::message::{Body, GossipMessage, RepairMessage, WakeMessage};
 use crate::parked::Parked;
 use crate::serve::{self, ToReplica};
 use crate::timing::identity::LONG_PAUSE;
@@ -177,6 +177,15 @@ impl Node {
             )
     }
 
+    /// A partner may become a cover by its sync.
+    pub(super) fn is_sync_too_soon(&self, from: NodeId, body: &Body) -> bool {
+        let Body::Background(RepairMessage::Compare { steps, groups, .. }) = body else {
+            return false;
+        };
+        let is_promised = |it| self.local.partitions.pairs.promised(it).contains(&from);
+        self.local.late_check.is_some() && !groups.is_empty() && steps.partitions().any(is_promised)
+    }
+
     fn is_from_another_incarnation(&self, from: NodeId, envelope: &Envelope) -> bool {
         if from == self.local.me {
             return !self.local.contacts.is_own(envelope);
@@ -264,7 +273,11 @@ impl Node {
                     was_awaited |= check.answered(from, woke, &heard);
                 }
                 // It has forgotten what it heard, so its word is no proof that this was only a pause.
-                if was_awaited && has_restarted {
+                if was_awaited && has_restarted && self.gate.is_open() {
+                    // No partner has synced from this node since the pause, so their covers hold.
+                    self.local.counters.reverts += 1;
+                    self.act_on(Finding::MayBeBehind);
+                } else if was_awaited && has_restarted {
                     self.presume(Finding::MayBeBehind);
                 }
             }
@@ -464,6 +477,10 @@ impl Node {
         if self.gate.is_open() {
             self.local.partitions.pairs.taint();
         }
+        self.act_on(finding);
+    }
+
+    fn act_on(&mut self, finding: Finding) {
         if finding == Finding::Hiccup {
             self.open_gate();
         } else {

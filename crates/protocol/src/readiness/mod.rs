@@ -8,10 +8,12 @@
 //! - `partitions` keeps those states.
 //! - `holes` knows which copies may lack rows that a salvage could not read.
 //! - `previous_owners` keeps what a voter knows of the members that have lost a partition.
+//! - `caretakers` has those of them that still count toward reads.
 //! - [`rule`] says what a node's syncs have earned it, and whom it should sync with next.
 //!
 //! `background/catch_up` gathers the facts for the rule, and does what it says.
 
+mod caretakers;
 mod everywhere;
 mod holes;
 #[cfg(test)]
@@ -22,6 +24,7 @@ pub(crate) mod rule;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::caretakers::{Caretaking, Fellows};
 pub(crate) use self::everywhere::Reach;
 pub(crate) use self::holes::{CopyNote, Wholeness};
 pub(crate) use self::partitions::PartitionStates;
@@ -66,6 +69,10 @@ pub(crate) struct PartitionState {
 impl PartitionState {
     pub fn is_open_to_rows(self) -> bool {
         self.is_owner && (self.has_synced || self.readiness > Readiness::WriteOnly)
+    }
+
+    pub fn may_be_caretaker(self) -> bool {
+        !self.is_owner && self.readiness > Readiness::WriteOnly
     }
 
     pub fn has_moved_in(self) -> bool {

@@ -8,7 +8,8 @@ use super::everywhere::Everywhere;
 use super::holes::Holes;
 use super::previous_owners::PreviousOwnerLists;
 use super::{
-    CopyNote, GuideRun, Ownership, PartitionState, PreviousOwners, Readiness, Seats, Wholeness,
+    Caretaking, CopyNote, GuideRun, Ownership, PartitionState, PreviousOwners, Readiness, Seats,
+    Wholeness,
 };
 use crate::membership::View;
 use crate::pairs::{self, Pairs};
@@ -25,6 +26,7 @@ pub(crate) struct PartitionStates {
     held_up: BTreeSet<Partition>,
     pub everywhere: Everywhere,
     pub pairs: Pairs,
+    pub caretaking: Caretaking,
 }
 
 impl PartitionStates {
@@ -39,6 +41,7 @@ impl PartitionStates {
             held_up: BTreeSet::new(),
             everywhere: Everywhere::default(),
             pairs: Pairs::default(),
+            caretaking: Caretaking::default(),
         }
     }
 
@@ -63,9 +66,15 @@ impl PartitionStates {
         }
     }
 
-    /// Takes up and gives up partitions as a new ring says.
-    pub fn follow(&mut self, view: &View, dc: usize, me: NodeId, store: &mut Store) {
-        let ring = view.ring();
+    /// Takes up and gives up partitions as a new ring says. Returns those in which it has lost a vote.
+    pub fn follow(
+        &mut self,
+        view: &View,
+        dc: usize,
+        me: NodeId,
+        store: &mut Store,
+    ) -> Vec<Partition> {
+        let (ring, mut lost_votes) = (view.ring(), Vec::new());
         self.pairs.follow(ring, me);
         self.everywhere = Everywhere::default();
         self.previous_owners
@@ -109,6 +118,8 @@ impl PartitionStates {
                 self.strays.remove(&partition);
                 self.previous_owners
                     .change_hands(partition, was.readiness == Readiness::Quorum);
+                self.caretaking.end(partition);
+                lost_votes.extend((was.readiness == Readiness::Quorum).then_some(partition));
             }
             let now = self.of(partition);
             if is_owner && now.readiness < Readiness::Quorum {
@@ -117,6 +128,7 @@ impl PartitionStates {
                 self.strays.insert(partition);
             }
         }
+        lost_votes
     }
 
     /// After [`Self::follow`], notes who has lost the partitions for which this node keeps a list. Returns how many
@@ -149,6 +161,14 @@ impl PartitionStates {
             }
         }
         overflowed
+    }
+
+    /// A node that has just begun to vote sends newcomers to the caretakers that it has met, since those must be relieved.
+    pub fn note_caretakers(&mut self, partition: Partition, caretakers: &[NodeId], view: &View) {
+        for &node in caretakers {
+            let dc = view.dc_of(node);
+            self.previous_owners.add(Seats { partition, dc }, node);
+        }
     }
 
     /// What this node can tell a newcomer to the partition.
@@ -223,6 +243,7 @@ impl PartitionStates {
     /// As at a start: no copy is read until it has caught up.
     pub fn distrust(&mut self) {
         self.pairs.distrust();
+        self.caretaking = Caretaking::default();
         self.everywhere = Everywhere::default();
         self.previous_owners = PreviousOwnerLists::default();
         for (partition, state) in (0..).map(Partition).zip(&mut self.all) {
@@ -375,6 +396,7 @@ impl PartitionStates {
     /// Some of a stray partition's rows are about to be dropped, so its copy says nothing any more.
     pub fn stop_answering(&mut self, partition: Partition) {
         self.all[partition.index()].readiness = Readiness::WriteOnly;
+        self.caretaking.end(partition);
         self.previous_owners.forget_partition(partition);
     }
 

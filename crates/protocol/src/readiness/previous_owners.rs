@@ -4,7 +4,7 @@
 //! begins to vote without a sync with every other owner under the same member list, so an owner that has voted all
 //! along has held every ring under which anybody began to. It therefore knows who they all are.
 //!
-//! A voter's list starts empty, because it has just caught up with all of them itself. It forgets the previous owners
+//! A voter's list starts with only the caretakers in other data centers, because it has just caught up with all of them itself. It forgets the previous owners
 //! in a data center once it has synced with every present owner there, and found each voting. Those have synced with
 //! their predecessors, who no longer vote, and the voter now holds all that the predecessors confirmed.
 //!

@@ -466,10 +466,19 @@ pub(crate) struct Vote {
     /// How many other owners it speaks for, under leases.
     pub leased_votes: u8,
     pub covering: Covering,
-    /// Its disk has voted for the partition, in this run or an earlier one. So its copy may be old, but is not a fragment.
-    pub has_moved_in: bool,
+    pub tenure: Tenure,
     /// That of its state when it last let go of rows there, or 0.
     pub released_in: Version,
+}
+
+/// What a replica has to do with a partition's seats.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Tenure {
+    /// It is still moving in, or is no owner.
+    None,
+    /// Its disk has voted for the partition, in this run or an earlier one. So its copy may be old, but is not a fragment.
+    MovedIn,
+    Caretaker(crate::readiness::Fellows),
 }
 
 /// The answer to a [`ToReplica::Share`].

@@ -11,6 +11,7 @@
 use cartwheel_ring::{NodeId, Owners, Partition};
 use smallvec::SmallVec;
 
+use super::items::Tenure;
 use super::peers::{Holder, Life};
 use super::route::{Few, Route, STAND_INS};
 use super::{Duty, Peers, Request, Standing, Tag, ToReplica, Turn, Vote, Voter, Waiter};
@@ -39,7 +40,7 @@ pub(crate) struct Poll {
     needed_round: u16,
     is_idle: bool,
     covering: Covering,
-    /// An owner has answered under another ring.
+    /// An owner or a caretaker has answered under another ring.
     pub has_met_another_ring: bool,
     /// The node has yet to hear from some who may hold its partitions. It asks nobody until then.
     awaits_word: bool,
@@ -61,6 +62,8 @@ struct Voice {
     readiness: Readiness,
     /// The run and the round of its last answer.
     answered: Option<(Id, u16)>,
+    /// As of that answer, unless it was under another ring.
+    tenure: Option<Tenure>,
 }
 
 /// What a poll may yet come to.
@@ -190,6 +193,30 @@ impl Poll {
         voices.map(|it| it.node)
     }
 
+    /// The [caretakers](crate::readiness::Caretaking) whose word counts as a vote, since nobody who may have their seats has cast one.
+    pub fn caretakers(&self, turn: &Turn) -> impl Iterator<Item = NodeId> {
+        let has_no_vote = |node: NodeId| match self.has_replied(node) {
+            true => self.readiness(node) < Readiness::Quorum,
+            false => turn.peers.standing(node, Duty::Reading) == Standing::Silent,
+        };
+        let counts = move |voice: &&Voice| match voice.tenure {
+            // One that has been removed is relieved by nobody.
+            Some(Tenure::Caretaker(fellows)) if turn.view.is_present(voice.node) => {
+                let mut successors = fellows.successors(&self.owners);
+                successors.clone().next().is_some() && successors.all(has_no_vote)
+            }
+            _ => false,
+        };
+        self.voices.iter().filter(counts).map(|it| it.node)
+    }
+
+    /// The owners that have said that they are still moving in.
+    pub fn newcomers(&self) -> impl Iterator<Item = NodeId> {
+        let is_new =
+            |it: &&Voice| it.tenure == Some(Tenure::None) && self.owners.contains(&it.node);
+        self.voices.iter().filter(is_new).map(|it| it.node)
+    }
+
     /// Whether a [cover](crate::pairs) has voted, and is to count twice since no other voter is prompt. It is not while the others are
     /// both only late: this node may have just been cut off with it.
     pub fn is_covered(&self, turn: &Turn) -> bool {
@@ -224,7 +251,11 @@ impl Poll {
         if readiness >= voice.readiness {
             (voice.readiness, voice.answered) = (readiness, Some((vote.run, round)));
         }
-        self.has_met_another_ring |= vote.owners != digest && self.owners.contains(&from);
+        voice.tenure = (vote.owners == digest).then_some(vote.tenure);
+        let has_a_say = self.owners.contains(&from)
+            || vote.readiness == Readiness::Quorum
+            || matches!(vote.tenure, Tenure::Caretaker(_));
+        self.has_met_another_ring |= vote.owners != digest && has_a_say;
         // A change of owners ends a cover, which may not have heard of it.
         self.covering = self.covering.max(if at_most == Readiness::Quorum {
             vote.covering
@@ -256,7 +287,10 @@ impl Poll {
         for voice in self.voices.iter_mut().filter(|it| it.awaited.is_none()) {
             voice.is_due |= match self.owners.contains(&voice.node) {
                 true => even_voters || voice.readiness < Readiness::Quorum,
-                false => voice.answered.is_none(),
+                false => {
+                    voice.answered.is_none()
+                        || (self.has_met_another_ring && voice.tenure.is_none())
+                }
             };
         }
     }
@@ -458,6 +492,7 @@ impl Poll {
                 replied: None,
                 readiness,
                 answered,
+                tenure: None,
             });
             self.voices.len() - 1
         });

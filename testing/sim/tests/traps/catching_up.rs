@@ -210,7 +210,17 @@ fn new_owners_do_not_vote_on_the_word_of_predecessors_that_never_moved_in() {
             ..Read::default()
         },
     );
-    assert_eq!(cluster.says(strict), "refused");
+    assert_eq!(cluster.says(strict), "1 mug");
+    for host in third {
+        assert_eq!(
+            cluster
+                .node(host)
+                .unwrap()
+                .voting_partitions()
+                .find(|it| *it == cluster.layout().partition_of(&key)),
+            None
+        );
+    }
     cluster.finish();
     assert_eq!(cluster.shows(third[0], &key), "1 mug");
 }

@@ -329,3 +329,39 @@ fn hints_are_kept_until_a_pair_has_parted() {
     assert!(cluster.holders(&key).contains(&stand_ins[0]));
     cluster.finish();
 }
+
+#[test]
+fn a_cover_tells_the_time_with_a_strangers_clock() {
+    let key = cart("k");
+    let (mut cluster, [a, b, _]) = paired(&key);
+    cluster.crash(b);
+    cluster.run_for(seconds(5));
+    let read = cluster.read_time(a, &key);
+    assert_eq!(cluster.says(read), "1 mug");
+    cluster.finish();
+}
+
+#[test]
+fn a_pause_beside_a_restart_costs_a_partner_its_vote_only_for_a_moment() {
+    for restarts_partner in [false, true] {
+        let key = cart("k");
+        let (mut cluster, [a, b, _]) = paired(&key);
+        let restarted = if restarts_partner {
+            b
+        } else {
+            cluster.strangers(&key)[0]
+        };
+        cluster.run_for(seconds(5));
+        cluster.kill(restarted);
+        cluster.pause(a);
+        cluster.run_for(millis(2500));
+        cluster.resume(a);
+        cluster.run_for(millis(1000));
+        cluster.start(restarted);
+        cluster.run_for(seconds(5));
+        assert_eq!(cluster.node(a).unwrap().counters().reverts, 1);
+        await_all(&mut cluster, &[a, b], &key, votes);
+        assert_eq!(cluster.shows(a, &key), "1 mug");
+        cluster.finish();
+    }
+}

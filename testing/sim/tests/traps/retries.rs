@@ -374,8 +374,9 @@ fn a_retry_that_reaches_new_owners_before_the_records_do_brings_nothing_back() {
             &*cluster.says(early),
             cluster.counters().get("twins_aliased")
         ),
-        ("refused", 0)
+        ("nothing", 0)
     );
+    assert_eq!(cluster.counters().get("reads_with_caretakers"), 1);
 
     cluster.release();
     cluster.run_for(seconds(1));

@@ -7,6 +7,7 @@
 //! owners, as `readiness/previous_owners.rs` explains.
 
 mod progress;
+mod relief;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,15 +15,17 @@ use std::time::Duration;
 use cartwheel_ring::{NodeId, Partition, Phase};
 
 use self::progress::Progress;
+use self::relief::Reliefs;
 use super::syncs::{Purpose, Synced, Syncs};
 use crate::local::{Local, ReplyTo};
 use crate::membership::{random_members, reconcile};
 use crate::readiness::rule::{self, Coverage, Facts, Grounds, Guide, Sources};
 use crate::readiness::{Readiness, Seats, Wholeness};
+use crate::steps::Steps;
 use crate::store::Digest;
 use crate::time::millis;
 use crate::timing::ACKNOWLEDGEMENT_LIFE;
-use crate::{Map, Time, Traffic};
+use crate::{Level, Map, Time, Traffic};
 
 /// Allows for clocks that run at different rates.
 const CLOCK_SLACK: Duration = millis(200);
@@ -86,6 +89,7 @@ pub(super) struct CatchUp {
     has_met_founder: bool,
     progress: Map<Partition, Progress>,
     asked: Map<Ask, Asked>,
+    reliefs: Reliefs,
     next_plan: Time,
     /// The plan that is being made, and the first partition that it has yet to look at.
     draft: Option<(BTreeMap<Ask, Wanted>, Partition)>,
@@ -151,6 +155,10 @@ impl CatchUp {
             // With no other owner there may be no sync to wait for. Nor does any sync tell of the end of this node's own holes.
             if local.view.ring().owners(partition).len() == 1
                 || local.partitions.held_up_by_holes().contains(&partition)
+                || self
+                    .progress
+                    .get(&partition)
+                    .is_some_and(|it| it.awaits_relief)
             {
                 self.consider_voting(local, partition);
             }
@@ -161,6 +169,7 @@ impl CatchUp {
                 local.partitions.start_answering(partition);
             }
         }
+        self.reliefs.send(local);
     }
 
     /// Adds everything that is worth asking now for a slice, and with the last for the partitions in which the node votes.
@@ -565,6 +574,27 @@ impl CatchUp {
                 }
             }
         }
+        self.reliefs.send(local);
+    }
+
+    /// Takes a caretaker's answer to a request that was made under the list `members`.
+    pub fn note_relieved(
+        &mut self,
+        local: &mut Local,
+        from: NodeId,
+        members: Digest,
+        steps: &Steps,
+    ) {
+        self.check_epoch(local);
+        for partition in steps.partitions() {
+            if members == self.basis.members
+                && let Some(progress) = self.progress.get_mut(&partition)
+                && progress.awaits_relief
+            {
+                progress.note_relieved(from);
+                self.consider_voting(local, partition);
+            }
+        }
     }
 
     fn check_epoch(&mut self, local: &Local) {
@@ -598,11 +628,22 @@ impl CatchUp {
         let none = Progress::default();
         let progress = self.progress.get(&partition).unwrap_or(&none);
         let facts = self.facts(local, partition, progress, &[]);
+        let caretakers = progress
+            .caretakers()
+            .filter(|_| local.settings.level >= Level::V12);
+        let (near, far): (Vec<_>, Vec<_>) =
+            caretakers.partition(|it| local.view.dc_of(*it) == local.dc);
         match rule::grounds_to_vote(&facts) {
             None => return,
             Some(_) if rule::has_unfilled_holes(&facts) => {
                 let peer = progress.holed().next();
                 return (local.partitions).hold_up(partition, peer, &local.view, &mut local.store);
+            }
+            Some(_) if !near.is_empty() => {
+                self.progress.entry(partition).or_default().awaits_relief = true;
+                return near
+                    .into_iter()
+                    .for_each(|it| self.reliefs.want(it, partition));
             }
             Some(Grounds::Owners) => local.counters.caught_up_from_owners += 1,
             Some(Grounds::Guide) => local.counters.caught_up_from_previous_owners += 1,
@@ -616,6 +657,7 @@ impl CatchUp {
         );
         (local.partitions.pairs).inherit(partition, &said, local.view.ring(), local.me);
         local.partitions.start_voting(partition, &mut local.store);
+        (local.partitions).note_caretakers(partition, &far, &local.view);
         local.is_founding = false;
         self.progress.remove(&partition);
     }

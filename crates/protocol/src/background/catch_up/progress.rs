@@ -25,6 +25,9 @@ pub(super) struct Progress {
     pub count: usize,
     pub count_in_dc: usize,
     speakers: Vec<Speaker>,
+    /// Only caretakers keep this node from voting.
+    pub awaits_relief: bool,
+    relieved: Vec<NodeId>,
 }
 
 impl Progress {
@@ -102,6 +105,19 @@ impl Progress {
         self.synced_members()
             .filter(|(_, testimony)| testimony.state.wholeness == Wholeness::Holed)
             .map(|(node, _)| node)
+    }
+
+    /// The members that may be caretakers, and that this node has not relieved.
+    pub fn caretakers(&self) -> impl Iterator<Item = NodeId> {
+        let may_be_one =
+            |it: &&Speaker| it.heard.state.may_be_caretaker() && !self.relieved.contains(&it.node);
+        self.speakers.iter().filter(may_be_one).map(|it| it.node)
+    }
+
+    pub fn note_relieved(&mut self, node: NodeId) {
+        if !self.relieved.contains(&node) {
+            self.relieved.push(node);
+        }
     }
 
     /// Former voters count only if no owner is a guide, since they never forget a previous owner.

@@ -21,11 +21,12 @@ use crate::expiry::{self, Clearance, Evidence, Findings, Machine, Witness, Witne
 use crate::membership::Backing;
 use crate::message::Id;
 use crate::readiness::Readiness;
+use crate::serve::items::Tenure;
 use crate::serve::{self, Ask, Duty, Peers, Poll, Standing, ToReplica, Turn, Vote, Wake};
 use crate::store::{Digest, Page, PageStart, Parcel};
-use crate::timing::read::{DEGRADE_AFTER, RECHECK, STEP_PATIENCE, TOKEN_PATIENCE};
+use crate::timing::read::{DEGRADE_AFTER, RECHECK, RING_PATIENCE, TOKEN_PATIENCE};
 use crate::timing::serve::{ASK_AGAIN_AFTER, LATE_ANSWER};
-use crate::{Found, Moment, Read, Reads, Refusal, Source, Time};
+use crate::{Found, Level, Moment, Read, Reads, Refusal, Source, Time};
 
 pub(super) use self::page::answer;
 
@@ -266,7 +267,7 @@ impl Reading {
             self.poll.hear(node, round, None);
             return;
         }
-        if !is_fit && vote.has_moved_in {
+        if !is_fit && vote.tenure == Tenure::MovedIn {
             self.unfit_source = Source::OldDisk;
         }
         if vote.readiness < Readiness::Quorum && self.poll.owners.contains(&node) {
@@ -327,13 +328,16 @@ impl Reading {
             .filter_map(|copy| Row::decode(&copy.row).ok())
             .collect();
         let votes = self.poll.voters().count();
+        let is_covered = quorum::counts_cover_twice(&self.tally(turn));
         expiry::judge(&Findings {
             row: &found.decoded,
             copies: &copies,
             is_degraded: found.degraded,
             misses_an_owner: found.moment.misses_an_owner,
-            is_majority: votes > self.poll.owners.len().min(turn.view.replicas()) / 2,
-            missed_a_holder: turn.settings.reads == Reads::Local && votes < self.poll.owners.len(),
+            is_majority: is_covered
+                || self.votes(turn) > self.poll.owners.len().min(turn.view.replicas()) / 2,
+            missed_a_holder: (is_covered || turn.settings.reads == Reads::Local)
+                && votes < self.poll.owners.len(),
             evidence: self.read.evidence,
             own_clock: turn.own_clock(),
             agreed_before: self.agreed_before,
@@ -359,6 +363,8 @@ impl Reading {
         tally.owners_are_most = support.owners_are_most;
         if quorum::is_complete(&tally) {
             turn.counters.leased_reads += u64::from(quorum::is_leased(&tally));
+            turn.counters.reads_with_caretakers +=
+                u64::from(tally.votes > self.poll.voters().count());
             turn.counters.covered_reads += u64::from(quorum::counts_cover_twice(&tally));
             return self.conclude(turn, wake);
         }
@@ -381,6 +387,12 @@ impl Reading {
         if !tally.has_copy && !tally.outlook.expects_first_reply && !self.has_sought_previous_owners
         {
             self.add_previous_owners(turn);
+            self.ask(turn, &mut tally);
+        } else if tally.has_copy
+            && !tally.outlook.expects_first_reply
+            && !quorum::has_votes(&tally)
+            && self.add_caretakers(turn)
+        {
             self.ask(turn, &mut tally);
         } else if is_waiting_long && self.wants_clock(turn) {
             self.add_clock(turn);
@@ -438,6 +450,15 @@ impl Reading {
         });
     }
 
+    /// Whether some replica that is fit to answer has answered.
+    pub fn has_copy(&self) -> bool {
+        self.answered.iter().any(|asked| asked.copy.is_some())
+    }
+
+    fn votes(&self, turn: &Turn) -> usize {
+        self.poll.voters().count() + self.poll.caretakers(turn).count()
+    }
+
     fn has_tokens(&self) -> bool {
         let after = &self.read.after;
         after.is_empty() || self.merged.as_ref().is_some_and(|row| row.covers(after))
@@ -448,33 +469,24 @@ impl Reading {
         Tally {
             r: self.poll.quorum(self.read.r),
             has_sole_owners_vote: self.poll.has_sole_owners_vote(turn),
-            awaits_step: self.awaits_step(turn),
+            awaits_ring: self.poll.has_met_another_ring && turn.now - self.began < RING_PATIENCE,
             owners: self.poll.owners.len(),
             is_strict: self.read.strict,
             trusts_clocks: self.read.trusts_clocks,
             takes_any_copy: self.read.or_any_copy,
             is_hurried: self.read.is_hurried,
             age: turn.now - self.began,
-            votes: self.poll.voters().count(),
+            votes: self.votes(turn),
             has_vouched_vote: self.has_vouched_vote,
             leased_votes: self.leased_votes,
-            is_covered: self.poll.is_covered(turn),
+            is_covered: self.read.evidence != Evidence::Sweep && self.poll.is_covered(turn),
             needs_evidence: self.read.evidence != Evidence::None,
-            has_copy: self.answered.iter().any(|asked| asked.copy.is_some()),
+            has_copy: self.has_copy(),
             awaits_holders: self.poll.awaits_holders(turn.peers),
             has_tokens: self.has_tokens(),
             wants_witness: self.wants_clock(turn),
             ..Tally::default()
         }
-    }
-
-    /// Whether this node or an owner may be about to hear of a step of a change of data centers, which the other has taken.
-    fn awaits_step(&self, turn: &Turn) -> bool {
-        let is_recent = |time: Time| turn.now - time < STEP_PATIENCE;
-        self.poll.has_met_another_ring
-            && is_recent(self.began)
-            && (turn.view.datacenters().change().is_some()
-                || turn.view.stepped_at.is_some_and(is_recent))
     }
 
     /// Whether the read goes by the time, and has no two clocks that settle it.
@@ -500,15 +512,42 @@ impl Reading {
     /// When every owner of a partition is new at once, only those they took over from can answer.
     fn add_previous_owners(&mut self, turn: &Turn) {
         self.has_sought_previous_owners = true;
+        for dc in 0..turn.view.count_dcs() {
+            self.add_previous_owners_in(turn, dc, |_| true);
+        }
+    }
+
+    /// Asks those who may count in place of the owners that are still moving in. Says whether any had not been asked.
+    fn add_caretakers(&mut self, turn: &Turn) -> bool {
+        let newcomers = self
+            .poll
+            .newcomers()
+            .filter(|_| turn.settings.level >= Level::V12);
+        let is_in_reach = |node| turn.peers.standing(node, Duty::Reading) != Standing::Silent;
+        let mut added = 0;
+        for newcomer in SmallVec::<[_; 3]>::from_iter(newcomers) {
+            added += self.add_previous_owners_in(turn, turn.view.dc_of(newcomer), is_in_reach);
+        }
+        added > 0
+    }
+
+    /// Returns how many.
+    fn add_previous_owners_in(
+        &mut self,
+        turn: &Turn,
+        dc: usize,
+        suits: impl Fn(NodeId) -> bool,
+    ) -> usize {
         let (partition, ring) = (turn.partition_of(&self.read.key), turn.view.ring());
         let depth = turn.settings.layout.replicas_per_dc + PREVIOUS_OWNERS_ASKED;
-        for dc in 0..turn.view.count_dcs() {
-            for node in ring.preference_list(dc, partition).take(depth) {
-                if !self.poll.has_turned_to(node) {
-                    self.poll.add(node);
-                }
+        let mut added = 0;
+        for node in ring.preference_list(dc, partition).take(depth) {
+            if !self.poll.has_turned_to(node) && suits(node) {
+                self.poll.add(node);
+                added += 1;
             }
         }
+        added
     }
 
     /// The owners have not settled the time, so the nearest member on another machine is asked.

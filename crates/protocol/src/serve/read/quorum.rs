@@ -55,8 +55,8 @@ pub(crate) struct Tally {
     pub outlook: Outlook,
     /// It has its votes, and the panel has been asked.
     pub awaits_backing: bool,
-    /// An owner is at another step of a change of data centers, and will not be for long.
-    pub awaits_step: bool,
+    /// An owner has another ring, and will not for long.
+    pub awaits_ring: bool,
 }
 
 /// What the rest of the cluster says of a quorum's owners, as `membership/panel.rs` explains.
@@ -101,12 +101,12 @@ pub(crate) fn is_leased(tally: &Tally) -> bool {
     may_use_leases(tally) && 1 + tally.leased_votes >= tally.r
 }
 
-/// A cover has all that a second voter could add, but for its clock and notes.
+/// A cover has all that a second voter could add, but for a clock, which any machine has.
 pub(crate) fn counts_cover_twice(tally: &Tally) -> bool {
-    tally.is_covered && !tally.needs_evidence && tally.votes == 1 && tally.r == 2
+    tally.is_covered && tally.votes == 1 && tally.r == 2
 }
 
-fn has_votes(tally: &Tally) -> bool {
+pub(super) fn has_votes(tally: &Tally) -> bool {
     is_leased(tally) || counts_cover_twice(tally) || tally.votes >= votes_needed(tally)
 }
 
@@ -143,7 +143,7 @@ pub(crate) fn can_degrade(tally: &Tally) -> bool {
 pub(crate) fn verdict(tally: &Tally) -> Verdict {
     let expects_reply = tally.outlook.expects_reply || tally.awaits_backing;
     let expects_news =
-        tally.awaits_step || tally.outlook.expects_first_reply || tally.awaits_backing;
+        tally.awaits_ring || tally.outlook.expects_first_reply || tally.awaits_backing;
     let is_out_of_time = tally.is_hurried && tally.age >= HURRIED_PATIENCE;
     if has_quorum(tally) {
         let awaits_witness = tally.wants_witness && expects_reply && tally.age < DEGRADE_AFTER;

@@ -385,9 +385,15 @@ impl Reading {
             )
         };
         let (request, bytes) = sharing(merged.clone(), merged.receipts());
-        let others = self.poll.owners.iter().filter(|it| !holders.contains(it));
+        let others = self
+            .poll
+            .owners
+            .iter()
+            .copied()
+            .filter(|it| !holders.contains(it));
+        let others = others.chain(self.poll.caretakers(turn));
         let needed = wanted.saturating_sub(holders.len()).max(1);
-        let mut round = Round::new(turn, request, bytes, others.copied(), needed);
+        let mut round = Round::new(turn, request, bytes, others, needed);
         for awaited in &mut round.awaited {
             awaited.shorter =
                 voters()

@@ -5,6 +5,7 @@ use cartwheel_ring::{Key, Partition};
 
 use crate::readiness::Readiness;
 use crate::serve::holdings::Holdings;
+use crate::serve::items::Tenure;
 use crate::serve::read::receipts::MAX_FETCHED;
 use crate::serve::{Ask, Reply, Shared, Turn, Vote};
 use crate::store::{Page, PageStart, Parcel, StoreUnavailable};
@@ -79,6 +80,12 @@ impl Turn<'_> {
             self.partitions.of(partition),
             self.view.ring().owners(partition),
         );
+        let is_near = |node| self.view.dc_of(node) == self.dc;
+        let tenure = match (self.partitions.caretaking).fellows(partition, &owners, is_near) {
+            Some(fellows) if !self.may_be_reverted => Tenure::Caretaker(fellows),
+            _ if state.has_moved_in() => Tenure::MovedIn,
+            _ => Tenure::None,
+        };
         Vote {
             run: self.run,
             owners: owners.digest(),
@@ -86,7 +93,7 @@ impl Turn<'_> {
             is_vouched_for: self.is_vouched_for(&owners),
             leased_votes: self.leased_votes(partition) as u8,
             covering: self.partitions.pairs.covering(partition),
-            has_moved_in: state.has_moved_in(),
+            tenure,
             released_in: 0,
         }
     }
@@ -113,7 +120,7 @@ pub(super) fn share(
         true => turn.file_receipts(&parcel.key, &parcel.receipts)?,
         false => turn.file_new_receipts(parcel)?,
     };
-    let votes = turn.votes_in(partition);
+    let votes = turn.votes_in(partition) || turn.partitions.caretaking.includes(partition);
     // The row leaves out what this node has shown. One that no longer votes may have lost that, and would keep half of a request.
     let row = match votes {
         true => row,

@@ -1,0 +1,189 @@
+//! Reads go on while partitions move, in any number of data centers at once.
+
+use cartwheel_checker::{Read, Request};
+use cartwheel_protocol::Kind;
+use cartwheel_ring::Key;
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, millis, remove, seconds};
+
+use crate::expiry::mug_for;
+
+const A: Host = 0;
+
+fn stocked(shape: Shape) -> (Cluster, Vec<Key>) {
+    let shape = Shape {
+        partitions: 64,
+        ..shape
+    };
+    let mut cluster = Cluster::settled(shape, 0);
+    let keys = Vec::from_iter((0..60).map(|number| cart(&number.to_string())));
+    for key in &keys {
+        cluster.save(A, key, add("mug", 1));
+    }
+    (cluster, keys)
+}
+
+fn votes(cluster: &Cluster, host: Host, key: &Key) -> bool {
+    let partition = cluster.layout().partition_of(key);
+    (cluster.node(host)).is_some_and(|node| node.voting_partitions().any(|it| it == partition))
+}
+
+/// Joiners whose moves do not end until the cluster releases what it holds.
+fn join_slowly(cluster: &mut Cluster, dcs: &[usize]) -> Vec<Host> {
+    let joiners = Vec::from_iter(dcs.iter().map(|dc| cluster.join_with_care(*dc)));
+    let slow = joiners.clone();
+    cluster.hold(move |it| it.is(Kind::Compare) && slow.contains(&it.from));
+    cluster.run_for(seconds(10));
+    joiners
+}
+
+fn key_of_all(cluster: &Cluster, keys: &[Key], hosts: &[Host]) -> Key {
+    let suits = |key: &&Key| {
+        hosts
+            .iter()
+            .all(|it| cluster.owners_at(A, key).contains(it))
+    };
+    keys.iter().find(suits).unwrap().clone()
+}
+
+#[track_caller]
+fn assert_shopping_goes_on(cluster: &mut Cluster, keys: &[Key]) {
+    for key in keys {
+        let read = cluster.read(A, key);
+        assert_eq!(cluster.says(read), "1 mug");
+        cluster.save(A, key, add("pen", 1));
+        cluster.save(A, key, remove(read, "mug"));
+        assert_eq!(cluster.shows(A, key), "1 pen");
+    }
+}
+
+#[test]
+fn joins_in_several_data_centers_stop_no_reads() {
+    for dcs in [&[0, 1][..], &[0, 1, 2]] {
+        for nodes_per_dc in [3, 9] {
+            let (mut cluster, keys) = stocked(Shape {
+                nodes_per_dc,
+                ..Shape::default()
+            });
+            let joiners = join_slowly(&mut cluster, dcs);
+            let key = key_of_all(&cluster, &keys, &joiners);
+            assert_shopping_goes_on(&mut cluster, &keys);
+            assert!(!joiners.iter().any(|it| votes(&cluster, *it, &key)));
+            cluster.release();
+            cluster.finish();
+        }
+    }
+}
+
+#[test]
+fn leaves_in_several_data_centers_stop_no_reads() {
+    let (mut cluster, keys) = stocked(Shape::default());
+    let owners = cluster.owners(&keys[0]);
+    cluster.hold(|it| it.is(Kind::Compare));
+    assert!(cluster.leave(owners[1], A) && cluster.leave(owners[2], A));
+    cluster.run_for(seconds(5));
+    assert_shopping_goes_on(&mut cluster, &keys);
+    cluster.release();
+    cluster.finish();
+}
+
+#[test]
+fn two_joins_stop_no_reads_where_one_data_center_has_all_the_copies() {
+    let (mut cluster, keys) = stocked(Shape {
+        datacenters: 1,
+        replicas_per_dc: 3,
+        nodes_per_dc: 4,
+        ..Shape::default()
+    });
+    let joiners = join_slowly(&mut cluster, &[0, 0]);
+    key_of_all(&cluster, &keys, &joiners);
+    assert_shopping_goes_on(&mut cluster, &keys);
+    cluster.release();
+    cluster.finish();
+}
+
+#[test]
+fn joins_beside_a_dead_node_stop_no_reads() {
+    let (mut cluster, keys) = stocked(Shape::default());
+    cluster.crash(5);
+    cluster.run_for(seconds(15));
+    for dc in [2, 1, 0] {
+        cluster.join_with_care(dc);
+        cluster.run_for(seconds(10));
+    }
+    assert_shopping_goes_on(&mut cluster, &keys);
+    cluster.finish();
+}
+
+fn takes_care(cluster: &Cluster, host: Host, key: &Key) -> bool {
+    let partition = cluster.layout().partition_of(key);
+    (cluster.node(host)).is_some_and(|node| node.partitions_in_care().any(|it| it == partition))
+}
+
+/// The only guides that the slow joiner finds have begun to vote since its predecessor stopped.
+#[test]
+fn a_caretaker_and_its_successor_never_both_count() {
+    let (mut cluster, keys) = stocked(Shape::default());
+    let slow = join_slowly(&mut cluster, &[0])[0];
+    let quick = cluster.join_with_care(1);
+    cluster.run_for(seconds(20));
+    let key = key_of_all(&cluster, &keys, &[slow, quick]);
+    let third = cluster.owners_at(A, &key)[2];
+    cluster.restart(third);
+    cluster.run_for(seconds(20));
+    assert!(votes(&cluster, quick, &key) && votes(&cluster, third, &key));
+    let caretaker = cluster
+        .hosts()
+        .find(|it| takes_care(&cluster, *it, &key))
+        .unwrap();
+    cluster.take_held();
+    cluster.release();
+    cluster.restart(slow);
+    assert!(cluster.run_until(seconds(60), |it| votes(it, slow, &key)));
+    assert!(!takes_care(&cluster, caretaker, &key));
+    cluster.finish();
+}
+
+#[test]
+fn no_read_that_is_under_way_fails_for_a_change_of_owners() {
+    let (mut cluster, keys) = stocked(Shape::default());
+    let changes: [&dyn Fn(&mut Cluster); 2] = [&|it| _ = it.join_with_care(1), &|it| {
+        assert!(it.leave(4, 2))
+    }];
+    for change in changes {
+        change(&mut cluster);
+        let mut reads = Vec::new();
+        for key in keys.iter().cycle().take(1500) {
+            let read = Read {
+                r: 2,
+                strict: true,
+                ..Read::default()
+            };
+            reads.push(cluster.submit(A, key, Request::Read(read)));
+            cluster.run_for(millis(3));
+        }
+        for read in reads {
+            cluster.wait(read);
+            assert_eq!(cluster.says(read), "1 mug");
+        }
+        cluster.settle();
+    }
+    cluster.finish();
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "nothing (degraded)"]
+    fn a_cart_expires_while_two_of_its_owners_move_in() {
+        let (mut cluster, keys) = stocked(Shape::default());
+        let joiners = join_slowly(&mut cluster, &[0, 1]);
+        let key = key_of_all(&cluster, &keys, &joiners);
+        mug_for(seconds(5), &mut cluster, A, &key);
+        assert_eq!(cluster.shows(A, &key), "2 mug");
+        cluster.run_for(seconds(6));
+        assert_eq!(cluster.shows(A, &key), "nothing");
+        cluster.release();
+        cluster.finish();
+    }
+}
