@@ -48,6 +48,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ## Membership, catching up and repair
 
+- [A previous owner counts toward reads until its successor relieves it](caretakers.md), so moves may overlap.
 - [Placement](placement.md): consistent hashing with bounded loads keeps the fullest node within 1.16 times the mean.
 - [Mirrors](mirrors.md): members are placed by a number within their data center, which takes a node's peers from 135 to 2.
 - [Keeping copies apart](machines-and-racks.md): within a data center, copies share a machine or a rack only when they must.
@@ -239,6 +240,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Wrong answers
 
+- [Retiring a data center let an old disk vote](bug-retiring-lets-an-old-disk-vote.md) (fixed).
+- [`can-stop` let the only copies of saved writes go](bug-can-stop-lets-holders-go.md) (fixed).
 - [A script lost confirmed updates](bug-script-goes-out-of-turn.md) (fixed): an edit that depends on its read is never merged out of turn.
 - [At a heal, two strict checkouts both got the cart](bug-turn-ends-before-its-merge.md) (fixed): a turn lasts until its delta is merged.
 - [A strict checkout got a retried add twice](bug-overtaken-edit-gets-twins.md) (fixed): an overtaken edit compares receipts.
@@ -297,6 +300,10 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Hangs, crashes and refusals
 
+- [Joins or leaves in two data centers stopped reads](bug-overlapping-moves-stop-reads.md) (fixed but for scans, and carts that have just expired).
+- [Each change of owners failed the reads that were under way](bug-ring-change-fails-reads-under-way.md) (fixed).
+- [A pause beside a restart stopped reads for a whole outage](bug-pause-beside-a-restart-ends-a-pair.md) (fixed).
+- [`can-stop` said yes, and checkouts then failed](bug-cover-cannot-tell-the-time.md) (fixed but for carts that have just expired): a cover could not tell the time.
 - [A node went on answering itself](bug-node-answers-itself.md) (fixed): a question to itself was repeated at once.
 - [A blip left requests waiting for minutes](bug-a-blip-left-requests-waiting.md) (fixed): the retry budget now refunds a resend that made up for a loss.
 - [A pipeline that was sent whole could deadlock](bug-pipeline-deadlocks.md) (fixed): a large reply waited for the client to read the one before.
@@ -359,6 +366,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Tests and examples
 
+- [The checker called a stranded write a stale read](bug-checker-dates-a-removal-too-early.md) (fixed).
 - [A test of the memory budget failed now and then](bug-test-of-full-pools.md) (fixed): it waited for a state that lasted 2.5 s, and never came again.
 - [Three tests took names for mirrors](bug-tests-took-names-for-mirrors.md) (fixed): they now ask the cluster.
 - [The test of equal details failed on a fast machine](bug-test-of-equal-details.md) (fixed): two of its writes shared a millisecond.
