@@ -27,6 +27,7 @@ mod scrub;
 mod sectors;
 mod stopped;
 mod storage;
+mod table_blocks;
 mod table_file;
 mod tables;
 mod verify;

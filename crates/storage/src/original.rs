@@ -16,7 +16,8 @@ use crate::inventory::{self, INVENTORY};
 use crate::log::{Contents, is_log};
 use crate::salvage;
 use crate::sectors::BadSectors;
-use crate::table_file::{Block, is_whole};
+use crate::table_blocks::sound_blocks;
+use crate::table_file::is_whole;
 
 /// The name of the note. It also ends the name of an original.
 const UNREAD: &str = "unread";
@@ -70,7 +71,7 @@ impl Flaws {
                 0
             } else {
                 let bytes = bad.read(&folder.join(name))?;
-                let sound = Block::all_in(&bytes).map(|(_, block)| block.bytes).sum();
+                let sound = sound_blocks(&bytes).iter().map(|it| it.len()).sum();
                 // It may have lacked only the blocks that show that no data is missing.
                 if is_whole(&folder.join(name), bytes.len(), sound) {
                     return Ok(true);

@@ -29,6 +29,7 @@ use crate::inventory::{self, INVENTORY, Inventory, is_table};
 use crate::log::{Contents, is_log};
 use crate::original::{Flaws, LOG, put_away};
 use crate::sectors::BadSectors;
+use crate::table_blocks::sound_blocks;
 use crate::table_file::{Block, Entry, is_whole};
 use crate::tables::{MARK_KEY, Mark, Tables};
 
@@ -272,41 +273,29 @@ fn readable_entries<'a>(
     flaws: &mut Flaws,
 ) -> io::Result<impl Iterator<Item = Result<Entry, DiskError>> + use<'a>> {
     let bytes = bad.read(path)?;
-    let join = |run: Run, next: Run| {
-        if next.place.end - run.place.start <= RUN_BYTES {
-            Ok(Run {
-                place: run.place.start..next.place.end,
-                sound: run.sound + next.sound,
-            })
-        } else {
-            Err((run, next))
-        }
+    let blocks = sound_blocks(&bytes);
+    let sound = blocks.iter().map(|it| it.len()).sum();
+    let join = |run: Range<usize>, next: Range<usize>| match run.end == next.start
+        && next.end - run.start <= RUN_BYTES
+    {
+        true => Ok(run.start..next.end),
+        false => Err((run, next)),
     };
-    let runs: Vec<_> = Block::all_in(&bytes)
-        .map(|(place, block)| Run {
-            place,
-            sound: block.bytes,
-        })
-        .coalesce(join)
-        .collect();
-    let sound = runs.iter().map(|run| run.sound).sum();
+    let runs = blocks.into_iter().coalesce(join).collect_vec();
     if !is_whole(path, bytes.len(), sound) {
         let name = path.file_name().unwrap_or_default();
         flaws.0.insert(name.to_string_lossy().into(), sound);
     }
-    let read = move |run: Run| {
-        let bytes = bad.read_range(path, run.place).map_err(failed)?;
-        let blocks = Block::all_in(&bytes).map(|(_, block)| block).collect_vec();
-        if blocks.iter().map(|block| block.bytes).sum::<usize>() < run.sound {
-            return Err(DiskError::Unreadable(UNSTEADY.into()));
+    let read = move |run: Range<usize>| {
+        let bytes = bad.read_range(path, run.clone()).map_err(failed)?;
+        let (mut done, mut entries) = (0, Vec::new());
+        while done < run.len() {
+            let block = Block::at(&bytes[done..]);
+            let block = block.ok_or_else(|| DiskError::Unreadable(UNSTEADY.into()))?;
+            entries.extend(block.entries());
+            done += block.bytes;
         }
-        Ok(blocks.iter().flat_map(Block::entries).collect_vec())
+        Ok(entries)
     };
     Ok(runs.into_iter().map(read).flatten_ok())
-}
-
-/// A part of a table, and how many of its bytes are in sound blocks.
-struct Run {
-    place: Range<usize>,
-    sound: usize,
 }

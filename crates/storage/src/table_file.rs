@@ -1,8 +1,8 @@
 //! Just enough of RocksDB's table format to check a file, and to read a damaged one.
 //!
 //! RocksDB reaches a block through the index, and the index through the footer, so one bad byte at
-//! the end of a file hides all of it. We need neither. A data block shows where it ends to whoever
-//! walks through it, and its checksum then tells whether it was one.
+//! the end of a file hides all of it. We need neither up to the first bad block. A data block shows
+//! where it ends to whoever walks through it, and its checksum then tells whether it was one.
 //!
 //! ```text
 //! file     data block ... | filter, index and other blocks | footer
@@ -13,9 +13,9 @@
 //! ```
 
 use std::borrow::Cow;
+use std::io;
 use std::ops::Range;
 use std::path::Path;
-use std::{io, iter};
 
 use bytes::Buf;
 use xxhash_rust::xxh3::xxh3_64;
@@ -76,23 +76,6 @@ impl<'a> Block<'a> {
         })
     }
 
-    /// Every whole data block in `bytes`, with its place.
-    pub fn all_in(bytes: &'a [u8]) -> impl Iterator<Item = (Range<usize>, Self)> {
-        let mut next = 0;
-        iter::from_fn(move || {
-            while next < bytes.len() {
-                let start = next;
-                if let Some(block) = Self::at(&bytes[start..]) {
-                    next += block.bytes;
-                    return Some((start..next, block));
-                }
-                // Step over a bad block whole if its shape is intact: a value in it may mimic a block.
-                next += data_length(&bytes[start..]).unwrap_or(1);
-            }
-            None
-        })
-    }
-
     pub fn entries(&self) -> Vec<Entry> {
         let mut entries = Vec::new();
         walk(&self.contents, |key, value| {
@@ -111,6 +94,18 @@ impl<'a> Block<'a> {
 
 /// Where the data blocks of a file of `size` bytes end. `None` if the blocks that say so are bad.
 pub fn data_end(path: &Path, size: usize) -> io::Result<Option<usize>> {
+    find_data_end(size, |place| sectors::read_range(path, place))
+}
+
+/// The same for a file that has been read.
+pub fn data_end_in(file: &[u8]) -> Option<usize> {
+    find_data_end(file.len(), |place| Ok(file[place].to_vec())).ok()?
+}
+
+fn find_data_end(
+    size: usize,
+    read: impl Fn(Range<usize>) -> io::Result<Vec<u8>>,
+) -> io::Result<Option<usize>> {
     let field = |handle: Option<&[u8]>, name: &[u8]| -> io::Result<Option<Vec<u8>>> {
         let Some(place) = handle
             .and_then(block_place)
@@ -118,7 +113,7 @@ pub fn data_end(path: &Path, size: usize) -> io::Result<Option<usize>> {
         else {
             return Ok(None);
         };
-        let block = sectors::read_range(path, place.clone())?;
+        let block = read(place.clone())?;
         let mut found = None;
         walk(
             verified(&block, place.len() - TRAILER_BYTES, PLAIN).unwrap_or_default(),
@@ -131,13 +126,49 @@ pub fn data_end(path: &Path, size: usize) -> io::Result<Option<usize>> {
         );
         Ok(found)
     };
-    let footer = sectors::read_range(path, size.saturating_sub(FOOTER_BYTES)..size)?;
+    let footer = read(size.saturating_sub(FOOTER_BYTES)..size)?;
     let meta_index = footer
         .strip_prefix(&[XXH3])
         .filter(|_| footer.len() == FOOTER_BYTES);
     let properties = field(meta_index, b"rocksdb.properties")?;
     let data_size = field(properties.as_deref(), b"rocksdb.data.size")?;
     Ok(data_size.and_then(|bytes| varint(&mut &bytes[..])))
+}
+
+/// The places of the data blocks, as far as the two levels of the index can be read.
+pub fn indexed_places(file: &[u8]) -> Vec<Range<usize>> {
+    let top = || {
+        let mut handles = file.last_chunk::<FOOTER_BYTES>()?.strip_prefix(&[XXH3])?;
+        let _meta_index = (varint(&mut handles)?, varint(&mut handles)?);
+        places_in(file, block_place(handles)?)
+    };
+    let parts = top().into_iter().flatten();
+    parts
+        .filter_map(|it| places_in(file, it))
+        .flatten()
+        .collect()
+}
+
+/// What a block of the index points to. Each of its entries has a whole key, and a place with no length before it.
+fn places_in(file: &[u8], place: Range<usize>) -> Option<Vec<Range<usize>>> {
+    let (length, block) = (place.len() - TRAILER_BYTES, file.get(place)?);
+    let contents = match verified(block, length, LZ4) {
+        Some(mut stream) => {
+            let size = varint(&mut stream)?;
+            lz4_length(stream, size)?;
+            lz4_flex::decompress(stream, size).ok()?
+        }
+        None => verified(block, length, PLAIN)?.to_vec(),
+    };
+    let (count, mut rest) = (u32::from_le_bytes(*contents.last_chunk()?), &contents[..]);
+    let entry = |_| {
+        varint(&mut rest).filter(|shared| *shared == 0)?;
+        let key_length = varint(&mut rest)?;
+        rest.split_off(..key_length)?;
+        let place = block_place(rest)?;
+        varint(&mut rest).and(varint(&mut rest)).and(Some(place))
+    };
+    (0..count).map(entry).collect()
 }
 
 /// Whether a file of `size` bytes shows that its `sound` bytes of data blocks are all that it had.

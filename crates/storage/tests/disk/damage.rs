@@ -308,6 +308,51 @@ fn a_value_that_mimics_our_files_is_not_believed() {
 }
 
 #[test]
+fn a_block_within_a_value_is_not_believed_whatever_befalls_the_block_around_it() {
+    let mut stranger = Node::new();
+    let forged = fs::read(stranger.table_of(rows(1000..1100, 0))).unwrap();
+    let mut batch = rows(0..500, 0);
+    batch.edits[250] = Edit::Put {
+        key: key(250),
+        value: [&[b'x'; 2000][..], &forged].concat().into(),
+    };
+    let mut node = Node::new();
+    let table = node.table_of(batch);
+    let bytes = fs::read(&table).unwrap();
+    let start = bytes
+        .windows(forged.len())
+        .position(|it| it == forged)
+        .unwrap() as u64;
+    let end = start + forged.len() as u64;
+    for (has_hole, size, least_kept) in [
+        (true, size(&table), 500 - 2 * BLOCK_ROWS),
+        (false, end - 1000, 250 - BLOCK_ROWS),
+        (false, end, 250 - BLOCK_ROWS),
+        (true, end, 250 - 2 * BLOCK_ROWS),
+        (true, size(&table) - 1, 250 - 2 * BLOCK_ROWS),
+    ] {
+        let copy = harmed(&node, &table, |table| {
+            truncate(table, size);
+            if has_hole {
+                overwrite(table, start - 2300, &[0; 512]);
+            }
+        });
+        let (storage, found) = copy.recover();
+        assert!(storage.is_salvaged() && !found.contains_key(&key(1000)));
+        assert!(found.len() >= least_kept, "{} rows", found.len());
+    }
+}
+
+#[test]
+fn the_blocks_between_several_holes_are_kept() {
+    let mut node = Node::new();
+    let table = node.table_of(rows(0..20_000, 0));
+    (1..9).for_each(|tenth| overwrite(&table, size(&table) / 10 * tenth, &[0; 512]));
+    let lost = node.lost(&node.recover().1).len();
+    assert!(lost <= 8 * 2 * BLOCK_ROWS, "{lost} rows");
+}
+
+#[test]
 fn a_torn_last_record_is_no_damage() {
     let mut node = node_with_a_log();
     let before = node.expected.clone();
