@@ -41,7 +41,7 @@ pub use image::Image;
 pub use job::{Fields, Job, Kind, MAX_CHANGES};
 pub use lifetime::{Conditions, Now, Scale, When};
 pub use lists::{Find, ListEdit, ListView, elements};
-pub use numbers::{NOT_A_FLOAT, NOT_AN_INTEGER, float};
+pub use numbers::{NOT_A_FLOAT, NOT_AN_INTEGER, float, float_text};
 pub use pattern::Pattern;
 pub use positions::numbered_position;
 pub use reply::{Protocol, Reply};

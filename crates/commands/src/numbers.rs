@@ -38,17 +38,26 @@ pub(crate) fn decimal_text(number: &BigDecimal) -> String {
 
 /// A score as Redis 7.0 writes it, which is C's `%.17g`.
 pub(crate) fn score_text(score: f64) -> String {
-    if score.fract() == 0.0 && score.abs() < 1e17 {
-        return (score as i64).to_string();
+    float_text(score, 17)
+}
+
+/// C's `%g`, with a `precision` of 2 to 17 digits. A zero has no sign.
+pub fn float_text(number: f64, precision: i32) -> String {
+    if number.fract() == 0.0 && number.abs() < 10f64.powi(precision) {
+        return (number as i64).to_string();
     }
-    let scientific = format!("{score:.16e}");
+    let scientific = format!("{number:.*e}", precision as usize - 1);
     let Some((digits, exponent)) = scientific.split_once('e') else {
         return scientific;
     };
-    let trim = |text: &str| text.trim_end_matches('0').trim_end_matches('.').to_owned();
-    match exponent.parse().expect("an exponent is an integer") {
-        exponent @ -4..17i32 => trim(&format!("{score:.*}", (16 - exponent) as usize)),
-        exponent => format!("{}e{exponent:+03}", trim(digits)),
+    let trim = |text: &str| match text.contains('.') {
+        true => text.trim_end_matches('0').trim_end_matches('.').to_owned(),
+        false => text.to_owned(),
+    };
+    let exponent: i32 = exponent.parse().expect("an exponent is an integer");
+    match (-4..precision).contains(&exponent) {
+        true => trim(&format!("{number:.*}", (precision - 1 - exponent) as usize)),
+        false => format!("{}e{exponent:+03}", trim(digits)),
     }
 }
 

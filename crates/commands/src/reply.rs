@@ -79,11 +79,23 @@ impl Reply {
 
     /// Lines for people to read.
     pub fn text(&mut self, text: &str) -> &mut Self {
+        self.verbatim("txt", text.as_bytes())
+    }
+
+    /// The `format` is cut or padded to three bytes.
+    pub fn verbatim(&mut self, format: &str, text: &[u8]) -> &mut Self {
+        if self.protocol == Protocol::Resp2 {
+            return self.bulk(text);
+        }
+        let format = format!("{format:3}").into_bytes();
+        (self.number(b'=', text.len() + 4)).line(format[0], &[&format[1..3], b":", text].concat())
+    }
+
+    pub fn big_number(&mut self, digits: &str) -> &mut Self {
+        let digits = digits.replace(['\r', '\n'], " ");
         match self.protocol {
-            Protocol::Resp2 => self.bulk(text),
-            Protocol::Resp3 => self
-                .number(b'=', text.len() + 4)
-                .line(b't', format!("xt:{text}").as_bytes()),
+            Protocol::Resp2 => self.bulk(digits),
+            Protocol::Resp3 => self.line(b'(', digits.as_bytes()),
         }
     }
 

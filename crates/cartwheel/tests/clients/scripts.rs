@@ -26,6 +26,11 @@ fn values_are_converted_as_on_redis() -> Result<()> {
         "redis.call('set', KEYS[1], 1799074650123) return {redis.call('get', KEYS[1]), #redis.call('time')}",
         "return {pcall(redis.call, 'hget', KEYS[1], 'mug')}",
         "return redis.call('type', KEYS[1]).ok",
+        "local it = {'mug', 'pen', 'hat'} it[2] = nil return {cjson.encode(it), cjson.encode({[10] = 1}), (pcall(cjson.encode, {[11] = 1}))}",
+        "return cjson.encode({{[0] = 1}, {[1.5] = 2}, 19.99 * 100, 1e14, 2^53, 1e-7, -1e300, 12345678901230.1, 99999999999999.9})",
+        "return redis.sha1hex(cjson.encode(string.char(0, 8, 31, 34, 92, 127, 255, 195, 169)))",
+        "return {{double = 1.5}, {double = 3}, {map = {mug = 2}}, {set = {pen = true}}, {big_number = '12'}, {verbatim_string = {format = 'txt', string = 'hi'}}}",
+        "return {redis.error_reply('sold'), redis.error_reply('-SOLD out'), redis.error_reply(5)}",
         "local all = {} for from = -9, 7 do for _, it in ipairs({'', 'b', '.', 'ab', 'x', '(a)b', '%.', '^a', 'b$', '[1]', 'x-', 1}) do \
            table.insert(all, {{('ab.ab1'):find(it, from)}, {string.find('ab.ab1', it, from, true)}}) end end return all",
         "local a, b = {'pen', 'hat', 'mug'}, {1, 3, 2} table.sort(a) table.sort(b, function(x, y) return x > y end) return {a, b}",
@@ -80,6 +85,10 @@ fn a_script_that_fails_changes_nothing_and_leaves_the_node_serving() -> Result<(
             "too long",
         ),
         ("return ('a'):rep(6e6):split(('a'):rep(2e6) .. 'b')", "-ERR"),
+        (
+            "return math.max(unpack(table.create(200, ('0'):rep(1e6))))",
+            "too long",
+        ),
         ("local t = {} t[1] = t cmsgpack.pack(t)", "too deep"),
         (
             "local t = {} for _ = 1, 60 do t = {t, t} end cmsgpack.pack(t)",
@@ -177,5 +186,21 @@ fn a_script_can_be_run_in_the_pipeline_that_loads_it() -> Result<()> {
     let hash = eval(&mut redis, "return redis.sha1hex(')')", "0")?;
     assert_has(redis.say("SCRIPT LOAD )")?, "-ERR Error compiling");
     assert_eq!(redis.say(&format!("SCRIPT EXISTS {hash}"))?, "[:0]");
+    Ok(())
+}
+
+#[test]
+fn a_script_with_no_loop_or_call_is_stopped_in_time() -> Result<()> {
+    let cluster = one_node(&[])?;
+    let (mut redis, pid) = (redis(&cluster)?, cluster.node(crate::NODE).pid().unwrap());
+    let script = format!(
+        "local s, n = ('0'):rep(4e6), 0 {}return n",
+        "n+=s ".repeat(6000)
+    );
+    assert_has(eval(&mut redis, &script, "0")?, "may run for at most");
+    // The node's time on the processor, in hundredths of a second.
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
+    let used: u64 = stat.split(' ').nth(13).unwrap().parse()?;
+    assert!(used < 500, "it took {used}0 ms");
     Ok(())
 }

@@ -11,7 +11,12 @@ local redis = {
     if is_error(reply) then error(reply) end
     return reply
   end,
-  error_reply = function(text) return { err = text } end,
+  error_reply = function(text)
+    if type(text) ~= "string" then return { err = "ERR wrong number or type of arguments" } end
+    -- The first of several words is the error's code.
+    text = text:gsub("^%-", "")
+    return { err = if text:find(" ") then text else "ERR " .. text }
+  end,
   status_reply = function(text) return { ok = text } end,
   sha1hex = host.sha1hex,
   replicate_commands = function() return true end,

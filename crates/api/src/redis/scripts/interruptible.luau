@@ -10,6 +10,21 @@ for _, name in { "foreach", "foreachi" } do
   table[name] = function(items, visit) return each(items, function(...) return visit(...) end) end
 end
 
+-- These make a number of each argument, and thousands of arguments can be one string of a million digits.
+for library, names in { [math] = { "max", "min" }, [bit32] = { "band", "bor", "bxor" }, [string] = { "char", "format", "pack" } } do
+  for _, name in names do
+    local convert = library[name]
+    library[name] = function(...)
+      local bytes = 0
+      for _, argument in { ... } do
+        if type(argument) == "string" then bytes += #argument end
+      end
+      if bytes > 2^24 then error("these arguments are too long", 2) end
+      return convert(...)
+    end
+  end
+end
+
 local sort = table.sort
 function table.sort(items, is_less)
   sort(items, function(a, b) return if is_less then is_less(a, b) else a < b end)

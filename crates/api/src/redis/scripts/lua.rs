@@ -10,7 +10,7 @@ use mlua::{
 };
 
 use super::limits::{Budget, refuse};
-use super::{json, msgpack, sha1_hex, values};
+use super::{json, msgpack, sha1_hex, stepping, values};
 use crate::check::{Checker, Wrong};
 use crate::redis::commands::{Args, Command, Spec, Work, is};
 use crate::redis::{syntax, unsupported};
@@ -117,6 +117,7 @@ fn execute(
     let (is_ok, result): (bool, Value) = lua.scope(|scope| {
         host.set("call", scope.create_function_mut(call)?)?;
         let names: Table = load(&ENVIRONMENT[..]).set_name("=redis").call(host)?;
+        stepping::interrupt_between_instructions(&lua)?;
         let program = load(program)
             .set_name("=user_script")
             .set_environment(names);

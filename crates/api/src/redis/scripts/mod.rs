@@ -8,6 +8,7 @@ mod limits;
 mod lua;
 mod msgpack;
 mod slots;
+mod stepping;
 mod values;
 
 use std::collections::VecDeque;

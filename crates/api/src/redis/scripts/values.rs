@@ -56,6 +56,30 @@ pub fn write(value: &Value, reply: &mut Reply, depth: usize) -> mlua::Result<()>
         }
         Value::Table(it) if let Some(status) = text_in(it, "ok") => _ = reply.status(&status),
         Value::Table(_) if depth == MAX_DEPTH => return refuse("the script's result is too deep"),
+        Value::Table(it) if let Some(number) = number_in(it, "double") => {
+            _ = reply.score(Some(number))
+        }
+        Value::Table(it) if let Ok(Value::String(digits)) = it.raw_get("big_number") => {
+            _ = reply.big_number(&digits.to_string_lossy())
+        }
+        Value::Table(it)
+            if let Ok(inner) = it.raw_get::<Table>("verbatim_string")
+                && let Some(format) = text_in(&inner, "format")
+                && let Ok(Value::String(text)) = inner.raw_get("string") =>
+        {
+            reply.verbatim(&format, &text.as_bytes());
+        }
+        Value::Table(it) if let Ok(map) = it.raw_get::<Table>("map") => {
+            reply.map(map.pairs::<Value, Value>().count());
+            map.for_each(|name, value| {
+                write(&name, reply, depth + 1)?;
+                write(&value, reply, depth + 1)
+            })?
+        }
+        Value::Table(it) if let Ok(set) = it.raw_get::<Table>("set") => {
+            reply.set(set.pairs::<Value, Value>().count());
+            set.for_each(|member, _: Value| write(&member, reply, depth + 1))?
+        }
         Value::Table(it) => {
             reply.array(it.sequence_values::<Value>().count());
             (it.sequence_values()).try_for_each(|part| write(&part?, reply, depth + 1))?
@@ -68,6 +92,15 @@ pub fn write(value: &Value, reply: &mut Reply, depth: usize) -> mlua::Result<()>
             "a script may return at most {MAX_RESULT_BYTES} bytes"
         )),
     }
+}
+
+fn number_in(table: &Table, name: &str) -> Option<f64> {
+    number(&table.raw_get(name).ok()?)
+}
+
+/// Lua has only floats, but whole ones come as integers.
+pub fn number(value: &Value) -> Option<f64> {
+    (value.as_number()).or(value.as_integer().map(|it| it as f64))
 }
 
 /// As one line.
