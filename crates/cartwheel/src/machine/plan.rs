@@ -4,8 +4,9 @@ use std::ffi::OsString;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Error, Result, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 use cartwheel_runtime::check_name;
+use cartwheel_storage::restored_as;
 
 use crate::node;
 
@@ -20,7 +21,7 @@ pub struct Plan {
 pub fn nodes(machine: &node::Args, wanted: u16) -> Result<Vec<Plan>> {
     let data_dir = &machine.data_dir;
     ensure!(
-        !data_dir.join("identity").exists(),
+        !has_data(data_dir),
         "{} is a single node's data directory: run it with `cartwheel node`, or choose another --data-dir",
         data_dir.display()
     );
@@ -41,10 +42,41 @@ pub fn nodes(machine: &node::Args, wanted: u16) -> Result<Vec<Plan>> {
     let mut further: Vec<_> = existing.filter(|number| *number > wanted).collect();
     further.sort_unstable();
     further.dedup();
-    (1..=wanted)
+    let mut plans = (1..=wanted)
         .chain(further)
         .map(|number| plan(machine, number))
-        .collect()
+        .collect::<Result<Vec<_>>>()?;
+    let folders = Vec::from_iter(plans.iter().map(|it| data_dir.join(&it.name)));
+    ensure_none_is_passed_over(data_dir, &folders)?;
+    // Nodes that have no copy belong to their neighbours' cluster, and not to the one that the old file names.
+    if let Some(name) = folders.iter().find_map(|it| restored_as(it)) {
+        let flag = format!("--restored-as={name}");
+        (plans.iter_mut()).for_each(|it| it.flags.push(flag.clone().into()));
+    }
+    Ok(plans)
+}
+
+fn has_data(folder: &Path) -> bool {
+    folder.join("identity").exists()
+}
+
+/// No node starts empty beside data that may have been meant for it.
+fn ensure_none_is_passed_over(data_dir: &Path, planned: &[PathBuf]) -> Result<()> {
+    let entries = fs::read_dir(data_dir).into_iter().flatten().flatten();
+    let mut unplanned = entries
+        .map(|it| it.path())
+        .filter(|it| !planned.contains(it));
+    if let Some(empty) = planned.iter().find(|it| !has_data(it))
+        && let Some(stray) = unplanned.find(|it| has_data(it))
+    {
+        bail!(
+            "{} holds a node's data, but no node of this machine would use it, and {} would start empty: \
+             name each folder after its node, or move this one out of --data-dir",
+            stray.display(),
+            empty.display()
+        );
+    }
+    Ok(())
 }
 
 pub fn node_name(machine: &str, number: u16) -> Result<String, String> {

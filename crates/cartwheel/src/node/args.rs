@@ -68,6 +68,9 @@ pub struct Args {
     /// Stop when standard input is closed, so as not to outlive whoever started the node
     #[arg(long)]
     pub stop_with_stdin: bool,
+    /// Join the cluster that was restored under this name, although --cluster is the original's file
+    #[arg(long, value_name = "NAME")]
+    pub restored_as: Option<String>,
     // Gains a node whose links are cut or slow from its first packet. Off, and turned on, as `--allow-faults` is. See journal/fault-runs.md.
     /// The shaping to start with: a JSON list of links, as for PUT /v1/admin/links. For tests only
     #[arg(long, value_name = "JSON", requires = "allow_faults")]

@@ -33,7 +33,7 @@ use self::latest_file::LatestClusterFile;
 use self::logging::Log;
 pub use self::no_member::NoMember;
 use self::no_member::Reason;
-use self::rejection::OwnAddresses;
+use self::rejection::{OwnAddresses, Suspicion};
 
 /// How long a stopping node stays, after its last client, to get its last writes to their other owners.
 const LINGER: Duration = Duration::from_millis(200);
@@ -153,12 +153,15 @@ fn ensure_no_backup(data_dir: &Path) -> Result<()> {
 /// A restored data directory is a new cluster's, even if it is given the file of the cluster that it came from.
 fn load_cluster_file(args: &Args) -> Result<ClusterFile> {
     let given = ClusterFile::load(&args.cluster)?;
-    let Some(name) =
-        restored_as(&args.data_dir).filter(|name| given.restored_as.as_ref() != Some(name))
-    else {
+    let name = restored_as(&args.data_dir).or(args.restored_as.clone());
+    let Some(name) = name.filter(|name| given.restored_as.as_ref() != Some(name)) else {
         return Ok(given);
     };
+    cartwheel_runtime::check_name("--restored-as", &name).map_err(anyhow::Error::msg)?;
     let restored = given.into_restored(&name);
+    if restored_as(&args.data_dir).is_none() {
+        return Ok(restored);
+    }
     let path = args.data_dir.join("cluster.toml");
     restored.replace(&path)?;
     tracing::warn!(
@@ -198,7 +201,13 @@ async fn serve(
         .context("cannot use --vmclock")?;
     let mut driver = Driver::new(parts)?;
     let handle = driver.handle();
-    tokio::spawn(rejection::watch(handle.clone(), args.seed.clone(), own));
+    let suspicion = Suspicion::default();
+    tokio::spawn(rejection::watch(
+        handle.clone(),
+        args.seed.clone(),
+        own,
+        suspicion.clone(),
+    ));
     if let Some(links) = &args.links {
         handle
             .peers()
@@ -271,7 +280,7 @@ async fn serve(
         }
         tokio::select! {
             () = handle.stopping() => Ok(()),
-            () = can_answer_at_once(&handle) => Ok(listeners.serve(handle.clone(), feed, admin).await?),
+            () = can_answer_at_once(&handle, &suspicion) => Ok(listeners.serve(handle.clone(), feed, admin).await?),
         }
     };
     driver.run_until(tokio::spawn(serving)).await??;
@@ -288,11 +297,11 @@ async fn serve(
 
 /// While a node finds out whether another process has its name, it holds requests for so long that clients send them again.
 /// So it lets no client in until then. On an empty disk it must hear from a seed to know. Reads would likewise wait until
-/// every member has said what it holds, or is silent.
-async fn can_answer_at_once(handle: &Handle) {
+/// every member has said what it holds, or is silent. And a node in no cluster must first know whether its seeds reject it.
+async fn can_answer_at_once(handle: &Handle, suspicion: &Suspicion) {
     let began = Instant::now();
     loop {
-        let has_waited = began.elapsed() >= SEED_PATIENCE;
+        let has_waited = began.elapsed() >= SEED_PATIENCE && !suspicion.is_pending();
         let is_settled = handle.with_node(move |node, _| {
             node.rival().is_none() && (node.is_founded() || has_waited) && node.has_heard_all()
         });

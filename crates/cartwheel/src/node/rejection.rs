@@ -5,8 +5,13 @@
 //! calling itself ready. A node whose peers are merely down or cut off stays ready: it may be the first of its cluster.
 //!
 //! The nodes of one machine share a cluster file, and so reach each other however wrong it is. They do not count.
+//!
+//! A rejected node that has never been in a cluster also refuses writes, since no cluster might ever take them from it.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use cartwheel_runtime::{Endpoint, Handle};
@@ -27,8 +32,18 @@ pub struct OwnAddresses {
     pub advertised: Option<SocketAddr>,
 }
 
+/// Whether an open port is silent, but has not been so for long enough to tell.
+#[derive(Clone, Default)]
+pub struct Suspicion(Arc<AtomicBool>);
+
+impl Suspicion {
+    pub fn is_pending(&self) -> bool {
+        self.0.load(SeqCst)
+    }
+}
+
 /// Runs for as long as the node does.
-pub async fn watch(handle: Handle, seeds: Vec<Endpoint>, own: OwnAddresses) {
+pub async fn watch(handle: Handle, seeds: Vec<Endpoint>, own: OwnAddresses, suspicion: Suspicion) {
     let (mut listener, mut silent_checks) = (None, 0u32);
     loop {
         sleep(CHECK_INTERVAL).await;
@@ -48,6 +63,7 @@ pub async fn watch(handle: Handle, seeds: Vec<Endpoint>, own: OwnAddresses) {
             0
         };
         handle.show_rejected(silent_checks >= CHECKS_TO_CONCLUDE);
+        (suspicion.0).store((1..CHECKS_TO_CONCLUDE).contains(&silent_checks), SeqCst);
         if let Some(peer) = listener.filter(|_| silent_checks == CHECKS_TO_CONCLUDE) {
             tracing::error!(%peer, "not ready: {}", cartwheel_runtime::REJECTED);
         }

@@ -239,3 +239,57 @@ fn removing_a_machines_name_is_refused_with_the_names_of_its_nodes() -> Result<(
     assert_eq!(answer.status, 409);
     Ok(())
 }
+
+#[test]
+fn new_nodes_that_their_seeds_reject_confirm_no_write() -> Result<()> {
+    let (plan, patience) = (Cluster::plan(spec(2))?, spec(2).patience);
+    let first_answer = |machine: &str, method, path| {
+        let address = SocketAddr::new(plan.node(machine).http_addr.ip(), 8080);
+        wait_for("an answer", patience, || {
+            Ok((Client::new(address).send_json(method, path, &[], &json!({})))?.status)
+        })
+    };
+    let _seed = start(&plan, "east-2", 2)?;
+    assert!(first_answer("east-2", "PUT", "/v1/objects/k")? < 300);
+    let file = cartwheel_runtime::ClusterFile::load(&plan.cluster_file())?;
+    file.into_restored("other").replace(&plan.cluster_file())?;
+    let _west = start(&plan, "west-1", 2)?;
+    assert_eq!(first_answer("west-1", "PUT", "/v1/objects/k")?, 504);
+    Ok(())
+}
+
+#[test]
+fn a_machine_passes_over_no_restored_folder_and_its_further_nodes_join_that_cluster() -> Result<()>
+{
+    let (plan, patience) = (Cluster::plan(spec(2))?, spec(2).patience);
+    let (east, folder) = (plan.node("east-2"), &plan.node("east-2").data_dir);
+    let run_until_up = |nodes: u16| {
+        let mut machine = start(&plan, "east-2", nodes)?;
+        let last = SocketAddr::new(east.http_addr.ip(), 8079 + nodes);
+        wait_for("a node", patience, || {
+            Ok(Client::new(last).get("/health/ready")?)
+        })?;
+        kill(pid(machine.0.id()), Signal::SIGTERM)?;
+        anyhow::Ok(machine.0.wait()?)
+    };
+    run_until_up(1)?;
+    let (own, misnamed) = (folder.join("east-2-1"), folder.join("node-1"));
+    cartwheel_storage::mark_restored(&own, "monday")?;
+
+    fs::rename(&own, &misnamed)?;
+    let mut machine = start(&plan, "east-2", 1)?;
+    wait_for("it to stop, or to start a node", patience, || {
+        ensure!(machine.0.try_wait()?.is_some() || own.exists());
+        Ok(())
+    })?;
+    expect_in(
+        &fs::read_to_string(&east.log)?,
+        "name each folder after its node",
+    );
+
+    fs::rename(&misnamed, &own)?;
+    run_until_up(2)?;
+    let further = cartwheel_storage::restored_as(&folder.join("east-2-2"));
+    assert_eq!(further.as_deref(), Some("monday"));
+    Ok(())
+}
