@@ -178,6 +178,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Saved data is lost, or a node is stuck
 
+- [A machine started nodes of the old cluster beside a restore](bug-machine-passes-over-a-restore.md) (fixed): it now refuses, and new nodes that their seeds reject take no writes.
+- [An export lacked a value that was renamed onto another key](bug-export-misses-a-rename.md) (fixed): its second pass now takes changed values too.
 - [A move could leave a line in neither cart](bug-move-leaves-a-line-in-neither-cart.md) (fixed): a line now leaves its cart only if the other has it.
 - [A memory snapshot can lose a saved write](bug-revert-loses-a-write.md) (fixed, unless the node's witness is put back too: then writes that look alike, which no bounded row can tell apart, can be lost, and an older removal can miss its item).
 - [After a revert, a saved decrement is undone where its units have moved](bug-moved-units-come-back.md) (fixed).
@@ -228,6 +230,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Security
 
+- [A salvage took a client's value for rows](bug-salvage-believes-a-value.md) (fixed): a block is now believed only for its place in the table.
+- [One token's scripts kept all others waiting](bug-scripts-hold-every-slot.md) (fixed): no token gets every slot, and time is checked between instructions.
 - [A revoked machine stopped the cluster through a joiner](bug-revoked-machine-through-a-joiner.md) (fixed in part): a node asks what is revoked before it believes callers, and before it takes one peer's word for a removal.
 - [A removed machine's last message was believed](bug-last-word-of-a-removed-machine.md) (fixed): a removed member's word dismisses nobody.
 - [A removal left a credential valid](bug-removal-leaves-a-credential.md) (fixed, but for two removals that are dated by wrong clocks): a removal closes the name, and only its number opens it again.
@@ -242,6 +246,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 - [Retiring a data center let an old disk vote](bug-retiring-lets-an-old-disk-vote.md) (fixed).
 - [`can-stop` let the only copies of saved writes go](bug-can-stop-lets-holders-go.md) (fixed).
+- [`cjson` changed arrays and numbers](bug-cjson-changes-shapes.md) (fixed): it now follows Redis's rules.
 - [A script lost confirmed updates](bug-script-goes-out-of-turn.md) (fixed): an edit that depends on its read is never merged out of turn.
 - [At a heal, two strict checkouts both got the cart](bug-turn-ends-before-its-merge.md) (fixed): a turn lasts until its delta is merged.
 - [A strict checkout got a retried add twice](bug-overtaken-edit-gets-twins.md) (fixed): an overtaken edit compares receipts.
@@ -304,6 +309,8 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Each change of owners failed the reads that were under way](bug-ring-change-fails-reads-under-way.md) (fixed).
 - [A pause beside a restart stopped reads for a whole outage](bug-pause-beside-a-restart-ends-a-pair.md) (fixed).
 - [`can-stop` said yes, and checkouts then failed](bug-cover-cannot-tell-the-time.md) (fixed but for carts that have just expired): a cover could not tell the time.
+- [Transactions and scripts took memory that nothing counted](bug-memory-outside-the-budgets.md) (fixed): a `read` token could run a node out of memory.
+- [One script aborted a node](bug-script-overflows-the-stack.md) (fixed): the compiler overflowed its stack.
 - [A node went on answering itself](bug-node-answers-itself.md) (fixed): a question to itself was repeated at once.
 - [A blip left requests waiting for minutes](bug-a-blip-left-requests-waiting.md) (fixed): the retry budget now refunds a resend that made up for a loss.
 - [A pipeline that was sent whole could deadlock](bug-pipeline-deadlocks.md) (fixed): a large reply waited for the client to read the one before.

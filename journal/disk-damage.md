@@ -54,10 +54,8 @@ A damaged identity file cannot be checked against itself, so its hash is also th
   manifest says how far it applies. Without that, it could delete newer rows, and we would rather keep too much.
 - After a restart, damage to the very last commit looks like a torn write. The disk is then one commit old, which
   catching up corrects.
-- A stored value could itself contain one of our table blocks. If a bit flips beside it, the salvage steps over it. But
-  if the damage destroys the structure of the outer block, or that block is compressed, the inner block can be mistaken
-  for real data. Table format 6 would prevent this, but its checksums depend on the footer, so we would lose every
-  truncated table. Log records are salted against the same trick.
+- A stored value could itself contain one of our table blocks, and [was once mistaken for real data](bug-salvage-believes-a-value.md).
+  Log records are salted against the same trick.
 - Damage together with a crash while RocksDB is deleting a compaction's inputs can bring back older versions.
 - Wrong bytes may be right again later, so the old files [are kept and read again](bug-wrong-bytes-for-a-while.md).
 - A read that fails is not damage. A node [gives a sector up](bug-failing-reads.md) only if the other owners are sound.
