@@ -273,11 +273,12 @@ impl Node {
                     was_awaited |= check.answered(from, woke, &heard);
                 }
                 // It has forgotten what it heard, so its word is no proof that this was only a pause.
-                if was_awaited && has_restarted && self.gate.is_open() {
+                let is_in_doubt = was_awaited && has_restarted;
+                if is_in_doubt && self.gate.is_open() {
                     // No partner has synced from this node since the pause, so their covers hold.
                     self.local.counters.reverts += 1;
                     self.act_on(Finding::MayBeBehind);
-                } else if was_awaited && has_restarted {
+                } else if is_in_doubt {
                     self.presume(Finding::MayBeBehind);
                 }
             }
