@@ -227,6 +227,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [`ZADD NX` undid a saved score](bug-zadd-nx-undoes-a-score.md) (fixed).
 - [Two renames onto one list gave one's head and the other's tail](bug-renamed-lists-hide-elements.md) (fixed).
 - [`MOVED` reordered a pipeline, and reached the program](bug-moved-reorders-a-pipeline.md) (fixed).
+- [A closed client's `DEL` wiped a later add, behind a slow link](bug-close-behind-a-slow-backlog.md) (fixed, unless the backlog looks like a live client).
 
 ### Security
 
@@ -302,6 +303,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A degraded read compared too few records](bug-degraded-read-compares-few-records.md) (fixed): it now asks for those that a page had no room for, and waits for slow replicas.
 - [A strict read missed a removal, when two tokens had been merged](bug-merged-tokens-lose-a-removal.md) (fixed): the merge dropped a burial, for want of the dot's field.
 - [Four wrong answers about odd names and very large numbers](bug-odd-names-and-largest-numbers.md) (fixed): in `cart get`, `HSCAN` and `EXPIRETIME`.
+- [A `DEL` of several keys said that it wrote nothing, and had removed some](bug-refused-del-removes-keys.md) (fixed).
 
 ### Hangs, crashes and refusals
 
@@ -353,6 +355,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [A large row on a slow link holds up the repair of other keys](bug-large-row-holds-its-stream.md) (open): they share one ordered stream.
 - [Ctrl-C could fail an import that it was meant to finish](bug-ctrl-c-fails-an-import.md) (fixed): the signal interrupted a read from Redis.
 - [`cartwheel join` failed if its node started at the same moment](bug-join-fails-as-its-node-starts.md) (fixed): it now goes on to watch.
+- [A join or leave failed the writes of ioredis](bug-ioredis-drops-writes.md) (fixed, but for a pipeline that has run in part).
 
 ### Bounds
 

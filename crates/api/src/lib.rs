@@ -19,6 +19,7 @@ mod own_writes;
 mod presence;
 mod redis;
 mod store;
+mod tls_records;
 mod tls_stream;
 mod tls_thread;
 mod turns;

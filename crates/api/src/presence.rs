@@ -78,6 +78,11 @@ impl Presence {
         }
     }
 
+    /// Whether only a part of a TLS record has been read.
+    pub fn is_mid_record(&self) -> bool {
+        self.tls.get().is_some_and(TlsWatch::is_mid_record)
+    }
+
     fn tls_shows(&self, sight: Sight) -> bool {
         self.tls.get().is_some_and(|tls| tls.look() == sight)
     }

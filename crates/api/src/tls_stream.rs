@@ -56,6 +56,14 @@ impl TlsStream {
 }
 
 impl TlsWatch {
+    pub fn is_mid_record(&self) -> bool {
+        self.0.upgrade().is_some_and(|session| {
+            let session = session.lock().unwrap();
+            let (socket, _) = session.stream.get_ref();
+            (socket.tls_records.as_ref()).is_some_and(|it| it.is_mid_record())
+        })
+    }
+
     pub fn look(&self) -> Sight {
         let Some(session) = self.0.upgrade() else {
             return Sight::Closed;

@@ -43,8 +43,9 @@ impl TlsThread {
     pub async fn shake_hands(
         &self,
         tls: TlsAcceptor,
-        socket: Metered,
+        mut socket: Metered,
     ) -> io::Result<TlsStream<Metered>> {
+        socket.tls_records = Some(Default::default());
         self.run(async move { tls.accept(socket).await }).await?
     }
 

@@ -14,6 +14,7 @@ use super::idle::{IdleTimer, looks_in};
 use super::{Credential, Limits, Pool, TooManyConnections};
 use crate::auth::{Proof, Role};
 use crate::presence::Presence;
+use crate::tls_records::TlsRecords;
 
 /// A stranger may send this much and stay light: enough for a TLS handshake and an ordinary request's head.
 const LIGHT_STRANGER_BYTES: usize = 8 << 10;
@@ -122,6 +123,7 @@ pub struct Metered {
     read_as_stranger: usize,
     /// Since it last had to wait.
     calls: u32,
+    pub tls_records: Option<TlsRecords>,
 }
 
 impl Metered {
@@ -132,12 +134,16 @@ impl Metered {
             client,
             read_as_stranger: 0,
             calls: 0,
+            tls_records: None,
         }
     }
 
-    fn note_read(&mut self, length: usize) {
+    fn note_read(&mut self, bytes: &[u8]) {
+        if let Some(records) = &mut self.tls_records {
+            records.follow(bytes);
+        }
         if self.client.is_stranger() {
-            self.read_as_stranger += length;
+            self.read_as_stranger += bytes.len();
             if self.read_as_stranger > LIGHT_STRANGER_BYTES {
                 self.client.limits.note_heavy_stranger(self.client.id);
             }
@@ -173,7 +179,7 @@ impl io::Read for Metered {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         let length = rustix::io::retry_on_intr(|| rustix::io::read(&self.socket, &mut *into))?;
         self.client.bytes_moved.fetch_add(length as u64, Relaxed);
-        self.note_read(length);
+        self.note_read(&into[..length]);
         Ok(length)
     }
 }
@@ -190,7 +196,7 @@ impl AsyncRead for Metered {
                 .poll_read(cx, into)
                 .map_ok(|()| into.filled().len() - before)
         }))?;
-        self.note_read(length);
+        self.note_read(&into.filled()[before..before + length]);
         Poll::Ready(Ok(()))
     }
 }

@@ -116,7 +116,7 @@ impl Connection<'_> {
         // Only a command that is a future builds a write on a read. After a pause, adds are dropped too.
         let look =
             match self.pipeline.has_futures() || (self.was_paused && self.needed <= READ_BYTES) {
-                true => self.look_ahead.poll_look(cx, self.stream),
+                true => self.look_ahead.poll_look(cx, self.stream, &self.input),
                 false => Poll::Ready(Ok(())),
             };
         if self.was_paused && self.environment.client.presence.has_hung_up() {

@@ -50,10 +50,16 @@ impl Errors for Reply {
     }
 }
 
+/// Whether the write may still appear.
+pub fn is_unconfirmed(failure: &Failure) -> bool {
+    code_of(failure) == UNCONFIRMED
+}
+
 fn code_of(failure: &Failure) -> &'static str {
     match failure {
+        // ioredis half closes its connection to a node that has left the map, and still reads the replies.
+        Failure::Abandoned => "TRYAGAIN",
         Failure::Wrong(_)
-        | Failure::Abandoned
         | Failure::Inexact(Inexact::Contested)
         | Failure::Refused(
             Refusal::IdempotencyKeyReused

@@ -5,13 +5,16 @@
 //! has unread commands does nothing more until it has read ahead into memory, and one of these has happened:
 //!
 //! - The close has come.
-//! - The flow has dried up, so nothing is left to hold a close back.
+//! - The flow has dried up, or keeps pausing at the end of a command, so nothing is left to hold a close back. A backlog on
+//!   a slow link pauses wherever a packet ends.
 //! - More has come than the client's kernel can have held, so the client was still writing.
-//! - There is no memory for more. Writes that would take something away then fail, until a reply has had time to draw a reset.
+//! - There is no memory or time for more. Writes that would take something away then fail, until a reply has had time to draw a reset.
 //!
 //! A connection that wakes to a socket which is already full cannot tell for how long it was. It looks in the same way, but
 //! briefly, and refuses nothing: nearly always, that is just a long pipeline. So does one that has stalled for a moment.
 //! A brief look may find a close, but never shows that there is none, so the stall is counted on through it.
+
+mod framing;
 
 use std::collections::VecDeque;
 use std::io;
@@ -24,6 +27,7 @@ use bytes::{Buf, Bytes};
 use tokio::io::ReadBuf;
 use tokio::time::{Sleep, sleep};
 
+use self::framing::Framing;
 use crate::limits::{Client, MemoryPermit};
 use crate::listener::Stream;
 use crate::presence::Doubt;
@@ -38,11 +42,15 @@ const BURST_BYTES: usize = 32 << 10;
 /// By default, Linux lets a socket hold up to 4 MiB that it has yet to send.
 const CLIENTS_KERNEL_BYTES: usize = 9 << 19;
 const CHUNK_BYTES: usize = 16 << 10;
-/// The flow has dried up when a round brings less than a chunk. It is longer than a client's round trip.
+/// A look can end with a round that brings less than a chunk. That is longer than a client's round trip.
 const ROUND: Duration = Duration::from_millis(100);
 const BRIEF_ROUND: Duration = Duration::from_millis(5);
 /// What still flows after so many is held up by the network and not by this node, or comes from a client that is there.
 const MOST_ROUNDS: u32 = 5;
+/// A flow that pauses between commands so many times in a row has no backlog.
+const CLEAN_LULLS: u32 = 4;
+/// In the middle of a command, the flow has dried up only after so many. A lost packet has been sent again by then.
+const SILENT_ROUNDS: u32 = 4;
 /// What is read ahead leaves the connection this much for the commands that it runs.
 const HEADROOM_BYTES: usize = 1 << 20;
 
@@ -90,6 +98,33 @@ struct Look {
     was_behind: bool,
     /// How much more would show that the client is there.
     enough: usize,
+    /// Only a thorough look follows it.
+    framing: Option<Framing>,
+    has_flowed_since_lull: bool,
+    clean_lulls: u32,
+    silent_rounds: u32,
+}
+
+impl Look {
+    fn follow(&mut self, bytes: &[u8]) {
+        if let Some(framing) = &mut self.framing {
+            framing.follow(bytes);
+        }
+    }
+
+    fn note_read(&mut self, bytes: &[u8]) {
+        self.follow(bytes);
+        self.has_flowed_since_lull = true;
+        self.brought_in_round += bytes.len();
+        self.enough = self.enough.saturating_sub(bytes.len());
+    }
+
+    fn note_lull(&mut self, is_clean: bool) {
+        if self.clean_lulls < CLEAN_LULLS {
+            let is_new = std::mem::take(&mut self.has_flowed_since_lull) && !self.was_behind;
+            self.clean_lulls = (self.clean_lulls + u32::from(is_new)) * u32::from(is_clean);
+        }
+    }
 }
 
 impl<'a> LookAhead<'a> {
@@ -167,10 +202,15 @@ impl<'a> LookAhead<'a> {
         self.due.is_some()
     }
 
-    /// Ready if the connection's commands may go on.
-    pub fn poll_look(&mut self, cx: &mut Context, stream: &mut dyn Stream) -> Poll<io::Result<()>> {
+    /// Ready if the connection's commands may go on. `input` is what it has read and not yet parsed.
+    pub fn poll_look(
+        &mut self,
+        cx: &mut Context,
+        stream: &mut dyn Stream,
+        input: &[u8],
+    ) -> Poll<io::Result<()>> {
         if let Some(cause) = self.due {
-            let would_have_shown = ready!(self.read_ahead(cx, stream, cause))?;
+            let would_have_shown = ready!(self.read_ahead(cx, stream, input, cause))?;
             match cause {
                 Cause::Burst => self.last_brief_look = Some(self.now),
                 Cause::Stall => self.note_touch(),
@@ -189,6 +229,7 @@ impl<'a> LookAhead<'a> {
         &mut self,
         cx: &mut Context,
         stream: &mut dyn Stream,
+        input: &[u8],
         cause: Cause,
     ) -> Poll<io::Result<bool>> {
         let round = match cause {
@@ -196,12 +237,21 @@ impl<'a> LookAhead<'a> {
             Cause::Stall => ROUND,
         };
         let presence = &self.client.presence;
-        let look = self.look.get_or_insert_with(|| Look {
-            round: Box::pin(sleep(round)),
-            rounds: 0,
-            brought_in_round: 0,
-            was_behind: false,
-            enough: presence.unread_bytes() + CLIENTS_KERNEL_BYTES,
+        let look = self.look.get_or_insert_with(|| {
+            let mut look = Look {
+                round: Box::pin(sleep(round)),
+                rounds: 0,
+                brought_in_round: 0,
+                was_behind: false,
+                enough: presence.unread_bytes() + CLIENTS_KERNEL_BYTES,
+                framing: (cause == Cause::Stall).then(Framing::default),
+                has_flowed_since_lull: false,
+                clean_lulls: 0,
+                silent_rounds: 0,
+            };
+            look.follow(input);
+            self.chunks.iter().for_each(|it| look.follow(it));
+            look
         });
         look.was_behind |= cause == Cause::Stall && presence.unread_bytes() >= BURST_BYTES;
         let mut chunk = vec![0; CHUNK_BYTES];
@@ -219,8 +269,7 @@ impl<'a> LookAhead<'a> {
                         break;
                     }
                     self.chunks.push_back(Bytes::copy_from_slice(chunk));
-                    look.brought_in_round += chunk.len();
-                    look.enough = look.enough.saturating_sub(chunk.len());
+                    look.note_read(chunk);
                     continue;
                 }
             }
@@ -232,10 +281,20 @@ impl<'a> LookAhead<'a> {
                     Poll::Ready(Ok(false))
                 };
             }
+            let is_clean = (look.framing.as_ref())
+                .is_some_and(|it| it.is_between_commands() && !presence.is_mid_record());
+            look.note_lull(is_clean);
             ready!(look.round.as_mut().poll(cx));
             look.rounds += u32::from(!look.was_behind);
-            if look.brought_in_round < CHUNK_BYTES || look.rounds == MOST_ROUNDS {
-                break;
+            let is_silent = look.brought_in_round == 0;
+            look.silent_rounds = (look.silent_rounds + 1) * u32::from(is_silent);
+            let has_no_backlog = look.clean_lulls == CLEAN_LULLS
+                || (is_clean && is_silent)
+                || look.silent_rounds == SILENT_ROUNDS;
+            let may_end =
+                look.brought_in_round < CHUNK_BYTES && (has_no_backlog || cause == Cause::Burst);
+            if may_end || (look.rounds >= MOST_ROUNDS && !is_silent) {
+                return Poll::Ready(Ok(has_no_backlog));
             }
             (look.brought_in_round, look.was_behind) = (0, false);
             look.round.set(sleep(round));
@@ -255,7 +314,12 @@ impl<'a> LookAhead<'a> {
         into: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         let Some(first) = self.chunks.front_mut() else {
-            return Pin::new(stream).poll_read(cx, into);
+            let before = into.filled().len();
+            ready!(Pin::new(stream).poll_read(cx, into))?;
+            if let Some(look) = &mut self.look {
+                look.note_read(&into.filled()[before..]);
+            }
+            return Poll::Ready(Ok(()));
         };
         let length = first.len().min(into.remaining());
         into.put_slice(&first[..length]);

@@ -11,7 +11,7 @@ use cartwheel_ring::{Member, Phase};
 use cartwheel_runtime::{Handle, Stopped};
 
 use super::RedisAddress;
-use super::redirects::News;
+use super::redirects::{News, Refuge};
 use crate::options::split;
 
 const WATCHED: usize = 3;
@@ -71,13 +71,13 @@ pub async fn keep_lookout(handle: Handle, news: Arc<News>) -> Result<(), Stopped
             // Redisson takes a second `MOVED` to one address for a loop. The leaver tells the clients meanwhile.
             quiet_until = now + LAST_ARRIVAL;
         }
-        let refuge = picture.refuge().filter(|_| now >= quiet_until);
-        let state = Some((picture.watched, refuge.clone()));
+        let refuges = Vec::from_iter(picture.refuges().filter(|_| now >= quiet_until));
+        let state = Some((picture.watched, refuges.clone()));
         if last != state {
-            news.announce(refuge);
+            news.announce(refuges);
             reminder = news.has_audience().then_some(now + REMINDER);
         } else if reminder.take_if(|at| *at <= now).is_some() {
-            news.announce(refuge);
+            news.announce(refuges);
         }
         last = state;
         news.forget_old_detours(now);
@@ -105,10 +105,15 @@ fn data_center(node: &Node) -> Vec<Arc<Member>> {
 }
 
 impl Picture {
-    /// Where a redirected command is to go: back here, since the client surely knows this node, unless it is leaving.
-    fn refuge(&self) -> Option<String> {
-        let staying = self.watched.iter().find(|it| !is_leaving(it))?;
-        let address = RedisAddress::of(staying)?.cluster;
-        split(&address).map(|(host, port)| format!("{host}:{port}"))
+    /// Where a redirected command may go. Back here is best, since the client surely knows this node, unless it is leaving.
+    fn refuges(&self) -> impl Iterator<Item = Refuge> {
+        let staying = self.watched.iter().zip(0..).filter(|it| !is_leaving(it.0));
+        staying.filter_map(|(member, place)| {
+            let address = RedisAddress::of(member)?.cluster;
+            split(&address).map(|(host, port)| Refuge {
+                address: format!("{host}:{port}").into(),
+                is_here: place == 0,
+            })
+        })
     }
 }

@@ -724,7 +724,7 @@ impl<'a> Pipeline<'a> {
             .collect::<Vec<_>>()
             .map(move |counts| {
                 drop(permit);
-                counts.into_iter().sum()
+                counting.total(counts)
             })
     }
 

@@ -7,6 +7,7 @@
 //! - Commands for the same slot get it too until all those before them have come again, or they would overtake one.
 //! - Of the commands for that slot that come together, all get it or none, since they may be a pipeline.
 //! - One connection at a time does that for a slot. A command that a pool sends again on another is served, and has come again.
+//! - A client that would close the connection, with writes under way on it, is sent to a neighbour.
 
 use std::hash::{BuildHasher, Hash};
 use std::sync::atomic::Ordering::Relaxed;
@@ -33,14 +34,21 @@ pub struct News {
 
 #[derive(Default)]
 struct Board {
-    refuge: Option<Arc<str>>,
+    /// Where redirected commands may go, the best first.
+    refuges: Vec<Refuge>,
     /// When each slot's last detour began, and what it awaits while it lasts.
     detours: HashMap<u16, (Instant, Weak<Mutex<Awaited>>)>,
 }
 
+#[derive(Clone, PartialEq)]
+pub(super) struct Refuge {
+    pub address: Arc<str>,
+    pub is_here: bool,
+}
+
 impl News {
-    pub(super) fn announce(&self, refuge: Option<String>) {
-        self.board.lock().unwrap().refuge = refuge.map(Arc::from);
+    pub(super) fn announce(&self, refuges: Vec<Refuge>) {
+        self.board.lock().unwrap().refuges = refuges;
         self.edition.fetch_add(1, Relaxed);
     }
 
@@ -55,12 +63,13 @@ impl News {
         self.has_detours.store(!detours.is_empty(), Relaxed);
     }
 
-    fn begin_detour(&self, slot: u16, now: Instant) -> Option<Detour> {
-        let Board { refuge, detours } = &mut *self.board.lock().unwrap();
+    fn begin_detour(&self, slot: u16, must_leave: bool, now: Instant) -> Option<Detour> {
+        let Board { refuges, detours } = &mut *self.board.lock().unwrap();
         if (detours.get(&slot)).is_some_and(|(began, _)| now < *began + 2 * DETOUR) {
             return None;
         }
-        let (to, awaited) = (refuge.clone()?, Arc::default());
+        let best = refuges.iter().min_by_key(|it| must_leave && it.is_here)?;
+        let (to, awaited) = (best.address.clone(), Arc::default());
         detours.insert(slot, (now, Arc::downgrade(&awaited)));
         self.has_detours.store(true, Relaxed);
         Some(Detour {
@@ -101,6 +110,30 @@ pub struct Redirects<'a> {
     news: &'a News,
     told: u64,
     detour: Option<Box<Detour>>,
+    pub library: Library,
+}
+
+/// What `CLIENT SETINFO` has told of the client.
+#[derive(Default)]
+pub struct Library {
+    is_ioredis: bool,
+    major_version: Option<u32>,
+}
+
+impl Library {
+    pub fn learn(&mut self, attribute: &[u8], value: &[u8]) {
+        if attribute.eq_ignore_ascii_case(b"lib-name") {
+            self.is_ioredis = value.starts_with(b"ioredis");
+        } else if attribute.eq_ignore_ascii_case(b"lib-ver") {
+            let version = String::from_utf8_lossy(value);
+            self.major_version = version.split('.').next().and_then(|it| it.parse().ok());
+        }
+    }
+
+    /// Whether it takes a `MOVED` to the same node for a stale connection, and half closes that.
+    fn reconnects(&self) -> bool {
+        self.is_ioredis && self.major_version.is_none_or(|it| it >= 6)
+    }
 }
 
 struct Detour {
@@ -142,6 +175,7 @@ impl<'a> Redirects<'a> {
             news,
             told: news.edition.load(Relaxed),
             detour: None,
+            library: Library::default(),
         }
     }
 
@@ -168,7 +202,7 @@ impl<'a> Redirects<'a> {
         if self.detour.is_none()
             && self.told != edition
             && arrival == Arrival::Alone
-            && let Some(detour) = self.news.begin_detour(slot, now)
+            && let Some(detour) = self.news.begin_detour(slot, self.library.reconnects(), now)
         {
             (self.detour, self.told) = (Some(Box::new(detour)), edition);
         }
@@ -195,7 +229,11 @@ mod tests {
 
     fn after_a_change<const N: usize>(news: &News) -> [Redirects<'_>; N] {
         let connections = [(); N].map(|()| Redirects::new(news));
-        news.announce(Some("east-1:16379".into()));
+        let refuges = [("east-1:16379", true), ("east-2:16379", false)];
+        news.announce(Vec::from(refuges.map(|(address, is_here)| Refuge {
+            address: address.into(),
+            is_here,
+        })));
         connections
     }
 
@@ -277,5 +315,23 @@ mod tests {
         let mut second = Redirects::new(&news);
         assert!(second.has_news() && second.judge(Some(7), "GET", Alone, now).is_none());
         assert_eq!(first.judge(Some(7), "SET", First, now), None);
+    }
+
+    #[test]
+    fn only_a_client_that_would_close_its_connection_is_sent_to_a_neighbour() {
+        for (name, version, to) in [
+            ("ioredis", "6.2.0", "7 east-2:16379"),
+            ("ioredis", "5.11.1", "7 east-1:16379"),
+            ("Lettuce", "6.8.0", "7 east-1:16379"),
+        ] {
+            let news = News::default();
+            let [mut client] = after_a_change(&news);
+            client.library.learn(b"LIB-VER", version.as_bytes());
+            client.library.learn(b"LIB-NAME", name.as_bytes());
+            assert_eq!(
+                client.judge(Some(7), "GET", Alone, Instant::now()).unwrap(),
+                to
+            );
+        }
     }
 }

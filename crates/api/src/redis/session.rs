@@ -439,7 +439,12 @@ impl<'a> Session<'a> {
             [what, name] if is(what, "setname") => {
                 self.set_name(name).map(|()| reply.status("OK"))?
             }
-            [what, _, _] if is(what, "setinfo") => reply.status("OK"),
+            [what, attribute, value] if is(what, "setinfo") => {
+                if let Some(redirects) = &mut self.redirects {
+                    redirects.library.learn(attribute, value);
+                }
+                reply.status("OK")
+            }
             _ => return unknown_subcommand(args[0], "CLIENT", "ID, GETNAME, SETNAME and SETINFO"),
         };
         Ok(())

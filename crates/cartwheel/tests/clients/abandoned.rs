@@ -211,7 +211,7 @@ fn a_client_that_half_closes_is_told_why_its_removal_was_not_made() -> Result<()
     redis(&cluster)?.call("HINCRBY k mug 1")?;
     let node = cluster.node(NODE);
     for (address, request, expected) in [
-        (node.redis_addr, "DEL k\r\n", "-ERR "),
+        (node.redis_addr, "DEL k\r\n", "-TRYAGAIN "),
         (
             node.http_addr,
             "DELETE /v1/carts/k/deadline HTTP/1.1\r\nhost: localhost\r\n\r\n",

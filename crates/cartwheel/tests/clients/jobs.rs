@@ -193,7 +193,27 @@ fn a_client_that_has_closed_keeps_the_adds_before_its_first_removal() -> Result<
     gone.send(b"HINCRBY k mug 1\r\nDEL k\r\nHINCRBY k pen 1\r\n")?;
     gone.0.get_ref().shutdown(Shutdown::Write)?;
     gone.0.read_to_string(&mut replies)?;
-    assert_has(&replies, ":1\r\n-ERR the write was dropped");
+    assert_has(&replies, ":1\r\n-TRYAGAIN the write was dropped");
     assert_eq!(redis(&cluster)?.say("HGETALL k")?, "[mug 1]");
     Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "it ran in part"]
+    fn a_pipeline_whose_client_half_closes_runs_whole_or_not_at_all() {
+        crate::known_issues::run(|| {
+            let cluster = one_node(&[])?;
+            let (mut client, mut replies) = (redis(&cluster)?, String::new());
+            client.call("HSET k pen 1")?;
+            SockRef::from(client.0.get_ref()).set_tcp_cork(true)?;
+            client.send(b"HINCRBY k mug 1\r\nHDEL k pen\r\n")?;
+            client.0.get_ref().shutdown(Shutdown::Write)?;
+            client.0.read_to_string(&mut replies)?;
+            assert_ne!(replies.matches("-TRYAGAIN").count(), 1, "it ran in part");
+            Ok(())
+        })
+    }
 }

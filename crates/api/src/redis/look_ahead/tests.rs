@@ -40,14 +40,21 @@ impl<'a> Connection<'a> {
     }
 
     async fn look(&mut self) {
-        let look = poll_fn(|cx| self.look_ahead.poll_look(cx, &mut self.socket));
+        let look = poll_fn(|cx| self.look_ahead.poll_look(cx, &mut self.socket, &[]));
         look.await.unwrap();
     }
 
     /// Reads all that has come, and says whether that ended the look.
     async fn look_once(&mut self) -> bool {
         self.socket.readable().await.unwrap();
-        poll_fn(|cx| Poll::Ready(self.look_ahead.poll_look(cx, &mut self.socket).is_ready())).await
+        poll_fn(|cx| {
+            Poll::Ready(
+                self.look_ahead
+                    .poll_look(cx, &mut self.socket, &[])
+                    .is_ready(),
+            )
+        })
+        .await
     }
 }
 
@@ -109,4 +116,50 @@ async fn a_look_does_not_give_up_on_a_flow_that_the_node_itself_holds_up() {
         sleep(ROUND).await;
     }
     connection.look().await;
+}
+
+/// Says whether removals may go on after a stall, if each round brings `piece` bytes of commands that have `length` each.
+async fn is_trusted_with_a_flow(length: usize, piece: usize) -> bool {
+    let slot = accept(&limits(), false);
+    let mut connection = Connection::new(&slot.client, Rest::NotReading);
+    let word = length - 14;
+    let flow = format!("*1\r\n${word:05}\r\n{}\r\n", "x".repeat(word)).repeat(20);
+    for piece in flow.as_bytes().chunks(piece) {
+        connection.far_end.write_all(piece).unwrap();
+        assert!(connection.wake_at(STALL));
+        if connection.look_once().await {
+            return slot.client.presence.is_certain();
+        }
+        sleep(ROUND).await;
+    }
+    panic!("the look did not end");
+}
+
+#[tokio::test]
+async fn a_backlog_that_trickles_in_may_hide_a_close() {
+    for piece in [1448, 12 * 1448] {
+        assert!(!is_trusted_with_a_flow(10_000, piece).await);
+    }
+}
+
+#[tokio::test]
+async fn a_client_that_goes_on_sending_whole_commands_is_not_doubted() {
+    for length in [2_000, 20_000] {
+        assert!(is_trusted_with_a_flow(length, length).await);
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test]
+    #[should_panic = "removals may go on"]
+    async fn a_backlog_on_a_link_that_falls_silent_may_hide_a_close() {
+        let slot = accept(&limits(), false);
+        let mut connection = Connection::new(&slot.client, Rest::NotReading);
+        connection.fill();
+        assert!(connection.wake_at(STALL));
+        connection.look().await;
+        assert!(!slot.client.presence.is_certain(), "removals may go on");
+    }
 }
