@@ -25,6 +25,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [Expiry](expiry.md): no clock is believed alone, and an expiry is an ordinary write.
 - [Stamps](stamps.md): each line says when it was made and which cart it joined, so expiry needs one row and the time.
 - [Cheaper stamps](cheaper-stamps.md): no sorts, which takes a fifth to a half off decoding, merging and encoding a row.
+- [Flags and drops](flags-and-drops.md): a degraded write says what a deadline may have missed.
 - [Missed deadlines](missed-deadlines.md): a checkout drops a renewal that it could not see, so that takes no later add.
 - [Old actors](shedding.md): forgetting old tombstones can lose or revive a write, so rows keep them.
 - [Spent dots](spent-dots.md): contexts leave out what has ended on every owner's disk.
@@ -283,6 +284,12 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 - [`HINCRBY` can give a wrong answer](bug-hincrby-answers-wrongly.md) (fixed): it is now refused on text, answered in turn, and nil when the quantity is not known.
 - [Expired sessions came back, and overwritten strings showed again](bug-sessions-came-back.md) (fixed): a Redis write now carries the time of two clocks.
 - [A line can outlive its cart's deadline](bug-line-outlives-its-cart.md) (fixed by [stamps](stamps.md), but for deadlines from before an upgrade).
+- [A checkout across the upgrade kept its deadline](bug-checkout-across-the-upgrade.md) (fixed): an old context's time passed for a deadline that was over.
+- [A cart lost its deadline, and expired lines came back](bug-deadline-lost-with-a-node-down.md) (fixed): footings took silence for a checkout.
+- [A line that was saved for later and moved back expired](bug-line-moved-back-expires.md) (fixed): the deadline of the emptied cart was only idle.
+- [An add expired with a guest's cart that a login had emptied](bug-add-expires-after-a-login.md) (fixed): a merge left the deadline live.
+- [A checkout undid a renewal, and an add expired](bug-clear-undoes-a-renewal.md) (fixed): a shorter deadline from beyond a split was all that was left.
+- [An add expired with a cart that had been emptied](bug-add-expires-with-an-emptied-cart.md) (fixed): its deadline could not tell that it had missed a removal.
 - [A removal just after the deadline brought the cart back](bug-removal-revives-an-expired-cart.md) (fixed): the answer to its look was thrown away.
 - ["Add a pen, remove the mug" dropped the deadline](bug-swap-drops-the-deadline.md) (fixed): the order of a request's changes now counts.
 - [`DBSIZE` estimated far below its limit](bug-dbsize-estimates-too-soon.md) (fixed): its ranges now share their budget.

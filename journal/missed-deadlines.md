@@ -1,6 +1,6 @@
 # A checkout drops the deadlines that it missed
 
-*2027-01-08. Status: current.*
+*2027-01-08. Status: from level 12, footings are replaced by [flags and drops](flags-and-drops.md).*
 
 **Decision.** A renewal names its cart's first deadline. If that is dead, a checkout has missed the renewal, which then takes later lines only while an earlier one is left. A replica checks the line that a write was made beside,
 an amendment takes along the lines that copied its birth, and a node that is unsure of its clock counts on from when it was sure. Where the two conflict, keeping an add beats expiring on time.

@@ -1074,7 +1074,7 @@ The load average was 103 to 182. **Failed: 5 avoidable findings** among 112,000 
 **The new bug.** A first deadline that is given while an owner is away [is never sure](../missed-deadlines.md#the-rules), so it drops once the lines that it saw are gone. The rule does not ask whether the cart was ever empty, or whether the deadline has passed.
 On three nodes with one killed, we sent `HINCRBY k pen 1`, and 4 s later `EXPIRE k 100`, `HINCRBY k cup 1` and `HDEL k pen`. `TTL` then answered -1, where `2250c305` answers 99.
 When the pen was removed after the deadline, with an older context, the expired cup came back in 8 carts of 8, and in none at `2250c305`. A read in between prevented that.
-We first suspected the racing retries in that history, but they made no difference. It is [not fixed](../../docs/known-issues.md#a-cart-can-lose-a-deadline-that-it-got-in-an-outage): the same rule cures a lost add.
+We first suspected the racing retries in that history, but they made no difference. The same rule cured a lost add, so it was [fixed only later](../bug-deadline-lost-with-a-node-down.md).
 
 ## `bec82156`
 

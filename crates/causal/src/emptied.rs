@@ -14,12 +14,12 @@
 
 use crate::dots::Dots;
 use crate::row::DEAD;
-use crate::{Context, Lane, Plan, Row, Span};
+use crate::{Context, Lane, Plan, Row, Sign, Span};
 
 /// No actor has this bit.
 const SHADOW: u64 = 1 << 63;
 /// An actor's lanes from this one on share one shadow. Only a cart with several busy lines has them.
-const SHARED_LANE: u16 = 2;
+pub(crate) const SHARED_LANE: u16 = 2;
 
 impl Lane {
     pub(crate) fn shadow(self) -> Self {
@@ -54,7 +54,9 @@ impl Row {
     pub fn shadows(&self) -> Self {
         let buried = self.burials.dots();
         let all = self.spans().chain(buried.spans());
-        Self::of_dead(&all.filter(|span| span.lane.shadowed().is_some()).collect())
+        let is_shadow =
+            |it: &Span| it.lane.shadowed().is_some() && Sign::in_lane(it.lane).is_none();
+        Self::of_dead(&all.filter(is_shadow).collect())
     }
 
     /// Whether an emptying has ended any of these dots, or a later one in its lane.

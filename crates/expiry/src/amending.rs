@@ -4,14 +4,14 @@
 //! copy with its confirmation, and every confirmation has the replica's clock. So the entry learns what a read would have shown,
 //! with no further round. Only if that contradicts the write is it stored again, [corrected](Review::correction).
 
-use cartwheel_causal::{Dot, Row, Span, Stamp, Timestamp};
+use cartwheel_causal::{Dot, Row, Sign, Span, Stamp, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::readings::SKEW;
 use super::records::{FIELDS, Lifetime, Record, is_involved, later, may_have_expired};
 use super::stamping::{Renewal, latest_birth, lines};
 use super::timeline::{Timeline, common};
-use super::{DEADLINE, Deadline};
+use super::{DEADLINE, Deadline, Rules};
 
 /// What a home tells its replicas of its own copy, for them to check.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -22,6 +22,15 @@ pub struct Belief {
 }
 
 impl Belief {
+    /// What the home checks its own copy against. It needs no telling of its own deadlines.
+    #[must_use]
+    pub fn at_home(self) -> Self {
+        Self {
+            has_a_deadline: false,
+            ..self
+        }
+    }
+
     pub fn of(copy: &Row, delta: &Row) -> Self {
         let born = lines(delta).next().map(|(_, it)| it.born);
         let beside = lines(copy).find(|(dots, it)| {
@@ -44,7 +53,7 @@ pub fn doubts(copy: &Row, delta: &Row, home: Belief, clock: impl FnOnce() -> Tim
     if !elsewhere && !is_involved(copy) && !is_involved(delta) {
         return false;
     }
-    let copy = &*copy.hiding_moves();
+    let (copy, delta) = (&*copy.hiding_moves(), &*delta.hiding_moves());
     let (birth, own) = (
         latest_birth(lines(copy)),
         Lifetime::all_in(delta).map(|(_, it)| it),
@@ -55,19 +64,16 @@ pub fn doubts(copy: &Row, delta: &Row, home: Belief, clock: impl FnOnce() -> Tim
     let mut made = lines(delta).peekable();
     match own {
         Some(own) if birth.is_none() && made.peek().is_none() => !own.is_blank(),
+        Some(own) if !common(&own.covered, &copy.ended()).is_empty() => true,
+        Some(own) if !own.is_blank() && birth.is_some_and(|born| !own.was_given_to(born)) => true,
         _ if others.peek().is_none() && !elsewhere => false,
-        _ if may_seem_expired(copy, clock()) => true,
+        _ if may_have_expired(copy, clock()) => true,
         Some(own) => others.any(|it| it.outlasts(&own)),
+        // An emptying has left a deadline. A clear does that whenever its entry or its context says that it may have passed.
+        None if !delta.dead().shadows().is_empty() => true,
         None if made.peek().is_some() => made.any(|(_, it)| it.born != birth),
-        None => lines(copy).all(|(span, _)| delta.has_seen(span)),
+        None => home.beside.is_none() || lines(copy).all(|(span, _)| delta.has_seen(span)),
     }
-}
-
-/// A context takes a lifetime whose beginning is unsure to end at the earliest, so a clear may spare one that still runs.
-fn may_seem_expired(copy: &Row, clock: Timestamp) -> bool {
-    let is_early = |end| end < Deadline::At(later(clock, SKEW));
-    may_have_expired(copy, clock)
-        || Lifetime::all_dated_in(copy).any(|(_, it)| it.earliest_end.is_some_and(is_early))
 }
 
 /// All that expiry needs of a copy: its records, and its lines' dots and stamps under one name.
@@ -134,12 +140,15 @@ pub struct Review<'a> {
     pub clock: Timestamp,
     /// The earliest that the write can have begun, if that clock is right.
     pub began: Timestamp,
+    /// The time by the entry's own clock.
+    pub at_entry: Timestamp,
+    pub rules: Rules,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Correction {
     pub stamp: Option<Stamp>,
-    /// Records to end, as dead.
+    /// Records to end, and signs, as dead.
     pub ended: Row,
     /// Only a read can tell what the write's [`Renewal`] should have done.
     pub needs_a_read: bool,
@@ -147,6 +156,36 @@ pub struct Correction {
 
 impl Review<'_> {
     pub fn correction(&self) -> Correction {
+        let mut correction = self.without_signs();
+        if self.rules == Rules::Signs
+            && let Some((before, homes)) = self.outlines
+        {
+            let signs = self.signs(&correction.ended, &before.merge(homes));
+            correction.ended = correction.ended.merge(&signs);
+        }
+        correction
+    }
+
+    fn signs(&self, dropped: &Row, copies: &Row) -> Row {
+        let mut signs = Vec::new();
+        if self.renewal.is_none() {
+            // A deadline whose lines have all ended was given to a cart that may have been emptied meanwhile.
+            let ended = copies.ended();
+            let is_late =
+                |it: &Lifetime| !it.covered.is_empty() && it.covered.without(&ended).is_empty();
+            let late = Lifetime::all_in(self.delta).filter(|(_, it)| is_late(it));
+            let late = Row::killing(late.map(|(dots, _)| dots));
+            signs.extend([Sign::Drop.on(dropped), Sign::Flag.on(&late)]);
+        }
+        // A fast clock makes a deadline seem to have passed, and such a one is never ended.
+        if later(self.at_entry, SKEW) < self.clock {
+            let removed = self.ends_first.merge(self.cleared);
+            signs.extend([Sign::Flag.on(&removed), Sign::Drop.on(self.cleared)]);
+        }
+        Row::merge_all(&mut signs)
+    }
+
+    fn without_signs(&self) -> Correction {
         let is_slow = self
             .stamp
             .is_some_and(|it| later(it.made, SKEW) < self.began);
@@ -173,15 +212,42 @@ impl Review<'_> {
             if is_void {
                 correction.ended = Row::killing(self.delta.assignments(DEADLINE).map(|it| it.0));
             }
+            let has_no_deadline = |(_, line): (Span, Stamp)| {
+                let born = line.born.unwrap_or(line.made);
+                !renewal.lifetime.was_given_to(born)
+                    && !cart.would_take(Stamp {
+                        born: Some(born),
+                        ..line
+                    })
+            };
             correction.needs_a_read = is_void
+                || cart.has_line(has_no_deadline)
                 || (own.is_none() && !cart.has_line(|_| true))
                 || Lifetime::all_in(&others).any(|(_, it)| it.outlasts(&renewal.lifetime));
         } else if !self.delta.has_line(DEADLINE) {
             self.join(&cart, own, &mut correction);
+            correction.stamp = correction
+                .stamp
+                .or_else(|| self.stamp_of_a_set(own?, before, homes));
             let spared = common(&cart.yet_to_pass(), self.cleared);
             correction.ended = correction.ended.merge(&spared);
         }
         correction
+    }
+
+    /// A value stays in the cart of the one that it replaces, even if its home had missed that cart.
+    fn stamp_of_a_set(&self, own: Stamp, before: &Row, homes: &Row) -> Option<Stamp> {
+        let replaced = self.delta.ended().without(self.ends_first);
+        if replaced.is_empty() {
+            return None;
+        }
+        let then = before.merge(&homes.merge(&self.delta.seen()).without(&replaced));
+        let then = Timeline::at(&then, self.clock);
+        let right = then.stamp(self.clock.max(own.made), |(_, it)| it.born != own.born);
+        (then.would_take(right) && !then.would_take(own)).then_some(Stamp {
+            is_amended: true,
+            ..right
+        })
     }
 
     /// Whether a shorter deadline, which the home had missed, has replaced those that it renewed, and had passed by then.

@@ -1,18 +1,20 @@
-//! Whether a cart may have been emptied out of its deadline's sight.
+//! What is left of a deadline whose cart may have been emptied out of its sight.
 //!
-//! Emptying a cart kills the deadlines that it sees, whereas a renewal only supersedes them. So a renewal names the cart's first
-//! deadline, and if that is dead, some checkout has missed it. A first deadline has nothing to name, so one that is given in an
-//! outage is never sure.
+//! A deadline is **shaken** by a [flag](super::signs) that it does not list. It then holds only while the cart has a line from when it
+//! was given, which shows that it has not been empty since. Otherwise it is an **orphan**, and takes no line that it did not see. If
+//! there is also a drop that it does not list, it is **void**, and takes only what has been shown as expired.
 //!
-//! Such a deadline is **shaken**. It holds only while the cart has a line from when it was given, which shows that it has not been
-//! empty since. Otherwise it is an **orphan**, and takes no line that it did not see.
+//! Under [`Rules::Footings`](super::Rules) there are no signs, and its **footing** shakes a deadline instead. Emptying a cart kills the
+//! deadlines that it sees, whereas a renewal only supersedes them. So a renewal names the cart's first deadline, and if that is dead,
+//! some checkout has missed it. A first deadline has nothing to name, so one that is given in an outage is never sure.
 
 use std::time::Duration;
 
-use cartwheel_causal::{Dot, Row, STRING_FIELD, Span, Timestamp};
+use cartwheel_causal::{Dot, Row, STRING_FIELD, Sign, Span, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::Deadline;
+use super::readings::SKEW;
 use super::records::{Lifetime, later};
 use super::stamping::lines;
 use super::timeline::just_after;
@@ -81,15 +83,31 @@ impl Lifetime {
         self.first().is_some_and(|first| row.is_dead(first))
     }
 
-    pub fn is_shaken(&self, row: &Row) -> bool {
-        self.footing == Footing::FirstInAnOutage || self.was_missed(row)
+    fn has_missed(&self, sign: Sign, row: &Row) -> bool {
+        !self.hidden.covers(&sign.all_in(row))
+    }
+
+    fn is_shaken(&self, row: &Row) -> bool {
+        self.footing == Footing::FirstInAnOutage
+            || self.was_missed(row)
+            || self.has_missed(Sign::Flag, row)
     }
 
     /// A string's deadline never is, since a login must end.
-    pub fn is_orphan(&self, row: &Row) -> bool {
+    pub fn is_void(&self, row: &Row) -> bool {
+        self.has_missed(Sign::Flag, row)
+            && self.has_missed(Sign::Drop, row)
+            && !row.has_line(STRING_FIELD)
+    }
+
+    /// Nor is it ever an orphan. A line from before the cart's `last_end` does not show that the cart was never empty.
+    pub fn is_orphan(&self, row: &Row, last_end: Option<Deadline>) -> bool {
+        let is_witness =
+            |made| later(made, SKEW) < self.born_before && last_end < Some(Deadline::At(made));
+        let gone = || row.dead().merge(&row.hidden_by_moves().unwrap_or_default());
         self.is_shaken(row)
-            && lines(row).all(|(_, it)| self.born_before <= it.made)
-            && self.covered.without(&row.dead()).is_empty()
+            && !lines(row).any(|(_, it)| is_witness(it.made))
+            && self.covered.without(&gone()).is_empty()
             && !row.has_line(STRING_FIELD)
     }
 

@@ -4,7 +4,7 @@
 //!   like any other write. `writing`: what a client's write adds to them.
 //! - `stamping`: when a line was made, and which cart it joined. `amending`: what a write's replicas correct of that.
 //! - `timeline`, `spell`: which lines the records hide at a given time, and how a read then shows the cart.
-//! - `footing`: what is left of a deadline that a checkout may have missed.
+//! - `signs`: what a write records that a deadline may have missed. `footing`: what is then left of that deadline.
 //! - `readings`: what several machines' clocks say together.
 //! - `takings`: what a checkout took, which its cart keeps until the sweep ends that.
 //! - `old_rows`: the stamps of carts that were stored without any.
@@ -18,6 +18,7 @@ mod old_rows;
 mod properties;
 mod readings;
 pub mod records;
+mod signs;
 mod spell;
 mod stamping;
 mod takings;
@@ -30,6 +31,7 @@ pub use amending::{Belief, Correction, Review, doubts, outline, with_followers};
 pub use old_rows::conversion;
 pub use readings::{Clocks, Evidence};
 pub use records::{DEADLINE, Deadline, is_expiry_field, may_have_expired};
+pub use signs::{Rules, flags, with_signs};
 pub use stamping::{Renewal, stamp_at_home, stamp_of_attempt, stamped};
 pub use takings::Taking;
 pub use timeline::{falls_due, unexpired};

@@ -12,8 +12,8 @@ use super::stamping::lines;
 use super::tests::context_of;
 use super::timeline::Timeline;
 use super::{
-    Belief, Clocks, Deadline, Moment, Review, cleared, complete, delta, doubts, ends_first,
-    outline, prepare, stamp_at_home, stamped, with_followers,
+    Belief, Clocks, Deadline, Moment, Review, Rules, cleared, complete, delta, doubts, ends_first,
+    flags, outline, prepare, stamp_at_home, stamped, with_followers, with_signs,
 };
 
 const SEEDS: u64 = 2000;
@@ -31,11 +31,12 @@ type Lines = BTreeSet<u64>;
 struct World {
     rows: [Row; NODES],
     now: u64,
-    lanes: u64,
+    counters: [u64; NODES],
     /// The second rounds that have yet to be made.
     amendments: Vec<(Pair, Row)>,
     /// These stay so, even if a checkout then turns up.
     shown_as_expired: Lines,
+
     log: Vec<String>,
 }
 
@@ -58,8 +59,9 @@ impl World {
         let (mut plan, now) = (Plan::of(changes), Timestamp(self.now));
         context.iter().for_each(|it| prepare(&mut plan, it));
         let spans = plan.needs().map(|need| {
-            self.lanes += 1;
-            let (lane, start, end) = (Lane(self.lanes), 0, need.dots.into());
+            let (lane, start) = (Lane((nodes[0] as u64 + 1) << 12), self.counters[nodes[0]]);
+            let end = start + u64::from(need.dots);
+            self.counters[nodes[0]] = end;
             Span { lane, start, end }
         });
         let (spans, timestamp) = (spans.collect(), now);
@@ -68,9 +70,14 @@ impl World {
         let [home, replica] = nodes.map(|it| &self.rows[it]);
         let stamp = stamp_at_home(home, ends_first, now, is_degraded(nodes));
         complete(&mut plan, context, &allocation, Some(stamp));
-        let delta = &stamped(delta(&plan, context, now, &allocation), stamp, |_| true);
+        let delta = with_signs(
+            delta(&plan, context, now, &allocation),
+            context,
+            &allocation,
+        );
+        let delta = &stamped(delta, stamp, |_| true);
 
-        let is_doubted = doubts(home, delta, Belief::default(), || now)
+        let is_doubted = doubts(home, delta, Belief::of(home, delta).at_home(), || now)
             || doubts(replica, delta, Belief::of(home, delta), || now);
         let outlines = (&outline(home).merge(&outline(replica)), &Row::default());
         let review = Review {
@@ -82,8 +89,13 @@ impl World {
             outlines: is_doubted.then_some(outlines),
             clock: now,
             began: now,
+            at_entry: now,
+            rules: Rules::Signs,
         };
-        let correction = review.correction();
+        let mut correction = review.correction();
+        if is_degraded(nodes) {
+            correction.ended = correction.ended.merge(&flags(delta, context, &allocation));
+        }
         self.store(nodes, delta);
         let amended = stamped(delta.clone(), correction.stamp.unwrap_or(stamp), |_| true);
         (self.amendments).push((nodes, amended.merge(&correction.ended)));
@@ -125,6 +137,7 @@ impl World {
         let until = self.begin(format_args!("expire {nodes:?} in {steps}")) + steps * STEP;
         let mut read = self.read(nodes);
         read.moment.misses_an_owner = in_an_outage;
+        read.moment.may_lack_the_cart = is_degraded(nodes);
         let change = read.moment.assigning(Deadline::At(Timestamp(until)));
         self.write(nodes, Some(&read.context), vec![change]);
         (until, read)
@@ -143,6 +156,7 @@ impl World {
             self.write(nodes, None, vec![lapse.assigning()]);
         }
         let read = self.view(&nodes);
+
         (self.shown_as_expired).extend(lines_of(&row).difference(&read.lines));
         read
     }
@@ -150,11 +164,14 @@ impl World {
     fn view(&self, nodes: &[usize]) -> Read {
         let (row, now) = (self.merged(nodes), Timestamp(self.now));
         let timeline = Timeline::at(&row, now);
-        let moment = timeline.moment(Some(Clocks {
+        let mut moment = timeline.moment(Some(Clocks {
             earliest: now,
             latest: now,
             agree: true,
         }));
+        moment.settle_by(&Vec::from_iter(
+            nodes.iter().map(|it| self.rows[*it].clone()),
+        ));
         let shown = timeline.shown();
         Read {
             lines: lines_of(&shown),
@@ -397,6 +414,93 @@ fn through_any_nodes(seed: u64) {
 #[test]
 fn an_add_whose_nodes_know_of_a_checkout_takes_no_earlier_deadline() {
     (0..SEEDS).for_each(through_any_nodes);
+}
+
+/// No deadline passes before the heal. With `any`, a request may reach any two nodes.
+fn split_against_redis(seed: u64, any: bool) {
+    let (mut world, mut redis, random) = (
+        World::default(),
+        Redis::default(),
+        &mut Rng::with_seed(seed),
+    );
+    let sides: [&[usize]; 2] = [&[0, 1], &[2, 3, 4]];
+    let (cut, noticed, mut ends, mut reads) =
+        (random.u8(1..5), random.u8(1..9), vec![], Vec::<Read>::new());
+    for step in 0..cut + random.u8(3..16) {
+        let side = if any && random.bool() {
+            &[0, 1, 2][..]
+        } else if any {
+            &[0, 1, 2, 3, 4]
+        } else {
+            sides[usize::from(step >= cut && random.bool())]
+        };
+        let nodes = two_of(side, random);
+        match random.u8(..9) {
+            0..3 => {
+                let line = world.add(nodes);
+                redis.at(line).lines.insert(line);
+            }
+            3..5 => {
+                let until = 1_000_000 * random.u64(1..5);
+                world.begin(format_args!("expire {nodes:?} at {until}"));
+                let mut read = world.read(nodes);
+                read.moment.misses_an_owner = step >= noticed || is_degraded(nodes);
+                read.moment.may_lack_the_cart = is_degraded(nodes);
+                world.write(
+                    nodes,
+                    Some(&read.context),
+                    vec![read.moment.assigning(Deadline::At(Timestamp(until)))],
+                );
+                redis.at(world.now).until = Some(until);
+                ends.push(until);
+            }
+            5 => reads.push(world.read(nodes)),
+            _ => {
+                let is_fresh = reads.is_empty() || random.u8(..4) > 0;
+                reads.extend(is_fresh.then(|| world.read(nodes)));
+                let lines = world.remove(
+                    nodes,
+                    reads.last().unwrap(),
+                    is_fresh && random.bool(),
+                    random,
+                );
+                redis.at(world.now).lines.retain(|it| !lines.contains(it));
+            }
+        }
+        redis.at(world.now);
+        world.amend(random);
+        if step < cut || random.u8(..4) == 0 {
+            world.log.push("in step".into());
+            let row = world.rows[nodes[0]].clone();
+            (if step < cut {
+                &[0, 1, 2, 3, 4][..]
+            } else {
+                side
+            })
+            .iter()
+            .for_each(|it| world.rows[*it] = world.rows[*it].merge(&row));
+        }
+    }
+    ends.sort_unstable();
+    for end in ends {
+        world.now = end + 1;
+        let (shown, log) = (world.view(&[0, 1, 2, 3, 4]).lines, &world.log);
+        let expected = &redis.at(world.now).lines;
+        assert!(
+            shown.is_superset(expected),
+            "an add is lost: seed {seed} shows {shown:?} for {expected:?}: {log:?}"
+        );
+    }
+}
+
+#[test]
+fn a_split_loses_no_add_that_one_redis_keeps() {
+    (0..SEEDS).for_each(|seed| split_against_redis(seed, false));
+}
+
+#[test]
+fn links_that_change_with_each_request_lose_no_add_that_one_redis_keeps() {
+    (0..SEEDS).for_each(|seed| split_against_redis(seed, true));
 }
 
 /// An open bug of `docs/known-issues.md`. The test is expected to fail.

@@ -3,9 +3,9 @@
 use cartwheel_causal::{Row, Span, Timestamp};
 
 use super::Deadline;
-use super::records::Lifetime;
+use super::records::{Lapse, Lifetime, Record};
 use super::stamping::lines;
-use super::timeline::union;
+use super::timeline::{common, union};
 
 pub(super) struct Spell {
     pub since: Timestamp,
@@ -30,7 +30,7 @@ pub(super) fn spells_of(row: &Row) -> Vec<Spell> {
     let mut lifetimes = Vec::from_iter(Lifetime::all_dated_in(row));
     lifetimes.sort_by_key(|(_, lifetime)| lifetime.since);
     let mut spells = Vec::<Spell>::new();
-    for (dots, lifetime) in lifetimes {
+    for (dots, mut lifetime) in lifetimes {
         let Lifetime { since, until, .. } = lifetime;
         if spells
             .last()
@@ -45,10 +45,16 @@ pub(super) fn spells_of(row: &Row) -> Vec<Spell> {
                 state: State::Idle,
             });
         }
+        let last_end = spells.iter().nth_back(1).map(|it| it.until);
         let spell = spells.last_mut().expect("there is one by now");
         spell.until = spell.until.max(until);
-        if !lifetime.is_blank() {
-            if !lifetime.is_orphan(row) {
+        if !lifetime.is_blank() && lifetime.is_void(row) {
+            let lapsed = union(Lapse::all_in(row).map(|(_, it)| it.hidden));
+            lifetime.covered = common(&lifetime.covered, &lapsed);
+            // No cart has this birth. With none it would be blank, and never pass.
+            lifetime.births = vec![Timestamp(u64::MAX)];
+        } else if !lifetime.is_blank() {
+            if !lifetime.is_orphan(row, last_end) {
                 spell.born_before = spell.born_before.max(lifetime.born_before);
                 lifetime.births.iter().for_each(|born| spell.give_to(*born));
             }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use cartwheel_causal::{Allocation, Change, Row, Span, Stamp, Timestamp, makes_a_key};
+use cartwheel_causal::{Allocation, Change, Row, Sign, Span, Stamp, Timestamp, makes_a_key};
 use serde::{Deserialize, Serialize};
 
 use super::Deadline;
@@ -15,7 +15,8 @@ use super::readings::SKEW;
 use super::records::{
     DATING, DEADLINE, LAPSE, Lifetime, Record, is_expiry_field, is_involved, later,
 };
-use super::timeline::Timeline;
+use super::signs::{Rules, settled};
+use super::timeline::{Timeline, union};
 
 /// The birth of the carts that were stored before there were stamps.
 pub(super) const BEFORE_STAMPS: Timestamp = Timestamp(0);
@@ -97,6 +98,7 @@ impl Renewal {
         lifetime: Duration,
         makes_a_line: bool,
         misses_an_owner: bool,
+        rules: Rules,
     ) -> Option<Self> {
         let (now, end) = (stamp.made, later(stamp.made, lifetime));
         let (mut since, mut old_end, mut running) = (now, None, Vec::new());
@@ -109,7 +111,18 @@ impl Renewal {
             (since, old_end) = (since.min(old.since), old_end.max(Some(until)));
             running.push((dots, old));
         }
-        let footing = NextFooting::of(copy, &running, now).given(misses_an_owner && !makes_a_line);
+        let (footing, settled) = match rules {
+            Rules::Footings => {
+                let next = NextFooting::of(copy, &running, now);
+                (next.given(misses_an_owner && !makes_a_line), Row::default())
+            }
+            Rules::Signs => (Footing::First, settled(&copy.hiding_moves())),
+        };
+        let listed = union(running.iter().map(|(_, it)| it.hidden.clone()));
+        if !listed.covers(&Sign::Flag.all_in(&settled)) {
+            // One copy does not show that most owners have the write which left that flag.
+            return None;
+        }
         if footing == Footing::FirstInAnOutage {
             // It must name its lines, or replacing their values would pass for a checkout.
             return None;
@@ -132,6 +145,7 @@ impl Renewal {
                 born_before: now,
                 births,
                 footing,
+                hidden: settled,
                 ..Lifetime::until(Deadline::At(end.max(old_end.unwrap_or(end))))
             },
             replaced: deadlines.seen().without(&deadlines.dead()),

@@ -25,6 +25,7 @@ use super::records::{
     DEADLINE, DESTROYED, Dating, FIELDS, IDLE, Lapse, Lifetime, PAST, PIN, Record, SIGHTING,
     is_involved,
 };
+use super::signs::{self, Rules};
 use super::spell::{Spell, State, spells_of};
 use super::stamping::{latest_birth, lines};
 use super::{Clocks, Deadline, Moment, Taking};
@@ -189,6 +190,7 @@ impl<'a> Timeline<'a> {
         let expired =
             (spell.lifetimes().map(|it| &it.hidden)).chain(lapses.map(|(_, it)| &it.hidden));
         let expired = union(expired.cloned()).without(&Row::killing(amended));
+        let expired = expired.without(&signs::all_in(&expired));
 
         // A plain `SET` drops the deadline, also for a later string that was to keep it and could not see that `SET`.
         let strings = || self.left().assignments(STRING_FIELD);
@@ -295,15 +297,14 @@ impl<'a> Timeline<'a> {
         let time = self.last_end()?;
         let hidden = self.hidden.without(&self.row.ended());
         let is_missing = self.lapses.iter().all(|(_, lapse)| lapse.time != time)
-            || self.rests_on_a_shaken_deadline(&hidden);
+            || !self.has_lapses_for(&hidden);
         is_missing.then_some(Lapse { time, hidden })
     }
 
-    /// Whether some of these dots might show again if a deadline became an orphan.
-    fn rests_on_a_shaken_deadline(&self, hidden: &Row) -> bool {
-        let mut lifetimes = self.spells.iter().flat_map(Spell::lifetimes);
+    /// Any dot that no lapse names might show again, if a flag turned up.
+    fn has_lapses_for(&self, hidden: &Row) -> bool {
         let named = || union(self.lapses.iter().map(|(_, it)| it.hidden.clone()));
-        lifetimes.any(|it| it.is_shaken(&self.row)) && !hidden.dead().without(&named()).is_empty()
+        hidden.dead().without(&named()).is_empty()
     }
 
     /// Whether any line has outlived the last deadline that has passed.
@@ -386,6 +387,10 @@ impl<'a> Timeline<'a> {
             new_birth: self.new_birth(clocks.map_or(Timestamp(0), |it| it.latest)),
             may_lack_the_cart: false,
             misses_an_owner: false,
+            rules: Rules::default(),
+            settled: Some(signs::settled(&self.row))
+                .filter(|it| !it.is_empty())
+                .map(Box::new),
             footing: NextFooting::of(self.left(), running, latest),
             rebirth: self.rebirth(),
             shown: Some(Box::new((self.in_shown_lines(), Vec::from_iter(births)))),

@@ -1,7 +1,7 @@
 //! What a client's write adds to a cart's [records](super::records).
 
 use cartwheel_causal::{
-    Allocation, CannotLower, Change, Context, Lowering, Plan, Row, Stamp, Timestamp,
+    Allocation, CannotLower, Change, Context, Lowering, Plan, Row, Sign, Stamp, Timestamp,
 };
 
 use super::footing::{Footing, NextFooting};
@@ -9,6 +9,7 @@ use super::records::{
     DATING, DEADLINE, DESTROYED, FIELDS, IDLE, LAPSE, Lifetime, PAST, Record, is_expiry_field,
     is_involved,
 };
+use super::signs::{Rules, settled};
 use super::stamping::{latest_birth, lines};
 use super::timeline::just_after;
 use super::{Clocks, Deadline};
@@ -35,6 +36,9 @@ pub struct Moment {
     /// The earliest that a write which joins the cart takes.
     pub(super) rebirth: Timestamp,
     pub(super) footing: NextFooting,
+    /// The signs that are no news to a deadline.
+    pub(super) settled: Option<Box<Row>>,
+    pub(super) rules: Rules,
     /// The read was degraded, so a key that it has never seen may well exist.
     pub may_lack_the_cart: bool,
     /// An owner is out of reach, and a checkout there would not see a deadline that is given here.
@@ -50,6 +54,23 @@ impl Moment {
         Self {
             clocks,
             ..Self::default()
+        }
+    }
+
+    #[must_use]
+    pub fn under(self, rules: Rules) -> Self {
+        Self { rules, ..self }
+    }
+
+    /// A flag is settled only if each copy that was read says so. Otherwise later writes may still miss what it stands for.
+    pub fn settle_by(&mut self, copies: &[Row]) {
+        let Some(signs) = self.settled.as_deref_mut() else {
+            return;
+        };
+        let flags = Sign::Flag.all_in(signs);
+        for copy in copies.iter().filter(|_| !flags.is_empty()) {
+            let lacked = flags.without(&settled(&copy.hiding_moves()));
+            *signs = signs.without(&lacked);
         }
     }
 
@@ -87,15 +108,27 @@ impl Moment {
         let born_before = now.max(self.agreed_before);
         let (covered, mut births) = self.shown.as_deref().cloned().unwrap_or_default();
         births.retain(|born| *born >= born_before);
+        let listed = || match &self.settled {
+            Some(signs) => self.hidden.merge(signs),
+            None => self.hidden.clone(),
+        };
+        let (footing, hidden) = match self.rules {
+            Rules::Footings => (
+                self.footing.given(self.misses_an_owner),
+                self.hidden.clone(),
+            ),
+            Rules::Signs if self.may_lack_the_cart => (Footing::FirstInAnOutage, listed()),
+            Rules::Signs => (Footing::First, listed()),
+        };
         Lifetime {
             since: self.since.unwrap_or(now.max(after_lapse.unwrap_or(now))),
             covered,
-            hidden: self.hidden.clone(),
+            hidden,
             given: agreed.map(|clocks| clocks.latest),
             is_ordered: agreed.is_some(),
             born_before,
             births,
-            footing: self.footing.given(self.misses_an_owner),
+            footing,
             ..Lifetime::until(deadline)
         }
         .assigning()

@@ -1,6 +1,7 @@
 //! Which release's messages and stored forms a node may make.
 
 use crate::WIRE_VERSION;
+use crate::expiry::Rules;
 
 /// A node reads the forms of every level, and makes only those of the one in force, which every member can read.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -13,6 +14,13 @@ pub enum Level {
 
 impl Level {
     pub const NEWEST: Self = Self::of_wire_version(WIRE_VERSION);
+
+    pub(crate) fn rules_of_expiry(self) -> Rules {
+        match self {
+            Self::V11 => Rules::Footings,
+            Self::V12 => Rules::Signs,
+        }
+    }
 
     pub const fn of_wire_version(version: u8) -> Self {
         match version {

@@ -316,13 +316,14 @@ impl Readers {
             && (expiry::is_involved(&found.decoded) || self.convoy.route.evidence != Evidence::None)
         {
             let (question, readers) = (&self.convoy.route, &mut self.convoy.riders);
+            let rules = local.settings.level.rules_of_expiry();
             match self.reading.judge_expiry(&local.turn(), found) {
-                Verdict::Show(row, moment) => found.show(row, moment),
+                Verdict::Show(row, moment) => found.show(row, moment.under(rules)),
                 Verdict::ReadAgain => {
                     return Expiries::read_again(local, convoys, question, take(readers));
                 }
                 Verdict::SaveFirst(ending, row, moment) => {
-                    found.show(row, moment);
+                    found.show(row, moment.under(rules));
                     return expiries.save_first(question, take(readers), found.clone(), ending);
                 }
             }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cartwheel_causal::{Allocation, Context, Plan, Row, Stamp, Timestamp};
 
-use crate::expiry::{self, RENEWAL_GRACE, Renewal, Review, is_expiry_field};
+use crate::expiry::{self, RENEWAL_GRACE, Renewal, Review, Rules, is_expiry_field};
 use crate::serve::{Findings, Occasion, Stamped};
 use crate::{Renewed, Time};
 
@@ -13,12 +13,15 @@ use crate::{Renewed, Time};
 pub(super) struct Instant {
     pub time: Timestamp,
     pub real: Time,
+    /// Other clocks bear `time` out.
+    pub is_sure: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Stamping {
     /// When it came to its entry.
     came: Instant,
+    rules: Rules,
     /// `None` for an object.
     occasion: Option<Occasion>,
     stamped: Option<Stamped>,
@@ -36,6 +39,7 @@ impl Stamping {
         context: Option<&Context>,
         came: Instant,
         lifetime: Option<Duration>,
+        rules: Rules,
     ) -> Self {
         let mut ends_first = Row::default();
         if let Some(context) = context {
@@ -47,6 +51,7 @@ impl Stamping {
         }
         Self {
             came,
+            rules,
             cleared: context.map_or_else(Row::default, |it| expiry::cleared(plan, it)),
             occasion: Some(Occasion {
                 ends_first,
@@ -63,6 +68,15 @@ impl Stamping {
 
     /// A graft asks no home for dots, so which cart it joins is left to its replicas and readers.
     pub fn stamp_graft(&mut self, plan: &Plan) {
+        // To the guest's cart, a merge is the removal of the lines that it moves.
+        if let Some(clearing) = plan.graft().filter(|it| it.has_moves())
+            && let Some(occasion) = &mut self.occasion
+        {
+            occasion.ends_first = clearing
+                .hiding_moves()
+                .hidden_by_moves()
+                .unwrap_or_default();
+        }
         let has_lines =
             |it: &&Row| !it.has_moves() && it.live_stamps().any(|it| !is_expiry_field(it.0));
         if let Some((graft, occasion)) = plan.graft().filter(has_lines).zip(self.occasion.as_mut())
@@ -110,13 +124,29 @@ impl Stamping {
     }
 
     pub fn delta(&self, plan: &Plan, context: Option<&Context>, allocation: &Allocation) -> Row {
-        let mut delta = expiry::delta(plan, context, self.came.time, allocation);
+        // If any deadline may have passed, a clear spares them all, and its review drops those that have not.
+        let latest = match self.came.is_sure {
+            true => self.came.time,
+            false => Timestamp(u64::MAX),
+        };
+        let mut delta = expiry::delta(plan, context, latest, allocation);
+        if self.rules == Rules::Signs {
+            delta = expiry::with_signs(delta, context, allocation);
+        }
         if let Some(renewal) = self.renewal() {
             delta = delta.merge(&renewal.ending());
         }
         match &self.stamped {
             Some(it) => with_stamp(delta, it.stamp, allocation),
             None => delta,
+        }
+    }
+
+    /// What the write has yet to save, if most owners may have missed it.
+    pub fn flags(&self, delta: &Row, context: Option<&Context>, allocation: &Allocation) -> Row {
+        match self.rules == Rules::Signs && self.occasion.is_some() {
+            true => expiry::flags(delta, context, allocation),
+            false => Row::default(),
         }
     }
 
@@ -127,6 +157,7 @@ impl Stamping {
         allocation: &Allocation,
         findings: &Findings,
         now: Instant,
+        flags: &Row,
     ) -> bool {
         let Some(occasion) = self.occasion.as_ref().filter(|_| !self.is_reviewed) else {
             return false;
@@ -135,7 +166,7 @@ impl Stamping {
         // That clock may run slow.
         let age = (now.real - self.came.real) * 9 / 8;
         let review = Review {
-            delta,
+            delta: &delta.hiding_moves(),
             stamp: (self.stamped.as_ref()).and_then(|it| (!it.is_final).then_some(it.stamp)),
             renewal: self.renewal(),
             ends_first: &occasion.ends_first,
@@ -146,8 +177,11 @@ impl Stamping {
                 .map(|it| (&it.before, &it.at_home)),
             clock: findings.clock,
             began: Timestamp(findings.clock.0.saturating_sub(age.as_millis() as u64)),
+            at_entry: now.time,
+            rules: self.rules,
         };
-        let correction = review.correction();
+        let mut correction = review.correction();
+        correction.ended = correction.ended.merge(flags);
         let is_long_past = |end: Timestamp| {
             Duration::from_millis(now.time.max(findings.clock).0.saturating_sub(end.0))
                 >= RENEWAL_GRACE

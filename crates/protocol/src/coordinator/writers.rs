@@ -113,7 +113,8 @@ impl Writer {
         };
         let mut stamping = Stamping::default();
         if key.space() == Space::Cart {
-            stamping = Stamping::of(&mut plan, context.as_ref(), instant(local), lifetime);
+            let rules = local.settings.level.rules_of_expiry();
+            stamping = Stamping::of(&mut plan, context.as_ref(), instant(local), lifetime, rules);
             stamping.stamp_graft(&plan);
         }
         let may_be_outdated = has_old_context && key.space() == Space::Cart;
@@ -351,7 +352,16 @@ impl Writer {
 
     /// Gets ready to go round again, if its replicas have shown that it stands otherwise to a deadline than it seemed to.
     pub fn amend(&mut self, findings: &Findings, now: Instant, was_degraded: bool) -> bool {
-        let is_amended = (self.stamping).review(&mut self.delta, &self.allocation, findings, now);
+        let (delta, allocation) = (&mut self.delta, &self.allocation);
+        let flags = match was_degraded {
+            true => self
+                .stamping
+                .flags(delta, self.context.as_ref(), allocation),
+            false => Row::default(),
+        };
+        let is_amended = self
+            .stamping
+            .review(delta, allocation, findings, now, &flags);
         if is_amended {
             self.turn = None;
             self.was_degraded |= was_degraded;
@@ -391,8 +401,10 @@ impl Writer {
 }
 
 pub(super) fn instant(local: &Local) -> Instant {
+    let expiry::Estimate { time, is_sure, .. } = local.time();
     Instant {
-        time: local.time().time,
+        time,
+        is_sure,
         real: local.real_now,
     }
 }

@@ -79,6 +79,7 @@ pub(crate) fn judge(findings: &Findings) -> Verdict {
         let mut moment = timeline.moment(clocks);
         (moment.agreed_before, moment.may_lack_the_cart) = (agreed_before, findings.is_degraded);
         moment.misses_an_owner = findings.misses_an_owner;
+        moment.settle_by(findings.copies);
         moment
     };
     let show = || Verdict::Show(timeline.shown(), moment());

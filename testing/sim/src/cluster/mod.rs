@@ -48,7 +48,7 @@ use std::time::Duration;
 
 use cartwheel_checker as history;
 use cartwheel_protocol::{
-    Counters, MessagesSent, Node, Pacing, Reads, Request, Settings, Ticket, Time, Traffic,
+    Counters, Level, MessagesSent, Node, Pacing, Reads, Request, Settings, Ticket, Time, Traffic,
 };
 use cartwheel_ring::{Awaits, ClusterHasher, Key, Layout, NodeId};
 use fastrand::Rng;
@@ -102,6 +102,8 @@ pub struct Shape {
     pub round_trips: [Duration; 3],
     pub cache_bytes: usize,
     pub max_cart_bytes: usize,
+    /// The one that is in force.
+    pub level: Level,
     /// How many of a hundred reads that miss the cache have to go to the device.
     pub percent_cold: u8,
     pub repair_interval: Duration,
@@ -138,6 +140,7 @@ impl Default for Shape {
             round_trips: [12, 20, 28].map(millis),
             cache_bytes: 1 << 20,
             max_cart_bytes: cartwheel_protocol::DEFAULT_MAX_CART_BYTES,
+            level: Level::NEWEST,
             percent_cold: 0,
             repair_interval: seconds(10),
             pacing: Pacing::default(),
@@ -402,6 +405,7 @@ impl Cluster {
             reads,
             seeds: (0..seeds).zip(0..).collect(),
             cache_bytes,
+            level: self.shape.level,
             max_cart_bytes,
             repair_interval,
             pacing,

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use cartwheel_causal::Change;
-use cartwheel_protocol::{DEADLINE, Edit, Refusal, Renewed, Reply, Request, Write};
+use cartwheel_protocol::{DEADLINE, Edit, Level, Refusal, Renewed, Reply, Request, Write};
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, add, cart, expire, millis, remove, seconds};
 
 use crate::expiry::mug_for;
+use crate::missed_deadlines::nine_at;
 use crate::renewals::{clear, heal, mug_and_a_cut};
 use crate::{neighbours, nine};
 
@@ -27,9 +28,13 @@ fn give_deadline(cluster: &mut Cluster, via: Host, key: &Key, lifetime: Duration
 /// The second add copies the birth of the first, which is about to be amended.
 #[test]
 fn adds_through_an_owner_that_missed_a_checkout_take_no_deadline_that_raced_with_it() {
-    for gap in [None, Some(0), Some(2), Some(6), Some(15)] {
+    let gaps = [None, Some(0), Some(2), Some(6), Some(15)];
+    for (level, gap) in [Level::V11, Level::V12]
+        .into_iter()
+        .flat_map(|level| gaps.map(|gap| (level, gap)))
+    {
         let key = cart("k");
-        let (mut cluster, [a, b, c]) = nine(&key);
+        let (mut cluster, [a, b, c]) = nine_at(level, &key);
         cluster.save(a, &key, add("mug", 1));
         let read = cluster.read_time(b, &key);
         lag(&mut cluster, c);

@@ -10,7 +10,7 @@ use crate::{neighbours, nine};
 const GUEST: &str = "a guest's name";
 const ADA: &str = "ada";
 
-fn read(cluster: &mut Cluster, host: Host, key: &str) -> Found {
+pub fn read(cluster: &mut Cluster, host: Host, key: &str) -> Found {
     let read = Read {
         evidence: Evidence::Clocks,
         ..Read::of(cart(key))
@@ -21,13 +21,13 @@ fn read(cluster: &mut Cluster, host: Host, key: &str) -> Found {
     }
 }
 
-fn shown(cluster: &mut Cluster, host: Host, key: &str) -> String {
+pub fn shown(cluster: &mut Cluster, host: Host, key: &str) -> String {
     let row = read(cluster, host, key).decoded;
     let lines = (row.items()).map(|(item, units)| format!("{units} {}", item.escape_ascii()));
     Vec::from_iter(lines).join(", ")
 }
 
-fn save(cluster: &mut Cluster, host: Host, key: Key, seen: Option<&Found>, change: Change) {
+pub fn save(cluster: &mut Cluster, host: Host, key: Key, seen: Option<&Found>, change: Change) {
     let write = Write {
         context: seen.map(Found::context),
         has_old_context: seen.is_some(),
@@ -53,11 +53,20 @@ fn merge(cluster: &mut Cluster, host: Host) {
 }
 
 fn all_but_the_last_write_of_a_merge(cluster: &mut Cluster, host: Host) -> Change {
-    let mut attempt = Attempt::new(cart(ADA).as_bytes(), cart(GUEST).as_bytes(), None, 7 << 40);
+    all_but_the_last_write(cluster, host, [GUEST, ADA], 7 << 40)
+}
+
+pub fn all_but_the_last_write(
+    cluster: &mut Cluster,
+    host: Host,
+    [from, to]: [&str; 2],
+    random: u64,
+) -> Change {
+    let mut attempt = Attempt::new(cart(to).as_bytes(), cart(from).as_bytes(), None, random);
     loop {
         let Found {
             decoded, moment, ..
-        } = read(cluster, host, GUEST);
+        } = read(cluster, host, from);
         let (guest, now) = (
             moment.revealing_moves(&decoded),
             moment.clocks.unwrap().latest,
@@ -65,10 +74,10 @@ fn all_but_the_last_write_of_a_merge(cluster: &mut Cluster, host: Host) -> Chang
         let mut save =
             |key, delta: Row| save(cluster, host, cart(key), None, Change::Graft(delta.into()));
         match attempt.next(&guest, moment.hidden(), now) {
-            Step::Claim(claim) => save(GUEST, claim),
+            Step::Claim(claim) => save(from, claim),
             Step::Yield => panic!("there is no rival"),
             Step::Move { graft, clearing } => {
-                save(ADA, graft);
+                save(to, graft);
                 return Change::Graft(clearing.into());
             }
         }

@@ -1,20 +1,36 @@
 //! A checkout that could not see a deadline still drops it, also for adds that could not see the checkout.
 
+use cartwheel_causal::Sign;
 use cartwheel_checker::{Change, OperationId, Write};
+use cartwheel_protocol::{Deadline, Level};
 use cartwheel_ring::Key;
-use cartwheel_sim::{Cluster, Host, add, cart, expire, millis, remove, seconds, set};
+use cartwheel_sim::{Cluster, Host, Shape, add, cart, expire, millis, remove, seconds, set};
 
 use crate::amendments::lag;
 use crate::expiry::mug_for;
 use crate::known_issues::cluster_of;
 use crate::renewals::{add_pen_and_renew, clear, heal, renew};
-use crate::{neighbours, nine};
+use crate::{merges, neighbours, nine};
 
 const CHECKOUTS: [fn(OperationId) -> Write; 2] = [clear, |read| remove(read, "mug")];
 
+pub fn nine_at(level: Level, key: &Key) -> (Cluster, [Host; 3]) {
+    let shape = Shape {
+        level,
+        ..Shape::default()
+    };
+    let cluster = Cluster::settled(shape, 0);
+    let owners = cluster.owners(key).try_into().unwrap();
+    (cluster, owners)
+}
+
 /// Gives an owner on the large side, and one on the small.
 fn mug_and_a_cut(key: &Key, lifetime: Option<u64>) -> (Cluster, [Host; 2]) {
-    let (mut cluster, [a, _, c]) = nine(key);
+    mug_and_a_cut_at(Level::NEWEST, key, lifetime)
+}
+
+fn mug_and_a_cut_at(level: Level, key: &Key, lifetime: Option<u64>) -> (Cluster, [Host; 2]) {
+    let (mut cluster, [a, _, c]) = nine_at(level, key);
     cluster.run_for(seconds(2));
     match lifetime {
         Some(lifetime) => mug_for(seconds(lifetime), &mut cluster, a, key),
@@ -59,8 +75,20 @@ fn keeps_an_add_after_a_checkout(
     checkout: fn(OperationId) -> Write,
     is_noticed: bool,
 ) {
+    for level in [Level::V11, Level::V12] {
+        keeps_it_at(level, lifetime, side, checkout, is_noticed);
+    }
+}
+
+fn keeps_it_at(
+    level: Level,
+    lifetime: Option<u64>,
+    side: usize,
+    checkout: fn(OperationId) -> Write,
+    is_noticed: bool,
+) {
     let key = cart("k");
-    let (mut cluster, sides) = mug_and_a_cut(&key, lifetime);
+    let (mut cluster, sides) = mug_and_a_cut_at(level, &key, lifetime);
     let (here, there) = (sides[side], sides[1 - side]);
     if is_noticed {
         notice_the_cut(&mut cluster, here, &key);
@@ -78,7 +106,7 @@ fn keeps_an_add_after_a_checkout(
     assert_eq!(
         cluster.shows(sides[0], &key),
         "1 pen",
-        "a saved add is lost on side {side}"
+        "a saved add is lost on side {side} at {level:?}"
     );
 }
 
@@ -100,8 +128,14 @@ fn a_first_deadline_that_is_given_in_a_cut_takes_later_writes_if_nobody_checks_o
 /// The cart is never empty, and the hat's home can see that.
 #[test]
 fn a_renewal_that_outlived_a_clear_with_a_line_takes_what_is_added_beside_that() {
+    [Level::V11, Level::V12]
+        .into_iter()
+        .for_each(add_beside_a_line_that_outlived_a_clear);
+}
+
+fn add_beside_a_line_that_outlived_a_clear(level: Level) {
     let key = cart("k");
-    let (mut cluster, [a, ..]) = nine(&key);
+    let (mut cluster, [a, ..]) = nine_at(level, &key);
     mug_for(seconds(5), &mut cluster, a, &key);
     let old = cluster.read(a, &key);
     cluster.save(a, &key, add("pen", 1));
@@ -119,8 +153,14 @@ fn a_renewal_that_outlived_a_clear_with_a_line_takes_what_is_added_beside_that()
 /// Neither of the add's two nodes has the deadline.
 #[test]
 fn an_add_through_an_owner_that_missed_a_checkout_takes_no_deadline_that_only_the_third_has() {
+    [Level::V11, Level::V12]
+        .into_iter()
+        .for_each(add_through_an_owner_that_missed_a_checkout);
+}
+
+fn add_through_an_owner_that_missed_a_checkout(level: Level) {
     let key = cart("k");
-    let (mut cluster, [a, b, c]) = nine(&key);
+    let (mut cluster, [a, b, c]) = nine_at(level, &key);
     cluster.save(a, &key, add("mug", 1));
     let read = cluster.read_time(c, &key);
     lag(&mut cluster, b);
@@ -201,50 +241,151 @@ fn a_renewal_that_a_checkout_missed_takes_no_add_that_follows_it_at_once() {
     }
 }
 
-mod known_issues {
-    use super::*;
+/// The cart is never empty, and both its lines have expired before the mug is removed.
+#[test]
+fn a_removal_after_a_first_deadline_from_an_outage_brings_no_line_back() {
+    let key = cart("k");
+    let (mut cluster, [large, _]) = mug_and_a_cut(&key, None);
+    notice_the_cut(&mut cluster, large, &key);
+    renew(&mut cluster, large, &key, 20);
+    cluster.mend_all();
+    cluster.run_for(seconds(10));
+    cluster.save(large, &key, add("pen", 1));
+    let read = cluster.read(large, &key);
+    cluster.run_for(seconds(11));
+    cluster.save(large, &key, remove(read, "mug"));
+    let shown = cluster.shows(large, &key);
+    assert_eq!(shown, "nothing", "an expired line is back");
+}
 
-    /// The cart is never empty, and both its lines have expired before the mug is removed.
-    #[test]
-    #[should_panic = "an expired line is back"]
-    fn a_removal_after_a_first_deadline_from_an_outage_brings_no_line_back() {
+#[test]
+fn a_first_deadline_from_before_a_cut_was_noticed_takes_no_add_after_a_checkout() {
+    keeps_it_at(Level::V12, None, 0, CHECKOUTS[1], false);
+}
+
+/// Nothing fails, and the cart is never empty.
+#[test]
+fn a_removal_after_a_renewal_that_a_clear_missed_brings_no_line_back() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    mug_for(seconds(5), &mut cluster, a, &key);
+    let old = cluster.read(a, &key);
+    cluster.save(a, &key, add("pen", 1));
+    renew(&mut cluster, a, &key, 2);
+    cluster.run_for(millis(300));
+    cluster.save(a, &key, add("hat", 1));
+    cluster.save(a, &key, clear(old));
+    let read = cluster.read(a, &key);
+    cluster.run_for(seconds(2));
+    cluster.save(a, &key, remove(read, "pen"));
+    let shown = cluster.shows(a, &key);
+    assert_eq!(shown, "nothing", "the hat has outlived its cart");
+}
+
+/// Release 0.2.0 would take a sign for the shadow of an emptying.
+#[test]
+fn no_sign_is_saved_until_the_upgrade_is_finished() {
+    for level in [Level::V11, Level::V12] {
         let key = cart("k");
-        let (mut cluster, [large, _]) = mug_and_a_cut(&key, None);
-        notice_the_cut(&mut cluster, large, &key);
-        renew(&mut cluster, large, &key, 20);
-        cluster.mend_all();
-        cluster.run_for(seconds(10));
-        cluster.save(large, &key, add("pen", 1));
-        let read = cluster.read(large, &key);
-        cluster.run_for(seconds(11));
-        cluster.save(large, &key, remove(read, "mug"));
-        let shown = cluster.shows(large, &key);
-        assert_eq!(shown, "nothing", "an expired line is back");
+        let (mut cluster, [large, small]) = mug_and_a_cut_at(level, &key, Some(60));
+        renew(&mut cluster, small, &key, 600);
+        renew(&mut cluster, large, &key, 5);
+        let read = cluster.read(small, &key);
+        cluster.save(small, &key, clear(read));
+        heal(&mut cluster);
+        let row = cluster.stored(large, &key);
+        for sign in [Sign::Flag, Sign::Drop] {
+            assert_eq!(
+                sign.all_in(&row).is_empty(),
+                level == Level::V11,
+                "{sign:?} at {level:?}"
+            );
+        }
     }
+}
 
-    #[test]
-    #[should_panic = "a saved add is lost"]
-    fn a_first_deadline_from_before_a_cut_was_noticed_takes_no_add_after_a_checkout() {
-        keeps_an_add_after_a_checkout(None, 0, CHECKOUTS[1], false);
-    }
+#[test]
+fn a_clear_does_not_undo_a_renewal_of_a_deadline_that_was_shortened_out_of_sight() {
+    let key = cart("k");
+    let (mut cluster, [large, small]) = mug_and_a_cut(&key, Some(500));
+    cluster.save(small, &key, add("cup", 1));
+    renew(&mut cluster, small, &key, 10);
+    renew(&mut cluster, large, &key, 1000);
+    let read = cluster.read(large, &key);
+    cluster.save(large, &key, add("pen", 1));
+    cluster.run_for(seconds(11));
+    cluster.save(large, &key, clear(read));
+    heal(&mut cluster);
+    assert_eq!(cluster.shows(large, &key), "1 cup, 1 pen");
+}
 
-    /// Nothing fails, and the cart is never empty. The clear passes for a checkout that has missed the renewal.
-    #[test]
-    #[should_panic = "the hat has outlived its cart"]
-    fn a_removal_after_a_renewal_that_a_clear_missed_brings_no_line_back() {
-        let key = cart("k");
-        let (mut cluster, [a, ..]) = nine(&key);
-        mug_for(seconds(5), &mut cluster, a, &key);
-        let old = cluster.read(a, &key);
-        cluster.save(a, &key, add("pen", 1));
-        renew(&mut cluster, a, &key, 2);
-        cluster.run_for(millis(300));
-        cluster.save(a, &key, add("hat", 1));
-        cluster.save(a, &key, clear(old));
-        let read = cluster.read(a, &key);
+/// Builds before 0.2.0 put the time of the read where a context now has its deadline.
+#[test]
+fn a_clear_drops_a_running_deadline_whatever_time_its_context_has() {
+    let key = cart("k");
+    let (mut cluster, [a, ..]) = nine(&key);
+    cluster.run_for(seconds(2));
+    add_one(&mut cluster, a, "k", "mug");
+    give_lifetime(&mut cluster, a, "k", 20);
+    let mut old = merges::read(&mut cluster, a, "k");
+    old.moment.next_end = old.moment.clocks.map(|it| it.earliest);
+    add_one(&mut cluster, a, "k", "pen");
+    merges::save(
+        &mut cluster,
+        a,
+        key,
+        Some(&old),
+        cartwheel_causal::Change::Clear,
+    );
+    cluster.run_for(seconds(30));
+    assert_eq!(merges::shown(&mut cluster, a, "k"), "1 pen");
+}
+
+// The history has no merges, so these make their requests off the record.
+
+fn add_one(cluster: &mut Cluster, via: Host, key: &str, item: &str) {
+    let (field, quantity) = (item.as_bytes().into(), 1);
+    let add = cartwheel_causal::Change::Add { field, quantity };
+    merges::save(cluster, via, cart(key), None, add);
+}
+
+fn give_lifetime(cluster: &mut Cluster, via: Host, key: &str, lifetime: u64) {
+    let seen = merges::read(cluster, via, key);
+    let deadline = Deadline::after(seconds(lifetime), seen.moment.clocks);
+    let change = seen.moment.assigning(deadline);
+    merges::save(cluster, via, cart(key), Some(&seen), change);
+}
+
+fn move_all(cluster: &mut Cluster, via: Host, from: &str, to: &str) {
+    let random = cluster.counters().get("writes") << 40;
+    let last = merges::all_but_the_last_write(cluster, via, [from, to], random);
+    merges::save(cluster, via, cart(from), None, last);
+}
+
+#[test]
+fn an_add_outlives_the_deadline_of_a_cart_that_a_login_emptied_out_of_sight() {
+    for side in 0..2 {
+        let (mut cluster, [a, _, c]) = nine(&cart("guest"));
+        add_one(&mut cluster, a, "guest", "mug");
+        give_lifetime(&mut cluster, a, "guest", 25);
         cluster.run_for(seconds(2));
-        cluster.save(a, &key, remove(read, "pen"));
-        let shown = cluster.shows(a, &key);
-        assert_eq!(shown, "nothing", "the hat has outlived its cart");
+        let [d, e] = neighbours(&cluster, c);
+        cluster.isolate(&[c, d, e]);
+        move_all(&mut cluster, [a, c][side], "guest", "ada");
+        add_one(&mut cluster, [c, a][side], "guest", "pen");
+        heal(&mut cluster);
+        assert_eq!(merges::shown(&mut cluster, a, "guest"), "1 pen", "{side}");
     }
+}
+
+#[test]
+fn a_line_that_is_moved_away_and_back_outlives_the_deadline_of_the_cart_that_it_emptied() {
+    let (mut cluster, [a, ..]) = nine(&cart("ada"));
+    (0..3).for_each(|_| add_one(&mut cluster, a, "ada", "hat"));
+    give_lifetime(&mut cluster, a, "ada", 12);
+    move_all(&mut cluster, a, "ada", "later");
+    add_one(&mut cluster, a, "ada", "pen");
+    move_all(&mut cluster, a, "later", "ada");
+    cluster.run_for(seconds(13));
+    assert_eq!(merges::shown(&mut cluster, a, "ada"), "3 hat, 1 pen");
 }

@@ -107,7 +107,7 @@ impl Saving {
         let copy = turn.store.row(key);
         let belief = (copy.as_ref()).map_or(Belief::default(), |it| Belief::of(it, &row));
         if let Ok(copy) = copy
-            && expiry::doubts(&copy, &row, Belief::default(), || turn.time().time)
+            && expiry::doubts(&copy, &row, belief.at_home(), || turn.time().time)
         {
             findings.outlines.get_or_insert_default().before = expiry::outline(&copy);
         }

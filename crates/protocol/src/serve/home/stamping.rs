@@ -6,7 +6,7 @@ use std::time::Duration;
 use cartwheel_causal::{Allocation, Row, Stamp, makes_a_key};
 use cartwheel_ring::Key;
 
-use crate::expiry::{self, Estimate, Renewal};
+use crate::expiry::{self, Estimate, Renewal, Rules};
 use crate::serve::{Stamped, Standing, Turn, Wanted};
 
 /// Stamps the writes to one cart that are numbered together.
@@ -18,6 +18,7 @@ pub(super) struct Stamper<'a> {
     /// A read would ask a node that the write will not reach.
     may_miss_a_write: bool,
     misses_an_owner: bool,
+    rules: Rules,
     /// That of a write which ends nothing first.
     usual: OnceCell<Stamp>,
 }
@@ -39,6 +40,7 @@ impl<'a> Stamper<'a> {
                 || !turn.peers.knows_holders(partition)
                 || (holders.iter()).any(|it| turn.peers.link(it.node) != Standing::Silent),
             misses_an_owner: (owners.iter()).any(|it| turn.peers.link(*it) == Standing::Silent),
+            rules: turn.settings.level.rules_of_expiry(),
             usual: OnceCell::new(),
         }
     }
@@ -81,6 +83,7 @@ impl<'a> Stamper<'a> {
             lifetime,
             makes_a_line,
             self.misses_an_owner,
+            self.rules,
         )
     }
 }

@@ -1,0 +1,80 @@
+//! How a deadline learns that its cart may have been emptied out of its sight.
+//!
+//! A write that reaches most owners can be wrong about its cart only because of one that did not. That one knows it, and **flags**
+//! the lines that it ends and the deadline that it gives. Any write that kills a deadline saves a **drop** on it. A deadline lists the
+//! [`Sign`]s that are no news to it, and [any other](super::footing) limits what it takes.
+
+use cartwheel_causal::{Allocation, Context, Row, STRING_FIELD, Sign};
+
+use super::footing::Footing;
+use super::records::{DEADLINE, IDLE, Lifetime, Record, is_expiry_field, is_involved};
+use super::stamping::lines;
+use super::timeline::common;
+
+/// What a write may record of its doubts. Reads obey both kinds of record.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Rules {
+    /// For a cluster that release 0.2.0 may share, which would take a sign for a shadow.
+    Footings,
+    #[default]
+    Signs,
+}
+
+/// A write's delta, with drops on the deadlines that it kills, and a flag on one that it gives from a degraded read.
+pub fn with_signs(mut delta: Row, context: Option<&Context>, allocation: &Allocation) -> Row {
+    if let Some(context) = context.filter(|it| it.last_field().is_some_and(is_expiry_field)) {
+        let others = context.without_fields([DEADLINE, IDLE]).dots();
+        let killed = common(&context.dots().without(&others), &delta.dead());
+        delta = delta.merge(&Sign::Drop.on(&killed));
+    }
+    if is_involved(&delta) && !delta.has_line(STRING_FIELD) {
+        let is_unsure = |it: &Lifetime| it.footing == Footing::FirstInAnOutage;
+        delta = delta.merge(&Sign::Flag.on(&given(&delta, allocation, is_unsure)));
+    }
+    delta
+}
+
+/// What a write has yet to save, if most owners may have missed it.
+pub fn flags(delta: &Row, context: Option<&Context>, allocation: &Allocation) -> Row {
+    if delta.has_line(STRING_FIELD) {
+        return Row::default();
+    }
+    let mut dots = given(delta, allocation, |_| true);
+    if let Some(context) = context {
+        let seen = context.dots().without(&context.dead());
+        dots = dots.merge(&common(&seen, &delta.ended()).seen());
+    }
+    if delta.has_moves() {
+        dots = dots.merge(&dots_of_lines(delta));
+    }
+    Sign::Flag.on(&dots).without(delta)
+}
+
+/// The dots of a write's own deadlines, as dead.
+fn given(delta: &Row, allocation: &Allocation, is_wanted: impl Fn(&Lifetime) -> bool) -> Row {
+    let own = Lifetime::all_in(delta).filter(|(dots, _)| allocation.spans.contains(dots));
+    Row::killing(own.filter(|(_, it)| is_wanted(it)).map(|(dots, _)| dots))
+}
+
+fn dots_of_lines(row: &Row) -> Row {
+    Row::killing(lines(row).map(|(dots, _)| dots))
+}
+
+pub(super) fn all_in(row: &Row) -> Row {
+    Sign::Flag.all_in(row).merge(&Sign::Drop.all_in(row))
+}
+
+/// The signs that can tell a deadline nothing new, if its writer has this row, in which moved lines are hidden.
+///
+/// Among them are the drops that the deadlines which it replaces may yet get. A flag that is also on a live line is not, since it
+/// would look the same once that line had been removed.
+pub(super) fn settled(row: &Row) -> Row {
+    let (flags, drops) = (Sign::Flag.all_in(row), Sign::Drop.all_in(row));
+    if flags.is_empty() && drops.is_empty() && !is_involved(row) {
+        return Row::default();
+    }
+    let deadlines = row.only_fields([DEADLINE].into_iter());
+    let drops = drops.merge(&Sign::Drop.on(&deadlines.seen().without(&deadlines.dead())));
+    let flags = Sign::Flag.only_on(&flags, row, &dots_of_lines(row));
+    flags.merge(&Sign::Drop.only_on(&drops, row, &Row::default()))
+}
