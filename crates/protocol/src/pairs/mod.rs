@@ -38,7 +38,7 @@ use crate::readiness::{PartitionState, Readiness};
 use crate::serve::{Duty, Peers, Standing};
 use crate::steps::Steps;
 use crate::store::Store;
-use crate::timing::pairs::{CALM, QUICK_MOVE};
+use crate::timing::pairs::{CALM, PUT_OFF, QUICK_MOVE};
 
 /// After more than so many in a row, pairs may form and part without end, and the node is settled all the same.
 const USUAL_RETURNS: usize = 3;
@@ -75,6 +75,8 @@ pub(crate) struct Pairs {
     /// The other owners of this node's partitions, unless the ring has changed since the last beat.
     fellows: Option<BTreeSet<NodeId>>,
     away: BTreeSet<NodeId>,
+    /// The fellows whose last reply took long enough to pass for silence, and when that came. They seem to come and go.
+    very_slow: BTreeMap<NodeId, Time>,
     /// How often an owner has come back with no long calm between, and when one last did.
     returns: (usize, Time),
     needs_review: bool,
@@ -340,7 +342,19 @@ impl Pairs {
                 .flatten()
                 .collect()
         });
-        let away = BTreeSet::from_iter(fellows.iter().copied().filter(|it| turn.is_away(*it)));
+        for &node in &*fellows {
+            match (turn.reply_time)(node) {
+                Some(took) if took > cartwheel_channel::SILENT => {
+                    self.very_slow.insert(node, turn.now)
+                }
+                Some(_) => self.very_slow.remove(&node),
+                None => None,
+            };
+        }
+        self.very_slow
+            .retain(|_, replied| turn.now - *replied < PUT_OFF);
+        let is_away = |node: &NodeId| turn.is_away(*node) && !self.very_slow.contains_key(node);
+        let away = BTreeSet::from_iter(fellows.iter().copied().filter(is_away));
         let has_ended = |node: &NodeId| !turn.is_fencing && !turn.view.is_present(*node);
         if std::mem::take(&mut self.needs_review)
             || away != self.away

@@ -365,3 +365,30 @@ fn a_pause_beside_a_restart_costs_a_partner_its_vote_only_for_a_moment() {
         cluster.finish();
     }
 }
+
+/// A node with a promise lets no hint go, so pairs that form again and again keep a cluster from settling.
+#[test]
+fn an_owner_that_is_only_very_slow_makes_no_pairs_without_end() {
+    let mut cluster = Cluster::settled(
+        Shape {
+            nodes_per_dc: 9,
+            partitions: 8,
+            ..Shape::default()
+        },
+        0,
+    );
+    let (far, near): (Vec<_>, Vec<_>) = cluster.hosts().partition(|it| cluster.dc(*it) == 2);
+    cluster.slow_link(
+        &near,
+        &far,
+        cartwheel_sim::SlowLink {
+            delay: millis(2800),
+            ..Default::default()
+        },
+    );
+    cluster.run_for(seconds(240));
+    let partings = cluster.count_if_any(|it| it.is(Kind::Free));
+    cluster.run_for(seconds(240));
+    assert_eq!(partings.get(), 0);
+    cluster.finish_slowly();
+}
