@@ -90,7 +90,7 @@ pub use request::{
     Ticket, Write,
 };
 pub use settings::{
-    DEFAULT_MAX_CART_BYTES, HIGHEST_MAX_CART_BYTES, Pacing, Reads, Settings, quorums,
+    DEFAULT_MAX_CART_BYTES, HIGHEST_MAX_CART_BYTES, NotedW, Pacing, Reads, Settings, quorums,
 };
 pub use status::{MemberStatus, Status, WrongMember};
 pub use store::{Fate, FeedEntry, FeedExtent, FeedLog};

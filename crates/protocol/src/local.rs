@@ -108,6 +108,7 @@ impl Local {
         } else {
             Name::unread(&settings.me)
         };
+        settings.w = settings.w.max(settings.noted_w.map_or(0, |it| it.w));
         let layout = &settings.layout;
         let view = View::new(layout, &settings.me.dc);
         // One that was added later gets its place when the node lists itself.
@@ -401,6 +402,16 @@ impl Local {
         self.view.stepped_at = Some(self.now);
         let (now, settings) = (self.view.datacenters(), &mut self.settings);
         (settings.r, settings.w) = now.quorums((settings.r, settings.w));
+        let (stage, w) = (now.stage(), settings.w);
+        match settings.noted_w {
+            // The member list is from an older disk.
+            Some(noted) if noted.stage >= stage => settings.w = w.max(noted.w),
+            _ if now.have_changed() => {
+                settings.noted_w = Some(crate::NotedW { stage, w });
+                self.outputs.extend(settings.noted_w.map(Output::NoteW));
+            }
+            _ => {}
+        }
         self.dc = now.index_of(&settings.me.dc).unwrap_or_default();
         if now.names() != before.names() {
             self.links = Links::new(self.dc, now.names().len());

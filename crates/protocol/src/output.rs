@@ -29,6 +29,9 @@ pub enum Output {
     Founded,
     /// The node has just founded a cluster, which so has no earlier release to go back to.
     NewCluster,
+    /// A change of data centers has set W. Remember that somewhere other than the node's disk, for
+    /// [`Settings::noted_w`](crate::Settings::noted_w).
+    NoteW(crate::NotedW),
     /// Keep this in place of the last, for [`Settings::voucher`](crate::Settings::voucher), before acting on any later output or batch.
     Voucher(Option<Voucher>),
     /// The node has left or been removed, has handed everything over, and may exit.

@@ -37,6 +37,8 @@ pub struct Settings {
     pub expects_new_cluster: bool,
     /// Whom the node [first](Awaits::at_first) awaits, if its disk is empty.
     pub awaits: Awaits,
+    /// The latest [`Output::NoteW`](crate::Output::NoteW) of any earlier life.
+    pub noted_w: Option<NotedW>,
     /// The last [`Output::Voucher`](crate::Output::Voucher) of any process with this name, since the machine was booted.
     pub voucher: Option<Voucher>,
     /// Set by the driver after [`Output::Replaced`](crate::Output::Replaced). The node then only hands over what its disk holds.
@@ -85,6 +87,7 @@ impl Settings {
             seeds: BTreeMap::new(),
             expects_new_cluster: false,
             awaits: Awaits::NOBODY,
+            noted_w: None,
             voucher: None,
             is_executor: false,
             cache_bytes: 128 << 20,
@@ -149,4 +152,11 @@ impl Default for Pacing {
             tolerance: Duration::from_millis(12),
         }
     }
+}
+
+/// W as of one [stage](cartwheel_ring::Datacenters::stage) of the changes of data centers. The later sorts last.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct NotedW {
+    pub stage: u64,
+    pub w: usize,
 }

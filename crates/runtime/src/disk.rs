@@ -11,7 +11,6 @@ use cartwheel_protocol::{Recovered, Recovery};
 use cartwheel_storage::Storage;
 use tokio::sync::mpsc;
 
-use crate::FoundingNote;
 use crate::barrier::CutJob;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(100);
@@ -44,7 +43,7 @@ enum Job {
     Commit(Batch),
     Cut(CutJob),
     Reopen(Recovery),
-    WriteNote(FoundingNote),
+    WriteNote(Box<dyn FnOnce() + Send>),
 }
 
 enum Report {
@@ -117,9 +116,9 @@ impl DiskThreads {
     }
 
     /// The note is written before any later batch, and so before the node confirms anything.
-    pub fn write_note(&self, note: FoundingNote) {
+    pub fn write_note(&self, write: impl FnOnce() + Send + 'static) {
         self.jobs
-            .send(Job::WriteNote(note))
+            .send(Job::WriteNote(Box::new(write)))
             .expect("the writer outlives its queue");
     }
 
@@ -175,7 +174,7 @@ impl Worker {
                     }
                 }
                 Job::Cut(job) => job.run(self.storage.clone()),
-                Job::WriteNote(note) => write_note(note),
+                Job::WriteNote(write) => write(),
                 Job::Reopen(recovery) => {
                     // A full disk may open and then fail again at once, so the backoff outlasts a success.
                     if opened_at.elapsed() > FORGIVEN_AFTER {
@@ -228,12 +227,6 @@ impl Worker {
     }
 }
 
-fn write_note(note: FoundingNote) {
-    if let Err(error) = note.write() {
-        tracing::warn!(%error, "cannot note beside the cluster file that it is founded");
-    }
-}
-
 /// Sleeps on a channel that is silent. False if it is closed, which means stop.
 fn rest(stop: &blocking::Receiver<()>, time: Duration) -> bool {
     stop.recv_timeout(time) != Err(blocking::RecvTimeoutError::Disconnected)
@@ -242,8 +235,8 @@ fn rest(stop: &blocking::Receiver<()>, time: Duration) -> bool {
 /// As [`rest`], for the writer while the node has no disk.
 fn rest_between_attempts(jobs: &blocking::Receiver<Job>, time: Duration) -> bool {
     match jobs.recv_timeout(time) {
-        Ok(Job::WriteNote(note)) => {
-            write_note(note);
+        Ok(Job::WriteNote(write)) => {
+            write();
             true
         }
         Ok(_) => unreachable!("a node without a disk yields no batch, and makes no cut"),

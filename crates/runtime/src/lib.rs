@@ -23,6 +23,7 @@ mod key_files;
 mod level;
 pub mod meter;
 mod notary;
+mod quorum_note;
 mod readers;
 mod revocation;
 mod rhythm;
@@ -46,5 +47,6 @@ pub use key_files::{
     KeyFileError, create_credential_file, load_admission_key, load_credential_file,
 };
 pub use level::Level;
+pub use quorum_note::QuorumNote;
 pub use revocation::Readmit;
 pub use rhythm::Rhythm;

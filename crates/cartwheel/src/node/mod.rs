@@ -21,7 +21,7 @@ use cartwheel_api::Listeners;
 use cartwheel_protocol::Settings;
 use cartwheel_ring::Member;
 use cartwheel_runtime::{
-    ClusterFile, Departure, Driver, FoundingNote, Handle, Parts, Rhythm, Sockets,
+    ClusterFile, Departure, Driver, FoundingNote, Handle, Parts, QuorumNote, Rhythm, Sockets,
 };
 use cartwheel_storage::{Identity, Storage, restored_as};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -100,6 +100,7 @@ pub fn run(args: Args) -> Result<()> {
             ..args.settings(&cluster, me.clone())
         },
         seeds: seeds.clone(),
+        quorum_note: QuorumNote::beside(&args.cluster, cluster.identity()),
         founding_note: FoundingNote::if_unwritten(&args.cluster, &cluster),
         sockets,
         storage: storage.clone(),

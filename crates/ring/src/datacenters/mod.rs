@@ -174,6 +174,13 @@ impl Datacenters {
         }
     }
 
+    /// Rises with each step of each change.
+    pub fn stage(&self) -> u64 {
+        let (number, step) = (self.change.as_ref())
+            .map_or((self.last_number, Step::Done), |it| (it.number, it.step));
+        u64::from(number) * Step::ALL.len() as u64 + step as u64
+    }
+
     pub fn have_changed(&self) -> bool {
         self.last_number > 0
     }

@@ -102,6 +102,9 @@ impl Cluster {
                 Output::Reply { ticket, reply } => self.answer(host, ticket, reply),
                 Output::Abandoned(ticket) => self.abandoned(ticket),
                 Output::DiskFailed(_) => self.unmount(host),
+                Output::NoteW(noted) => {
+                    self.machines[host].noted_w = self.machines[host].noted_w.max(Some(noted))
+                }
                 Output::Founded => self.machines[host].has_founding_note = true,
                 Output::NewCluster => {}
                 Output::Voucher(voucher) => self.machines[host].voucher = voucher,

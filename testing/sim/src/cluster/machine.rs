@@ -25,6 +25,8 @@ pub struct Machine {
     pub device: Device,
     /// It lies beside the cluster file, so it outlasts the disk.
     pub has_founding_note: bool,
+    /// So does this.
+    pub noted_w: Option<cartwheel_protocol::NotedW>,
     /// Its join waits for nobody.
     pub is_hasty: bool,
     /// It outlasts the process and the disk, but not a power cut.

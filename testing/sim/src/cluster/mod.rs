@@ -410,6 +410,7 @@ impl Cluster {
             repair_interval,
             pacing,
             expects_new_cluster,
+            noted_w: self.machines[host].noted_w,
             awaits: match self.machines[host].is_hasty {
                 true => Awaits::NOBODY,
                 false => Awaits::at_first(expects_new_cluster),

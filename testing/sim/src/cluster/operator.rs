@@ -77,6 +77,7 @@ impl Cluster {
                 .machines
                 .iter()
                 .any(|machine| machine.has_founding_note),
+            noted_w: self.machines.iter().filter_map(|it| it.noted_w).max(),
             is_hasty: false,
             voucher: None,
             disk_speed: DiskSpeed::default(),

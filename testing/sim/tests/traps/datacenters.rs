@@ -458,42 +458,36 @@ fn an_order_that_makes_no_sense_changes_nothing() {
     );
 }
 
-mod known_issues {
-    use super::*;
-
-    fn grow_to_three(cluster: &mut Cluster) {
-        for dc in [1, 2] {
-            open(cluster, dc);
-            run_to(cluster, Step::Done);
-            cluster.settle();
-        }
-        assert_eq!(cluster.terms_at(A).w, 2);
+fn grow_to_three(cluster: &mut Cluster) {
+    for dc in [1, 2] {
+        open(cluster, dc);
+        run_to(cluster, Step::Done);
+        cluster.settle();
     }
+    assert_eq!(cluster.terms_at(A).w, 2);
+}
 
-    fn write_alone(cluster: &mut Cluster) {
-        cluster.isolate(&[A]);
-        cluster.start(A);
-        cluster.run_for(seconds(10));
-        let write = cluster.begin(A, &cart("ada"), add("mug", 1));
-        assert!(!matches!(cluster.wait(write), Outcome::Saved { .. }));
-    }
+fn write_alone(cluster: &mut Cluster) {
+    cluster.isolate(&[A]);
+    cluster.start(A);
+    cluster.run_for(seconds(10));
+    let write = cluster.begin(A, &cart("ada"), add("mug", 1));
+    assert!(!matches!(cluster.wait(write), Outcome::Saved { .. }));
+}
 
-    #[test]
-    #[should_panic = "was confirmed with w=2 when 1 disks had it"]
-    fn a_lone_node_on_an_empty_disk_saves_nothing_once_w_has_risen() {
-        let mut cluster = founded(1, Shape::default(), 0);
-        grow_to_three(&mut cluster);
-        cluster.wipe(A);
-        write_alone(&mut cluster);
-    }
+#[test]
+fn a_lone_node_on_an_empty_disk_saves_nothing_once_w_has_risen() {
+    let mut cluster = founded(1, Shape::default(), 0);
+    grow_to_three(&mut cluster);
+    cluster.wipe(A);
+    write_alone(&mut cluster);
+}
 
-    #[test]
-    #[should_panic = "was confirmed with w=2 when 1 disks had it"]
-    fn a_lone_node_on_a_disk_from_before_w_rose_saves_nothing() {
-        let mut cluster = founded(1, Shape::default(), 0);
-        let old = cluster.snapshot(A);
-        grow_to_three(&mut cluster);
-        cluster.roll_back(old);
-        write_alone(&mut cluster);
-    }
+#[test]
+fn a_lone_node_on_a_disk_from_before_w_rose_saves_nothing() {
+    let mut cluster = founded(1, Shape::default(), 0);
+    let old = cluster.snapshot(A);
+    grow_to_three(&mut cluster);
+    cluster.roll_back(old);
+    write_alone(&mut cluster);
 }
