@@ -179,6 +179,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Saved data is lost, or a node is stuck
 
+- [A grown cluster confirmed a write on one disk](bug-grown-cluster-saves-on-one-disk.md) (fixed where nodes can write beside the cluster file).
 - [A machine started nodes of the old cluster beside a restore](bug-machine-passes-over-a-restore.md) (fixed): it now refuses, and new nodes that their seeds reject take no writes.
 - [An export lacked a value that was renamed onto another key](bug-export-misses-a-rename.md) (fixed): its second pass now takes changed values too.
 - [A move could leave a line in neither cart](bug-move-leaves-a-line-in-neither-cart.md) (fixed): a line now leaves its cart only if the other has it.
@@ -314,6 +315,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Hangs, crashes and refusals
 
+- [An owner behind a very slow link kept a cluster from settling](bug-slow-owner-makes-endless-pairs.md) (fixed).
 - [Joins or leaves in two data centers stopped reads](bug-overlapping-moves-stop-reads.md) (fixed but for scans, and carts that have just expired).
 - [Each change of owners failed the reads that were under way](bug-ring-change-fails-reads-under-way.md) (fixed).
 - [A pause beside a restart stopped reads for a whole outage](bug-pause-beside-a-restart-ends-a-pair.md) (fixed).

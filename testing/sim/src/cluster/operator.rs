@@ -121,6 +121,7 @@ impl Cluster {
 
     /// As in a cluster's first hour, if its file is copied alone.
     pub fn lose_founding_notes(&mut self) {
+        self.machines.iter_mut().for_each(|it| it.noted_w = None);
         self.machines
             .iter_mut()
             .for_each(|it| it.has_founding_note = false);

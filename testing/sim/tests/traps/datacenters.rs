@@ -491,3 +491,18 @@ fn a_lone_node_on_a_disk_from_before_w_rose_saves_nothing() {
     cluster.roll_back(old);
     write_alone(&mut cluster);
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "was confirmed with w=2 when 1 disks had it"]
+    fn a_lone_node_with_no_note_of_w_saves_nothing_once_that_has_risen() {
+        let mut cluster = founded(1, Shape::default(), 0);
+        let old = cluster.snapshot(A);
+        grow_to_three(&mut cluster);
+        cluster.roll_back(old);
+        cluster.lose_founding_notes();
+        write_alone(&mut cluster);
+    }
+}

@@ -1,0 +1,15 @@
+# A grown cluster confirmed a write on one disk
+
+*2027-01-09. Status: partly fixed.*
+
+**Found by** a review of the design by a model.
+
+**How it showed.** A cluster was founded with one copy, and grew to three. A node that started alone, on an empty disk or one from before that, saved writes with W = 1.
+
+**Cause.** W was kept only in the member list, which goes with the disk.
+
+**Fix.** Each node adds every W that a change of data centers sets to `cluster.toml.quorum`, beside the cluster file. While its member list is older than that note, it uses the greater W.
+A least W in the cluster file would also do, but every operator would have to edit it. Refusing whenever a node has met no seed would stop clusters that really have one copy.
+**What is left:** a node that cannot write there, as under the systemd unit, only logs the line to add. And an old disk that lists other members can still answer stale reads.
+
+**Test.** `a_lone_node_on_an_empty_disk_saves_nothing_once_w_has_risen`, `a_lone_node_on_a_disk_from_before_w_rose_saves_nothing`
