@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cartwheel_causal::{Dot, Dots, Span};
+use cartwheel_causal::Dot;
 use cartwheel_ring::Key;
 
 use crate::local::{Local, ReplyTo};
@@ -14,7 +14,7 @@ use crate::{Map, Time, Traffic};
 /// A copy that is full of gaps asks the owners for the whole row, at most this often.
 const BACKFILL_INTERVAL: Duration = millis(200);
 const MAX_BACKFILLS: usize = 256;
-/// An owner that lacks more receipts than this is left to pull them.
+/// A copy that lacks more receipts than this is sent nothing. A row without them would count retries twice.
 const MAX_RECEIPTS: u64 = 2048;
 
 #[derive(Default)]
@@ -55,60 +55,18 @@ pub(crate) fn receive(
     match request {
         ReplicaRequest::Mend(parcel) => {
             if let Some(row) = parcel.open().filter(|_| local.can_write())
-                && (!local
-                    .partitions
-                    .of(local.partition_of(&parcel.key))
-                    .is_owner
-                    || local.turn().has_receipts_for(parcel, &row)?)
+                && local.turn().has_receipts_for(parcel, &row)?
             {
                 local.turn().keep(parcel, &row)?;
             }
         }
         ReplicaRequest::Backfill(key, held) => {
             let row = local.store.row(key)?;
-            let is_owner = local.owners_of(key).contains(&from.node);
-            if let Some(lacked) = receipts_to_send(row.receipts(), held, is_owner) {
-                let unwanted = row.receipts().without(&lacked);
-                let (parcel, _) = local.store.parcel(key, Dot::FIRST, &unwanted)?;
+            if row.receipts().without(held).count() <= MAX_RECEIPTS {
+                let (parcel, _) = local.store.parcel(key, Dot::FIRST, held)?;
                 local.answer(from, ReplicaRequest::Mend(parcel));
             }
         }
     }
     Ok(())
-}
-
-/// Those of its `own` that a node sends with a backfill. `None` if the row is not to go.
-fn receipts_to_send(own: &Dots, held: &Dots, is_for_owner: bool) -> Option<Dots> {
-    let lacked = own.without(held);
-    if lacked.count() <= MAX_RECEIPTS {
-        return Some(lacked);
-    }
-    // A hot cart has millions, and a stand-in needs only to close its gaps.
-    let to_the_tip = |it: Span| Span {
-        end: held.end_of(it.lane),
-        ..it
-    };
-    let gaps = lacked.and(&held.spans().map(to_the_tip).collect());
-    (!is_for_owner).then(|| gaps.latest(MAX_RECEIPTS))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn dots(start: u64, end: u64) -> Dots {
-        let lane = cartwheel_causal::Lane(1);
-        Dots::from_iter([Span { lane, start, end }])
-    }
-
-    #[test]
-    fn a_backfill_never_brings_the_whole_past_of_a_hot_cart() {
-        let (own, held) = (dots(0, 9000), dots(8000, 8001).or(&dots(8005, 8006)));
-        assert_eq!(receipts_to_send(&own, &held, false), Some(dots(8001, 8005)));
-        assert_eq!(receipts_to_send(&own, &held, true), None);
-        assert_eq!(
-            receipts_to_send(&own, &dots(0, 8000), true),
-            Some(dots(8000, 9000))
-        );
-    }
 }

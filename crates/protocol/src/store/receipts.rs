@@ -208,6 +208,18 @@ impl Store {
 
     /// A context's worth of the receipts of a key that a crash would erase.
     pub fn unsynced_receipts(&self, key: &Key) -> Receipts {
+        self.first_unsynced_receipts(key, MAX_IN_CONTEXT)
+    }
+
+    /// Whether it would erase more than that.
+    pub fn has_many_unsynced_receipts(&self, key: &Key) -> bool {
+        self.first_unsynced_receipts(key, MAX_IN_CONTEXT + 1)
+            .values()
+            .len()
+            > MAX_IN_CONTEXT
+    }
+
+    fn first_unsynced_receipts(&self, key: &Key, most: usize) -> Receipts {
         if (self.receipts_filed_in).is_none_or(|batch| self.staging.is_durable(batch)) {
             return Receipts::default();
         }
@@ -219,7 +231,7 @@ impl Store {
             self.staging.unsynced(entry(0)..entry(u8::MAX))
         });
         let values = entries.filter_map(|it| idempotency::unpack(it)).flatten();
-        Receipts::new(values.take(MAX_IN_CONTEXT).collect(), Dots::default())
+        Receipts::new(values.take(most).collect(), Dots::default())
     }
 
     /// Those of a row's receipts that a salvaged disk can still find both ways.

@@ -276,9 +276,15 @@ impl WriteBuffer {
         }
     }
 
-    /// Takes effect with the batch, before its other changes; [`WriteBuffer::get`] does not see it sooner.
+    /// Drops what has been set so far, and nothing later. [`WriteBuffer::get`] may not see that before the batch is on disk.
     pub fn drop_range(&mut self, from: Bytes, until: Bytes) {
         if self.is_open() {
+            let staged = self
+                .filling
+                .entries
+                .extract_if(from.clone()..until.clone(), |_, _| true);
+            let sizes = staged.map(|(key, value)| key.len() + value.map_or(0, |it| it.len()));
+            self.filling.bytes -= sizes.sum::<usize>();
             self.filling.dropped_ranges.push((from, until));
         }
     }

@@ -145,6 +145,46 @@ fn a_retry_does_not_bring_back_an_item_whose_record_a_read_had_shared_before_a_p
     assert!(!left.contains("mug"), "a removed item is back for good");
 }
 
+/// No read is degraded, but a context has no room for so many records.
+#[test]
+fn a_retry_does_not_bring_back_an_item_that_a_read_showed_among_many_before_a_power_cut() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    let adds = (1..=40).map(|number| Write {
+        idempotency_key: Some(number),
+        ..add("mug", 1)
+    });
+    let seen = show_from_memory(&mut cluster, &key, adds.clone());
+    assert_eq!(cluster.says(seen), "1 ink, 40 mug");
+    cluster.save(B, &key, remove(seen, "mug"));
+    for retry in adds {
+        cluster.save(C, &key, retry);
+    }
+    let left = in_the_end(&mut cluster, &key);
+    assert!(!left.contains("mug"), "a removed item is back for good");
+}
+
+/// The adds have reached every owner, so the read has nothing to share.
+#[test]
+fn a_read_shows_many_keyed_adds_only_once_they_are_on_a_disk() {
+    let (key, mut cluster) = (cart("k"), cluster_of(1));
+    cluster
+        .hosts()
+        .for_each(|host| cluster.slow_disk(host, millis(400)));
+    cluster.begin(A, &key, add("ink", 1));
+    cluster.run_for(millis(100));
+    adds(40).for_each(|write| _ = cluster.begin(A, &key, write));
+    cluster.run_for(millis(150));
+    let seen = cluster.read(A, &key);
+    assert_eq!(cluster.says(seen), "1 ink, 40 mug");
+    cluster.hosts().for_each(|host| cluster.crash(host));
+    cluster.heal();
+    cluster.settle();
+    cluster.save(B, &key, remove(seen, "mug"));
+    adds(40).for_each(|retry| _ = cluster.save(C, &key, retry));
+    let left = in_the_end(&mut cluster, &key);
+    assert!(!left.contains("mug"), "a removed item is back for good");
+}
+
 /// No node fails, and nothing is cut. Only the records are slow to follow the rows. The strict read may be refused.
 #[test]
 fn a_strict_read_does_not_count_a_retry_twice_on_new_owners() {

@@ -124,8 +124,10 @@ impl Replica {
                 }
                 ToReplica::Ask(ask) => {
                     let answer = showing::answer(turn, holdings, ask)?;
-                    // An expiry is shown only once it is on disk.
-                    if turn.store.has_unsynced_expiry(&ask.key) {
+                    // An expiry is shown only once it is on disk. So are more keyed writes than a context can name.
+                    if turn.store.has_unsynced_expiry(&ask.key)
+                        || turn.store.has_many_unsynced_receipts(&ask.key)
+                    {
                         return self.confirming.defer(turn, (from, tag), answer, None);
                     }
                     answer
@@ -135,7 +137,13 @@ impl Replica {
                 ToReplica::Share {
                     parcel,
                     wants_aliases,
-                } => showing::share(turn, parcel, *wants_aliases)?,
+                } => {
+                    let shared = showing::share(turn, parcel, *wants_aliases)?;
+                    if !wants_aliases && turn.store.has_many_unsynced_receipts(&parcel.key) {
+                        return self.confirming.defer(turn, (from, tag), shared, None);
+                    }
+                    shared
+                }
             };
             turn.peers.reply(from, tag, reply);
             Ok(())

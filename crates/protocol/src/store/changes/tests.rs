@@ -48,6 +48,18 @@ fn a_cursor_outlasts_the_trimming_of_all_that_it_covers_and_a_restart() {
 }
 
 #[test]
+fn two_trimmings_in_one_batch_leave_no_commit_before_a_gap() {
+    let disk = Memory::default();
+    let mut store = disk.open();
+    let [first, _, third, _] = [3; 4].map(|changes| disk.commit(&mut store, changes));
+    store.trim_through(first);
+    store.trim_through(third);
+    disk.commit(&mut store, 0);
+    let mut store = disk.open();
+    assert!(store.has_commit(third).unwrap() && !store.has_commit(first).unwrap());
+}
+
+#[test]
 fn a_row_whose_change_is_forgotten_counts_as_no_older_than_what_is_remembered() {
     let mut store = Memory::default().open();
     let (partition, hash) = (Partition(0), [0; 12]);
