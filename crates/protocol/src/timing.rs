@@ -139,9 +139,6 @@ pub(crate) mod serve {
     pub const INTEREST_LIFE: Duration = Duration::from_mins(5);
     /// One of a crowd of readers asks a holder this often whether it still is one.
     pub const HOLDERS_WORD_LIFE: Duration = millis(5000);
-    /// A peer that has answered so lately has not taken this node for silent since.
-    pub const RECENT_ANSWER: Duration = millis(800);
-    const _: () = assert!(is_rising(&[RECENT_ANSWER, cartwheel_channel::SILENT]));
     /// An offer that is still open after this no longer counts toward the size of its cart.
     pub const OFFER_LIFE: Duration = millis(10_000);
     /// Before a node that has said that it cannot help yet is asked again.

@@ -3,7 +3,7 @@
 //! It must hear R voters, and every holder that was known as it began, or that holder's backer. It asks the fewest prompt
 //! nodes that can give it that, and everybody if those are too few. If a holder is silent it asks every owner, since
 //! one may have fetched what that holds. It heeds the holders that it hears of meanwhile too, since their word may have
-//! been on a slow link. But a prompt one that has asked only on its own side of a cut ends as if the heal had come after it.
+//! been on a slow link.
 //!
 //! A holder may let go of a row between the voters' answers and its own. Every owner has the row by then. So if a holder
 //! has let go of any since it last said what it holds, a voter is asked again, in a new **round**.
@@ -13,13 +13,12 @@ use smallvec::SmallVec;
 
 use super::items::Tenure;
 use super::peers::{Holder, Life};
-use super::route::{Few, Route, STAND_INS};
+use super::route::{Few, Route};
 use super::{Duty, Peers, Request, Standing, Tag, ToReplica, Turn, Vote, Voter, Waiter};
 
 use crate::message::Id;
 use crate::pairs::Covering;
 use crate::readiness::Readiness;
-use crate::timing::serve::LATE_ANSWER;
 
 /// In a large cluster, more than so many are asked only once an owner has voted or is silent. A founding leaves that many, and no voter.
 const MOST_HOLDERS_AT_ONCE: usize = 12;
@@ -121,12 +120,6 @@ impl Poll {
         if std::mem::replace(&mut self.followed, news) == news {
             return;
         }
-        let is_prompt = turn.now - self.waiter.since < LATE_ANSWER
-            && self.voices.iter().any(|it| it.node != turn.me)
-            && !self
-                .voices
-                .iter()
-                .any(|it| turn.peers.has_just_returned(it.node));
         for holder in self
             .partitions
             .iter()
@@ -137,10 +130,7 @@ impl Poll {
                 // Its word has come before its record.
                 self.followed = 0;
             } else if !self.holders.iter().any(is_same) && !self.has_turned_to(holder.node) {
-                match is_prompt && turn.peers.has_just_returned(holder.node) {
-                    true => self.followed = 0,
-                    false => self.holders.push(holder),
-                }
+                self.holders.push(holder);
             }
         }
     }
@@ -502,24 +492,9 @@ impl Poll {
 
 /// Says whether the holders of all these partitions are known.
 fn follow(turn: &mut Turn, partitions: &[Partition]) -> bool {
-    let view = turn.view;
-    let usual = |partition| {
-        let owners = view.ring().owners(partition);
-        let stand_ins = |it: &NodeId| {
-            view.ring()
-                .neighbours(view.dc_of(*it), *it, &owners)
-                .take(STAND_INS)
-        };
-        Vec::from_iter(
-            owners
-                .iter()
-                .flat_map(stand_ins)
-                .chain(owners.iter().copied()),
-        )
-    };
     partitions
         .iter()
-        .filter(|it| !turn.peers.follow_partition(**it, || usual(**it)))
+        .filter(|it| !turn.peers.follow_partition(**it))
         .count()
         == 0
 }

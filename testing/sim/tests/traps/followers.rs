@@ -1,11 +1,11 @@
 //! In a large cluster a holder tells only the members that read its partitions, and no other read misses its writes either.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use cartwheel_checker::Write;
+use cartwheel_checker::{Request, Write};
 use cartwheel_protocol::Reads;
 use cartwheel_ring::Key;
 use cartwheel_sim::{Cluster, Host, Kind, Shape, SlowLink, add, cart, millis, seconds};
@@ -161,19 +161,60 @@ fn a_slow_stranger_delays_no_degraded_write() {
 }
 
 #[test]
-fn a_first_read_does_not_wait_for_one_dead_node() {
+fn only_a_first_read_waits_for_a_dead_node_to_fall_silent() {
     for dead in 0..3 {
         let mut scene = scene();
         scene
             .cluster
             .save(scene.usual[0], &scene.key, add("mug", 1));
         scene.cluster.crash(scene.usual[dead]);
-        let (shown, took) = scene.read(2);
-        assert!(
-            shown == "1 mug" && took < millis(150),
-            "{shown} after {took:?}"
-        );
+        for limit in [seconds(2), millis(150)] {
+            let (shown, took) = scene.read(2);
+            assert!(shown == "1 mug" && took < limit, "{shown} after {took:?}");
+        }
     }
+}
+
+#[test]
+fn a_first_read_waits_for_a_holder_whose_partner_has_lost_its_disk() {
+    let mut scene = scene();
+    let [holder, partner] = [scene.usual[1], scene.usual[2]];
+    scene.save_on(&[holder, partner], 2);
+    scene
+        .cluster
+        .hold(move |item| item.from == holder && item.may_bring_rows());
+    scene.cluster.crash(partner);
+    scene.cluster.wipe(partner);
+    scene.cluster.mend_all();
+    scene.cluster.start(partner);
+    scene.cluster.run_for(seconds(30));
+    scene.slow_down(holder);
+    assert_eq!(scene.read(2).0, "1 mug");
+}
+
+/// The holders' word comes a moment after the read has begun.
+#[test]
+fn a_read_that_is_under_way_at_a_heal_heeds_a_holder_that_it_hears_of() {
+    let key = cart("k");
+    let (mut cluster, [reader, ..]) = crate::nine(&key);
+    let side = crate::neighbours(&cluster, reader);
+    cluster.isolate(&side);
+    cluster.save(side[0], &key, add("mug", 1));
+    cluster.run_for(seconds(20));
+    let is_on_its_way = Rc::new(Cell::new(false));
+    let seen = is_on_its_way.clone();
+    cluster.hold(move |item| {
+        let is_word = item.to == reader && item.announces_holder();
+        seen.set(seen.get() || is_word);
+        is_word || (side.contains(&item.from) && item.perhaps().may_bring_rows())
+    });
+    cluster.mend_all();
+    assert!(cluster.run_until(seconds(20), |_| is_on_its_way.get()));
+    let read = cluster.submit(reader, &key, Request::Read(plainly(2)));
+    cluster.run_for(millis(1));
+    cluster.release();
+    cluster.wait(read);
+    assert_eq!(cluster.says(read), "1 mug");
 }
 
 #[test]

@@ -7,7 +7,7 @@
 //!
 //! - Only a member's own word, about the present scope, excuses it. So whoever is new, silent or out of date is told.
 //! - Before a node reads a partition, it follows all who have that in scope, by [calling](super::roll) them.
-//! - It need not wait for the last of those. A write that only followers hear of lies on two of them.
+//! - It waits for each that is not silent. Any other that had the same write may have lost its disk.
 
 use std::collections::BTreeSet;
 
@@ -16,7 +16,7 @@ use cartwheel_ring::{NodeId, Partition};
 use super::{Holder, Peer, Peers};
 use crate::message::Id;
 use crate::serve::{Audience, Item, Scope};
-use crate::timing::serve::{HOLDERS_WORD_LIFE, INTEREST_LIFE, RECENT_ANSWER};
+use crate::timing::serve::{HOLDERS_WORD_LIFE, INTEREST_LIFE};
 use crate::{Map, Time};
 
 #[derive(Default)]
@@ -91,18 +91,13 @@ impl Peers {
     }
 
     /// Follows all who may hold the partition. Says whether a read that begins now will know of every short write in its reach.
-    /// `usual` gives its owners and their stand-ins.
-    pub(in crate::serve) fn follow_partition(
-        &mut self,
-        partition: Partition,
-        usual: impl FnOnce() -> Vec<NodeId>,
-    ) -> bool {
+    pub(in crate::serve) fn follow_partition(&mut self, partition: Partition) -> bool {
         if self.following.scopes.is_empty() {
             return true;
         }
         self.take_interest(partition);
         self.remind_holders(partition);
-        self.follows_all(partition) || self.lacks_only_one(partition, usual())
+        self.follows_all(partition)
     }
 
     /// A holder that has a backer is never asked, and takes minutes to tell a crowd that it has let go. Adds read their lines until then.
@@ -138,24 +133,6 @@ impl Peers {
         following.scopes.is_empty()
             || (following.interests.contains_key(&partition)
                 && !(following.awaited.iter()).any(|it| self.has_in_scope(*it, partition)))
-    }
-
-    /// The others must have answered so lately that none can have passed this node over.
-    fn lacks_only_one(&mut self, partition: Partition, usual: Vec<NodeId>) -> bool {
-        let lately = self.now.saturating_sub(RECENT_ANSWER);
-        // One whose new scope has yet to arrive may have the other copy.
-        let is_unheard = |it: &NodeId| *it != self.me && !self.has_in_scope(*it, partition);
-        let mut lacking = usual.into_iter().filter(is_unheard).count();
-        for node in self.with_in_scope(partition) {
-            let peer = self.record(node);
-            if peer.follows != Follows::Yes {
-                lacking += 1;
-            } else if peer.reached < lately {
-                lacking += 1;
-                self.probe(node);
-            }
-        }
-        lacking <= 1 && self.holders.of(partition).is_empty()
     }
 
     fn with_in_scope(&self, partition: Partition) -> BTreeSet<NodeId> {

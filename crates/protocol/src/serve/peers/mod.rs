@@ -347,11 +347,6 @@ impl Peers {
         })
     }
 
-    pub fn has_just_returned(&self, node: NodeId) -> bool {
-        let ended = self.records.get(&node).and_then(|it| it.silence_ended);
-        ended.is_some_and(|at| self.now - at < LATE_WORK)
-    }
-
     /// Whether it has only just begun to answer again, or to do so promptly.
     pub fn is_recovering(&self, node: NodeId) -> bool {
         !self.has_been_steady(node, LATE_WORK)
