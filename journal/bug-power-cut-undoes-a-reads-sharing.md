@@ -25,12 +25,12 @@ Every read's context carries the unsettled records of what it shows, as a degrad
 an earlier read may have put the dots in the other owners' memory.
 
 **What is left.** A context holds a kilobyte of records, which is about sixteen. A further attempt can still come back after the same faults. For a degraded read [no bounded context can cure that](bug-retry-counts-twice.md#fix).
-Here a read could wait for the owners' fsyncs when its records do not fit. That has not been tried.
+One that is not degraded [now waits for the disks](bug-many-attempts-shown-from-memory.md).
 
 ## Tests
 
 - `a_retry_does_not_bring_back_an_item_whose_record_a_read_had_shared_before_a_power_cut` failed before, and catches the planted bug `only-a-degraded-context-carries-records`.
-- `a_retry_does_not_bring_back_an_item_that_a_read_showed_among_many_before_a_power_cut` is expected to fail.
+- `a_retry_does_not_bring_back_an_item_that_a_read_showed_among_many_before_a_power_cut` passes since then.
 
 The recorder was run again with the same mode and seed, and found nothing avoidable. A seed does not fix the timing, so that proves little.
 

@@ -24,7 +24,7 @@ Only the last was built.
 ## A first read
 
 It waits for the nine, and one of 600 is always down. Waiting for that one's silence would cost 1.6 s whenever a client goes round a dead node.
-But a write that only followers hear of lies on two of the nine, so the read may do without one, if the other eight have just answered and none holds anything.
+But a write that only followers hear of lies on two of the nine, so the read may do without one, if the other eight have just answered and none holds anything. That was [wrong, and is gone](bug-reads-pass-over-a-holder.md).
 For that reason a write to one node, or with a copy beyond the nine, is told to every member. A spare third copy no longer goes beyond them.
 
 We reasoned this through, and did not extend the model, which has one partition. `traps/followers.rs` has a story for each rule.

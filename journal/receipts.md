@@ -43,7 +43,7 @@ So writes to many carts still miss the target of 80%. Each costs every owner two
 
 - A read shows over sixteen attempts, every disk that has them is lost, they are removed, and then retried. Only a bounded context was left of them.
 - If each of two copies lacks over 8,192 of the other's receipts, a read is degraded until a pull has ended, and [shows only one of them](uncompared-copies.md).
-- A stand-in whose copy of a hot cart is full of gaps takes the owners' row with only the receipts of its gaps, since all would be a gigabyte. An owner that pulls that row before any other owner's, and has a twin of an older write, counts both until its next pull.
+- A stand-in whose copy of a hot cart is full of gaps takes the owners' row with only the receipts of its gaps, since all would be a gigabyte. An owner that pulls that row before any other owner's, and has a twin of an older write, counts both until its next pull. That is [fixed](bug-backfill-without-receipts.md).
 - A salvaged disk cannot tell a lost value from one that has aged out. It forgets both kinds of dot and fetches them again, but only for the first 48 MiB of rows.
 - A value's three hours begin again on each node that fetches it.
 

@@ -111,3 +111,43 @@ fn a_degraded_context_has_the_receipts_that_two_owners_showed() {
     assert_eq!(cluster.shows(C, &key), "1 new (degraded)");
     cluster.finish();
 }
+
+/// A stand-in misses every other add, so it asks the owner for its row. Then the stand-ins alone reach the owner that has the retry.
+#[test]
+fn a_stand_in_hands_over_no_attempt_of_a_hot_cart_without_its_receipt() {
+    let key = cart("k");
+    let (mut cluster, [a, _, c]) = nine(&key);
+    let stand_ins = neighbours(&cluster, a);
+    let far_side = [&[c][..], &neighbours(&cluster, c)].concat();
+    cluster.isolate(&far_side);
+    let away = cluster.isolate(&stand_ins);
+    for home in [a, c] {
+        notice_the_cut(&mut cluster, home, &key);
+        cluster.save(home, &key, add_once("hat"));
+    }
+    for write in adds(2200).skip(2) {
+        cluster.begin(a, &key, write);
+        cluster.run_for(millis(1));
+    }
+    away.into_iter().for_each(|cut| cluster.mend(cut));
+    cluster.isolate(&[&[a][..], &stand_ins].concat());
+    cluster.run_for(seconds(20));
+    cluster.hold(move |it| it.to == stand_ins[0] && it.carries_write());
+    for _ in 0..80 {
+        cluster.save(a, &key, add("pen", 1));
+    }
+    for item in cluster.take_held().into_iter().step_by(2) {
+        cluster.deliver(item);
+    }
+    cluster.run_for(seconds(1));
+    assert!(cluster.counters().get("backfills") > 0);
+    cluster.mend_all();
+    cluster.isolate(&[&far_side[..], &stand_ins].concat());
+    cluster.release();
+    cluster.run_for(seconds(60));
+    let shown = cluster.shows(c, &key);
+    assert!(
+        shown.starts_with("1 hat") && shown.contains("pen"),
+        "{shown}"
+    );
+}

@@ -9,7 +9,8 @@
 //!      one request, and the reader's next write will repeat only the dead ones. On a hot cart nearly every read finds that. So a
 //!      voter that has shown its row gets only what that lacks, and the other owners get the whole row only if those are late.
 //!
-//! No read waits for a disk to sync, so an owner replies once it has these in memory. Any write that it confirms later is behind them.
+//! An owner replies once it has these in memory, unless a crash would erase more receipts than a context can name. Any write that it
+//! confirms later is behind them.
 //!
 //! A read that cannot finish all this is degraded. A degraded read takes the first two steps, among the replicas that have answered it.
 //! If it cannot finish those either, it **leaves out** the copies that it has not compared, since each copy is right by itself.
