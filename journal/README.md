@@ -247,6 +247,10 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Wrong answers
 
+- [Two shortcuts let a read pass over a holder](bug-reads-pass-over-a-holder.md) (fixed): both are deleted.
+- [A gap in the change log let an old disk vote](bug-gap-in-the-change-log.md) (fixed): a dropped range now takes the batch's own entries.
+- [An owner showed both attempts after fetching from a stand-in](bug-backfill-without-receipts.md) (fixed): no row travels without its receipts.
+- [A retry brought back an item that a read had shown among many](bug-many-attempts-shown-from-memory.md) (fixed): such a read waits for the disk.
 - [Retiring a data center let an old disk vote](bug-retiring-lets-an-old-disk-vote.md) (fixed).
 - [`can-stop` let the only copies of saved writes go](bug-can-stop-lets-holders-go.md) (fixed).
 - [`cjson` changed arrays and numbers](bug-cjson-changes-shapes.md) (fixed): it now follows Redis's rules.

@@ -26,6 +26,7 @@ A read at a heal may take one more round trip.
 `a_first_read_does_not_wait_for_one_dead_node` demanded the shortcut. It is now `only_a_first_read_waits_for_a_dead_node_to_fall_silent`, which gives the first read 2 s and the second the old 150 ms.
 
 A write to one node is still told to everybody. Only a reader of 0.2.0 needs that, so no story catches its planted bug any more.
+Nor does one catch `only-followers-hear-of-a-write-on-an-unusual-node`. Three were tried, with the write out of reach on every stand-in, and passed without the rule. Probably the holder's state reaches the reader with its probes.
 
 ## Tests
 

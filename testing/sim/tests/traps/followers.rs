@@ -269,19 +269,3 @@ fn a_first_read_waits_for_a_holder_whose_partner_became_a_stand_in_beyond_a_cut(
     scene.save_on(&[usual[1], newcomer], 2);
     assert_eq!(scene.read(2).0, "1 mug");
 }
-
-#[test]
-fn a_first_read_finds_a_write_that_is_on_no_stand_in() {
-    for other in 0..6 {
-        let mut scene = scene();
-        let side = [scene.others[other], scene.others[other + 1]];
-        let cluster = &mut scene.cluster;
-        for host in cluster.hosts().filter(|it| !side.contains(it)) {
-            cluster.run_short_of_room(host);
-        }
-        cluster.run_for(seconds(30));
-        side.into_iter().for_each(|it| scene.slow_down(it));
-        scene.cluster.save(side[0], &scene.key, add("mug", 1));
-        assert_eq!(scene.read(2).0, "1 mug");
-    }
-}
