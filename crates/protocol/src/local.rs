@@ -19,7 +19,7 @@ use crate::message::{Body, ForExpiry, Id};
 use crate::pacing::{Links, Pacer};
 use crate::pairs::{Pairs, Voucher};
 use crate::readiness::PartitionStates;
-use crate::serve::{Duty, Peers, Standing, Turn};
+use crate::serve::{Peers, Turn};
 use crate::store::{Hold, Recovered, Store, StoreUnavailable};
 use crate::timing::ACKNOWLEDGEMENT_LIFE;
 use crate::timing::identity::FENCE_DELAY;
@@ -597,9 +597,7 @@ impl Local {
 
     /// The members that do not answer, or have no disk.
     pub fn absentees(&self) -> BTreeSet<NodeId> {
-        let is_away = |it: &NodeId| {
-            !self.is_reachable(*it) || self.peers.standing(*it, Duty::Untimed) == Standing::Silent
-        };
+        let is_away = |it: &NodeId| !self.is_reachable(*it) || self.peers.is_absent(*it);
         self.view
             .present()
             .iter()

@@ -107,8 +107,9 @@ fn a_node_that_is_told_to_stop_answers_every_command_that_it_began() -> Result<(
     let mut socket = redis.0.get_ref().try_clone()?;
     redis.call("HINCRBY alice mug 1")?;
     let adds = "HINCRBY alice mug 1\r\n".repeat(100);
-    let sender =
-        thread::spawn(move || (0..100_000).try_for_each(|_| socket.write_all(adds.as_bytes())));
+    let sender = thread::spawn(move || {
+        std::iter::repeat(adds.as_bytes()).try_for_each(|it| socket.write_all(it))
+    });
     (0..1000).try_for_each(|_| redis.receive().map(drop))?;
     let receiver =
         thread::spawn(move || std::iter::from_fn(|| redis.receive().ok()).collect::<Vec<_>>());

@@ -35,6 +35,10 @@ impl ByLog {
             .push(job);
     }
 
+    pub fn jobs_with(&self, peer: NodeId) -> impl Iterator<Item = &Job> {
+        (self.0.range((peer, Id(0))..=(peer, Id(u64::MAX)))).flat_map(|(_, it)| &it.jobs)
+    }
+
     pub fn has_orders(&self) -> bool {
         self.0.values().any(|it| !it.is_ordered)
     }

@@ -137,6 +137,7 @@ pub(super) struct Syncs {
     /// As of the last tick: the peers with a request that is stalled, and the comparisons with them.
     stalled: BTreeSet<NodeId>,
     stalled_comparisons: usize,
+    is_full: bool,
     stalled_walks: BTreeSet<NodeId>,
     /// How many comparisons and partitions are unfinished with each peer, not counting the walks for catching up.
     /// Those may take hours, and the partitions that are done can vote meanwhile.
@@ -153,7 +154,12 @@ impl Syncs {
         let has_room = self.comparisons.len() < MAX_COMPARISONS + self.stalled_comparisons
             && (purpose != Purpose::Repair || self.len() < MAX_QUEUED);
         let is_futile = purpose != Purpose::Inquiry && self.stalled_walks.contains(&peer);
-        has_room && !is_futile && !self.open.contains_key(&(peer, purpose))
+        // A pull may wait for room without end, and the partitions that need none can vote meanwhile.
+        let is_busy = match self.is_full && purpose == Purpose::CatchUp {
+            true => (self.comparisons.values()).any(|it| (it.peer, it.purpose) == (peer, purpose)),
+            false => self.open.contains_key(&(peer, purpose)),
+        };
+        has_room && !is_futile && !is_busy
     }
 
     pub fn is_stalled(&self, peer: NodeId) -> bool {
@@ -170,9 +176,11 @@ impl Syncs {
         partitions: &[Partition],
     ) {
         let leaves_to_pulls = purpose == Purpose::Repair && self.leaves_to_pulls(local, peer);
+        let being_pulled = (self.by_log.jobs_with(peer)).filter(|it| it.purpose == purpose);
+        let being_pulled = BTreeSet::from_iter(being_pulled.map(|it| it.synced.partition));
         let is_wanted = |it: &Partition| match purpose {
             Purpose::Inquiry => true,
-            _ if self.walking.contains_key(&(peer, *it)) => false,
+            _ if self.walking.contains_key(&(peer, *it)) || being_pulled.contains(it) => false,
             _ => !leaves_to_pulls || local.store.cursor(peer, *it).is_none(),
         };
         let partitions = &Vec::from_iter(partitions.iter().copied().filter(is_wanted))[..];
@@ -207,7 +215,7 @@ impl Syncs {
             lens,
             groups,
         });
-        self.open.insert((peer, purpose), 1);
+        *self.open.entry((peer, purpose)).or_default() += 1;
         self.comparisons.insert(
             pending.id(),
             Comparison {
@@ -439,6 +447,7 @@ impl Syncs {
     }
 
     pub fn tick(&mut self, local: &mut Local) {
+        self.is_full = local.store.is_full();
         let gone: Vec<_> = self
             .comparisons
             .extract_if(|_, comparison| comparison.pending.advance(local).is_err())

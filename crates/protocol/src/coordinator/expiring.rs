@@ -145,8 +145,8 @@ impl Expiries {
             local.counters.expiries += 1;
             local.counters.partial_expiries += u64::from(survivors);
         }
-        // Unless a majority of the owners has the write, a later read may miss it.
-        let degraded = !matches!(reply, Some(Reply::Saved(saved)) if !saved.degraded);
+        // A later read finds even a degraded write. One that reaches none of its holders goes by the clocks, as this one has.
+        let degraded = !matches!(reply, Some(Reply::Saved(_)));
         let outcome = if degraded && question.strict {
             Err(Refusal::OnlyDegraded)
         } else {

@@ -35,7 +35,7 @@ use crate::Time;
 use crate::membership::View;
 use crate::message::Id;
 use crate::readiness::{PartitionState, Readiness};
-use crate::serve::{Duty, Peers, Standing};
+use crate::serve::Peers;
 use crate::steps::Steps;
 use crate::store::Store;
 use crate::timing::pairs::{CALM, PUT_OFF, QUICK_MOVE};
@@ -61,7 +61,7 @@ pub(crate) struct Turn<'a> {
 
 impl Turn<'_> {
     fn is_away(&self, node: NodeId) -> bool {
-        !(self.is_reachable)(node) || self.peers.standing(node, Duty::Untimed) == Standing::Silent
+        !(self.is_reachable)(node) || self.peers.is_absent(node)
     }
 }
 

@@ -170,20 +170,15 @@ fn no_read_that_is_under_way_fails_for_a_change_of_owners() {
     cluster.finish();
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic = "nothing (degraded)"]
-    fn a_cart_expires_while_two_of_its_owners_move_in() {
-        let (mut cluster, keys) = stocked(Shape::default());
-        let joiners = join_slowly(&mut cluster, &[0, 1]);
-        let key = key_of_all(&cluster, &keys, &joiners);
-        mug_for(seconds(5), &mut cluster, A, &key);
-        assert_eq!(cluster.shows(A, &key), "2 mug");
-        cluster.run_for(seconds(6));
-        assert_eq!(cluster.shows(A, &key), "nothing");
-        cluster.release();
-        cluster.finish();
-    }
+#[test]
+fn a_cart_expires_while_two_of_its_owners_move_in() {
+    let (mut cluster, keys) = stocked(Shape::default());
+    let joiners = join_slowly(&mut cluster, &[0, 1]);
+    let key = key_of_all(&cluster, &keys, &joiners);
+    mug_for(seconds(5), &mut cluster, A, &key);
+    assert_eq!(cluster.shows(A, &key), "2 mug");
+    cluster.run_for(seconds(6));
+    assert_eq!(cluster.shows(A, &key), "nothing");
+    cluster.release();
+    cluster.finish();
 }

@@ -74,3 +74,76 @@ fn a_full_node_hands_its_rows_over_and_leaves() {
     assert_eq!(cluster.shows(other, &key), "1 mug");
     cluster.finish();
 }
+
+#[test]
+fn joiners_relieve_mirrors_that_are_full() {
+    let key = crate::cart_bound_for(&nine(&cart("ada")).0, &["a4", "b4", "c4"]);
+    let (mut cluster, owners) = nine(&key);
+    cluster.save(
+        owners[0],
+        &key,
+        Write {
+            w: 3,
+            ..add("mug", 1)
+        },
+    );
+    owners.iter().for_each(|it| cluster.run_short_of_room(*it));
+    cluster.run_for(seconds(3));
+    let joiners = [0, 1, 2].map(|dc| cluster.join_with_care(dc));
+    cluster.run_for(seconds(60));
+    assert!((owners.iter()).all(|it| cluster.stored(*it, &key).is_empty()));
+    assert_eq!(cluster.shows(joiners[0], &key), "1 mug");
+    cluster.finish();
+}
+
+#[test]
+fn full_owners_that_have_missed_a_write_vote_in_their_other_partitions() {
+    let (missed, untouched) = (cart("ada"), cart("bob"));
+    let (mut cluster, [a, b, c]) = crate::three();
+    let layout = cluster.layout();
+    assert_ne!(
+        layout.partition_of(&missed),
+        layout.partition_of(&untouched)
+    );
+    for key in [&missed, &untouched] {
+        cluster.save(
+            a,
+            key,
+            Write {
+                w: 3,
+                ..add("mug", 1)
+            },
+        );
+    }
+    cluster.run_for(seconds(5));
+    [b, c]
+        .into_iter()
+        .for_each(|it| cluster.run_short_of_room(it));
+    cluster.run_for(seconds(3));
+    cluster.save(
+        a,
+        &missed,
+        Write {
+            w: 1,
+            ..add("pen", 1)
+        },
+    );
+    for full in [b, c] {
+        cluster.restart(full);
+        cluster.run_for(seconds(15));
+    }
+    assert_eq!(cluster.shows(a, &untouched), "1 mug");
+    cluster.finish();
+}
+
+#[test]
+fn a_cart_expires_although_its_owners_are_full() {
+    let key = cart("ada");
+    let (mut cluster, owners) = nine(&key);
+    crate::expiry::mug_for(seconds(10), &mut cluster, owners[0], &key);
+    cluster.run_for(seconds(1));
+    owners.iter().for_each(|it| cluster.run_short_of_room(*it));
+    cluster.run_for(seconds(11));
+    assert_eq!(cluster.shows(owners[1], &key), "nothing");
+    cluster.finish();
+}

@@ -483,6 +483,7 @@ fn mirrors_that_join_together_vote_although_a_stranger_is_dead() {
     let joiners = [0, 1, 2].map(|dc| cluster.join(dc));
     cluster.run_for(seconds(30));
     assert_eq!(cluster.shows(joiners[0], &key), "1 mug");
+    assert_eq!(cluster.counters().get("reads_with_caretakers"), 0);
     cluster.finish();
 }
 
@@ -503,6 +504,7 @@ fn mirrors_that_join_together_vote_although_members_change_during_their_move() {
     cluster.release();
     cluster.run_for(seconds(30));
     assert_eq!(cluster.shows(joiners[0], &key), "1 mug");
+    assert_eq!(cluster.counters().get("reads_with_caretakers"), 0);
     cluster.finish();
 }
 

@@ -46,6 +46,7 @@ fn a_join_waits_out_an_outage_and_stops_no_reads() {
         cluster.run_for(seconds(20));
         assert_all_readable(&mut cluster, &keys);
         assert!(!cluster.node(joiner).unwrap().status().settled);
+        assert_eq!(owned(&cluster, joiner), 0);
         cluster.finish();
         assert!(owned(&cluster, joiner) > 0);
     }

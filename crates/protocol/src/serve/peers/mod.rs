@@ -229,6 +229,11 @@ impl Peers {
         }
     }
 
+    /// Whether it is silent, or has no disk. One that is only full still votes, and answers syncs.
+    pub fn is_absent(&self, node: NodeId) -> bool {
+        self.standing(node, Duty::Reading) == Standing::Silent
+    }
+
     /// A search of a large cluster leaves most members untried, so there a node must have shown it.
     pub fn stores_promptly(&self, node: NodeId) -> bool {
         (!self.is_large() || self.has_stored_since(node, self.now.saturating_sub(SLOWNESS_MEMORY)))
