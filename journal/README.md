@@ -319,11 +319,14 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Hangs, crashes and refusals
 
+- [An expired cart could not be read while its writes were degraded](bug-degraded-expiry-fails-reads.md) (fixed).
+- [A full node lost every vote for one missed write](bug-full-node-loses-every-vote.md) (fixed).
+- [Adding nodes never relieved full disks](bug-full-disks-stop-a-join.md) (fixed).
 - [An owner behind a very slow link kept a cluster from settling](bug-slow-owner-makes-endless-pairs.md) (fixed).
-- [Joins or leaves in two data centers stopped reads](bug-overlapping-moves-stop-reads.md) (fixed but for scans, and carts that have just expired).
+- [Joins or leaves in two data centers stopped reads](bug-overlapping-moves-stop-reads.md) (fixed but for scans).
 - [Each change of owners failed the reads that were under way](bug-ring-change-fails-reads-under-way.md) (fixed).
 - [A pause beside a restart stopped reads for a whole outage](bug-pause-beside-a-restart-ends-a-pair.md) (fixed).
-- [`can-stop` said yes, and checkouts then failed](bug-cover-cannot-tell-the-time.md) (fixed but for carts that have just expired): a cover could not tell the time.
+- [`can-stop` said yes, and checkouts then failed](bug-cover-cannot-tell-the-time.md) (fixed): a cover could not tell the time.
 - [Transactions and scripts took memory that nothing counted](bug-memory-outside-the-budgets.md) (fixed): a `read` token could run a node out of memory.
 - [One script aborted a node](bug-script-overflows-the-stack.md) (fixed): the compiler overflowed its stack.
 - [A node went on answering itself](bug-node-answers-itself.md) (fixed): a question to itself was repeated at once.
@@ -389,6 +392,7 @@ Figures are given as *median (least–greatest)*. Many were taken on a busy shar
 
 ### Tests and examples
 
+- [The test of a stopping node could run out of commands](bug-stop-test-runs-out-of-commands.md) (fixed).
 - [The checker called a stranded write a stale read](bug-checker-dates-a-removal-too-early.md) (fixed).
 - [A test of the memory budget failed now and then](bug-test-of-full-pools.md) (fixed): it waited for a state that lasted 2.5 s, and never came again.
 - [Three tests took names for mirrors](bug-tests-took-names-for-mirrors.md) (fixed): they now ask the cluster.

@@ -8,6 +8,6 @@
 
 **Cause.** These ask for two clocks, and a [cover](pairs.md) counted twice only for reads that ask for none.
 
-**Fix.** It counts for those too, and the second clock is that of any other machine. A sweep still needs the owners. **One case is open:** a read that must first save an expiry is degraded, since that write is, and so a strict one is refused.
+**Fix.** It counts for those too, and the second clock is that of any other machine. A sweep still needs the owners. A cart that had just expired failed for [another reason](bug-degraded-expiry-fails-reads.md).
 
 **Test.** `a_cover_tells_the_time_with_a_strangers_clock`

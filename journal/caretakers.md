@@ -36,7 +36,6 @@ A read that needs a caretaker takes a second round trip, and asks up to four mor
 
 - A caretaker that restarts is one no more. `can-stop` counts caretakers, so it says no if reads need that one.
 - A listing counts none, since one page has partitions of several.
-- A read that must save an expiry is degraded while writes are. So a strict one is refused.
 
 ## Tests that changed
 
